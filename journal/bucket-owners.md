@@ -20,6 +20,10 @@ A later tester (a model) broke the first version of this rule: a trial restore b
 sole owner, because it looked like that cluster's upgrade, and collected the source's newer chunks. `burst restore` now records the owner `unknown`
 when it finds chunks without an owner that no restore has put there (`TestRestoreRecordsTheOwnerOfEarlierChunks`).
 
+The same tester gave one store another S3 server with the same bucket name, and it took a third of a deploy's chunks. Comparing endpoints would refuse
+a server with several addresses, so each store now writes an object with its name and needs to find those of a majority
+(`TestStoreWithAnotherServerIsReportedAndTakesNoUpload`).
+
 | Rejected | Why |
 | --- | --- |
 | A restore takes the prefix over | A trial restore would then delete the live cluster's newer chunks. |

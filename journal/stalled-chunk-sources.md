@@ -7,7 +7,7 @@ Independent testers (models) of delivery, of the durability path and of the oper
 | One store's disk stalled, and a cold start took minutes or saved `Platform.AttemptsExhausted`. Now 4 s. | The store answered probes, so every fault waited 10 s again. It had also granted the read, so other stores redirected the host to itself. | A read times out after 4 s and revokes its grant. Until it returns, the store refuses reads at once, and the status names it. | `TestStalledDiskFailsLaterReadsAtOnceUntilItAnswers` |
 | One store got no answer from S3, and a cold start took 2 minutes. Now 10 s. | The same, with 8 s. | After one failed read the store refuses reads until a probe is answered. | `TestStoreWithoutItsBucketRefusesReadsAtOnceAndIsNamed` |
 | A host's disk stalled, and 5 of 8 deploys never ended. | The build blocked in a system call, and the host kept its lease. | The host probes its disk. After 30 s without an answer it ends its builds, declines new ones and reports a fault. | `TestStalledDiskEndsABuildAndDeclinesLaterOnes` |
-| An S3 outage of 2.5 minutes saved `Platform.AttemptsExhausted`, although no handler had run. | The hosts passed their self-test with a cached version, so each failed start counted. | A failed start costs no attempt if no store can read the version's root. | `TestFailedStartDuringAnOriginOutageIsNotTheVersionsFault` |
+| An S3 outage of 2.5 minutes saved `Platform.AttemptsExhausted`, although no handler had run. | The hosts passed their self-test with a cached version, so each failed start counted. | A failed start costs no attempt if no store can read the version's root. That version's further starts fail at once until one can, so that they hold no slots. | `TestFailedStartDuringAnOriginOutageIsNotTheVersionsFault` |
 
 A shorter timeout for a read from S3 was rejected: with a bucket that is slower than it, no read would ever finish. A timeout in the gateway's wait
 for a builder was rejected too, because that wait includes the builder's queue, and a disk can stall later.

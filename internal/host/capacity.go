@@ -40,6 +40,9 @@ type meteredSandbox struct {
 }
 
 func (h *Host) restoreSandbox(ctx context.Context, version *wire.Version) (*meteredSandbox, error) {
+	if err := h.outageTest.checkVersion(ctx, version); err != nil {
+		return nil, err
+	}
 	sandbox, err := h.versions.Restore(ctx, version)
 	if err != nil {
 		return nil, err

@@ -102,6 +102,7 @@ type Host struct {
 	runs       *runs.Table[*meteredSandbox]
 	calls      *calls.Server
 	selfTest   *selftest.Tester
+	outageTest *outageTest
 	diskWatch  *diskWatch
 	logs       *logexport.Exporter
 	lease      *membership.Lease
@@ -155,6 +156,7 @@ func New(config Config) (*Host, error) {
 		Restore: h.restoreAndKill, DrawVersion: h.drawCurrentVersion, CheckStores: h.checkStores,
 		OnChange: h.sessions.ReportLoadNow, Logger: config.Logger, Metrics: config.Metrics,
 	})
+	h.outageTest = h.newOutageTest()
 	h.slots = slots.New(slots.Config[*meteredSandbox]{
 		Capacity: config.Slots, Restore: h.restoreSandbox, OnChange: h.sessions.MarkChanged,
 		OnSettle: h.sessions.SettleCredit, OnScarceSlotFreed: h.sessions.Flush,
@@ -162,7 +164,7 @@ func New(config Config) (*Host, error) {
 	h.calls = calls.New(calls.Config{Endpoint: config.Endpoint, Router: config.Router, Clock: config.Clock})
 	h.runs = runs.New(runs.Config[*meteredSandbox]{
 		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canStart,
-		SelfTest: h.newOutageTest(), NewCaller: h.calls.NewCaller,
+		SelfTest: h.outageTest, NewCaller: h.calls.NewCaller,
 		Clock: config.Clock, Logs: h.logs, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	registerSandboxGauges(config.Metrics, h.slots.GetCounts)

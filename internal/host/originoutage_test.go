@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"testing"
@@ -25,8 +26,16 @@ func (p passingSelfTest) Test(context.Context, *wire.Version) error {
 
 func TestFailedStartDuringAnOriginOutageIsNotTheVersionsFault(t *testing.T) {
 	outage := errors.New("the bucket answers 503")
-	test := outageTest{passingSelfTest{outage: &outage}, func(context.Context, chunk.Hash) error { return outage }}
+	test := &outageTest{SelfTest: passingSelfTest{outage: &outage}, checkOrigin: func(context.Context, chunk.Hash) error { return outage }}
 	version := &wire.Version{Manifest: make([]byte, chunk.HashSize)}
 	require.ErrorContains(t, test.Test(t.Context(), version), "503")
+
+	outage = errors.New("the bucket answers 500")
+	require.ErrorContains(t, test.checkVersion(t.Context(), version), "500")
+	require.Error(t, test.Test(t.Context(), version))
+	require.NoError(t, test.checkVersion(t.Context(), &wire.Version{Manifest: bytes.Repeat([]byte{1}, chunk.HashSize)}))
+
+	outage = nil
+	require.NoError(t, test.checkVersion(t.Context(), version))
 	require.NoError(t, test.Test(t.Context(), version))
 }

@@ -86,9 +86,12 @@ func (n *node) addStore() error {
 	originService, err := origin.New(origin.Config{
 		Endpoint: n.endpoint, Router: n.router, DataDirectory: n.config.DataDirectory, URL: n.config.Origin, Logger: n.logger, Metrics: n.metrics,
 		MeasureUtilization: new(cpuload.Monitor).GetProcessUtilization, IsNewCluster: isNewCluster,
-		// New invocations are refused one margin above the reserve, and chunks one margin before that.
-		GetReservedBytes: func() int64 {
+		// New invocations are refused one margin above the reserve, and deploys one margin before that. Recovery comes before both.
+		GetReservedBytes: func(isRecovery bool) int64 {
 			space := replicationNode.GetDiskSpace()
+			if isRecovery {
+				return space.GetReserveBytes() + space.GetMarginBytes()/2
+			}
 			return space.GetReserveBytes() + 2*space.GetMarginBytes()
 		},
 	})

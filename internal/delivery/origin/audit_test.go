@@ -96,7 +96,7 @@ func TestStoreRecoversTheChunksOfAVersionThatItHasCollected(t *testing.T) {
 func TestUploadLeavesTheReservedSpace(t *testing.T) {
 	t.Parallel()
 	var reservedBytes atomic.Int64
-	cluster := origintest.StartCluster(t, origintest.Config{GetReservedBytes: reservedBytes.Load})
+	cluster := origintest.StartCluster(t, origintest.Config{GetReservedBytes: func(bool) int64 { return reservedBytes.Load() }})
 	known, unknown := chunktest.GenerateSet(1, 4, 100), chunktest.GenerateSet(2, 4, 100)
 	cluster.Upload(known)
 	cluster.WaitFullyReplicated()
@@ -179,4 +179,16 @@ func TestRestartedStoreDemandsASearchBeforeItsFirstRead(t *testing.T) {
 	}
 	cluster.WaitFullyReplicated()
 	require.Equal(t, wire.ChunkStatus_CHUNK_STATUS_SEARCH, requestChunks(t, cluster, cluster.Stores()[0], root)[0].Status)
+}
+
+func TestStoreWithoutRoomForDeploysRecoversLiveChunks(t *testing.T) {
+	t.Parallel()
+	cluster := origintest.StartCluster(t, origintest.Config{})
+	cluster.Nodes[0].Stop()
+	cluster.SetReservedBytes(math.MaxInt64)
+	cluster.Restart(0)
+	live, hashes := buildVersion(t, cluster, 1)
+	cluster.SetRoots(listRoots(live))
+	cluster.WaitFullyReplicated()
+	require.Equal(t, len(hashes), countCopies(t, cluster, 0, hashes))
 }

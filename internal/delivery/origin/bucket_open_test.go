@@ -42,9 +42,9 @@ func startMockBucket(t *testing.T) *mockBucket {
 		case strings.HasPrefix(r.URL.Path, "/absent/"):
 			w.WriteHeader(http.StatusNotFound)
 			fmt.Fprint(w, "<Error><Code>NoSuchBucket</Code><Message>The specified bucket does not exist</Message></Error>")
-		case r.Method == http.MethodGet && r.URL.Query().Has("prefix"):
+		case r.Method == http.MethodGet:
 			fmt.Fprint(w, "<ListBucketResult></ListBucketResult>")
-		case r.Method == http.MethodHead, r.Method == http.MethodGet:
+		case r.Method == http.MethodHead:
 			w.WriteHeader(http.StatusNotFound)
 		case r.Method == http.MethodDelete:
 			w.WriteHeader(http.StatusNoContent)
@@ -123,11 +123,16 @@ func TestCredentialsAreFoundWithInstanceMetadataDisabled(t *testing.T) {
 }
 
 func TestDeniedUploadIsNotRetriedUntilItsTimeout(t *testing.T) {
-	bucket := startMockBucket(t)
-	setDummyKeys(t)
-	cluster := origintest.StartCluster(t, origintest.Config{URL: bucket.url})
+	bucket := origintest.StartMemoryBucket(t)
+	cluster := origintest.StartCluster(t, origintest.Config{URL: bucket.GetURL("prefix")})
 	cluster.WaitFullyReplicated() // The stores have claimed the prefix, so the denied request is that of the chunk.
-	bucket.deniedMethod.Store(http.MethodPut)
+	bucket.Intercept(func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+		if r.Method == http.MethodPut {
+			w.WriteHeader(http.StatusForbidden)
+		} else {
+			server.ServeHTTP(w, r)
+		}
+	})
 	ctx, cancel := context.WithTimeout(t.Context(), origintest.WaitTimeout)
 	defer cancel()
 	_, err := origintest.UploadSets(ctx, origin.NewUploader(cluster.Client, cluster), chunktest.GenerateSet(1, 1, 100))

@@ -95,12 +95,15 @@ func (b *bucket) claimPrefix(ctx context.Context) (*ownerList, error) {
 	if err != nil {
 		return nil, err
 	}
+	self := fmt.Sprintf("%016x", clusterID)
 	if b.owners.Load() == nil {
 		if err := b.checkMajorityLocation(ctx); err != nil {
 			return nil, err
 		}
+		if err := b.checkMajorityEndpoint(ctx, self); err != nil {
+			return nil, err
+		}
 	}
-	self := fmt.Sprintf("%016x", clusterID)
 	owners, err := b.listOwners(ctx)
 	if err == nil && !slices.Contains(owners, self) {
 		b.owners.Store(nil)
@@ -133,6 +136,29 @@ func (b *bucket) checkMajorityLocation(ctx context.Context) error {
 		return fmt.Errorf("compare --origin with that of the other stores: %w", err)
 	}
 	return refusalError{fmt.Errorf("only %d of %d stores have --origin %s; give every store the same value", equalCount, len(statuses), b.getLocation())}
+}
+
+// checkMajorityEndpoint tells equal names on different servers apart by content, because one server may have several
+// addresses. Each store writes an object with its name, and has to find those of a majority.
+func (b *bucket) checkMajorityEndpoint(ctx context.Context, self string) error {
+	prefix := b.prefix + "/checks/" + self + "/"
+	if err := b.putObject(ctx, prefix+b.config.Endpoint.Name(), nil); err != nil {
+		return err
+	}
+	names, foundCount := listNames(b.config.Router.Stores()), 0
+	for object, err := range b.listObjects(ctx, prefix) {
+		if err != nil {
+			return err
+		}
+		if slices.Contains(names, path.Base(object.Key)) {
+			foundCount++
+		}
+	}
+	if 2*foundCount > len(names) {
+		return nil
+	}
+	return refusalError{fmt.Errorf("only %d of %d stores have written to %s at %s; give every store an endpoint of the same server",
+		foundCount, len(names), b.getLocation(), b.client.EndpointURL())}
 }
 
 func (b *bucket) hasChunks(ctx context.Context) (bool, error) {

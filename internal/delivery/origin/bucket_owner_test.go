@@ -37,7 +37,10 @@ func tryUpload(t *testing.T, cluster *origintest.Cluster) error {
 func TestSecondClusterNeitherUsesNorCollectsAPrefix(t *testing.T) {
 	bucket := origintest.StartMemoryBucket(t)
 	buildVersion(t, origintest.StartCluster(t, origintest.Config{URL: bucket.GetURL("prefix")}), 1)
-	keys := bucket.ListKeys("prefix/v1/")
+	listKeys := func() []string {
+		return append(bucket.ListKeys(chunkKeyPrefix), bucket.ListKeys("prefix/v1/owners/")...)
+	}
+	keys := listKeys()
 
 	_, err := origin.New(origin.Config{Endpoint: transporttest.NewEndpoint(t, "store"), DataDirectory: t.TempDir(), URL: bucket.GetURL("prefix"), IsNewCluster: true})
 	require.ErrorContains(t, err, "belongs to cluster")
@@ -45,7 +48,7 @@ func TestSecondClusterNeitherUsesNorCollectsAPrefix(t *testing.T) {
 	waitForProblem(t, second, "belongs to cluster")
 	require.ErrorContains(t, tryUpload(t, second), "belongs to cluster")
 	waitForCollections(t, second, 0)
-	require.Equal(t, keys, bucket.ListKeys("prefix/v1/"))
+	require.Equal(t, keys, listKeys())
 }
 
 func TestNewClusterDoesNotCollectChunksWithoutAnOwner(t *testing.T) {
@@ -102,7 +105,7 @@ func TestPrefixWithoutTheVersionsIsReportedAndTakesNoUpload(t *testing.T) {
 	changed := origintest.StartCluster(t, origintest.Config{URL: bucket.GetURL("other"), Roots: listRoots(live)})
 	waitForProblem(t, changed, "holds none of this cluster's versions")
 	require.ErrorContains(t, tryUpload(t, changed), "holds none of this cluster's versions")
-	require.Empty(t, bucket.ListKeys("other/"))
+	require.Empty(t, append(bucket.ListKeys("other/v1/chunks/"), bucket.ListKeys("other/v1/owners/")...))
 }
 
 func TestStoreWithAnotherPrefixIsReportedAndTakesNoUpload(t *testing.T) {
@@ -186,4 +189,17 @@ func TestRestoreRecordsTheOwnerOfEarlierChunks(t *testing.T) {
 		}
 		require.ElementsMatch(t, expected, bucket.ListKeys(prefix+"/v1/owners/"))
 	}
+}
+
+func TestStoreWithAnotherServerIsReportedAndTakesNoUpload(t *testing.T) {
+	bucket, other := origintest.StartMemoryBucket(t), origintest.StartMemoryBucket(t)
+	cluster := origintest.StartCluster(t, origintest.Config{URL: bucket.GetURL("prefix")})
+	cluster.Nodes[0].Stop()
+	cluster.SetURL(other.GetURL("prefix"))
+	cluster.Restart(0)
+	waitForProblem(t, cluster, "store store-0: only 1 of 3 stores have written")
+	for seed := range uint64(16) {
+		cluster.Upload(chunktest.GenerateSet(seed, 1, 100))
+	}
+	require.Empty(t, other.ListKeys(chunkKeyPrefix))
 }

@@ -42,7 +42,7 @@ func openDisk(config Config, metrics *metrics) (*disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	local.checkSpace = func(byteCount int64) error { return checkDiskSpace(config, byteCount) }
+	local.checkSpace = func(byteCount int64, isRecovery bool) error { return checkDiskSpace(config, byteCount, isRecovery) }
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "burst_origin_stored_bytes", Help: "Size of this store's origin files.",
 	}, func() float64 { return float64(local.log.SizeBytes()) })
@@ -86,19 +86,19 @@ func (d *disk) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
 	return d.others.Get(ctx, hash)
 }
 
-func (d *disk) writeReplica(ctx context.Context, chunks []storedChunk) error {
+func (d *disk) writeReplica(ctx context.Context, chunks []storedChunk, isRecovery bool) error {
 	if err := d.writeSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer d.writeSlots.Release(1)
 	// Even a failed write may leave chunks that the other replicas lack.
 	defer d.repairer.addUnchecked(listHashes(chunks))
-	return d.replica.write(chunks)
+	return d.replica.write(chunks, isRecovery)
 }
 
 func (d *disk) writeTo(ctx context.Context, store *wire.Store, chunks []storedChunk) error {
 	if store.Name == d.config.Endpoint.Name() {
-		return d.writeReplica(ctx, chunks)
+		return d.writeReplica(ctx, chunks, false)
 	}
 	batch, byteCount := encodeBatch(chunks)
 	if err := d.config.Endpoint.WaitToSend(ctx, transport.ClassBulk, byteCount); err != nil {
@@ -164,7 +164,7 @@ func (d *disk) recoverChunks(ctx context.Context, hashes []chunk.Hash) error {
 	if err != nil || len(chunks) == 0 {
 		return err
 	}
-	if err := d.writeReplica(ctx, chunks); err != nil {
+	if err := d.writeReplica(ctx, chunks, true); err != nil {
 		return err
 	}
 	d.replica.metrics.repairedChunks.Add(float64(len(chunks)))

@@ -44,7 +44,7 @@ func (i *Importer) Import(ctx context.Context, batch *wire.ChunkBatch) error {
 		return err
 	}
 	if i.bucket == nil {
-		return i.replica.write(chunks)
+		return i.replica.write(chunks, true)
 	}
 	// The client repeats neither a truncated listing nor an upload that was corrupted on its way.
 	for delays, attempt := retry.NewBackoff(minUploadRetryDelay, maxUploadRetryDelay), 1; ; attempt++ {

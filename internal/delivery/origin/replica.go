@@ -44,7 +44,7 @@ type replica struct {
 	// slowest replica, so without a queue that drops cancelled batches, its backlog would only grow.
 	retains *semaphore.Weighted
 	// checkSpace is called under appendMu, before byteCount bytes of new chunks are appended.
-	checkSpace func(byteCount int64) error
+	checkSpace func(byteCount int64, isRecovery bool) error
 }
 
 func openReplica(directory string, metrics *metrics) (*replica, error) {
@@ -53,7 +53,7 @@ func openReplica(directory string, metrics *metrics) (*replica, error) {
 		return nil, err
 	}
 	r := &replica{log: log, metrics: metrics, openTime: time.Now(), retains: semaphore.NewWeighted(maxConcurrentRetains)}
-	r.checkSpace = func(int64) error { return nil }
+	r.checkSpace = func(int64, bool) error { return nil }
 	r.generation.Store(rand.Uint64())
 	return r, nil
 }
@@ -125,16 +125,16 @@ func (r *replica) findMissing(ctx context.Context, hashes []chunk.Hash, retain b
 }
 
 // write returns when chunks are durable.
-func (r *replica) write(chunks []storedChunk) error {
+func (r *replica) write(chunks []storedChunk, isRecovery bool) error {
 	r.sweepMu.RLock()
 	defer r.sweepMu.RUnlock()
-	if err := r.appendAbsent(slices.DeleteFunc(slices.Clone(chunks), func(written storedChunk) bool { return r.retainChunk(written.hash) })); err != nil {
+	if err := r.appendAbsent(slices.DeleteFunc(slices.Clone(chunks), func(written storedChunk) bool { return r.retainChunk(written.hash) }), isRecovery); err != nil {
 		return err
 	}
 	return r.sync(listHashes(chunks))
 }
 
-func (r *replica) appendAbsent(chunks []storedChunk) error {
+func (r *replica) appendAbsent(chunks []storedChunk, isRecovery bool) error {
 	if len(chunks) == 0 {
 		return nil
 	}
@@ -144,7 +144,7 @@ func (r *replica) appendAbsent(chunks []storedChunk) error {
 	for _, written := range chunks {
 		byteCount += int64(len(written.stored))
 	}
-	if err := r.checkSpace(byteCount); err != nil {
+	if err := r.checkSpace(byteCount, isRecovery); err != nil {
 		return err
 	}
 	for _, written := range chunks {

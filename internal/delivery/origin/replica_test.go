@@ -59,7 +59,7 @@ func TestRetainOfAVerifiedChunkPostponesItsCollection(t *testing.T) {
 		require.NoError(t, err)
 		defer r.log.Close()
 		hashes := []chunk.Hash{hash}
-		require.NoError(t, r.write([]storedChunk{{hash: hash, stored: stored}}))
+		require.NoError(t, r.write([]storedChunk{{hash: hash, stored: stored}}, false))
 		retain := func() []chunk.Hash {
 			missing, err := r.findMissing(t.Context(), hashes, true)
 			require.NoError(t, err)

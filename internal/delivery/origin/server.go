@@ -120,7 +120,7 @@ func (s *server) WriteReplica(ctx context.Context, batch *wire.ChunkBatch) (*wir
 	if err != nil {
 		return nil, err
 	}
-	return &wire.Empty{}, s.disk.writeReplica(ctx, chunks)
+	return &wire.Empty{}, s.disk.writeReplica(ctx, chunks, false)
 }
 
 func (s *server) ReadReplica(ctx context.Context, request *wire.HashList) (*wire.ChunkBatch, error) {

@@ -53,7 +53,8 @@ type Config struct {
 	// IsNewCluster means that this store is about to create a cluster, which cannot own a bucket's prefix yet.
 	IsNewCluster bool
 	// GetReservedBytes, if set, returns the free space of the data directory that chunks must leave to other data.
-	GetReservedBytes func() int64
+	// isRecovery is set for chunks of a live version, which may take more than those of a deploy.
+	GetReservedBytes func(isRecovery bool) int64
 	// MeasureUtilization, if set, makes the hosts' fills yield to the store's other work.
 	MeasureUtilization func() float64
 	Logger             *slog.Logger

@@ -33,7 +33,7 @@ type Config struct {
 	MeasureUtilization func() float64
 	URL                string
 	CollectionGrace    time.Duration
-	GetReservedBytes   func() int64
+	GetReservedBytes   func(isRecovery bool) int64
 	// Roots is the first argument of SetRoots, before any store starts.
 	Roots *wire.Roots
 }
@@ -139,9 +139,14 @@ func (c *Cluster) SetURL(url string) { c.config.URL = url }
 // SetCollectionGrace sets Config.CollectionGrace for the stores that start from now on.
 func (c *Cluster) SetCollectionGrace(grace time.Duration) { c.config.CollectionGrace = grace }
 
-// SetReservedBytes sets Config.GetReservedBytes for the stores that start from now on.
+// SetReservedBytes sets Config.GetReservedBytes, except for recovery, for the stores that start from now on.
 func (c *Cluster) SetReservedBytes(byteCount int64) {
-	c.config.GetReservedBytes = func() int64 { return byteCount }
+	c.config.GetReservedBytes = func(isRecovery bool) int64 {
+		if isRecovery {
+			return 0
+		}
+		return byteCount
+	}
 }
 
 // RestartUnlisted starts a removed store, as one runs after its drain.
