@@ -39,13 +39,12 @@ func Restore(ctx context.Context, target Target, input io.Reader) (_ []Access, e
 	if frames.input, err = backupfile.NewReader(input); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(target.DataDirectory, 0o700); err != nil {
-		return nil, err
-	}
-	if err := durable.SyncDirectory(filepath.Join(target.DataDirectory, "..")); err != nil {
-		return nil, err
-	}
 	previousEntries, err := os.ReadDir(target.DataDirectory)
+	if errors.Is(err, os.ErrNotExist) {
+		if err = os.MkdirAll(target.DataDirectory, 0o700); err == nil {
+			err = durable.SyncDirectory(filepath.Join(target.DataDirectory, ".."))
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

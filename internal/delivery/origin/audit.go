@@ -154,15 +154,19 @@ func (a *auditor) updateVersions(ctx context.Context) error {
 		a.budgetStores = a.stores
 		a.service.arbiter.setOlderVersions(stored.Versions)
 	}
-	previous := map[string]*versionAudit{}
+	previous, isIncomplete := map[string]*versionAudit{}, map[string]bool{}
 	for _, audited := range a.versions {
 		previous[manifest.FormatVersionKey(audited.version)] = audited
+		if !audited.isListed || len(audited.absent) > 0 {
+			isIncomplete[string(audited.version.Manifest)] = true
+		}
 	}
 	a.versions = nil
 	for _, version := range stored.Versions {
 		audited := previous[manifest.FormatVersionKey(version)]
 		if audited == nil {
-			audited = &versionAudit{version: version, isNew: a.digest != nil}
+			// A new working set changes the key, but its upload has verified no other chunk.
+			audited = &versionAudit{version: version, isNew: a.digest != nil && !isIncomplete[string(version.Manifest)]}
 		}
 		a.versions = append(a.versions, audited)
 	}

@@ -192,3 +192,15 @@ func TestStoreWithoutRoomForDeploysRecoversLiveChunks(t *testing.T) {
 	cluster.WaitFullyReplicated()
 	require.Equal(t, len(hashes), countCopies(t, cluster, 0, hashes))
 }
+
+func TestChunkIsMissingOnlyIfEveryStoreSaysSo(t *testing.T) {
+	t.Parallel()
+	cluster := origintest.StartCluster(t, origintest.Config{})
+	source := origin.NewReplicaSource(cluster.Client, cluster)
+	_, err := source.Get(t.Context(), chunk.Hash{})
+	require.ErrorIs(t, err, chunk.ErrNotFound)
+	cluster.Nodes[0].Stop()
+	_, err = source.Get(t.Context(), chunk.Hash{})
+	require.ErrorContains(t, err, "store-0")
+	require.NotErrorIs(t, err, chunk.ErrNotFound)
+}

@@ -1,8 +1,8 @@
 package origin
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -35,22 +35,28 @@ func NewReplicaSource(endpoint *transport.Endpoint, router StoreLister) *Replica
 	return &ReplicaSource{endpoint: endpoint, router: router}
 }
 
-// Get implements chunk.Source.
+// Get implements chunk.Source. It reports chunk.ErrNotFound only if every store has.
 func (s *ReplicaSource) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
-	err := fmt.Errorf("read a replica of chunk %s: %w", hash, chunk.ErrNotFound)
-	for _, store := range s.orderStores(hash) {
+	stores, err := s.orderStores(hash), chunk.ErrNotFound
+	if len(stores) == 0 {
+		err = errNoStores
+	}
+	for _, store := range stores {
 		callCtx, cancel := context.WithTimeout(ctx, replicaTimeout)
 		batch, callErr := newBulkClient(s.endpoint, store).ReadReplica(callCtx, &wire.HashList{Hashes: hash[:]})
 		cancel()
 		if callErr == nil && len(batch.Stored) == 1 && chunk.Verify(hash, batch.Stored[0]) == nil {
 			return batch.Stored[0], nil
 		}
-		if status.Code(callErr) != codes.NotFound && ctx.Err() == nil {
+		if status.Code(callErr) == codes.NotFound {
+			continue
+		}
+		if ctx.Err() == nil {
 			s.failureTimes.Store(store.Name, time.Now())
 		}
-		err = errors.Join(err, callErr)
+		err = fmt.Errorf("store %s: %w", store.Name, cmp.Or(callErr, chunk.ErrCorrupt))
 	}
-	return nil, err
+	return nil, fmt.Errorf("read a replica of chunk %s: %w", hash, err)
 }
 
 func (s *ReplicaSource) orderStores(hash chunk.Hash) []*wire.Store {
