@@ -88,8 +88,13 @@ func readProcessStat(pid int) (procfs.ProcStat, error) {
 // IsRunning reports whether the node's process exists. A paused node is running.
 func (n Node) IsRunning() bool {
 	stat, err := readProcessStat(n.PID)
-	// The main thread is a zombie while other threads still hold the process's sockets and locks.
-	return err == nil && stat.Starttime == n.StartTime && (stat.State != "Z" || stat.NumThreads > 1)
+	return err == nil && stat.Starttime == n.StartTime && !hasExited(stat)
+}
+
+// hasExited is false while the main thread is a zombie and other threads still hold the process's sockets and locks.
+// The state is X while the parent reaps the process.
+func hasExited(stat procfs.ProcStat) bool {
+	return stat.State == "X" || stat.State == "Z" && stat.NumThreads <= 1
 }
 
 func (n Node) isPaused() bool {
