@@ -14,11 +14,12 @@ Go, a worker's pool and a short seed. **Cause:** no tracker knew these generator
 | An unused `NewPCG` from the clock, elsewhere | Refused: it looks like a timestamp in a freed generator's memory, which must not be overwritten. | `TestGoDeployRefusesAClockSeededPCGThatMayBeFreed` |
 | A pool in a Node.js worker | Refused: a worker may resume anywhere, so no callback could renew it in time. | `TestDeployRefusesAPoolInALiveNodeWorker` |
 | A function's own generator with a short seed | Open | `TestCopiesRenewAGeneratorThatLooksLikeAKey` |
-| .NET's `Random` with a seed from the clock, a subclass of Java's `Random` | Open; not attempted | `TestDotnetCopiesRenewARandomWithAClockSeed`, `TestJavaCopiesRenewASubclassOfRandom` |
+| .NET's `Random` with a seed from the clock, a subclass of Java's `Random`, the value that `nextGaussian` has cached | Open; not attempted | `TestDotnetCopiesRenewARandomWithAClockSeed`, `TestJavaCopiesRenewASubclassOfRandom`, `TestJavaCopiesDropACachedGaussian` |
 | A native draw after 1,024 others | Open. The limit bounds the time that tracing adds, and refusing at it would hit any program that makes many UUIDs. | `TestDeployFindsANativeGeneratorAfterManyDraws` |
 
 Refusing .NET's 32-byte read of `/dev/urandom` was considered, but its thread pool is expected to create such generators in every
-application. A check that a `SplittableRandom` has padding after its header failed on Java 17.
+application. A check that a `SplittableRandom` has padding after its header failed on Java 17. The first search for `ThreadLocalRandom`'s
+offsets expected two adjacent ints after the seed, and chose another field on Java 25; it now takes the first three offsets.
 
 **Why a short seed stays open.** `HMAC(secret, counter)` with 32 random bytes is a generator of codes. It is also a signer of
 numbered messages, whose key initialization may have registered elsewhere. The code, the draws and the memory are the same, so renewal
@@ -26,5 +27,10 @@ breaks the second program, and a refusal hits every session secret: 13 of 24 ord
 [refusing-random-state.md](refusing-random-state.md). The deploy lists the call site.
 
 The tester's cases were rerun: three are renewed, the worker's pool is refused, and the short seed still repeats.
+
+**False alarms.** Eleven applications were deployed before and after these changes and those to seeds and preloads: Express with sessions, Fastify,
+pino with a transport, Mongoose, AWS SDK 3, Piscina, OpenTelemetry as a preload, NumPy, Faker, Sentry, and Jinja with PyJWT and cryptography.
+None was refused, and the four in Python initialized once. Three had a listed call site before and four after, because the preload's draws are now seen.
+`test/corpus` has the same five accepted call sites.
 
 **Cost.** A Java function with a `Random` in its heap initializes twice in a deploy. A deploy reads each library's static data once more.

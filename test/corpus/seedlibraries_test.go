@@ -63,3 +63,8 @@ func TestJavaCopiesRenewASubclassOfRandom(t *testing.T) {
 	t.Parallel()
 	expectRepeatedDraw(t, "a subclass of Java's Random repeats in every copy", java.newFunction(t, "subclass").takeSnapshot())
 }
+
+func TestJavaCopiesDropACachedGaussian(t *testing.T) {
+	t.Parallel()
+	expectRepeatedDraw(t, "the value that Java's nextGaussian has cached repeats in every copy", java.newFunction(t, "gaussian").takeSnapshot())
+}

@@ -2,6 +2,7 @@ package entropy
 
 import (
 	"encoding/binary"
+	"io"
 	"maps"
 	"math"
 	"math/bits"
@@ -83,15 +84,7 @@ func locateThreadLocalRandom(vm *hotSpot) (renewed []Span, isRenewed bool) {
 	if vm.classes[threadLocalRandom] == 0 {
 		return nil, true
 	}
-	// The static fields SEED, PROBE and SECONDARY hold the offsets of a long and of two adjacent ints in a Thread.
-	var seedOffset uint64
-	statics, threadBytes := vm.getMirror(threadLocalRandom)+vm.getInstanceBytes("java/lang/Class"), vm.getInstanceBytes("java/lang/Thread")
-	for address := statics; address < statics+maxStaticFieldBytes && seedOffset == 0; address += 8 {
-		seed, probe, secondary := readWord(vm.memory, address), readWord(vm.memory, address+8), readWord(vm.memory, address+16)
-		if seed%8 == 0 && seed < probe && probe+4 == secondary && secondary < threadBytes {
-			seedOffset = seed
-		}
-	}
+	seedOffset := findThreadSeedOffset(vm.memory, vm.getMirror(threadLocalRandom)+vm.getInstanceBytes("java/lang/Class"), vm.getInstanceBytes("java/lang/Thread"))
 	for _, seeder := range vm.listStaticReferences(threadLocalRandom, javaAtomicLong) {
 		renewed = append(renewed, Span{seeder + atomicLongValueOffset, 8})
 	}
@@ -112,4 +105,16 @@ func locateThreadLocalRandom(vm *hotSpot) (renewed []Span, isRenewed bool) {
 		}
 	}
 	return renewed, len(renewed) > 1
+}
+
+// findThreadSeedOffset returns ThreadLocalRandom.SEED, or 0. That static field, PROBE and SECONDARY hold the offsets
+// of a long and of two ints in a Thread. Only references and large constants precede them.
+func findThreadSeedOffset(memory io.ReaderAt, statics, threadBytes uint64) uint64 {
+	for address := statics; address < statics+maxStaticFieldBytes; address += 8 {
+		seed, probe, secondary := readWord(memory, address), readWord(memory, address+8), readWord(memory, address+16)
+		if seed%8 == 0 && min(seed, probe, secondary) >= firstFieldOffset && max(seed, probe, secondary) < threadBytes {
+			return seed
+		}
+	}
+	return 0
 }

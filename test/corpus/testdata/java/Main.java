@@ -117,6 +117,12 @@ public final class Main {
     return step -> generator.nextInt() ^ splittable.nextInt();
   }
 
+  /** The call during initialization leaves the second value of a pair. */
+  static Handler newGaussian() {
+    var generator = new Random();
+    return step -> generator.nextGaussian();
+  }
+
   static Handler newSubclass() {
     var generator = new Random() {};
     return step -> generator.nextLong();
@@ -142,6 +148,7 @@ public final class Main {
           case "faults" -> newFaults();
           case "random" -> newRandom();
           case "constant_seeds" -> newConstantSeeds();
+          case "gaussian" -> newGaussian();
           case "subclass" -> newSubclass();
           case "key_derivation" -> newKeyDerivation();
           case "heap_limit" -> step -> Runtime.getRuntime().maxMemory();
