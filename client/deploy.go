@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/clock"
@@ -42,8 +44,9 @@ func (c *Client) Deploy(ctx context.Context, deployment Deployment) (version api
 	if err := errors.Join(api.ValidateFunctionName(deployment.Function), deployment.Normalize()); err != nil {
 		return version, err
 	}
+	uploadID := uuid.NewString() // A file may change between two tries.
 	return c.retryDeploy(ctx, func(tries *change, endpoint string) (api.Version, error) {
-		return c.deployOnce(ctx, tries, endpoint, deployment)
+		return c.deployOnce(ctx, tries, endpoint, uploadID, deployment)
 	})
 }
 
@@ -78,7 +81,7 @@ func (c *Client) retryDeploy(ctx context.Context, try func(tries *change, endpoi
 	}
 }
 
-func (c *Client) deployOnce(ctx context.Context, tries *change, endpoint string, deployment Deployment) (version api.Version, err error) {
+func (c *Client) deployOnce(ctx context.Context, tries *change, endpoint, uploadID string, deployment Deployment) (version api.Version, err error) {
 	body, bodyWriter := io.Pipe()
 	parts := multipart.NewWriter(bodyWriter)
 	writeResult := make(chan error, 1)
@@ -88,7 +91,7 @@ func (c *Client) deployOnce(ctx context.Context, tries *change, endpoint string,
 		writeResult <- err
 	}()
 
-	header := http.Header{"Content-Type": {parts.FormDataContentType()}}
+	header := http.Header{"Content-Type": {parts.FormDataContentType()}, api.HeaderUploadID: {uploadID}}
 	response, err := tries.send(ctx, http.MethodPost, endpoint, formatFunctionPath(deployment.Function)+"/versions", header, body)
 	if err == nil {
 		err = decodeResponse(response, &version)

@@ -17,6 +17,11 @@ ID carries the earliest time of its arrival, and the catalog refuses it if its s
 Refusing every delayed request would fail plain clients on any busy machine. Comparing times for every request would make their
 changes depend on the clocks all the time.
 
+A second tester (a model) found two faults in the fix. A deploy whose directory changed between two tries got a 400 although it had taken
+effect; the client now sends a random ID that stands for the bundle (`TestRepeatOfADeployGetsItsAnswerAfterThePackageHasChanged`). And
+changes that were sent one after another just after a pause got 409; for a small HTTP/1 request, the gateway now asks the kernel when it arrived.
+Using only that time let through a request that had arrived late in a pause, so any request from before a pause's end counts as delayed.
+
 **What remains.** A request that a proxy delays is indistinguishable from a new one, so that case still fails, as does a delay
 below 250 ms. A change ID prevents both.
 
@@ -24,4 +29,4 @@ below 250 ms. A change ID prevents both.
 `TestRequestsAfterAPauseMayHaveArrivedAtItsStart`, `TestChangeWithoutAnIDInAPausedGatewayUndoesNoLaterOne`. The case of the reused ID passes.
 
 **Cost.** A repeated deploy uploads its bundle again before it gets the saved answer. In the half second after a pause, the second of
-two changes without IDs can get a 409 although it was in order.
+two changes without IDs can get a 409 although it was in order, if it is large or sent over HTTP/2.

@@ -13,9 +13,17 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
+	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/store/change"
 	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// maxPromptBodyBytes fit the receive window of a socket that nobody reads.
+	maxPromptBodyBytes = 16 << 10
+	// maxClockTick is the resolution of the kernel's times at 100 Hz.
+	maxClockTick = 10 * time.Millisecond
 )
 
 // refusalCodes has the statuses that end a change. After any other, a repeat of the request may take effect.
@@ -36,7 +44,7 @@ func (g *Gateway) beginChange(_ http.ResponseWriter, r *http.Request) (any, erro
 func (g *Gateway) withChangeID(next problem.HandlerFunc) problem.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) (err error) {
 		var id uint64
-		arrival := g.pauses.getEarliestArrival(time.Now())
+		arrival, wasPaused := g.estimateArrival(r)
 		if text := r.Header.Get(api.HeaderChangeID); text != "" {
 			if id, err = strconv.ParseUint(text, 10, 64); err != nil || id == 0 {
 				return problem.New(http.StatusBadRequest, "%s is %.40q, expected a positive ID from POST /v1/changes", api.HeaderChangeID, text)
@@ -47,7 +55,7 @@ func (g *Gateway) withChangeID(next problem.HandlerFunc) problem.HandlerFunc {
 			return errors.New("this gateway holds no lease from the catalog; send the request again")
 		}
 		begun, err := g.resolveChange(r, &wire.Change{Id: id})
-		if err == nil && id == 0 && time.Since(arrival) > maxUnnoticedDelay {
+		if err == nil && id == 0 && (wasPaused || time.Since(arrival) > maxUnnoticedDelay) {
 			// The client may have given up and made another change, whose ID is lower. Only this case compares clocks.
 			begun, err = g.resolveChange(r, &wire.Change{ArrivalUnixNs: g.Clock.Now().Add(-time.Since(arrival)).UnixNano()})
 		}
@@ -66,6 +74,19 @@ func (g *Gateway) withChangeID(next problem.HandlerFunc) problem.HandlerFunc {
 		}
 		return err
 	}
+}
+
+// estimateArrival returns the earliest time at which r may have reached the machine, and whether it may have waited through a pause.
+func (g *Gateway) estimateArrival(r *http.Request) (arrival time.Time, wasPaused bool) {
+	now := time.Now()
+	arrival = g.pauses.getEarliestArrival(now)
+	if r.ProtoMajor == 1 && r.ContentLength >= 0 && r.ContentLength <= maxPromptBodyBytes {
+		// Nothing else is on this connection, so the kernel knows when the request arrived.
+		if age, isKnown := httplimit.GetReceiveAge(r.Context()); isKnown {
+			return now.Add(-age - maxClockTick), now.Add(-age).Before(g.pauses.getPauseEnd())
+		}
+	}
+	return arrival, arrival.Before(now)
 }
 
 // saveRefusal returns cause once no other try of the change can contradict it.

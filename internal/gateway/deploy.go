@@ -36,9 +36,13 @@ func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	hasher := newRequestHasher(spec)
+	uploadID := r.Header.Get(api.HeaderUploadID)
+	hasher := newRequestHasher([]any{spec, uploadID})
 	bundle, err := g.spools.create(w.Header(), func(file io.Writer) error {
-		_, err := io.Copy(io.MultiWriter(file, hasher), bundlePart{source})
+		if uploadID == "" {
+			file = io.MultiWriter(file, hasher)
+		}
+		_, err := io.Copy(file, bundlePart{source})
 		return err
 	})
 	if err != nil {

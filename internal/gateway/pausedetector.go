@@ -46,3 +46,9 @@ func (d *pauseDetector) getEarliestArrival(now time.Time) time.Time {
 	}
 	return now
 }
+
+func (d *pauseDetector) getPauseEnd() time.Time {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.pauseEnd
+}

@@ -33,11 +33,15 @@ func (s Shedder) GetAccount(path string, getHeader func(string) string) httplimi
 			account.Name, _, _ = strings.Cut(rest, "/")
 		}
 	}
+	tokenClass := httplimit.ClassAdministration
+	if strings.HasPrefix(path, api.URLPathPrefix) || strings.Contains(path, account.Name+"/invocations") {
+		tokenClass = httplimit.ClassToken
+	}
 	switch grant, _ := s.tokens.GetAuthorizationGrant(getHeader("authorization")); { // The handler reports the error.
 	case grant.GetTokenID() != 0:
-		account = httplimit.Account{Class: httplimit.ClassToken, Name: "token " + strconv.FormatUint(grant.GetTokenID(), 10)}
+		account = httplimit.Account{Class: tokenClass, Name: "token " + strconv.FormatUint(grant.GetTokenID(), 10)}
 	case grant.IsValid():
-		account.Class = httplimit.ClassToken
+		account.Class = tokenClass
 	case strings.HasPrefix(path, lambdaPathPrefix):
 		account.Class = httplimit.ClassSigned
 	case path == "/healthz" || path == "/metrics":

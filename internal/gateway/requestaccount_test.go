@@ -21,6 +21,7 @@ func TestOnlyAValidTokenGivesTheClassOfTokens(t *testing.T) {
 	}{
 		{"/v1/functions/f/invocations?wait=1s", "Bearer secret", httplimit.Account{Class: httplimit.ClassToken, Name: "f"}},
 		{"/v1/functions/f/invocations", "Bearer guess", httplimit.Account{Name: "f"}},
+		{"/v1/functions/f/rollback", "Bearer secret", httplimit.Account{Class: httplimit.ClassAdministration, Name: "f"}},
 		{"/fn/shop?a=/", "", httplimit.Account{Name: "shop"}},
 		{"/2015-03-31/functions/f/invocations", "AWS4-HMAC-SHA256", httplimit.Account{Class: httplimit.ClassSigned, Name: "f"}},
 		{"/metrics?a", "", httplimit.Account{Class: httplimit.ClassMonitoring, Name: "/metrics"}},

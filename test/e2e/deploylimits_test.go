@@ -1,15 +1,20 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -53,4 +58,30 @@ func TestChangesStayWithinTheirLimitsAndTheirIDs(t *testing.T) {
 
 	restored := decodeJSON[api.Version](t, runCommand(t, cluster.newCommand(t, "rollback", "shop", "--json")))
 	require.Equal(t, []any{current.Version, current.Config}, []any{restored.Version, restored.Config})
+}
+
+// changingTransport loses the response to the first deploy, and then changes a file of the package.
+type changingTransport struct {
+	path       string
+	hasChanged bool
+}
+
+func (c *changingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err != nil || c.hasChanged || response.StatusCode != http.StatusCreated || !strings.HasSuffix(request.URL.Path, "/versions") {
+		return response, err
+	}
+	c.hasChanged = true
+	return nil, errors.Join(io.ErrUnexpectedEOF, response.Body.Close(), os.WriteFile(c.path, []byte("retrying"), 0o644))
+}
+
+func TestRepeatOfADeployGetsItsAnswerAfterThePackageHasChanged(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	deployment, config := newPythonDeployment(t, "shop", constantSource), cluster.ClientConfig()
+	config.HTTPClient = &http.Client{Transport: &changingTransport{path: filepath.Join(deployment.Path, "deploy.log")}}
+	lossy, err := client.New(config)
+	require.NoError(t, err)
+	version, err := lossy.Deploy(newContext(t), deployment)
+	require.NoError(t, err)
+	require.Equal(t, []string{version.Version}, cluster.listVersionIDs(t, "shop"))
 }

@@ -110,6 +110,14 @@ func TestChangeWithoutAnIDInAPausedGatewayUndoesNoLaterOne(t *testing.T) {
 	versions, err := other.ListVersions(newContext(t), "shop")
 	require.NoError(t, err)
 	require.EqualValues(t, 2, versions[0].Config.MaxConcurrency)
+
+	require.NoError(t, cluster.Pause(t.Context(), name))
+	time.Sleep(500 * time.Millisecond)
+	require.NoError(t, cluster.Resume(t.Context(), name))
+	for limit := range 3 { // These were sent after the pause, each after the answer to the one before.
+		response, body := cluster.sendRequest(t, http.MethodPatch, "/v1/functions/shop", nil, fmt.Sprintf(`{"config": {"max_concurrency": %d}}`, limit))
+		require.Equal(t, http.StatusCreated, response.StatusCode, body)
+	}
 }
 
 func TestDeployWaitsForTheFirstHost(t *testing.T) {

@@ -32,13 +32,18 @@ const (
 // Limits are a node's totals.
 type Limits struct {
 	RequestBytes, BufferBytes int64
-	ConnectionCount           int
+	// StalledBytes bounds the requests that wait for their client, without their responses.
+	StalledBytes    int64
+	ConnectionCount int
 }
 
 // ComputeLimits leaves half of the file descriptors, and over half of the memory, to the node's other work.
 func ComputeLimits(memoryBytes int64, descriptorCount uint64) Limits {
 	requestBytes := min(max(memoryBytes/memoryDivisor, minRequestBytes), maxRequestBytes)
-	return Limits{RequestBytes: requestBytes, BufferBytes: requestBytes / 2, ConnectionCount: int(min(uint64(requestBytes/connectionBytes), descriptorCount/2))}
+	return Limits{
+		RequestBytes: requestBytes, BufferBytes: requestBytes / 2, StalledBytes: min(requestBytes/4, maxStalledBytes),
+		ConnectionCount: int(min(uint64(requestBytes/connectionBytes), descriptorCount/2)),
+	}
 }
 
 // Limiter is safe for concurrent use.

@@ -25,16 +25,20 @@ var ErrNoMemory = errors.New("this node holds as many such requests as its memor
 // Class is what a request's headers prove about its sender.
 type Class int
 
-// The classes. All but ClassToken are open to anybody.
+// The classes. Those for which hasToken is false are open to anybody.
 const (
 	ClassAnonymous Class = iota
 	ClassToken
+	// ClassAdministration has the requests with a token that are not about an invocation, so a function whose callers pile up can still be changed.
+	ClassAdministration
 	// ClassSigned has requests whose signature can be checked only with their body.
 	ClassSigned
 	// ClassMonitoring keeps a load balancer's health checks apart from the public.
 	ClassMonitoring
 	classCount
 )
+
+func (c Class) hasToken() bool { return c == ClassToken || c == ClassAdministration }
 
 // Account is what a request is charged to.
 type Account struct {
@@ -49,8 +53,9 @@ type Lease struct {
 	conn    *Conn
 	// start is the uptime at admission.
 	start int64
-	// byteCount is the charge. It includes connBytes, which is no memory but the share of the connections that the request occupies.
-	byteCount, connBytes int64
+	// byteCount is the charge. memoryBytes is the part that Admit and Reserve have counted for memory. The rest is a response in
+	// transit, and the share of the connections that the request occupies.
+	byteCount, memoryBytes int64
 	// writer is nil until the handler runs.
 	writer atomic.Pointer[trackedWriter]
 	reads  transfer
@@ -63,17 +68,18 @@ func GetFieldBytes(name, value string) int64 { return int64(fieldBytes + len(nam
 // Admit returns nil if a request on conn, which may be nil, does not fit. headerBytes is the sum of GetFieldBytes.
 func (l *Limiter) Admit(account Account, conn *Conn, headerBytes int64) *Lease {
 	lease := &Lease{limiter: l, account: account, conn: conn, start: getUptime()}
-	byteCount := requestBytes + headerBytes
+	lease.memoryBytes = requestBytes + headerBytes
+	byteCount := lease.memoryBytes
 	if conn != nil && conn.requestCount.Load() == 0 {
-		lease.connBytes = max(l.limits.RequestBytes/int64(l.limits.ConnectionCount)-byteCount, 0)
+		byteCount = max(byteCount, l.limits.RequestBytes/int64(l.limits.ConnectionCount))
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !lease.tryGrowLocked(byteCount + lease.connBytes) {
+	if !lease.tryGrowLocked(byteCount) {
 		return nil
 	}
 	l.leases[lease] = struct{}{}
-	conn.beginRequest(account.Class == ClassToken)
+	conn.beginRequest(account.Class.hasToken())
 	return lease
 }
 
@@ -128,6 +134,9 @@ func Reserve(ctx context.Context, byteCount int64) error {
 	for deadline := time.Now().Add(reserveTimeout); isLimited; {
 		e.limiter.mu.Lock()
 		fits := e.tryGrowLocked(byteCount)
+		if fits {
+			e.memoryBytes += byteCount
+		}
 		e.limiter.mu.Unlock()
 		if fits {
 			break

@@ -3,6 +3,7 @@ package httplimit
 import (
 	"cmp"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -60,11 +61,15 @@ type stall struct {
 func (l *Limiter) abortStalledRequests() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	maxChargedBytes, cutoff := l.limits.RequestBytes/4, getUptime()-int64(stallTime)
+	// A slow reader of a large response is aborted only if its memory is needed.
+	maxChargedBytes, cutoff := int64(math.MaxInt64), getUptime()-int64(stallTime)
+	if l.hasRefused || l.heldBytes > l.limits.RequestBytes*2/3 {
+		maxChargedBytes = l.limits.RequestBytes / 4
+	}
 	if l.hasRefused {
 		cutoff, l.hasRefused = getUptime()-int64(sweepInterval), false
 	}
-	if l.heldBytes <= min(maxChargedBytes, maxStalledBytes) {
+	if l.heldBytes <= min(maxChargedBytes, l.limits.StalledBytes) {
 		return
 	}
 	var stalls []stall
@@ -75,12 +80,12 @@ func (l *Limiter) abortStalledRequests() {
 		}
 	}
 	slices.SortFunc(stalls, func(a, b stall) int {
-		return cmp.Or(compareTrust(b.account.Class == ClassToken, a.account.Class == ClassToken), cmp.Compare(b.waitStart, a.waitStart))
+		return cmp.Or(compareTrust(b.account.Class.hasToken(), a.account.Class.hasToken()), cmp.Compare(b.waitStart, a.waitStart))
 	})
 	var chargedBytes, memoryBytes int64
 	for _, s := range stalls {
-		chargedBytes, memoryBytes = chargedBytes+s.byteCount, memoryBytes+s.byteCount-s.connBytes
-		if chargedBytes <= maxChargedBytes && memoryBytes <= maxStalledBytes {
+		chargedBytes, memoryBytes = chargedBytes+s.byteCount, memoryBytes+s.memoryBytes
+		if chargedBytes <= maxChargedBytes && memoryBytes <= l.limits.StalledBytes {
 			continue
 		}
 		// These fail only on a closed connection.

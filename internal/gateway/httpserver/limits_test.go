@@ -19,7 +19,7 @@ import (
 	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 )
 
-var smallLimits = httplimit.Limits{RequestBytes: 4 << 20, BufferBytes: 4 << 20, ConnectionCount: 64}
+var smallLimits = httplimit.Limits{RequestBytes: 4 << 20, BufferBytes: 4 << 20, StalledBytes: 1 << 20, ConnectionCount: 64}
 
 func allowManyStreams(server *http.Server) { server.HTTP2.MaxConcurrentStreams = 100_000 }
 
@@ -121,6 +121,21 @@ func TestRequestsThatWaitForTheirClientAreAbortedAndThoseWithATokenLast(t *testi
 	}
 }
 
+func TestSlowReaderOfALargeResponseStaysWhileItsMemoryIsNotNeeded(t *testing.T) {
+	limits := httplimit.ComputeLimits(64<<30, 1<<20)
+	server := startLimitedServer(t, false, limits, func(w http.ResponseWriter, r *http.Request) {
+		httplimit.Charge(r.Context(), 2*limits.StalledBytes)
+		_, _ = w.Write(make([]byte, 1<<20))
+	})
+	response, err := newClient(server, 5000).Get(server.URL)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	time.Sleep(time.Second) // several times what makes a request stalled
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Len(t, body, 1<<20)
+}
+
 func TestIdleConnectionsMakeRoomAndBusyOnesStay(t *testing.T) {
 	started, release := make(chan struct{}), make(chan struct{})
 	server := startLimitedServer(t, false, smallLimits, func(_ http.ResponseWriter, r *http.Request) {
@@ -165,7 +180,7 @@ func TestConnectionsWithLargeBuffersAreClosed(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			server := startLimitedServer(t, false, httplimit.Limits{RequestBytes: 1 << 30, BufferBytes: 4 << 20, ConnectionCount: 1000}, waitForCancellation)
+			server := startLimitedServer(t, false, httplimit.Limits{RequestBytes: 1 << 30, BufferBytes: 4 << 20, StalledBytes: 1 << 30, ConnectionCount: 1000}, waitForCancellation)
 			var sockets []net.Conn
 			for range connectionCount {
 				sockets = append(sockets, dial(t, server))
