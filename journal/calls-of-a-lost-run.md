@@ -7,9 +7,12 @@ charged under a second ID.
 
 **Cause.** Only a run that reports a failure adds its IDs to the record, so the lost run's call looked like one that was never made.
 
-**Fix.** A rerun marks its round in that list. In later rounds, a call takes a marked round's ID unless that is known to have failed, or its own round's ID is known.
+**Fix.** A rerun marks its round in that list. All later rounds continue that round's sequence of IDs, from the first that no shard knows.
 The mark counts only from the next round, because a rerun must derive the IDs that the run before it did.
 
-**Tests.** `TestRetryKeepsTheIDOfAnExpiredCallOfALostRun`, `TestRerunOfARetryKeepsTheIDsOfItsRound`. The tester's case now charges 0 of 4 twice.
+A first fix chose the round for each call. An independent tester (a model) of it got three charges for two calls, with nothing expired: the rounds were mixed,
+and the next one read past a success. The property test then drew a lost run and expiry only apart; it now draws them together.
 
-**Cost.** Two more reads for each call of such a retry. A call whose failure has expired runs again under the ID that failed.
+**Tests.** `TestCalleeSucceedsOncePerNeededCall`, `TestRetryKeepsTheIDOfAnExpiredCallOfALostRun`, `TestRerunOfARetryKeepsTheIDsOfItsRound`. The tester's case now charges 0 of 4 twice.
+
+**Cost.** In such a retry, a call whose failure has expired runs again under the ID that failed, and a rerun repeats a call that has failed.

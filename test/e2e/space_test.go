@@ -144,6 +144,7 @@ func TestTwoSmallDisksRefuseNewWorkUntilResultsExpire(t *testing.T) {
 	const remainingBytes = (12 + 2) * resultBytes
 	require.Eventually(t, func() bool { return c.countTableBytes(smallDiskStore) < remainingBytes }, waitTimeout, pollInterval)
 	require.Greater(t, c.maxTableBytes.Load(), int64(2*remainingBytes))
+	require.Eventually(t, func() bool { return c.freeBytes.Load()-c.minFreeBytes.Load() > c.maxTableBytes.Load()/2 }, waitTimeout, pollInterval)
 	c.invoke(t, "padding", "", event)
 }
 

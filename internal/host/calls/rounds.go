@@ -86,56 +86,37 @@ func (u *usedIDs) findIndexes(prefix string) (indexes map[int]bool, maxIndex int
 func (s *series) findID(index int, round uint32, used *usedIDs, readOutcome func(id string) (outcome, error)) (string, error) {
 	s.earlierMu.Lock()
 	defer s.earlierMu.Unlock()
-	if s.earlierIDs == nil {
-		reusedIDs, err := s.listReusedIDs(round, used, readOutcome)
+	if s.plan == nil {
+		plan, err := s.planIDs(round, used, readOutcome)
 		if err != nil {
 			return "", err
 		}
-		s.earlierIDs = reusedIDs
+		s.plan = plan
 	}
-	if index < len(s.earlierIDs) {
-		return s.earlierIDs[index], nil
+	if index < len(s.plan.reusedIDs) {
+		return s.plan.reusedIDs[index], nil
 	}
-	id, isChosen := s.laterIDs[index]
-	if !isChosen {
-		var err error
-		if id, err = s.chooseLaterID(index, round, used, readOutcome); err != nil {
-			return "", err
-		}
-		s.laterIDs[index] = id
-	}
-	return id, nil
+	return formatID(s.plan.nextPrefix, s.plan.nextIndex+index-len(s.plan.reusedIDs)), nil
 }
 
-// chooseLaterID returns the ID of this round, unless a run that reported no IDs may have made the call, whose result has expired.
-func (s *series) chooseLaterID(index int, round uint32, used *usedIDs, readOutcome func(id string) (outcome, error)) (string, error) {
-	ownID := formatID(s.formatPrefix(round), index)
-	for earlierRound := range round {
-		id := formatID(s.formatPrefix(earlierRound), index)
-		if !used.has(formatLostRunMark(earlierRound)) || slices.Contains(s.earlierIDs, id) {
-			continue
-		}
-		if found, err := readOutcome(ownID); err != nil || found != outcomeUnknown {
-			return ownID, err
-		}
-		if found, err := readOutcome(id); err != nil || found != outcomeFailed {
-			return id, err
-		}
-	}
-	return ownID, nil
+// idPlan holds the IDs of a series in one run: reusedIDs, and then those of nextPrefix from nextIndex on.
+type idPlan struct {
+	reusedIDs  []string
+	nextPrefix string
+	nextIndex  int
 }
 
 // formatLostRunMark returns the entry of usedIDs that shows that a round may have had a run which did not report.
 func formatLostRunMark(round uint32) string { return fmt.Sprint("lost-", round) }
 
-// listReusedIDs reads the IDs of each earlier round, from the first that it did not reuse itself, until one is unknown
-// to the shards and none of used is left.
-func (s *series) listReusedIDs(roundCount uint32, used *usedIDs, readOutcome func(id string) (outcome, error)) ([]string, error) {
-	reusedIDs := []string{}
+// planIDs reads the IDs of each earlier round, from the first that it did not reuse itself, until one is unknown
+// to the shards and none of used is left. A lost run may have made further calls whose results have expired, so
+// all rounds after its own continue that one's IDs.
+func (s *series) planIDs(roundCount uint32, used *usedIDs, readOutcome func(id string) (outcome, error)) (*idPlan, error) {
+	var reusedIDs []string
 	for round := range roundCount {
-		prefix := s.formatPrefix(round)
-		isUsed, maxUsedIndex := used.findIndexes(prefix)
-		for index := len(reusedIDs); ; index++ {
+		prefix, index := s.formatPrefix(round), len(reusedIDs)
+		for isUsed, maxUsedIndex := used.findIndexes(prefix); ; index++ {
 			id := formatID(prefix, index)
 			found, err := readOutcome(id)
 			if err != nil {
@@ -148,8 +129,11 @@ func (s *series) listReusedIDs(roundCount uint32, used *usedIDs, readOutcome fun
 				break
 			}
 		}
+		if used.has(formatLostRunMark(round)) {
+			return &idPlan{reusedIDs, prefix, index}, nil
+		}
 	}
-	return reusedIDs, nil
+	return &idPlan{reusedIDs, s.formatPrefix(roundCount), len(reusedIDs)}, nil
 }
 
 // formatPrefix and formatID are part of the stored state: a caller that runs again after an upgrade must derive the same IDs.

@@ -26,11 +26,9 @@ type series struct {
 	// open is the unanswered call, or nil.
 	open *openCall
 
-	// earlierMu guards earlierIDs, which is nil until the earlier rounds have been read.
-	earlierMu  sync.Mutex
-	earlierIDs []string
-	// laterIDs holds the IDs of the indexes after those. earlierMu guards it too.
-	laterIDs map[int]string
+	// earlierMu guards plan, which is nil until the earlier rounds have been read.
+	earlierMu sync.Mutex
+	plan      *idPlan
 }
 
 type openCall struct {
@@ -50,7 +48,7 @@ type try struct {
 }
 
 func newSeries(key fingerprint) *series {
-	return &series{fingerprint: key, indexes: map[string]int{}, laterIDs: map[int]string{}}
+	return &series{fingerprint: key, indexes: map[string]int{}}
 }
 
 // beginTry waits while another call is unanswered, because its client may have given up without the host having

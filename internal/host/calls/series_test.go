@@ -15,12 +15,11 @@ func TestCalleeSucceedsOncePerNeededCall(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		neededCount, outcomes, saved := rapid.IntRange(1, 4).Draw(t, "needed count"), map[string]outcome{}, map[string]outcome{}
 		readOutcome := func(id string) (outcome, error) { return max(saved[id], outcomeUnknown), nil }
-		choices := []string{"", "refusal", "lost answer", "SDK retry", "callee fails", "handler fails"}
-		// A run that its host loses reports no IDs, so it depends on the saved results.
-		choices = append(choices, rapid.SampledFrom([]string{"host dies", "handler fails and results expire"}).Draw(t, "worst fault"))
+		choices := []string{"", "refusal", "lost answer", "SDK retry", "callee fails", "handler fails", "host dies", "handler fails and results expire"}
 		faults := rapid.SliceOf(rapid.SampledFrom(choices)).Draw(t, "faults")
 		var round uint32
 		var recordedIDs []string
+		hasLostRun := false
 		run, used, received := newSeries(fingerprint{}), newUsedIDs(nil), map[string]bool{}
 		for callCount := 0; len(received) < neededCount; {
 			fault := ""
@@ -59,6 +58,9 @@ func TestCalleeSucceedsOncePerNeededCall(t *testing.T) {
 				fallthrough
 			case "host dies":
 				run, used, received = newSeries(fingerprint{}), newUsedIDs(recordedIDs), map[string]bool{}
+				if hasLostRun = hasLostRun || fault == "host dies"; hasLostRun {
+					used.add(formatLostRunMark(round))
+				}
 			}
 			callCount++
 		}
