@@ -19,9 +19,10 @@ with their own charges, so it is charged without a check. A stall time of 1 s an
 add 733 MiB; 250 ms and 32 KiB give 390 MiB. The first version deadlocked when it closed an idle connection. The tester's case
 passed with that deadlock, because the node stayed up; the unit test caught it.
 
-A second tester (a model) found two faults in the fix. Callers that waited for a hanging function filled its account, so its rollback got
-503; administration now has a class of its own. And 40 slow readers of large results were cut off by an idle gateway; responses now
-count against the stalled requests only while memory is short (`TestSlowReaderOfALargeResponseStaysWhileItsMemoryIsNotNeeded`).
+A second tester (a model) found a fault in the fix. Callers that waited for a hanging function filled its account, so its rollback got
+503; administration now has a class of its own. Responses also counted against the stalled requests on an idle gateway, and now do so only
+while memory is short (`TestSlowReaderOfALargeResponseStaysWhileItsMemoryIsNotNeeded`). Slow readers of large function URL responses are
+still cut off by the older budget for loaded results.
 
 **Tests.** `TestRequestsWithoutATokenLeaveRoomForOthers`, `TestRequestsThatWaitForTheirClientAreAbortedAndThoseWithATokenLast`,
 `TestIdleConnectionsMakeRoomAndBusyOnesStay`, `TestConnectionsWithLargeBuffersAreClosed`, `TestReadsOfFailedEventsWaitForMemory`,
