@@ -15,6 +15,9 @@ In a script, the preload watches the sockets for the first poll. It reports the 
 reply arrives, which is in a copy. A provided Node.js, or Python with `random` loaded, that reaches its snapshot without this
 report fails the deploy, and so does a wrapper that puts another preload first.
 
+The first version synchronized the ES module exports again when tracking ended. A second tester showed that this also published the
+function's own patches of built-in modules, so that call is gone (`TestNodeSnapshotLeavesNamedImportsUnchanged`).
+
 **Tests.** `TestNodeCopiesRenewWhatPreloadsUsed`, `TestPythonCopiesRenewWhatSitecustomizeCreated`,
 `TestProvidedScriptsRenewTheirGenerators` and `TestDeployRefusesAScriptThatBypassesThePreload`. The tester's three cases were rerun and pass.
 

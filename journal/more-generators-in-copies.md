@@ -15,6 +15,7 @@ Go, a worker's pool and a short seed. **Cause:** no tracker knew these generator
 | A pool in a Node.js worker | Refused: a worker may resume anywhere, so no callback could renew it in time. | `TestDeployRefusesAPoolInALiveNodeWorker` |
 | A function's own generator with a short seed | Open | `TestCopiesRenewAGeneratorThatLooksLikeAKey` |
 | .NET's `Random` with a seed from the clock, a subclass of Java's `Random`, the value that `nextGaussian` has cached | Open; not attempted | `TestDotnetCopiesRenewARandomWithAClockSeed`, `TestJavaCopiesRenewASubclassOfRandom`, `TestJavaCopiesDropACachedGaussian` |
+| A used `NewPCG` elsewhere whose other seed word is large | Open: nothing shows that its memory is still in use. | `TestGoCopiesRenewAUsedPCGOutsideAPackageVariable` |
 | A native draw after 1,024 others | Open. The limit bounds the time that tracing adds, and refusing at it would hit any program that makes many UUIDs. | `TestDeployFindsANativeGeneratorAfterManyDraws` |
 
 Refusing .NET's 32-byte read of `/dev/urandom` was considered, but its thread pool is expected to create such generators in every

@@ -22,9 +22,14 @@ a draw used to fail the deploy, and is now renewed.
 **An attempt that failed.** Ruby's generators are found by their `next` and `left` fields. Without the check of the seed, a
 word that points to itself and is followed by 1 matched too, and a copy aborted. The state must now also look random.
 
+**A second tester's finds.** Both initializations had the same process ID, so `seed(os.getpid())` passed for constant; the second has another now.
+With `time + index`, most seeds occurred in both, so Python's and Go's generators are compared by call site. The others have no
+call site, and that case stays open (`TestCopiesRenewNumpyGeneratorsWithOverlappingSeeds`). A literal argument in
+Python now needs no second initialization, and the deploy's output says when there was one.
+
 **Tests.** `TestCopiesRenewSeedsOfUnknownOrigin`, `TestDeployInitializesTwiceOnlyForASeedThatMayBeConstant`,
 `TestCopiesRenewNumpyGeneratorsOfEveryVariableSeed`, `TestCopiesKeepNumpyStatesThatWereAssignedFromConstantSeeds` and
 `TestLibrariesDrawUniqueValues/ruby`. The testers' cases were rerun and pass, Ruby 3.3 from conda-forge included.
 
-**Cost.** A function that keeps a generator with a constant seed initializes twice in a deploy, with its side effects, and waits up
+**Cost.** A function that keeps a generator with any other constant seed initializes twice in a deploy, with its side effects, and waits up
 to a second between. A seed that is equal twice, such as the date, still counts as constant. Snapshots have the same format.

@@ -68,3 +68,14 @@ func TestJavaCopiesDropACachedGaussian(t *testing.T) {
 	t.Parallel()
 	expectRepeatedDraw(t, "the value that Java's nextGaussian has cached repeats in every copy", java.newFunction(t, "gaussian").takeSnapshot())
 }
+
+func TestCopiesRenewNumpyGeneratorsWithOverlappingSeeds(t *testing.T) {
+	t.Parallel()
+	restore := pythonLibraries.newInlineFunction(t, ".py", `
+import time
+from numpy import random
+first_seed = int(time.time()) - 100_000
+generators = [random.RandomState(first_seed + index) for index in range(1000)]
+def handler(event, context): return generators[0].random()`).takeSnapshot()
+	expectRepeatedDraw(t, "a seed that another generator had in the first initialization counts as constant", restore)
+}

@@ -47,9 +47,10 @@ libc.srand(int.from_bytes(os.urandom(4), "little"))
 random.seed(str(datetime.datetime.now()))
 generators = {
     "text of the time": random, "digest": random.Random(hashlib.sha256(os.urandom(8)).digest()), "draw": random.Random(random.random()),
+    "process ID": random.Random(os.getpid()), **{f"index {index}": random.Random(int(time.time()) % 100_000 + index) for index in range(16)},
     "part of the seconds": random.Random(int(time.time()) % 100_000),
 }
-constant = random.Random(42)
+constant = random.Random(int("42"))
 def handler(event, context):
     assert constant.random() == random.Random(42).random()
     return {"rand": [libc.rand(), libc.rand()], **{name: generator.random() for name, generator in generators.items()}}`), fewCopyCount)
@@ -58,7 +59,7 @@ def handler(event, context):
 
 func TestDeployInitializesTwiceOnlyForASeedThatMayBeConstant(t *testing.T) {
 	t.Parallel()
-	for seed, expectedCount := range map[string]int32{"": 1, "time.time()": 1, "42": 2} {
+	for seed, expectedCount := range map[string]int32{"": 1, "time.time()": 1, "42": 1, "int('42')": 2} {
 		var initializationCount atomic.Int32
 		server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { initializationCount.Add(1) }))
 		t.Cleanup(server.Close)
@@ -131,6 +132,15 @@ def handler(event, context): pass`).listEntropyCallSites()
 	knownfailure.Expect(t, "native draws after the first thousand are not seen", func(t require.TestingT) {
 		require.Contains(t, strings.Join(callSites, "\n"), "the seed of a generator")
 	})
+}
+
+func TestNodeSnapshotLeavesNamedImportsUnchanged(t *testing.T) {
+	t.Parallel()
+	restore := node.newInlineFunction(t, ".mjs", `
+import fs, { existsSync } from "node:fs";
+fs.existsSync = (path) => existsSync(path);
+export const handler = async () => fs.existsSync("/tmp");`).takeSnapshot()
+	require.Equal(t, "true", restore().call("0"))
 }
 
 func newPreloadedFunction(t *testing.T) *function {
@@ -233,4 +243,9 @@ parentPort.on("message", () => {}).postMessage(0);`)
 func TestGoDeployRefusesAClockSeededPCGThatMayBeFreed(t *testing.T) {
 	t.Parallel()
 	require.Contains(t, strings.Join(golang.newFunction(t, "unused_pcg").listEntropyCallSites(), "\n"), "NewPCG: a generator that was seeded with the time")
+}
+
+func TestGoCopiesRenewAUsedPCGOutsideAPackageVariable(t *testing.T) {
+	t.Parallel()
+	expectRepeatedDraw(t, "a used PCG outside a package variable can repeat in every copy", golang.newFunction(t, "used_pcg").takeSnapshot())
 }

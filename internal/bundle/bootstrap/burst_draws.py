@@ -14,7 +14,7 @@ import time
 import weakref
 from collections.abc import Callable, Sequence
 from importlib.machinery import ModuleSpec
-from types import FrameType, ModuleType
+from types import CodeType, FrameType, ModuleType
 from typing import Any, cast
 
 # Observers get a call's result and then its arguments.
@@ -44,7 +44,9 @@ _variable_states: set[int] = set()
 variable_generators: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 # The others, whose seed may be constant.
 unclassified_generators: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
-is_numpy_state_assigned = False
+# The call site that last seeded each of those, by ID.
+seed_sites: dict[int, str] = {}
+is_numpy_state_assigned = has_literal_numpy_seed = False
 
 
 class _Forwarder(functools.partial):  # type: ignore[type-arg]
@@ -170,11 +172,35 @@ def _set_variable(generator: object, is_variable: bool) -> None:
         unclassified_generators.pop(id(generator), None)
     else:
         unclassified_generators[id(generator)] = generator
+        seed_sites[id(generator)] = _describe_call_site()
         variable_generators.pop(id(generator), None)
+
+
+def _is_literal(seed: object) -> bool:
+    """Report whether the call in the function's innermost frame has seed as a literal, in its last argument."""
+    frame: FrameType | None = sys._getframe()
+    while frame is not None and is_platform_frame(frame):
+        frame = frame.f_back
+    return frame is not None and type(seed) in (int, str, bytes) and seed == _find_literal(frame.f_code, frame.f_lasti)
+
+
+@functools.cache
+def _find_literal(code: CodeType, call_offset: int) -> object:
+    """Return the constant that is the last argument of the call at call_offset, or None."""
+    loads = [
+        instruction
+        for instruction in importlib.import_module("dis").get_instructions(code)
+        if instruction.offset <= call_offset and instruction.opname not in ("PRECALL", "KW_NAMES", "EXTENDED_ARG")
+    ]
+    if loads and loads[-1].opname.startswith("CALL"):
+        loads.pop()
+    return loads[-1].argval if loads and loads[-1].opname in ("LOAD_CONST", "LOAD_SMALL_INT") else None
 
 
 def _record_seed(_result: None, generator: object, seed: object = None, *_args: object) -> None:
     _set_variable(generator, seed is None or claim_variable_seed(seed, _RECENT_DRAW_COUNT))
+    if _is_literal(seed):
+        unclassified_generators.pop(id(generator), None)
 
 
 def _record_saved_state(state: Sequence[object], generator: object) -> None:
@@ -218,10 +244,14 @@ def _track_values(random: ModuleType, name: str) -> None:
 
 def _track_numpy(numpy_random: ModuleType) -> None:
     def record_assignment(*_args: object) -> None:
-        global is_numpy_state_assigned
-        is_numpy_state_assigned = True
+        global is_numpy_state_assigned, has_literal_numpy_seed
+        is_numpy_state_assigned, has_literal_numpy_seed = True, False
 
-    _observe_calls(numpy_random, "seed", lambda _result, seed=None: claim_variable_seed(seed, _RECENT_DRAW_COUNT))
+    def record_seed(_result: None, seed: object = None) -> None:
+        global has_literal_numpy_seed
+        has_literal_numpy_seed = not claim_variable_seed(seed, _RECENT_DRAW_COUNT) and _is_literal(seed)
+
+    _observe_calls(numpy_random, "seed", record_seed)
     _observe_calls(numpy_random, "set_state", record_assignment)
 
 

@@ -65,10 +65,14 @@ def _find_reseeders(client: Client) -> list[Reseeder]:
     reseeders = _find_native_openssl_reseeders()
     for generator in list(burst_draws.variable_generators.values()):
         reseeders.append(_create_reseeder(generator))
-    candidates: list[tuple[object, Reseeder]] = [
-        (sys.modules["_random"].Random.getstate(generator), _create_reseeder(generator))
-        for generator in list(burst_draws.unclassified_generators.values())
-    ]
+    # The generators of one call site are compared together. With seeds such as time + index, single ones would match.
+    groups: dict[str, list[object]] = {}
+    for key, generator in list(burst_draws.unclassified_generators.items()):
+        groups.setdefault(burst_draws.seed_sites[key], []).append(generator)
+    candidates: list[tuple[object, Reseeder]] = []
+    for group in groups.values():
+        digest = hash(frozenset(map(sys.modules["_random"].Random.getstate, group)))
+        candidates += [(digest, _create_reseeder(generator)) for generator in group]
     if ssl := sys.modules.get("_ssl"):
         reseeders.append(lambda: ssl.RAND_add(_get_random_bytes(_SEED_BYTES), _SEED_BYTES))
     if numpy_random := sys.modules.get("numpy.random"):
@@ -120,7 +124,7 @@ def _find_numpy_reseeders(numpy_random: ModuleType, candidates: list[tuple[objec
             is_variable = has_variable_seed and _has_seeded_stream(generator)
         if is_variable:
             reseeders.append(reseed)
-        else:
+        elif not (generator is shared and burst_draws.has_literal_numpy_seed):
             # The hash of a tuple of numbers is the same in every process, unlike that of bytes.
             candidates.append((tuple(importlib.import_module("pickle").dumps(generator.state)), reseed))
     return reseeders

@@ -194,7 +194,6 @@ function startWorkerTracking() {
 function stopTracking() {
   isTracking = false;
   undoSteps.forEach((undo) => undo());
-  syncBuiltinESMExports();
   for (let received; poolChannel !== undefined && (received = receiveMessageOnPort(poolChannel)); ) {
     recordWorkerPool(received.message);
   }

@@ -45,6 +45,7 @@ type Spec struct {
 	// CPUFeatures are the features that a snapshot may depend on; 0 means all.
 	CPUFeatures cpufeature.Set
 	InitTimeout time.Duration
+	processID   int // 0 means launcher.BootProcessID
 }
 
 // SnapshotInfo describes a finished snapshot.
@@ -92,7 +93,9 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (Sn
 	case <-ctx.Done():
 		return SnapshotInfo{}, context.Cause(ctx)
 	}
+	spec.processID = launcher.SecondBootProcessID
 	info, err = m.snapshotOnce(ctx, directory, spec, &comparison)
+	info.Output = append(info.Output, "Initialization ran twice, to check whether the seeds of its random generators are constant.\n"...)
 	if initErr, ok := errors.AsType[*InitError](err); ok && initErr.Type != ErrorTypeUnsupportedState {
 		initErr.Message += " (in the second initialization, which checks whether the seeds of random generators are constant)"
 	}
@@ -200,7 +203,7 @@ func (m *Manager) prepareBoot(ctx context.Context, directory string, spec Spec) 
 	if err != nil {
 		return nil, nil, err
 	}
-	if s, err = m.newSandbox(ctx, nil, spec.MemoryMB, allowlist); err != nil {
+	if s, err = m.newSandbox(ctx, nil, spec.processID, spec.MemoryMB, allowlist); err != nil {
 		mounts.Close()
 		return nil, nil, err
 	}

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"sync"
@@ -72,10 +73,11 @@ func newSparePool(manager *Manager) *sparePool {
 	return p
 }
 
-// take returns a spare whose process ID suits a copy of image, or a boot if image is nil.
-func (p *sparePool) take(ctx context.Context, image *Image) (spare, error) {
+// take returns a spare whose process ID suits a copy of image, or a boot if image is nil. A boot has
+// bootProcessID, or launcher.BootProcessID if that is 0.
+func (p *sparePool) take(ctx context.Context, image *Image, bootProcessID int) (spare, error) {
 	if image == nil {
-		return p.takeUnpooled(ctx, launcher.BootProcessID)
+		return p.takeUnpooled(ctx, cmp.Or(bootProcessID, launcher.BootProcessID))
 	}
 	if image.process.KeepsProcessID() {
 		return p.takeUnpooled(ctx, image.process.Threads[0].ID)

@@ -28,6 +28,7 @@ var programs = map[string]func() handler{
 	"variable_seeds":     newVariableSeeds,
 	"constant_seeds":     newConstantSeeds,
 	"unknown_seeds":      newUnknownSeeds,
+	"used_pcg":           newUsedPCG,
 	"unused_pcg":         newUnusedPCG,
 	"pools":              newPools,
 	"unknown_state":      newUnknownState,

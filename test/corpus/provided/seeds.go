@@ -107,3 +107,11 @@ func newUnusedPCG() handler {
 	keptGenerators = append(keptGenerators, randv2.New(randv2.NewPCG(uint64(time.Now().UnixNano()), 0)))
 	return func(int) any { return keptGenerators[0].Uint64() }
 }
+
+func newUsedPCG() handler {
+	keptGenerators = append(keptGenerators, randv2.New(randv2.NewPCG(uint64(time.Now().UnixNano()), 0x9e3779b97f4a7c15)))
+	for range 1000 {
+		keptGenerators[0].Uint64()
+	}
+	return func(int) any { return keptGenerators[0].Uint64() }
+}

@@ -38,6 +38,7 @@ type goObserver struct {
 	sources   map[uint64]source // by address
 	pools     map[uint64]pool   // by address
 	variables []variable
+	siteSeeds map[[2]frame][]int64
 	// suppliedSeeds maps the low 63 bits of each draw of seedBytes to its index in draws.
 	suppliedSeeds map[uint64]int
 }
@@ -51,7 +52,7 @@ type draw struct {
 }
 
 func newGoObserver(pid int, program *GoProgram) *goObserver {
-	o := &goObserver{pid: pid, program: program, startedAt: time.Now(), sources: map[uint64]source{}, pools: map[uint64]pool{}, suppliedSeeds: map[uint64]int{}}
+	o := &goObserver{pid: pid, program: program, startedAt: time.Now(), siteSeeds: map[[2]frame][]int64{}, sources: map[uint64]source{}, pools: map[uint64]pool{}, suppliedSeeds: map[uint64]int{}}
 	for index, names := range goFunctions {
 		o.breakpoints[index] = program.FindFunction(names...).Address
 	}
@@ -115,7 +116,7 @@ func (o *goObserver) finish(process StoppedProcess) (renewed []Span, callSites [
 	}
 	for address, seeded := range o.sources {
 		spans := o.markRenewed(seeded.locate(memory, address), seeded.drawIndexes)
-		if len(spans) > 0 && (!seeded.mayBeConstant || process.Comparison.IsVariable(binary.LittleEndian.AppendUint64(nil, uint64(seeded.seed)))) {
+		if len(spans) > 0 && (!seeded.mayBeConstant || process.Comparison.IsVariable(o.encodeSiteSeeds(seeded.site))) {
 			renewed, renewedSources[address] = append(renewed, spans...), true
 		}
 	}

@@ -32,6 +32,8 @@ type source struct {
 	isULID bool
 	// mayBeConstant is set unless the seed is known to differ between fresh processes.
 	mayBeConstant bool
+	// site has the innermost and the outermost frame of the seeding.
+	site [2]frame
 	// drawIndexes select the elements of goObserver.draws that its renewal covers.
 	drawIndexes []int
 }
@@ -48,11 +50,21 @@ func (o *goObserver) recordSeed(address uint64, seed int64, frames []frame) {
 	if origin, isDrawn := o.findOrigin(seed, frames[0]); isDrawn {
 		seeded.drawIndexes = append(seeded.drawIndexes, origin)
 	} else if !isClockReading(seed) {
-		o.sources[address] = source{seed: seed, isULID: seeded.isULID, mayBeConstant: true}
+		site := [2]frame{frames[0], frames[len(frames)-1]}
+		o.sources[address] = source{seed: seed, isULID: seeded.isULID, mayBeConstant: true, site: site}
+		if !slices.Contains(o.siteSeeds[site], seed) {
+			o.siteSeeds[site] = append(o.siteSeeds[site], seed)
+		}
 		return
 	}
 	o.sources[address] = seeded
 	o.draws = append(o.draws, draw{frames: frames})
+}
+
+// encodeSiteSeeds returns all seeds of a call site. With seeds such as time + index, single ones would match in a Comparison.
+func (o *goObserver) encodeSiteSeeds(site [2]frame) []byte {
+	encoded, _ := binary.Append(nil, binary.LittleEndian, slices.Sorted(slices.Values(o.siteSeeds[site]))) // the type is valid
+	return encoded
 }
 
 // findOrigin returns the index of the draw that gave the seed which call passes to a source.

@@ -16,7 +16,7 @@ var (
 
 // listInterpreterGenerators names the generators of Python or Node.js that only a bootstrap can renew.
 func (o *libcObserver) listInterpreterGenerators(mappings []*procfs.ProcMap) []CallSite {
-	const state = "a generator of an interpreter that runs without the platform's preload; use the runtime "
+	const state = "a generator without the platform's preload; deploy again if an older release bundled it, or use the runtime "
 	for _, mapping := range mappings {
 		if mapping.Perms.Execute && nodeFile.MatchString(mapping.Pathname) {
 			return []CallSite{{"Math.random and node:crypto", state + "nodejs, or #!/usr/bin/env node and poll with fetch or node:http"}}
