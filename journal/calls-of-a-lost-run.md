@@ -12,7 +12,8 @@ The mark counts only from the next round, because a rerun must derive the IDs th
 
 A first fix chose the round for each call. An independent tester (a model) of it got three charges for two calls, with nothing expired: the rounds were mixed,
 and the next one read past a success. The property test then drew a lost run and expiry only apart; it now draws them together.
+With two lost runs and expiry, the same tester got the ID of a failed call again, so the list also marks the failures that a run has seen.
 
 **Tests.** `TestCalleeSucceedsOncePerNeededCall`, `TestRetryKeepsTheIDOfAnExpiredCallOfALostRun`, `TestRerunOfARetryKeepsTheIDsOfItsRound`. The tester's case now charges 0 of 4 twice.
 
-**Cost.** In such a retry, a call whose failure has expired runs again under the ID that failed, and a rerun repeats a call that has failed.
+**Cost.** In such a retry, a call whose failure only a lost run saw runs again, once that has expired, under the ID that failed, and a rerun repeats a call that has failed.

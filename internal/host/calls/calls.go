@@ -202,8 +202,10 @@ func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, call *
 	return repeatUntilFinal(ctx, wait, func() (*wire.InvocationState, error) {
 		isNewID := !call.IsNamed && c.usedIDs.add(id)
 		state, err := call.Submit(ctx, w, c.invoker, id)
-		if isNewID && err != nil && state != nil || !call.IsNamed && !call.IsAsync && state.GetResult().GetFunctionError() != "" {
+		if isNewID && err != nil && state != nil {
 			c.usedIDs.remove(id)
+		} else if !call.IsNamed && !call.IsAsync && state.GetResult().GetFunctionError() != "" {
+			c.usedIDs.markFailed(id)
 		}
 		if err != nil {
 			return state, err

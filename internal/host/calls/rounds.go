@@ -16,6 +16,9 @@ import (
 // maxUsedIDCount bounds the IDs in a caller's record. A retry finds further calls only by their saved results.
 const maxUsedIDCount = 1000
 
+// failedMark precedes the IDs in usedIDs that a run has seen fail.
+const failedMark = "failed-"
+
 type outcome int
 
 const (
@@ -60,6 +63,12 @@ func (u *usedIDs) remove(id string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	delete(u.ids, id)
+}
+
+// markFailed keeps a later round from taking id for a call that a lost run may have made, once the failure has expired.
+func (u *usedIDs) markFailed(id string) {
+	u.remove(id)
+	u.add(failedMark + id)
 }
 
 func (u *usedIDs) list() []string {
@@ -121,8 +130,8 @@ func (s *series) planIDs(roundCount uint32, used *usedIDs, readOutcome func(id s
 			found, err := readOutcome(id)
 			if err != nil {
 				return nil, err
-			} else if found == outcomeFailed {
-				used.remove(id)
+			} else if found == outcomeFailed || found == outcomeUnknown && used.has(failedMark+id) {
+				used.markFailed(id)
 			} else if found == outcomeSucceeded || isUsed[index] {
 				reusedIDs = append(reusedIDs, id)
 			} else if index > maxUsedIndex {

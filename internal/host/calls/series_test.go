@@ -37,6 +37,8 @@ func TestCalleeSucceedsOncePerNeededCall(t *testing.T) {
 			}
 			if saved[id] = outcomes[id]; saved[id] == outcomeSucceeded {
 				used.add(id)
+			} else if saved[id] == outcomeFailed {
+				used.markFailed(id)
 			}
 			isAnswered := fault == "" || fault == "callee fails"
 			if isAnswered {
@@ -70,6 +72,14 @@ func TestCalleeSucceedsOncePerNeededCall(t *testing.T) {
 			require.True(t, received[id], id)
 		}
 	})
+}
+
+func TestRetryAfterALostRunSkipsAFailureThatHasExpired(t *testing.T) {
+	run, used := newSeries(fingerprint{}), newUsedIDs([]string{formatLostRunMark(0)})
+	used.markFailed(formatID(run.formatPrefix(0), 0))
+	id, err := run.findID(0, 2, used, func(string) (outcome, error) { return outcomeUnknown, nil })
+	require.NoError(t, err)
+	require.Equal(t, formatID(run.formatPrefix(0), 1), id)
 }
 
 func TestTriesOfOneCallKeepItsIndex(t *testing.T) {
