@@ -11,7 +11,7 @@ No such list can be complete, because a seed may be any function of the clock or
 **Fix.** The lists remain as a shortcut. If another generator is alive at the snapshot point, the deploy discards that
 process, waits for the next second, and initializes again. A generator whose state occurred in the first process is
 kept, and any other is renewed (`entropy.Comparison`, and `POST /init/generators` for Python). A `Random` whose seed is computed from
-a draw used to fail the deploy, and is now renewed.
+a draw used to fail the deploy, and is now renewed, unless the seed happens to be equal twice.
 
 | Other option | Why not |
 | --- | --- |

@@ -249,3 +249,13 @@ func TestGoCopiesRenewAUsedPCGOutsideAPackageVariable(t *testing.T) {
 	t.Parallel()
 	expectRepeatedDraw(t, "a used PCG outside a package variable can repeat in every copy", golang.newFunction(t, "used_pcg").takeSnapshot())
 }
+
+// A seed from a small range can be equal in both initializations by chance, as this one always is.
+func TestPythonDeployRefusesADrawnSeedThatDidNotVary(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, []string{"main.py:3: the seed of a generator", "main.py:4"}, python.newInlineFunction(t, ".py", `
+import os, random
+unchanged = random.Random(os.urandom(2)[0] // 256)
+renewed = random.Random(os.urandom(16)[1:])
+def handler(event, context): pass`).listEntropyCallSites())
+}

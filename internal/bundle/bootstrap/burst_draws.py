@@ -38,6 +38,7 @@ _draw_counts: dict[str, int] = {}
 _draws: list[tuple[bytes, str]] = []
 _drawn_bytes: dict[str, int] = {}
 _pool_lengths: dict[str, int] = {}
+_last_draw_site = ""
 _variable_states: set[int] = set()
 
 # The random.Random objects whose seed differs between fresh processes, by ID: a subclass may be unhashable.
@@ -46,6 +47,8 @@ variable_generators: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDi
 unclassified_generators: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 # The call site that last seeded each of those, by ID.
 seed_sites: dict[int, str] = {}
+# The call sites that computed a seed from a draw. Two equal initializations do not show that it is constant.
+derived_seed_sites: set[str] = set()
 is_numpy_state_assigned = has_literal_numpy_seed = False
 
 
@@ -115,7 +118,8 @@ def _describe_call_site() -> str:
 
 
 def _count_draw() -> str:
-    call_site = _describe_call_site()
+    global _last_draw_site
+    call_site = _last_draw_site = _describe_call_site()
     if call_site in _draw_counts or len(_draw_counts) < _MAX_CALL_SITE_COUNT:
         _draw_counts[call_site] = _draw_counts.get(call_site, 0) + 1
     return call_site
@@ -201,6 +205,8 @@ def _record_seed(_result: None, generator: object, seed: object = None, *_args: 
     _set_variable(generator, seed is None or claim_variable_seed(seed, _RECENT_DRAW_COUNT))
     if _is_literal(seed):
         unclassified_generators.pop(id(generator), None)
+    elif id(generator) in unclassified_generators and seed_sites[id(generator)] == _last_draw_site:
+        derived_seed_sites.add(_last_draw_site)
 
 
 def _record_saved_state(state: Sequence[object], generator: object) -> None:
@@ -298,7 +304,9 @@ def stop_tracking() -> None:
 
 
 def _describe_state(call_site: str) -> str:
-    """Name the pool that call_site has left, or return "" if it drew single values."""
+    """Name the generator or pool that call_site has left, or return "" if it drew single values."""
+    if call_site in derived_seed_sites and call_site in map(seed_sites.get, unclassified_generators):
+        return "the seed of a generator"
     if call_site in _pool_lengths and _drawn_bytes[call_site] < _MIN_BULK_BYTES:
         return f"a pool of {_pool_lengths[call_site]} random bytes"
     return ""

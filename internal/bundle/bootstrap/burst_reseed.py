@@ -70,9 +70,11 @@ def _find_reseeders(client: Client) -> list[Reseeder]:
     for key, generator in list(burst_draws.unclassified_generators.items()):
         groups.setdefault(burst_draws.seed_sites[key], []).append(generator)
     candidates: list[tuple[object, Reseeder]] = []
-    for group in groups.values():
+    site_reseeders: dict[str, Reseeder] = {}
+    for site, group in groups.items():
         digest = hash(frozenset(map(sys.modules["_random"].Random.getstate, group)))
         candidates += [(digest, _create_reseeder(generator)) for generator in group]
+        site_reseeders[site] = candidates[-1][1]
     if ssl := sys.modules.get("_ssl"):
         reseeders.append(lambda: ssl.RAND_add(_get_random_bytes(_SEED_BYTES), _SEED_BYTES))
     if numpy_random := sys.modules.get("numpy.random"):
@@ -81,7 +83,10 @@ def _find_reseeders(client: Client) -> list[Reseeder]:
         # libuuid keeps its node and clock sequence. Without it, uuid1 draws a clock sequence for each call.
         vars(uuid)["_generate_time_safe"] = None
         reseeders.append(functools.partial(_renew_uuid_node, uuid))
-    return reseeders + _select_variable(client, candidates)
+    selected = _select_variable(client, candidates)
+    selected_ids = set(map(id, selected))
+    burst_draws.derived_seed_sites -= {site for site, reseed in site_reseeders.items() if id(reseed) in selected_ids}
+    return reseeders + selected
 
 
 def _create_reseeder(generator: object) -> Reseeder:
