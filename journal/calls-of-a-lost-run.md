@@ -12,8 +12,9 @@ The mark counts only from the next round, because a rerun must derive the IDs th
 
 A first fix chose the round for each call. An independent tester (a model) of it got three charges for two calls, with nothing expired: the rounds were mixed,
 and the next one read past a success. The property test then drew a lost run and expiry only apart; it now draws them together.
-With two lost runs and expiry, the same tester got the ID of a failed call again, so the list also marks the failures that a run has seen.
+With two lost runs and expiry, the same tester got the ID of a failed call again, so the list also marks the failures that a run has seen. Another tester then showed that a
+rerun skipped its own round's failure and paid twice, so only marked failures are skipped in such a sequence.
 
 **Tests.** `TestCalleeSucceedsOncePerNeededCall`, `TestRetryKeepsTheIDOfAnExpiredCallOfALostRun`, `TestRerunOfARetryKeepsTheIDsOfItsRound`. The tester's case now charges 0 of 4 twice.
 
-**Cost.** In such a retry, a call whose failure only a lost run saw runs again, once that has expired, under the ID that failed, and a rerun repeats a call that has failed.
+**Cost.** In such a retry, a failure that only a lost run saw costs one more retry, or runs again under the same ID once it has expired.

@@ -27,6 +27,10 @@ With `time + index`, most seeds occurred in both, so Python's and Go's generator
 call site, and that case stays open (`TestCopiesRenewNumpyGeneratorsWithOverlappingSeeds`). A literal argument in
 Python now needs no second initialization, and the deploy's output says when there was one.
 
+**A third tester's finds.** A call site was only the innermost and the outermost frame, so a constant seed and a variable one that passed through one helper were
+renewed together. And the digest lacked the site, so `base + 1` on one line matched `base` on another a second later. Both now use the whole stack
+(`TestPythonComparesSeedsByTheirWholeStack`; Go has only the tester's case). A function's own `opcode.py` broke the search for a literal, which then finds none.
+
 **Tests.** `TestCopiesRenewSeedsOfUnknownOrigin`, `TestDeployInitializesTwiceOnlyForASeedThatMayBeConstant`,
 `TestCopiesRenewNumpyGeneratorsOfEveryVariableSeed`, `TestCopiesKeepNumpyStatesThatWereAssignedFromConstantSeeds` and
 `TestLibrariesDrawUniqueValues/ruby`. The testers' cases were rerun and pass, Ruby 3.3 from conda-forge included.

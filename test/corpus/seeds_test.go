@@ -259,3 +259,17 @@ unchanged = random.Random(os.urandom(2)[0] // 256)
 renewed = random.Random(os.urandom(16)[1:])
 def handler(event, context): pass`).listEntropyCallSites())
 }
+
+func TestPythonComparesSeedsByTheirWholeStack(t *testing.T) {
+	t.Parallel()
+	restore := python.newInlineFunction(t, ".py", `
+from generators import constant, variable
+def handler(event, context): return [variable, constant][event].random()`).withFile("generators.py", `
+import os, random
+def create_generator(seed): return random.Random(seed)
+constant = create_generator(42)
+variable = create_generator(os.getpid())
+literal = random.Random(7)`).withFile("opcode.py", "").takeSnapshot()
+	require.Equal(t, restore().call("1"), restore().call("1"))
+	require.NotEqual(t, restore().call("0"), restore().call("0"))
+}

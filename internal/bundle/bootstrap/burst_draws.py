@@ -47,6 +47,8 @@ variable_generators: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDi
 unclassified_generators: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 # The call site that last seeded each of those, by ID.
 seed_sites: dict[int, str] = {}
+# A hash of the whole stack of that call, which is equal in two initializations.
+seed_stacks: dict[int, int] = {}
 # The call sites that computed a seed from a draw. Two equal initializations do not show that it is constant.
 derived_seed_sites: set[str] = set()
 is_numpy_state_assigned = has_literal_numpy_seed = False
@@ -117,6 +119,17 @@ def _describe_call_site() -> str:
     return " from ".join(dict.fromkeys(lines))
 
 
+def _hash_stack() -> int:
+    """Hash only integers, because the hash of a string differs between processes."""
+    positions: list[tuple[int, int]] = []
+    frame: FrameType | None = sys._getframe()
+    while frame is not None:
+        if not is_platform_frame(frame):
+            positions.append((frame.f_lineno, frame.f_lasti))
+        frame = frame.f_back
+    return hash(tuple(positions))
+
+
 def _count_draw() -> str:
     global _last_draw_site
     call_site = _last_draw_site = _describe_call_site()
@@ -176,7 +189,7 @@ def _set_variable(generator: object, is_variable: bool) -> None:
         unclassified_generators.pop(id(generator), None)
     else:
         unclassified_generators[id(generator)] = generator
-        seed_sites[id(generator)] = _describe_call_site()
+        seed_sites[id(generator)], seed_stacks[id(generator)] = _describe_call_site(), _hash_stack()
         variable_generators.pop(id(generator), None)
 
 
@@ -191,9 +204,13 @@ def _is_literal(seed: object) -> bool:
 @functools.cache
 def _find_literal(code: CodeType, call_offset: int) -> object:
     """Return the constant that is the last argument of the call at call_offset, or None."""
+    try:
+        instructions = list(importlib.import_module("dis").get_instructions(code))
+    except Exception:  # a module of the function shadows dis or opcode
+        return None
     loads = [
         instruction
-        for instruction in importlib.import_module("dis").get_instructions(code)
+        for instruction in instructions
         if instruction.offset <= call_offset and instruction.opname not in ("PRECALL", "KW_NAMES", "EXTENDED_ARG")
     ]
     if loads and loads[-1].opname.startswith("CALL"):

@@ -65,16 +65,16 @@ def _find_reseeders(client: Client) -> list[Reseeder]:
     reseeders = _find_native_openssl_reseeders()
     for generator in list(burst_draws.variable_generators.values()):
         reseeders.append(_create_reseeder(generator))
-    # The generators of one call site are compared together. With seeds such as time + index, single ones would match.
-    groups: dict[str, list[object]] = {}
+    # The generators of one stack are compared together. With seeds such as time + index, single ones would match.
+    groups: dict[tuple[str, int], list[object]] = {}
     for key, generator in list(burst_draws.unclassified_generators.items()):
-        groups.setdefault(burst_draws.seed_sites[key], []).append(generator)
+        groups.setdefault((burst_draws.seed_sites[key], burst_draws.seed_stacks[key]), []).append(generator)
     candidates: list[tuple[object, Reseeder]] = []
-    site_reseeders: dict[str, Reseeder] = {}
-    for site, group in groups.items():
-        digest = hash(frozenset(map(sys.modules["_random"].Random.getstate, group)))
+    site_reseeders: list[tuple[str, Reseeder]] = []
+    for (site, stack), group in groups.items():
+        digest = hash((stack, frozenset(map(sys.modules["_random"].Random.getstate, group))))
         candidates += [(digest, _create_reseeder(generator)) for generator in group]
-        site_reseeders[site] = candidates[-1][1]
+        site_reseeders.append((site, candidates[-1][1]))
     if ssl := sys.modules.get("_ssl"):
         reseeders.append(lambda: ssl.RAND_add(_get_random_bytes(_SEED_BYTES), _SEED_BYTES))
     if numpy_random := sys.modules.get("numpy.random"):
@@ -85,7 +85,7 @@ def _find_reseeders(client: Client) -> list[Reseeder]:
         reseeders.append(functools.partial(_renew_uuid_node, uuid))
     selected = _select_variable(client, candidates)
     selected_ids = set(map(id, selected))
-    burst_draws.derived_seed_sites -= {site for site, reseed in site_reseeders.items() if id(reseed) in selected_ids}
+    burst_draws.derived_seed_sites &= {site for site, reseed in site_reseeders if id(reseed) not in selected_ids}
     return reseeders + selected
 
 

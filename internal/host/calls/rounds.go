@@ -125,20 +125,22 @@ func (s *series) planIDs(roundCount uint32, used *usedIDs, readOutcome func(id s
 	var reusedIDs []string
 	for round := range roundCount {
 		prefix, index := s.formatPrefix(round), len(reusedIDs)
+		// A failure that no earlier round has reported may be this round's, whose rerun must get it again.
+		isContinued := used.has(formatLostRunMark(round))
 		for isUsed, maxUsedIndex := used.findIndexes(prefix); ; index++ {
 			id := formatID(prefix, index)
 			found, err := readOutcome(id)
 			if err != nil {
 				return nil, err
-			} else if found == outcomeFailed || found == outcomeUnknown && used.has(failedMark+id) {
+			} else if used.has(failedMark+id) || found == outcomeFailed && !isContinued {
 				used.markFailed(id)
-			} else if found == outcomeSucceeded || isUsed[index] {
+			} else if found != outcomeUnknown || isUsed[index] {
 				reusedIDs = append(reusedIDs, id)
 			} else if index > maxUsedIndex {
 				break
 			}
 		}
-		if used.has(formatLostRunMark(round)) {
+		if isContinued {
 			return &idPlan{reusedIDs, prefix, index}, nil
 		}
 	}

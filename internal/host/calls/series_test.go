@@ -82,6 +82,19 @@ func TestRetryAfterALostRunSkipsAFailureThatHasExpired(t *testing.T) {
 	require.Equal(t, formatID(run.formatPrefix(0), 1), id)
 }
 
+func TestRerunOfARetryAfterALostRunGetsItsSavedFailure(t *testing.T) {
+	saved := map[string]outcome{}
+	findFirstID := func() string {
+		used := newUsedIDs([]string{formatLostRunMark(0)})
+		id, err := newSeries(fingerprint{}).findID(0, 1, used, func(id string) (outcome, error) { return max(saved[id], outcomeUnknown), nil })
+		require.NoError(t, err)
+		return id
+	}
+	expectedID := findFirstID()
+	saved[expectedID] = outcomeFailed
+	require.Equal(t, expectedID, findFirstID())
+}
+
 func TestTriesOfOneCallKeepItsIndex(t *testing.T) {
 	run := newSeries(fingerprint{})
 	begin := func(callID string, expectedIndex int) *try {

@@ -38,7 +38,7 @@ type goObserver struct {
 	sources   map[uint64]source // by address
 	pools     map[uint64]pool   // by address
 	variables []variable
-	siteSeeds map[[2]frame][]int64
+	siteSeeds map[string][]int64
 	// suppliedSeeds maps the low 63 bits of each draw of seedBytes to its index in draws.
 	suppliedSeeds map[uint64]int
 }
@@ -52,7 +52,7 @@ type draw struct {
 }
 
 func newGoObserver(pid int, program *GoProgram) *goObserver {
-	o := &goObserver{pid: pid, program: program, startedAt: time.Now(), siteSeeds: map[[2]frame][]int64{}, sources: map[uint64]source{}, pools: map[uint64]pool{}, suppliedSeeds: map[uint64]int{}}
+	o := &goObserver{pid: pid, program: program, startedAt: time.Now(), siteSeeds: map[string][]int64{}, sources: map[uint64]source{}, pools: map[uint64]pool{}, suppliedSeeds: map[uint64]int{}}
 	for index, names := range goFunctions {
 		o.breakpoints[index] = program.FindFunction(names...).Address
 	}

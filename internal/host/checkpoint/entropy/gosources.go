@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"math/rand"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -32,8 +33,8 @@ type source struct {
 	isULID bool
 	// mayBeConstant is set unless the seed is known to differ between fresh processes.
 	mayBeConstant bool
-	// site has the innermost and the outermost frame of the seeding.
-	site [2]frame
+	// site identifies the stack of the seeding.
+	site string
 	// drawIndexes select the elements of goObserver.draws that its renewal covers.
 	drawIndexes []int
 }
@@ -50,7 +51,7 @@ func (o *goObserver) recordSeed(address uint64, seed int64, frames []frame) {
 	if origin, isDrawn := o.findOrigin(seed, frames[0]); isDrawn {
 		seeded.drawIndexes = append(seeded.drawIndexes, origin)
 	} else if !isClockReading(seed) {
-		site := [2]frame{frames[0], frames[len(frames)-1]}
+		site := encodeStack(frames)
 		o.sources[address] = source{seed: seed, isULID: seeded.isULID, mayBeConstant: true, site: site}
 		if !slices.Contains(o.siteSeeds[site], seed) {
 			o.siteSeeds[site] = append(o.siteSeeds[site], seed)
@@ -61,9 +62,18 @@ func (o *goObserver) recordSeed(address uint64, seed int64, frames []frame) {
 	o.draws = append(o.draws, draw{frames: frames})
 }
 
+// encodeStack is equal for one stack in two processes, wherever the program is loaded.
+func encodeStack(frames []frame) string {
+	var encoded []byte
+	for _, caller := range frames {
+		encoded = binary.AppendUvarint(append(encoded, caller.function.Name...), caller.returnAddress%uint64(os.Getpagesize()))
+	}
+	return string(encoded)
+}
+
 // encodeSiteSeeds returns all seeds of a call site. With seeds such as time + index, single ones would match in a Comparison.
-func (o *goObserver) encodeSiteSeeds(site [2]frame) []byte {
-	encoded, _ := binary.Append(nil, binary.LittleEndian, slices.Sorted(slices.Values(o.siteSeeds[site]))) // the type is valid
+func (o *goObserver) encodeSiteSeeds(site string) []byte {
+	encoded, _ := binary.Append([]byte(site), binary.LittleEndian, slices.Sorted(slices.Values(o.siteSeeds[site]))) // the type is valid
 	return encoded
 }
 
