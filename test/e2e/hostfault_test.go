@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
@@ -29,7 +30,8 @@ func TestBrokenHostTakesItselfOutAndCostsNoAttempt(t *testing.T) {
 	c := startCluster(t, localcluster.Options{Hosts: 2, Slots: 2})
 	c.deployPython(t, "sleep", sleepingHandler)
 	require.NoError(t, c.DropCaches(t.Context()))
-	require.NoError(t, os.RemoveAll(c.DataDirectory("host-0")))
+	// The host may add a file while its directory is being removed.
+	require.EventuallyWithT(t, func(t *assert.CollectT) { require.NoError(t, os.RemoveAll(c.DataDirectory("host-0"))) }, waitTimeout, pollInterval)
 
 	const invocationCount = 4
 	for index := range invocationCount {

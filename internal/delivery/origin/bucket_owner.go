@@ -157,8 +157,9 @@ func (b *bucket) checkMajorityEndpoint(ctx context.Context, self string) error {
 	if 2*foundCount > len(names) {
 		return nil
 	}
-	return refusalError{fmt.Errorf("only %d of %d stores have written to %s at %s; give every store an endpoint of the same server",
-		foundCount, len(names), b.getLocation(), b.client.EndpointURL())}
+	// This is no refusal, because the first store that checks finds only its own object.
+	return fmt.Errorf("only %d of %d stores have written to %s at %s; give every store an endpoint of the same server",
+		foundCount, len(names), b.getLocation(), b.client.EndpointURL())
 }
 
 func (b *bucket) hasChunks(ctx context.Context) (bool, error) {
