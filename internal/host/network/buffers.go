@@ -23,6 +23,8 @@ const (
 	// A buffer grows to one bufferDivisor-th of the limit, within minBufferBytes and Linux's default maximum.
 	bufferDivisor                  = 128
 	minBufferBytes, maxBufferBytes = 128 << 10, 4 << 20
+	// maxQueueBytes allows for SO_SNDBUF and SO_RCVBUF, whose values the kernel doubles.
+	maxQueueBytes = 2 * maxBufferBytes
 	// measuredSocketCount is the number of sockets from which a network is measured.
 	measuredSocketCount = 8
 	// measurementPause separates a pool's measurements, each of which visits the machine's whole table of sockets.
@@ -110,9 +112,7 @@ func (n *Network) measureBuffers() {
 		if unlistedCount--; n.isHostAddress(socket.ID.Source, socket.ID.SourcePort) {
 			return
 		}
-		if socketCount++; socket.State != unix.BPF_TCP_LISTEN { // a listener's queues count connections
-			totalBytes += int64(socket.RQueue) + int64(socket.WQueue)
-		}
+		socketCount, totalBytes = socketCount+1, totalBytes+countQueuedBytes(socket)
 	}
 	err := n.namespace.run(func() error {
 		statistics, err := procfile.ReadFields("/proc/thread-self/net/sockstat")
@@ -140,6 +140,15 @@ func (n *Network) measureBuffers() {
 	}
 	n.socketCount, n.isQueued = 0, false
 	n.countSocketsLocked(socketCount + max(0, unlistedCount))
+}
+
+// countQueuedBytes bounds each queue by a buffer. The kernel subtracts two sequence numbers without the socket's lock, so
+// the send queue of a socket that is connecting or being acknowledged can read as any 32-bit number.
+func countQueuedBytes(socket *netlink.Socket) int64 {
+	if socket.State == unix.BPF_TCP_LISTEN || socket.State == unix.BPF_TCP_SYN_SENT { // a listener's queues count connections
+		return 0
+	}
+	return min(int64(socket.RQueue), maxQueueBytes) + min(int64(socket.WQueue), maxQueueBytes)
 }
 
 // isHostAddress reports the local address of a socket that belongs to the host, and has limits of its own.

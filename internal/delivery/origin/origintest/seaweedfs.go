@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -44,8 +45,10 @@ type Bucket struct {
 // dummy keys with the instance metadata service off.
 func StartBucket(t testing.TB) *Bucket {
 	setDummyEnvironment(t)
-	ports := startSeaweedFS(t)
-	address := "127.0.0.1:" + ports["s3.port"]
+	// On 127.0.0.1, another test's connection could take a port before the server binds it.
+	ip := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(70), rand.IntN(256), 1+rand.IntN(254))
+	ports := startSeaweedFS(t, ip)
+	address := ip + ":" + ports["s3.port"]
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: "us-east-1", MaxRetries: 1})
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
@@ -56,7 +59,7 @@ func StartBucket(t testing.TB) *Bucket {
 		return err == nil
 	}, WaitTimeout, 200*time.Millisecond, "SeaweedFS does not accept writes")
 
-	bucket := &Bucket{t: t, metricsURL: "http://127.0.0.1:" + ports["metricsPort"] + "/metrics"}
+	bucket := &Bucket{t: t, metricsURL: "http://" + ip + ":" + ports["metricsPort"] + "/metrics"}
 	server := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	server.ErrorLog = log.New(io.Discard, "", 0)
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -71,12 +74,12 @@ func StartBucket(t testing.TB) *Bucket {
 }
 
 // startSeaweedFS returns the server's ports by flag name.
-func startSeaweedFS(t testing.TB) map[string]string {
+func startSeaweedFS(t testing.TB, ip string) map[string]string {
 	directory := t.TempDir()
-	ports := findFreePorts(t, "master.port", "master.port.grpc", "volume.port", "volume.port.grpc",
+	ports := findFreePorts(t, ip, "master.port", "master.port.grpc", "volume.port", "volume.port.grpc",
 		"filer.port", "filer.port.grpc", "s3.port", "s3.port.grpc", "metricsPort")
 	command := exec.CommandContext(t.Context(), "weed", "-logdir="+directory, "server", "-dir="+directory,
-		"-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-metricsIp=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=64",
+		"-ip="+ip, "-ip.bind="+ip, "-metricsIp="+ip, "-master.telemetry=false", "-master.volumeSizeLimitMB=64",
 		"-master.peers=none", "-volume.max=32", "-volume.minFreeSpace=0", "-s3", "-s3.port.iceberg=0",
 		"-s3.localSocket="+filepath.Join(directory, "s3"), "-filer.localSocket="+filepath.Join(directory, "filer"))
 	for name, port := range ports {
@@ -95,10 +98,10 @@ func startSeaweedFS(t testing.TB) map[string]string {
 	return ports
 }
 
-func findFreePorts(t testing.TB, names ...string) map[string]string {
+func findFreePorts(t testing.TB, ip string, names ...string) map[string]string {
 	ports := map[string]string{}
 	for _, name := range names {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := net.Listen("tcp", ip+":0")
 		require.NoError(t, err)
 		defer listener.Close()
 		ports[name] = strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
