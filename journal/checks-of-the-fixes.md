@@ -38,3 +38,8 @@ No cost shows above the noise. The comparison includes the changes of a4a0ace. R
 - All sandboxes share root's limit of inotify instances.
 - A stranger may fill one function's share of signed Lambda requests.
 - A function error runs again if its host paused for 250 ms, so a test that expects the first attempt can fail on a starved machine.
+
+## A set-up that failed by chance
+
+`TestReplicaWithACommitThatItsGroupLacksIsKept` assumed that two restarts of one store raise every group's term above the absent store's. Once they did not, that store deposed the leader, and
+the forked group stopped with all its copies kept. The test now restarts until the terms have passed. Its assertions are unchanged.

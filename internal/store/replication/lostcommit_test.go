@@ -9,6 +9,7 @@ import (
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // Stores 0 and 1 commit a write that store 2 misses. Store 1 is rolled back and trusted, so the others go on without it.
@@ -25,6 +26,7 @@ func TestReplicaWithACommitThatItsGroupLacksIsKept(t *testing.T) {
 	c.writeAll(2, []byte("only copy"))
 	c.requireAll(2, []byte("only copy"))
 	c.writeAll(3, savedValue) // It saves the commit index of the earlier write.
+	_, storeZeroTerm := c.getTermRange()
 	c.Stop(0)
 	c.Kill(1)
 	c.SetDisk(1, oldDisk)
@@ -38,6 +40,14 @@ func TestReplicaWithACommitThatItsGroupLacksIsKept(t *testing.T) {
 		c.Stop(1)
 		c.Restart(1)
 	}
+	// A group that store 1 did not lead has had no election. In a higher term, store 0 would depose its leader, and the group would rightly stop.
+	for minTerm, _ := c.getTermRange(); minTerm <= storeZeroTerm+1; minTerm, _ = c.getTermRange() {
+		for _, index := range []int{1, 2} {
+			c.Stop(index)
+		}
+		c.Restart(1)
+		c.Restart(2)
+	}
 	c.writeAll(4, savedValue)
 	isTrusted = false
 	c.Restart(0)
@@ -49,6 +59,18 @@ func TestReplicaWithACommitThatItsGroupLacksIsKept(t *testing.T) {
 	c.Wipe(0)
 	c.Restart(0)
 	c.WaitFullyReplicated()
+}
+
+// getTermRange returns the lowest and the highest term, once every group has a leader.
+func (c *testCluster) getTermRange() (minTerm, maxTerm uint64) {
+	c.WaitForStatus("every group has a leader", func(status *wire.StoreClusterStatus) bool {
+		minTerm, maxTerm = status.Groups[0].Term, 0
+		for _, group := range status.Groups {
+			minTerm, maxTerm = min(minTerm, group.Term), max(maxTerm, group.Term)
+		}
+		return minTerm > 0
+	})
+	return minTerm, maxTerm
 }
 
 func TestSnapshotThatLacksRecordsOfABucketIsRefused(t *testing.T) {
