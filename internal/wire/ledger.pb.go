@@ -1767,11 +1767,13 @@ type TokenHolding struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The holder's Raft term and a counter within it order its statements. Term zero is no statement: its count
 	// only tells how many tokens are in use.
-	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Term     uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Count    uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	// An invocation that uses one of the tokens waits for the platform. Only the answer to an urgent recall has it, and it is never stored.
+	HasStalledHolder bool `protobuf:"varint,5,opt,name=has_stalled_holder,json=hasStalledHolder,proto3" json:"has_stalled_holder,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TokenHolding) Reset() {
@@ -1830,6 +1832,13 @@ func (x *TokenHolding) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *TokenHolding) GetHasStalledHolder() bool {
+	if x != nil {
+		return x.HasStalledHolder
+	}
+	return false
 }
 
 type AcquireTokensRequest struct {
@@ -1924,9 +1933,11 @@ type TokenGrant struct {
 	// The total that the requester may use. A count below its holding changes nothing.
 	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	// The needed tokens are in use or kept for urgent requests, as opposed to idle in a shard that has not returned them.
-	IsCapReached  bool `protobuf:"varint,2,opt,name=is_cap_reached,json=isCapReached,proto3" json:"is_cap_reached,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCapReached bool `protobuf:"varint,2,opt,name=is_cap_reached,json=isCapReached,proto3" json:"is_cap_reached,omitempty"`
+	// Another shard has answered with TokenHolding.has_stalled_holder, or has not answered.
+	HasStalledHolder bool `protobuf:"varint,3,opt,name=has_stalled_holder,json=hasStalledHolder,proto3" json:"has_stalled_holder,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TokenGrant) Reset() {
@@ -1969,6 +1980,13 @@ func (x *TokenGrant) GetCount() uint32 {
 func (x *TokenGrant) GetIsCapReached() bool {
 	if x != nil {
 		return x.IsCapReached
+	}
+	return false
+}
+
+func (x *TokenGrant) GetHasStalledHolder() bool {
+	if x != nil {
+		return x.HasStalledHolder
 	}
 	return false
 }
@@ -3467,12 +3485,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\x13result_retention_ms\x18\x14 \x01(\x03R\x11resultRetentionMs\x1aC\n" +
 	"\x15UnfinishedCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"j\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x98\x01\n" +
 	"\fTokenHolding\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\xee\x01\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\x12,\n" +
+	"\x12has_stalled_holder\x18\x05 \x01(\bR\x10hasStalledHolder\"\xee\x01\n" +
 	"\x14AcquireTokensRequest\x12\x1f\n" +
 	"\vowner_shard\x18\x01 \x01(\rR\n" +
 	"ownerShard\x12\x1a\n" +
@@ -3480,11 +3499,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x120\n" +
 	"\aholding\x18\x04 \x01(\v2\x16.burst.v1.TokenHoldingR\aholding\x12!\n" +
 	"\fneeded_count\x18\x05 \x01(\rR\vneededCount\x12\x1b\n" +
-	"\tis_urgent\x18\x06 \x01(\bR\bisUrgent\"H\n" +
+	"\tis_urgent\x18\x06 \x01(\bR\bisUrgent\"v\n" +
 	"\n" +
 	"TokenGrant\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12$\n" +
-	"\x0eis_cap_reached\x18\x02 \x01(\bR\fisCapReached\"\x94\x01\n" +
+	"\x0eis_cap_reached\x18\x02 \x01(\bR\fisCapReached\x12,\n" +
+	"\x12has_stalled_holder\x18\x03 \x01(\bR\x10hasStalledHolder\"\x94\x01\n" +
 	"\x13MarkReplayedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +

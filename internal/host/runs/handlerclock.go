@@ -71,7 +71,7 @@ func (t *Table[S]) GetHandlerTime(ctx context.Context, request *wire.HandlerTime
 	if latest == nil || finalTime > 0 {
 		return finalTime
 	}
-	if latest.caller != nil && latest.callDepth > request.CallerDepth {
+	if latest.caller != nil && (latest.callDepth > request.CallerDepth || request.IsTokenHolder) {
 		latest.caller.MeasureStall(ctx)
 	}
 	return latest.getHandlerTime()

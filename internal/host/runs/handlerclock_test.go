@@ -126,3 +126,14 @@ func TestHandlerTimeExcludesTheStallsOfDeeperCalls(t *testing.T) {
 		require.Equal(t, request.ReservationId, f.outcomes[0].ReservationId)
 	})
 }
+
+func TestHandlerTimeOfATokenHolderExcludesTheStallsOfItsCalls(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		go f.Run(t.Context())
+		f.caller = &fakeCaller{stall: calls.Stall{Duration: 3 * time.Second}}
+		f.release(newRequest("a"))
+		time.Sleep(10 * time.Second)
+		require.Equal(t, 7*time.Second, f.GetHandlerTime(t.Context(), &wire.HandlerTimeRequest{Function: "f", InvocationId: "a", IsTokenHolder: true}))
+		finishRuns()
+	})
+}

@@ -10,14 +10,16 @@ import (
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // This file and runs.go implement coordinator.Environment. Its methods are called on the loop.
 
 const (
-	acquireTimeout = time.Second
-	recallTimeout  = 250 * time.Millisecond
+	acquireTimeout     = time.Second
+	recallTimeout      = 250 * time.Millisecond
+	handlerTimeTimeout = time.Second
 )
 
 func (l *leader) Now() time.Time { return l.service.loop.now }
@@ -102,6 +104,15 @@ func (l *leader) RecallTokens(request *wire.RecallTokensRequest, done func(*wire
 	go func() {
 		statement := callShard(l, request.Shard, recallTimeout, wire.LedgerClient.RecallTokens, request)
 		l.post(func() { done(statement) })
+	}()
+}
+
+func (l *leader) GetHandlerTime(address string, request *wire.HandlerTimeRequest, done func(*wire.HandlerTime)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(l.ctx, handlerTimeTimeout)
+		defer cancel()
+		answer, _ := wire.NewHostClient(l.service.config.Endpoint.Conn(address, transport.ClassControl)).GetHandlerTime(ctx, request) // nil on failure
+		l.post(func() { done(answer) })
 	}()
 }
 

@@ -128,14 +128,9 @@ func (l *leader) GetSpaceShortage(function string, isNested bool) string {
 		return verdict.shortage
 	}
 	// An arrival brings calls, which their functions' shares no longer stop.
-	for reachable, index := []string{function}, 0; index < len(reachable); index++ {
-		if shortage := verdict.functionShortages[reachable[index]]; shortage != "" {
+	for _, reachable := range append([]string{function}, l.ledger.ListCallees(function)...) {
+		if shortage := verdict.functionShortages[reachable]; shortage != "" {
 			return shortage
-		}
-		for _, callee := range l.ledger.GetVersion(reachable[index]).GetConfig().GetAllowInvoke() {
-			if !slices.Contains(reachable, callee) {
-				reachable = append(reachable, callee)
-			}
 		}
 	}
 	return ""

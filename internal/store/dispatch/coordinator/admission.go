@@ -25,6 +25,7 @@ var (
 	causeSpace          = refusalCause{"space", "a store has no room for more results"}
 	causeAnonymousSpace = refusalCause{"space", "a store has too little room to keep this request of a public URL if it fails"}
 	causeConcurrency    = refusalCause{"max_concurrency", "the function has reached its max concurrency"}
+	causeStalledCap     = refusalCause{"max_concurrency", "the function has reached its max concurrency, and some of its invocations wait for a slot or a host"}
 	causeTokenDelay     = refusalCause{"overload", "the stores did not count the function's unfinished invocations in time"}
 	causeBacklog        = refusalCause{"backlog", "accepted invocations of the function are waiting for slots"}
 	causeCapacity       = refusalCause{"capacity", "no host has a free slot"}

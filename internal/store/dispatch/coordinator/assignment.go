@@ -40,12 +40,13 @@ type runState struct {
 	isStartUnobserved bool
 	// failureTime is when the first failure since the last acknowledged release became known.
 	failureTime time.Time
+	probe       holderProbe
 }
 
 // startAssignment acts on a newly committed record.
 func (c *Coordinator) startAssignment(inv *invocation, record *wire.LedgerRecord) {
 	inv.record = record
-	inv.run.isLeaving, inv.run.mayHaveRun = false, false
+	inv.run.isLeaving, inv.run.mayHaveRun, inv.run.probe = false, false, holderProbe{}
 	if record.NeedsToken {
 		c.resumeWhenDue(inv)
 		return

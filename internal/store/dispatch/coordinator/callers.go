@@ -110,7 +110,7 @@ func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 			// The result has committed, and the callback of its proposal answers the caller.
 			return
 		}
-		caller.replyState(describeProgress(record))
+		caller.replyState(c.describeProgress(inv, record))
 		if caller.isDone {
 			c.Detach(caller)
 		}
@@ -118,9 +118,12 @@ func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 }
 
 // describeProgress adds what a caller's host needs to tell whether it waits for the callee or for the platform.
-func describeProgress(record *wire.LedgerRecord) *wire.InvocationState {
+func (c *Coordinator) describeProgress(inv *invocation, record *wire.LedgerRecord) *wire.InvocationState {
 	state := ledger.DescribeRecord(record)
-	if state.HostAddress = record.Slot.GetAddress(); record.NeedsToken {
+	if state.HostAddress = record.Slot.GetAddress(); !record.NeedsToken || inv.run.isLeaving {
+		return state
+	}
+	if pool := c.tokenPools[record.Function]; pool == nil || !slices.Contains(pool.waiters, inv) || !c.isCapStalled(pool) {
 		state.WaitCause = wire.WaitCause_WAIT_CAUSE_SETTINGS
 	}
 	return state

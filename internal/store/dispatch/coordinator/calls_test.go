@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -59,7 +58,53 @@ func TestWaitAtACapThatAFaultKeepsFullIsThePlatforms(t *testing.T) {
 	request := w.submitEvents(1, smallEvent)[0]
 	w.advanceTime(decisionLimit)
 	require.Equal(t, statusRefused, request.getLastReply().GetStatus())
-	knownfailure.Expect(t, "A failed host can make callers of a capped function time out", func(t require.TestingT) {
-		require.NotEqual(t, wire.WaitCause_WAIT_CAUSE_SETTINGS, request.getLastReply().WaitCause)
-	})
+	require.NotEqual(t, wire.WaitCause_WAIT_CAUSE_SETTINGS, request.getLastReply().WaitCause)
+}
+
+func TestWaitAtACapIsTheCallersOnlyWhileItsHoldersRun(t *testing.T) {
+	const shardCount = 4
+	pause := func(host *simHost, isOn bool) { host.isPaused = isOn }
+	stall := func(host *simHost, isOn bool) {
+		if host.stalledSince = 0; isOn {
+			host.stalledSince = host.world.now
+		}
+	}
+	for name, test := range map[string]struct {
+		setFault      func(host *simHost, isOn bool)
+		allowInvoke   []string
+		expectedCause wire.WaitCause
+	}{
+		"paused host":                        {pause, nil, wire.WaitCause_WAIT_CAUSE_UNSPECIFIED},
+		"stalled call of the holder":         {stall, []string{"audit"}, wire.WaitCause_WAIT_CAUSE_UNSPECIFIED},
+		"paused host of a recursive holder":  {pause, []string{testFunction}, wire.WaitCause_WAIT_CAUSE_UNSPECIFIED},
+		"stalled call of a recursive holder": {stall, []string{testFunction}, wire.WaitCause_WAIT_CAUSE_SETTINGS},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newQuietWorld(t, worldConfig{shardCount: shardCount, hostCount: 2, slotCount: 1}, 2, time.Minute)
+			version := buildVersion(testFunction, 2, 2)
+			version.Config.AllowInvoke = test.allowInvoke
+			w.deployVersion(version)
+			w.advanceTime(decisionLimit)
+			w.callDepth = 1
+			for range 2 {
+				require.Equal(t, statusCounts{statusAccepted: 1}, w.submitAndDecide(1, smallEvent))
+			}
+			// The calls go to every shard. The first skippedCount may be refused before a change is known.
+			requireCause := func(skippedCount int, expected wire.WaitCause) {
+				for index := range skippedCount + 4*shardCount {
+					request := w.submitEvents(1, smallEvent)[0]
+					w.advanceTime(3 * decisionLimit)
+					require.Equal(t, statusRefused, request.getLastReply().GetStatus())
+					if index >= skippedCount {
+						require.Equal(t, expected, request.getLastReply().WaitCause, "call %d", index)
+					}
+				}
+			}
+			requireCause(0, wire.WaitCause_WAIT_CAUSE_SETTINGS)
+			test.setFault(w.hosts[1], true)
+			requireCause(2, test.expectedCause)
+			test.setFault(w.hosts[1], false)
+			requireCause(2, wire.WaitCause_WAIT_CAUSE_SETTINGS)
+		})
+	}
 }

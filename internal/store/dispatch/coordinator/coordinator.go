@@ -63,6 +63,8 @@ type Environment interface {
 	AcquireTokens(request *wire.AcquireTokensRequest, done func(*wire.TokenGrant))
 	// RecallTokens passes nil to done if the shard did not answer.
 	RecallTokens(request *wire.RecallTokensRequest, done func(*wire.TokenHolding))
+	// GetHandlerTime passes nil to done if the host did not answer.
+	GetHandlerTime(address string, request *wire.HandlerTimeRequest, done func(*wire.HandlerTime))
 }
 
 // Config configures a Coordinator. All fields are required.

@@ -26,6 +26,9 @@ type simHost struct {
 	reservations map[uint64]bool
 	answers      map[assignmentID]*wire.ReleaseResponse
 	highestTerms map[uint32]uint64
+	// isPaused and stalledSince affect only the answers to GetHandlerTime. stalledSince is zero while handler times advance.
+	isPaused     bool
+	stalledSince time.Duration
 }
 
 func (w *world) newHost() *simHost {

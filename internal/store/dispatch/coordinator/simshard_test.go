@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"hash/crc32"
 	"maps"
 	"strconv"
@@ -253,6 +254,14 @@ func (l *simLeader) Release(address string, request *wire.ReleaseRequest, stored
 	callFromLeader(l, func(reply func(*wire.ReleaseResponse)) {
 		if host := l.findHost(address); found && !host.isDead {
 			reply(host.serveRelease(request))
+		}
+	}, done)
+}
+
+func (l *simLeader) GetHandlerTime(address string, _ *wire.HandlerTimeRequest, done func(*wire.HandlerTime)) {
+	callFromLeader(l, func(reply func(*wire.HandlerTime)) {
+		if host := l.findHost(address); !host.isDead && !host.isPaused {
+			reply(&wire.HandlerTime{DurationNs: int64(cmp.Or(host.stalledSince, l.world.now))})
 		}
 	}, done)
 }

@@ -32,7 +32,8 @@ type tokenRecall struct {
 	statements   []*wire.TokenHolding
 	pendingCount int
 	// usedCount sums the tokens in use in the shards that have answered.
-	usedCount uint32
+	usedCount        uint32
+	hasStalledHolder bool
 	// reply is nil once the request is decided.
 	reply func(*wire.TokenGrant)
 }
@@ -86,7 +87,9 @@ func (c *Coordinator) recallFromShard(recall *tokenRecall, shard uint32) {
 	c.env.RecallTokens(&wire.RecallTokensRequest{Shard: shard, Function: recall.request.Function, IncludesUsed: recall.request.IsUrgent}, func(statement *wire.TokenHolding) {
 		recall.pendingCount--
 		recall.usedCount += statement.GetCount()
+		recall.hasStalledHolder = recall.hasStalledHolder || statement == nil || statement.HasStalledHolder
 		if statement.GetTerm() != 0 {
+			statement.HasStalledHolder = false
 			recall.holdings, _ = recall.holdings.Merge(statement)
 			recall.statements = append(recall.statements, statement)
 		}
@@ -105,11 +108,11 @@ func (c *Coordinator) maybeDecideGrant(recall *tokenRecall) {
 	}
 	isCapReached := recall.usedCount+recall.request.NeededCount > recall.request.MaxConcurrency
 	if recall.holdings.CountAvailable(recall.request) <= recall.request.Holding.GetCount() {
-		reply(&wire.TokenGrant{IsCapReached: isCapReached})
+		reply(&wire.TokenGrant{IsCapReached: isCapReached, HasStalledHolder: recall.hasStalledHolder})
 		return
 	}
 	grant := &wire.LedgerCommand_GrantTokens{Request: recall.request, Recalled: recall.statements}
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_GrantTokens_{GrantTokens: grant}}, func(outcome ledger.Outcome) {
-		reply(&wire.TokenGrant{Count: outcome.GrantedCount, IsCapReached: isCapReached})
+		reply(&wire.TokenGrant{Count: outcome.GrantedCount, IsCapReached: isCapReached, HasStalledHolder: recall.hasStalledHolder})
 	})
 }

@@ -44,6 +44,13 @@ type tokenPool struct {
 	retryDelay   time.Duration
 	// capReachedAt is the time of the owner's last answer if that has found the cap reached, and otherwise zero.
 	capReachedAt time.Time
+
+	// holders is the set that usedCount counts. hasStalledHolder is the verdict of the check that began at checkedAt.
+	holders          map[*invocation]struct{}
+	hasStalledHolder bool
+	checkedAt        time.Time
+	// remoteStallAt is the time of the last answer to an urgent request if that has found a stalled holder, and otherwise zero.
+	remoteStallAt time.Time
 }
 
 // isUrgent reports whether inv gets a token before new arrivals.
@@ -64,7 +71,7 @@ func (pool *tokenPool) findWaiterIndex(inv *invocation) int {
 func (c *Coordinator) getTokenPool(function string) *tokenPool {
 	pool := c.tokenPools[function]
 	if pool == nil {
-		pool = &tokenPool{function: function}
+		pool = &tokenPool{function: function, holders: map[*invocation]struct{}{}}
 		c.tokenPools[function] = pool
 	}
 	return pool
@@ -72,6 +79,7 @@ func (c *Coordinator) getTokenPool(function string) *tokenPool {
 
 func (pool *tokenPool) takeToken(inv *invocation) {
 	pool.usedCount++
+	pool.holders[inv] = struct{}{}
 	inv.pool = pool
 }
 
@@ -79,6 +87,7 @@ func (c *Coordinator) returnToken(inv *invocation) {
 	if pool := inv.pool; pool != nil {
 		inv.pool = nil
 		pool.usedCount--
+		delete(pool.holders, inv)
 		c.serveTokenWaiters(pool)
 	}
 }
@@ -129,10 +138,13 @@ func (c *Coordinator) refuseTokenWaiter(inv *invocation) {
 
 // refuseForTokens names the cap only if that is known to be reached, counting the waiters that precede inv.
 func (c *Coordinator) refuseForTokens(inv *invocation, pool *tokenPool, precedingCount int) {
-	if pool.usedCount+uint32(precedingCount) >= pool.maxConcurrency || c.env.Now().Sub(pool.capReachedAt) < capVerdictLifetime {
-		c.refuseInvocation(inv, causeConcurrency, nil)
-	} else {
+	switch {
+	case pool.usedCount+uint32(precedingCount) < pool.maxConcurrency && c.env.Now().Sub(pool.capReachedAt) >= capVerdictLifetime:
 		c.refuseInvocation(inv, causeTokenDelay, nil)
+	case inv.isNested && c.isCapStalled(pool):
+		c.refuseInvocation(inv, causeStalledCap, nil)
+	default:
+		c.refuseInvocation(inv, causeConcurrency, nil)
 	}
 }
 
@@ -176,6 +188,11 @@ func (c *Coordinator) acquireTokens(pool *tokenPool) {
 		if pool.acquisition, pool.capReachedAt = nil, (time.Time{}); grant.GetIsCapReached() {
 			pool.capReachedAt = c.env.Now()
 		}
+		if grant.GetHasStalledHolder() {
+			pool.remoteStallAt = c.env.Now()
+		} else if urgentCount > 0 {
+			pool.remoteStallAt = time.Time{}
+		}
 		if pool.maxConcurrency == limit && !pool.isGrantVoid {
 			pool.usableCount = max(pool.usableCount, grantedCount)
 		}
@@ -202,16 +219,19 @@ func (c *Coordinator) delayNextAcquisition(pool *tokenPool) {
 
 // RecallTokens gives up a function's idle tokens and returns the statement of what remains. While a request to the
 // owner is in flight it makes no statement, which would contradict the grant, unless the recall outranks that request.
-func (c *Coordinator) RecallTokens(request *wire.RecallTokensRequest) *wire.TokenHolding {
+func (c *Coordinator) RecallTokens(request *wire.RecallTokensRequest) (statement *wire.TokenHolding) {
 	pool := c.getTokenPool(request.Function)
 	switch {
 	case request.IncludesUsed && !pool.acquisition.GetIsUrgent():
-		return c.surrenderTokens(pool)
+		statement = c.surrenderTokens(pool)
 	case pool.acquisition != nil:
-		return &wire.TokenHolding{Count: pool.usedCount}
+		statement = &wire.TokenHolding{Count: pool.usedCount}
+	default:
+		pool.usableCount = min(pool.usableCount, pool.usedCount)
+		statement = c.stateHolding(pool.usedCount)
 	}
-	pool.usableCount = min(pool.usableCount, pool.usedCount)
-	return c.stateHolding(pool.usedCount)
+	statement.HasStalledHolder = request.IncludesUsed && c.hasStalledHolder(pool)
+	return statement
 }
 
 // surrenderTokens makes the next invocation ask the owner.
