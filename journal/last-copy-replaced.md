@@ -20,9 +20,7 @@ replaced generation would double the disk of each store that catches up.
 **Limits.** The cluster goes on serving the majority's state, and the kept records are not merged back. A record outside the buckets that was lost
 without a change of term is not noticed, nor is a commit that no surviving replica knew to be committed.
 
-**A first store with an old disk and old flags** can still start a second history while all others are down, because it cannot be told from a cluster
-that never grew. Refusing growth until its `--stores` has changed would close that, but would break the documented way to add a store. The status now
-reports such a list as long as it is in use (`TestStatusNamesAStoreListThatPermitsAFork`), and `TestFirstStoreWithOldDiskAndFlagsAnswersNothing` is an expected failure.
+A first store with an old disk and old flags could still start a second history; see [fork-of-a-grown-cluster.md](fork-of-a-grown-cluster.md).
 
 **Tests.** `TestReplicaWithACommitThatItsGroupLacksIsKept`, `TestSnapshotThatLacksRecordsOfABucketIsRefused` and
 `TestHistoryLacksExactlyTheEntriesOfOtherTerms`. In the reviewer's case, rerun, the third store keeps its 40 records and the state is degraded.

@@ -83,7 +83,7 @@ func Restore(ctx context.Context, config Config, name string, input io.Reader, a
 	if config, err = completeConfig(config); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(config.Stores, func(store *wire.Store) bool { return store.Name == name }) {
+	if !listsStore(config, name) {
 		return fmt.Errorf("restore store %q: it is not among the stores %v", name, config.Stores)
 	}
 	// openDatabase upgrades the database, so one that holds a store is refused before it.

@@ -79,6 +79,13 @@ func (d *discovery) run(ctx context.Context) error {
 
 // evaluateRound takes the answer of each target, or nil, and reports whether the store may start with directory.
 func (d *discovery) evaluateRound(targets []*wire.Store, answers []*wire.StoreDirectory) (isDone bool, err error) {
+	if isDone, err = d.selectDirectory(targets, answers); err == nil {
+		err = checkStoreList(d.node.config, d.directory)
+	}
+	return isDone && err == nil, err
+}
+
+func (d *discovery) selectDirectory(targets []*wire.Store, answers []*wire.StoreDirectory) (isDone bool, err error) {
 	config, name := d.node.config, d.node.config.Endpoint.Name()
 	d.roundCount++
 	d.silentNames, d.foreignNames = nil, nil
@@ -124,7 +131,7 @@ func (d *discovery) evaluateRound(targets []*wire.Store, answers []*wire.StoreDi
 }
 
 func (d *discovery) listsItself() bool {
-	return slices.ContainsFunc(d.node.config.Stores, func(store *wire.Store) bool { return store.Name == d.node.config.Endpoint.Name() })
+	return listsStore(d.node.config, d.node.config.Endpoint.Name())
 }
 
 func (d *discovery) isListed(target *wire.Store) bool {
@@ -162,7 +169,7 @@ func (d *discovery) selectCluster(targets []*wire.Store, answers []*wire.StoreDi
 	return d.directory
 }
 
-// evaluateRestoredRound is evaluateRound for a restored disk whose cluster has no ID yet. Once all initial stores have
+// evaluateRestoredRound is selectDirectory for a restored disk whose cluster has no ID yet. Once all initial stores have
 // answered, the restored one with the lowest name draws the ID, and records the disks from which the cluster starts.
 // The others accept an ID only with their own disk, so a store of an earlier restore cannot pass on its history.
 func (d *discovery) evaluateRestoredRound(targets []*wire.Store, answers []*wire.StoreDirectory) (isDone bool) {

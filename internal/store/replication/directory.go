@@ -131,9 +131,6 @@ func (e *engine) adoptDirectory(directory *wire.StoreDirectory) {
 			e.connectPeer(entry.Name, entry.Address)
 		}
 	}
-	if len(directory.Entries) > 1 && len(e.config.Stores) == 1 && e.config.Stores[0].Name == e.config.Endpoint.Name() {
-		e.config.Logger.Warn("add the other stores to --stores before the next start; without them, this store cannot recognize an old disk while they are down")
-	}
 	e.endJoiningIfActive()
 	e.queueWrite(&logWrite{key: directoryKey, value: mustMarshal(directory)})
 	e.needsAnnouncement = true
@@ -163,6 +160,9 @@ func (e *engine) reconcileDirectory() {
 		p := e.peers[id]
 		if changed != nil {
 			break
+		}
+		if !e.isAdmissible(p) {
+			continue
 		}
 		if p.isLive() && p.report != nil {
 			changed = e.reviewStore(p.name, p.address, p.heartbeat.GetJoiningId(), p.report)

@@ -17,7 +17,8 @@
 //
 //   - A store starts only when every store that its flags list is in its directory or has answered
 //     (bootstrap.go). A start without any other store begins a new cluster identity, so the two
-//     histories of a copied disk reject each other instead of overwriting each other.
+//     histories of a copied disk reject each other instead of overwriting each other. A store whose flags
+//     list no other is never a member of a larger cluster (growth.go).
 //   - A replica votes only when the other voters have bounded what it may have forgotten (recovery.go).
 //     A timeout moves replicas, but only an operator ends that wait.
 //   - Stores of different bootstraps or restores reject each other (identity.go).

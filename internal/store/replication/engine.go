@@ -207,6 +207,7 @@ func (e *engine) processReplicas() {
 func (e *engine) tick() {
 	e.tickCount++
 	e.tickDisk()
+	e.logPendingAdmission()
 	for _, r := range e.orderedReplicas {
 		r.processReady()
 	}

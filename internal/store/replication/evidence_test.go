@@ -13,31 +13,30 @@ import (
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
-	"github.com/burst-runtime/burst/internal/wire"
 )
 
+// growToThree adds two stores to a sole one, as the manual says.
+func (c *testCluster) growToThree() {
+	c.AddStore()
+	c.AddStore()
+	c.ListAllStores()
+	c.Stop(0)
+	c.Restart(0)
+	c.WaitFullyReplicated()
+}
+
 // startGrownCluster grows a cluster from one store to three and then writes savedValue. It returns a disk of the
-// first store from before the growth. Later starts list all three stores if listsAllStores is set.
+// first store from before the growth. Unless listsAllStores is set, that store's later starts list only itself, as
+// after a rollback of its whole machine.
 func startGrownCluster(t *testing.T, listsAllStores bool) (*testCluster, *vfs.MemFS) {
-	var stores []*wire.Store
-	c := startCluster(t, replicationtest.Config{StoreCount: 1}, func(store *replicationtest.Store) {
-		if stores != nil {
-			store.Config.Stores = stores
-		}
-	})
+	c := startCluster(t, replicationtest.Config{StoreCount: 1}, nil)
 	c.writeAll(1, []byte("old"))
 	c.Stop(0)
 	oldDisk := cloneDisk(c.Disk(0))
 	c.Restart(0)
-	c.AddStore()
-	c.AddStore()
-	c.WaitFullyReplicated()
+	c.growToThree()
 	c.writeAll(1, savedValue)
-	for index, address := range c.Addresses() {
-		if listsAllStores {
-			stores = append(stores, &wire.Store{Name: getStoreName(index), Address: address})
-		}
-	}
+	c.isFirstStoreListedAlone = !listsAllStores
 	return c, oldDisk
 }
 
@@ -57,16 +56,18 @@ func TestDiskFromBeforeGrowthWaitsForTheListedStores(t *testing.T) {
 	c.requireAll(1, savedValue)
 }
 
-func TestDiskFromBeforeGrowthIsUpdatedByCallers(t *testing.T) {
+func TestDiskAndFlagsFromBeforeGrowthAreRecognizedByCallers(t *testing.T) {
 	t.Parallel()
 	c, oldDisk := startGrownCluster(t, false)
 	c.Kill(0)
 	c.SetDisk(0, oldDisk)
 	c.Restart(0)
+	store := c.registers[0] // The last check may outlast Never, and a restart writes the map.
 	require.Never(t, func() bool {
-		value, err := c.registers[0].execute(t.Context(), makeRequest(1, operationRead, 1, nil))
+		value, err := store.execute(t.Context(), makeRequest(1, operationRead, 1, nil))
 		return err == nil && !bytes.Equal(savedValue, value)
 	}, unavailableTime, time.Millisecond, "the store answered from its old disk")
+	c.followStoreListRefusal()
 	c.WaitFullyReplicated()
 	c.requireAll(1, savedValue)
 }
@@ -93,6 +94,7 @@ func TestTwoHistoriesOfOneDiskAreBothKept(t *testing.T) {
 	require.ErrorContains(t, c.WaitForExit(0), "both keep their data")
 	require.True(t, containsValue(t, c.Disk(0), "second history"))
 	c.Wipe(0)
+	c.isFirstStoreListedAlone = false
 	c.Restart(0)
 	c.requireAll(1, savedValue)
 }

@@ -104,16 +104,21 @@ func recordSoleStart(directory *wire.StoreDirectory, name string) *wire.StoreDir
 	return directory
 }
 
-// newForkError describes a store whose data has a history apart from that of the cluster with entries.
-func newForkError(name string, entries []*wire.StoreEntry) error {
+// formatOtherStores returns the expected stores of entries, apart from the named one, in the syntax of --stores.
+func formatOtherStores(name string, entries []*wire.StoreEntry) string {
 	var others []string
 	for _, entry := range entries {
 		if entry.Name != name && isExpected(entry) {
 			others = append(others, entry.Name+"="+entry.Address)
 		}
 	}
+	return strings.Join(others, ",")
+}
+
+// newForkError describes a store whose data has a history apart from that of the cluster with entries.
+func newForkError(name string, entries []*wire.StoreEntry) error {
 	return fmt.Errorf("store %s has run as a cluster of its own, but is a member of another, and both keep their data; to rejoin that one, "+
-		"move or empty its data directory, and start it with --stores %s", name, strings.Join(others, ","))
+		"move or empty its data directory, and start it with --stores %s", name, formatOtherStores(name, entries))
 }
 
 // foreignCallerTicks is how long the status names a store of another cluster after its last call.

@@ -203,20 +203,16 @@ func TestUpgradedClusterIgnoresAnEarlierInstallation(t *testing.T) {
 // The first store of a cluster that grew may still list only itself.
 func TestRestoredStoreThatListsOnlyItselfWaitsForTheOthers(t *testing.T) {
 	t.Parallel()
-	isRestored := false
-	c := startCluster(t, replicationtest.Config{}, func(store *replicationtest.Store) {
-		if isRestored && store.Index == 0 {
-			store.Config.Stores = store.Config.Stores[:1]
-		}
-	})
+	c := startCluster(t, replicationtest.Config{}, nil)
 	c.writeAll(1, savedValue)
 	backup := c.takeBackup()
 	for index := range 3 {
 		c.Kill(index)
 		c.restoreDisk(index, backup)
 	}
-	isRestored = true
+	c.isFirstStoreListedAlone = true
 	c.Restart(0)
+	c.followStoreListRefusal()
 	endpoint := c.Store(0).Endpoint
 	require.Never(t, func() bool { return endpoint.GetClusterID() != 0 }, unavailableTime, 10*time.Millisecond)
 	c.Restart(1)

@@ -122,12 +122,3 @@ func TestStoresWhoseListedAddressesAreOutdatedFindEachOther(t *testing.T) {
 	c.restartAll(func(int) {})
 	c.requireAll(1, savedValue)
 }
-
-func TestStatusNamesAStoreListThatPermitsAFork(t *testing.T) {
-	t.Parallel()
-	c, _ := startGrownCluster(t, false)
-	c.WaitForStatus("only a warning names store-0", func(status *wire.StoreClusterStatus) bool {
-		return len(status.Problems) == 0 && len(status.Warnings) == 1
-	})
-	c.waitForWarning("the --stores of store-0 lists no other store")
-}

@@ -48,9 +48,7 @@ func TestSingleStoreGrowsToThree(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, replicationtest.Config{StoreCount: 1}, nil)
 	c.writeAll(1, savedValue)
-	c.AddStore()
-	c.AddStore()
-	c.WaitFullyReplicated()
+	c.growToThree()
 	c.Kill(0)
 	c.requireAll(1, savedValue)
 }

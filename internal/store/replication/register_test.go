@@ -122,6 +122,8 @@ type testCluster struct {
 	// registers holds the latest run of each store, by index.
 	registers map[int]*registerStore
 	network   *lossyNetwork
+	// isFirstStoreListedAlone makes the next starts of store 0 list only itself.
+	isFirstStoreListedAlone bool
 }
 
 // startCluster starts register stores. configure, if not nil, adjusts each start of a store.
@@ -129,6 +131,9 @@ func startCluster(t testing.TB, config replicationtest.Config, configure func(*r
 	c := &testCluster{t: t, registers: map[int]*registerStore{}, network: newLossyNetwork()}
 	config.NewStore = func(store *replicationtest.Store) (newStateMachine func(uint32) replication.StateMachine) {
 		store.Config.DropFrame = func(senderName string) bool { return c.network.isDropped(senderName, store.Name) }
+		if c.isFirstStoreListedAlone && store.Index == 0 {
+			store.Config.Stores = store.Config.Stores[:1]
+		}
 		if configure != nil {
 			configure(store)
 		}

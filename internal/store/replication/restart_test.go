@@ -185,9 +185,7 @@ func TestWipedStoreWithOutdatedStoresRejoins(t *testing.T) {
 			t.Parallel()
 			isOutdated := false
 			c := startCluster(t, replicationtest.Config{}, func(store *replicationtest.Store) {
-				if isOutdated && isAlone {
-					store.Config.Stores = store.Config.Stores[:1]
-				} else if isOutdated {
+				if isOutdated {
 					gone := transporttest.NewEndpoint(t, "gone") // It never serves.
 					store.Config.Stores = []*wire.Store{{Name: gone.Name(), Address: gone.Address()}}
 				}
@@ -195,8 +193,10 @@ func TestWipedStoreWithOutdatedStoresRejoins(t *testing.T) {
 			c.writeAll(1, savedValue)
 			c.Kill(0)
 			c.Wipe(0)
-			isOutdated = true
-			c.Restart(0)
+			isOutdated, c.isFirstStoreListedAlone = !isAlone, isAlone
+			if c.Restart(0); isAlone {
+				c.followStoreListRefusal()
+			}
 			c.WaitFullyReplicated()
 			c.Kill(1)
 			c.requireAll(1, savedValue)
@@ -207,9 +207,8 @@ func TestWipedStoreWithOutdatedStoresRejoins(t *testing.T) {
 func TestStoreThatBootstrappedASecondClusterStops(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, replicationtest.Config{StoreCount: 1}, nil)
-	c.AddStore()
-	c.AddStore()
-	c.WaitFullyReplicated()
+	c.growToThree()
+	c.isFirstStoreListedAlone = true
 	for index := range 3 {
 		c.Kill(index)
 	}

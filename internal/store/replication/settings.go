@@ -40,12 +40,7 @@ func (e *engine) updateResultRetention() {
 
 // listOwnWarnings returns the warnings of this store's report.
 func (e *engine) listOwnWarnings() []string {
-	warnings, name := e.describeForeignCallers(), e.config.Endpoint.Name()
-	if len(e.directory.Entries) > 1 && len(e.config.Stores) == 1 && e.config.Stores[0].Name == name && isMember(findEntry(e.directory, e.storeID)) {
-		warnings = append(warnings, fmt.Sprintf("the --stores of %s lists no other store, so with an old or empty disk it could start a second cluster "+
-			"while the others are down. Add them and restart it", name))
-	}
-	return warnings
+	return append(e.describeForeignCallers(), e.describeUnlistedStores()...)
 }
 
 // listWarnings describes what needs an operator but does not endanger a drain, with the remedy.

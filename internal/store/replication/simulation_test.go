@@ -169,6 +169,10 @@ func (s *simulation) grow() {
 	s.stores[index].disk = vfs.NewCrashableMem()
 	s.setMembers(append(s.members, s.stores[index]))
 	s.start(s.stores[index])
+	if first := s.members[0]; len(first.node.config.Stores) == 1 {
+		s.stop(first, true)
+		s.start(first)
+	}
 }
 
 func (s *simulation) shrink() {

@@ -178,6 +178,14 @@ func (c *Cluster) AddStore() int {
 	return store.Index
 }
 
+// ListAllStores makes every later start list all stores, instead of the initial ones.
+func (c *Cluster) ListAllStores() {
+	c.initialStores = nil
+	for _, store := range c.stores {
+		c.initialStores = append(c.initialStores, &wire.Store{Name: store.Name, Address: store.Endpoint.Address()})
+	}
+}
+
 // Kill stops a store as a power loss does: only its synced writes remain.
 func (c *Cluster) Kill(index int) {
 	// Nothing may be acknowledged after the copy of the disk is taken.
