@@ -39,3 +39,16 @@ The testers' six cases were rerun and pass.
 
 A caller can outlast its timeout by a minute, and without limit while space is short; it holds its slot meanwhile. Results may exceed the quota by an eighth or 64 MiB.
 A real timeout with a call open comes two round trips later. Hosts that run callers probe a dead store through the others.
+
+## Calls that the handler gave up
+
+An independent tester (a model) read these in the code, and unit tests showed them. Neither was shown on a cluster.
+
+- The stall of an abandoned call was not added to a later call's, so a handler that fell back to another call could save `Sandbox.Timeout`. A timeout after an abandoned call
+  that mostly stalled now runs again, as any other error does. Adding the stalls would need the whole history of a run's waits, since an abandoned one is measured after later ones have begun.
+- An abandoned call was measured only when the handler failed. If its callee had run by then, that time hid the stall. It is now measured once, when it is abandoned.
+
+`TestFailureThatAStalledCallHasCausedIsAPlatformError` and `TestAbandonedCallStaysStalledWhenItsCalleeRunsLater` failed without the fixes. The cost is two messages for each abandoned call.
+
+A rerun at the limit of a minute still counts as an attempt, as the manual says. Otherwise a handler whose calls always add up to that limit would never end, and
+the next run would not learn that an earlier one may have made calls, which it does from the attempt's number.

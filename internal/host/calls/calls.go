@@ -198,7 +198,7 @@ func (c *caller) serveUnnamedCall(ctx context.Context, w http.ResponseWriter, ca
 // may have closed its connection, or have sent its next call.
 func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, call *lambdaapi.NestedCall, id string, onAnswer func()) error {
 	wait := c.stalls.beginWait(call.Function, id, call.IsAsync)
-	defer func() { wait.end(ctx.Err() != nil && c.ctx.Err() == nil) }()
+	defer c.endWait(ctx, wait)
 	return repeatUntilFinal(ctx, wait, func() (*wire.InvocationState, error) {
 		isNewID := !call.IsNamed && c.usedIDs.add(id)
 		state, err := call.Submit(ctx, w, c.invoker, id)
@@ -237,7 +237,7 @@ func (c *caller) readOutcome(ctx context.Context, call *lambdaapi.NestedCall, id
 		timeout = 0
 	}
 	wait := c.stalls.beginWait(call.Function, id, call.IsAsync)
-	defer func() { wait.end(ctx.Err() != nil && c.ctx.Err() == nil) }()
+	defer c.endWait(ctx, wait)
 	var state *wire.InvocationState
 	err := repeatUntilFinal(ctx, wait, func() (_ *wire.InvocationState, err error) {
 		state, err = c.invoker.Get(ctx, call.Function, id, timeout)

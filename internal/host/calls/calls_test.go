@@ -300,3 +300,15 @@ func TestStallIsLimitedUnlessSpaceIsShort(t *testing.T) {
 		})
 	}
 }
+
+func TestAbandonedCallStaysStalledWhenItsCalleeRunsLater(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.startDelay = calleeTime
+		run := f.startRun(t, 0, nil)
+		ctx, cancel := context.WithTimeout(t.Context(), f.startDelay)
+		defer cancel()
+		invoke(ctx, run)
+		time.Sleep(2 * calleeTime)
+		require.Equal(t, Stall{Duration: f.startDelay - callOverhead, HasAbandonedCall: true}, run.MeasureStall(t.Context()))
+	})
+}

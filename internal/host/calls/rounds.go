@@ -13,7 +13,8 @@ import (
 // it could never succeed. So the calls that have not failed in earlier rounds fill the first indexes of a series, and
 // the others have IDs of this round.
 
-// maxUsedIDCount bounds the IDs in a caller's record. A retry finds further calls only by their saved results.
+// maxUsedIDCount bounds the entries of each kind in a caller's record: IDs, marks of failed calls and marks of lost runs.
+// A retry finds further calls only by their saved results.
 const maxUsedIDCount = 1000
 
 // failedMark precedes the IDs in usedIDs that a run has seen fail.
@@ -32,10 +33,17 @@ const (
 type usedIDs struct {
 	mu  sync.Mutex
 	ids map[string]struct{}
+	// counts is keyed by getEntryKind.
+	counts map[string]int
+}
+
+func getEntryKind(id string) string {
+	kind, _, _ := strings.Cut(id, "-")
+	return kind
 }
 
 func newUsedIDs(earlierIDs []string) *usedIDs {
-	u := &usedIDs{ids: map[string]struct{}{}}
+	u := &usedIDs{ids: map[string]struct{}{}, counts: map[string]int{}}
 	for _, id := range earlierIDs {
 		u.add(id)
 	}
@@ -46,8 +54,9 @@ func (u *usedIDs) add(id string) (isNew bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	_, isKnown := u.ids[id]
-	if len(u.ids) < maxUsedIDCount {
+	if kind := getEntryKind(id); !isKnown && u.counts[kind] < maxUsedIDCount {
 		u.ids[id] = struct{}{}
+		u.counts[kind]++
 	}
 	return !isKnown
 }
@@ -62,7 +71,10 @@ func (u *usedIDs) has(id string) bool {
 func (u *usedIDs) remove(id string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	delete(u.ids, id)
+	if _, isKnown := u.ids[id]; isKnown {
+		delete(u.ids, id)
+		u.counts[getEntryKind(id)]--
+	}
 }
 
 // markFailed keeps a later round from taking id for a call that a lost run may have made, once the failure has expired.

@@ -114,3 +114,29 @@ func TestTriesOfOneCallKeepItsIndex(t *testing.T) {
 	aborted.end(true)
 	begin("d", 1)
 }
+
+func TestFailedCallsLeaveTheRecordToSuccessfulOnes(t *testing.T) {
+	run, used := newSeries(fingerprint{}), newUsedIDs(nil)
+	for index := range 2 * maxUsedIDCount {
+		used.markFailed(fmt.Sprint("call-other-0-", index))
+	}
+	expectedID := formatID(run.formatPrefix(0), 0)
+	used.add(expectedID)
+	require.Len(t, used.list(), maxUsedIDCount+1)
+	id, err := run.findID(0, 1, newUsedIDs(used.list()), func(string) (outcome, error) { return outcomeUnknown, nil })
+	require.NoError(t, err)
+	require.Equal(t, expectedID, id)
+}
+
+func TestFullRecordTakesMarks(t *testing.T) {
+	used := newUsedIDs(nil)
+	for index := range 2 * maxUsedIDCount {
+		used.add(fmt.Sprint("call-other-0-", index))
+	}
+	used.add(formatLostRunMark(1))
+	used.markFailed("call-late-0-0")
+	used = newUsedIDs(used.list())
+	require.Len(t, used.list(), maxUsedIDCount+2)
+	require.True(t, used.has(formatLostRunMark(1)))
+	require.True(t, used.has(failedMark+"call-late-0-0"))
+}

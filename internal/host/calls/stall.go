@@ -66,9 +66,11 @@ type wait struct {
 	excludedTime, calleeTime time.Duration
 	// initialStall is the run's stall at startedAt, and stall the last measured one of this wait.
 	initialStall, stall time.Duration
+	// isFinal is set once an abandoned wait has been measured. The callee's later time is no part of it.
+	isFinal bool
 }
 
-// beginWait continues the wait of an earlier try. end must follow.
+// beginWait continues the wait of an earlier try. endWait must follow.
 func (m *stallMeter) beginWait(function, id string, isAsync bool) *wait {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -83,18 +85,26 @@ func (m *stallMeter) beginWait(function, id string, isAsync bool) *wait {
 	} else if w.tryCount == 0 {
 		w.excludedTime += now.Sub(w.endedAt)
 	}
-	w.tryCount++
+	w.tryCount, w.isFinal = w.tryCount+1, false
 	return w
 }
 
-// end keeps the wait of a client that has given up, which may make the handler fail.
-func (w *wait) end(isAbandoned bool) {
-	m := w.meter
+// endWait keeps and measures the wait of a client that has given up, which may make the handler fail. ctx is the try's.
+func (c *caller) endWait(ctx context.Context, w *wait) {
+	m, isAbandoned := w.meter, ctx.Err() != nil && c.ctx.Err() == nil
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	w.tryCount, w.endedAt = w.tryCount-1, time.Now()
-	if m.waits[w.key] == w && w.tryCount == 0 && (!isAbandoned || len(m.waits) > maxWaitCount) {
+	switch {
+	case m.waits[w.key] != w || w.tryCount > 0:
+	case !isAbandoned || len(m.waits) > maxWaitCount:
 		delete(m.waits, w.key)
+	default:
+		go func() {
+			ctx, cancel := context.WithTimeout(c.ctx, maxMeasureTime)
+			defer cancel()
+			c.measureWait(ctx, w)
+		}()
 	}
 }
 
@@ -173,14 +183,19 @@ func (c *caller) measureWait(ctx context.Context, w *wait) {
 	c.stalls.mu.Lock()
 	measuredAt := time.Now()
 	duration, hasCallee := w.getDurationLocked(measuredAt), !w.isAsync && !measuredAt.Before(w.refusedUntil)
+	isFinal := w.isFinal
 	c.stalls.mu.Unlock()
 	var calleeTime time.Duration
 	isKnown := false
-	if hasCallee {
+	if hasCallee && !isFinal {
 		calleeTime, isKnown = c.readCalleeTime(ctx, w.key, duration)
 	}
 	c.stalls.mu.Lock()
 	defer c.stalls.mu.Unlock()
+	if w.isFinal || c.ctx.Err() != nil {
+		return
+	}
+	w.isFinal = w.tryCount == 0 && !w.endedAt.After(measuredAt)
 	if isKnown {
 		w.calleeTime = calleeTime
 	} else {

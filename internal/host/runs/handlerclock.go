@@ -3,6 +3,7 @@ package runs
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/host/calls"
@@ -19,6 +20,8 @@ type handlerClock struct {
 	getHostStall func() time.Duration
 	// caller is nil if the function may make no calls.
 	caller calls.Caller
+	// hasAbandonedCall is measured when the timeout is due. The end of the sandbox abandons its open calls too.
+	hasAbandonedCall atomic.Bool
 }
 
 // getStall returns the platform's part of the time since startedAt.
@@ -36,7 +39,7 @@ func (c *handlerClock) getHandlerTime() time.Duration {
 // measureStall is getStall, after asking about the unanswered calls if the handler would otherwise time out.
 func (c *handlerClock) measureStall(ctx context.Context, timeout time.Duration) time.Duration {
 	if c.caller != nil && c.getHandlerTime() >= timeout {
-		c.caller.MeasureStall(ctx)
+		c.hasAbandonedCall.Store(c.caller.MeasureStall(ctx).HasAbandonedCall)
 	}
 	return c.getStall()
 }
@@ -46,11 +49,10 @@ func (c *handlerClock) findCallFault(ctx context.Context, functionError string) 
 	if c.caller == nil || functionError == "" {
 		return nil
 	}
-	if functionError == runtimeapi.ErrorTypeTimeout {
-		if stall := c.caller.GetStall(); stall.IsAtLimit {
-			return fmt.Errorf("the function timed out after its calls had waited for the platform for %s", stall.Duration.Round(time.Second))
-		}
-	} else if c.caller.MeasureStall(ctx).HasAbandonedCall {
+	isTimeout := functionError == runtimeapi.ErrorTypeTimeout
+	if stall := c.caller.GetStall(); isTimeout && stall.IsAtLimit {
+		return fmt.Errorf("the function timed out after its calls had waited for the platform for %s", stall.Duration.Round(time.Second))
+	} else if isTimeout && c.hasAbandonedCall.Load() || !isTimeout && c.caller.MeasureStall(ctx).HasAbandonedCall {
 		return fmt.Errorf("the function failed with %s after it had given up on a call that waited for the platform", functionError)
 	}
 	return nil

@@ -86,6 +86,7 @@ func TestFailureThatAStalledCallHasCausedIsAPlatformError(t *testing.T) {
 	}{
 		{runtimeapi.ErrorTypeTimeout, time.Second, calls.Stall{Duration: 59 * time.Second}, true},
 		{runtimeapi.ErrorTypeTimeout, time.Second, calls.Stall{Duration: time.Minute, IsAtLimit: true}, false},
+		{runtimeapi.ErrorTypeTimeout, time.Second, calls.Stall{Duration: time.Second, HasAbandonedCall: true}, false},
 		{"DeadlineExceeded", handlerTime, calls.Stall{Duration: 10 * time.Second}, false},
 		{"ReadTimeoutError", time.Hour, calls.Stall{Duration: time.Second, HasAbandonedCall: true}, false},
 		{"KeyError", time.Hour, calls.Stall{Duration: time.Second}, true},
