@@ -166,5 +166,4 @@ only the function itself can send, restarts the call with a deadline counted fro
 
 ## Not covered
 
-- During initialization, an ignored signal or the checkpoint itself can shorten a blocked write.
 - A blocked signal that the function takes with `sigwait` or a signalfd causes no stop, so its sender is not seen.

@@ -98,6 +98,7 @@ func (c *capture) captureAll() (err error) {
 		{"stopped threads", c.stopThreads},
 		{"an idle Go collector", c.runIfGo(c.settleGoCollector)},
 		{"the Go client", c.runIfGo(c.probeGoClient)},
+		{"blocked transfers", c.installContinuations}, // maps memory
 		{"subprocesses", c.captureSubprocesses},
 		{"memory areas", c.readAreas},
 		{"native generators", c.prepareNativeGenerators}, // precedes the steps that write files

@@ -39,9 +39,12 @@ func (c *capture) runUntil(isDone func() bool, timeout time.Duration) error {
 	return nil
 }
 
-// resumeThreads undoes stopThreads. No system call fails with EINTR because of the stop.
+// resumeThreads undoes stopThreads. No system call fails with EINTR or returns a short count because of the stop.
 func (c *capture) resumeThreads() error {
 	for _, thread := range c.threads {
+		if c.mask.tracer.CompleteTransfer(thread, 0) {
+			continue
+		}
 		registers, err := c.mask.tracer.GetRewoundRegisters(thread)
 		if err != nil {
 			return err
@@ -98,10 +101,18 @@ func (c *capture) isQuiescent() bool {
 	return !slices.ContainsFunc(tids, func(tid int) bool { return strings.Contains("Rt", procfile.ReadState(tid)) })
 }
 
-func (c *capture) captureThreads() (err error) {
+// installContinuations makes copies complete the transfers that stopThreads has shortened.
+func (c *capture) installContinuations() (err error) {
 	if c.syscallAddress, err = findSyscallInstruction(c.target.PID); err != nil {
 		return err
 	}
+	for _, thread := range c.threads {
+		err = errors.Join(err, thread.InstallContinuation(c.syscallAddress, c.memory))
+	}
+	return err
+}
+
+func (c *capture) captureThreads() (err error) {
 	for _, thread := range c.threads {
 		if err := c.rejectThreadState(thread); err != nil {
 			return err

@@ -183,5 +183,5 @@ reader, writer = os.pipe()
 threading.Thread(target=lambda: (os.write(writer, bytes(1 << 20)), os.close(writer)), daemon=True).start()
 select.select([reader], [], [])`).openImage(t))
 	byteCount := invoke[int](t, s, `return len(open(reader, "rb").read())`)
-	knownfailure.Expect(t, "the checkpoint shortens a blocked write", func(t require.TestingT) { require.Equal(t, 1<<20, byteCount) })
+	require.Equal(t, 1<<20, byteCount)
 }

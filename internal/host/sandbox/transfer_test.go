@@ -60,6 +60,43 @@ func TestFreezingShortensNoTransfer(t *testing.T) {
 	invoke[any](t, s, "finish_transfers()")
 }
 
+func TestInitializationShortensNoTransfer(t *testing.T) {
+	t.Parallel()
+	const sendIgnoredSignals = `
+for thread in threads * 3:
+    signal.pthread_kill(thread.ident, signal.SIGURG)
+    time.sleep(0.001)
+`
+	// A snapshot cannot hold a named pipe.
+	const start = startTransfers + "senders = [sender for sender in senders if sender[0] != open_named_pipe]; start_transfers()"
+	for name, init := range map[string]string{
+		"checkpoint":                     start,
+		"ignored signals":                start + sendIgnoredSignals + "finish_transfers(); finish_transfers = list",
+		"ignored signals and checkpoint": start + sendIgnoredSignals,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := restore(t, python.withInit(pythonPrelude+init).openImage(t))
+			invoke[any](t, s, "")
+			freezeAndWait(t, s)
+			invoke[any](t, s, "finish_transfers()")
+		})
+	}
+}
+
+func TestTransferOnAClosedConnectionReturnsItsCountInACopy(t *testing.T) {
+	t.Parallel()
+	s := restore(t, python.withInit(pythonPrelude+`
+signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+listener, counts = socket.create_server(("127.0.0.1", 0)), []
+client = socket.create_connection(listener.getsockname())
+thread = threading.Thread(target=lambda: counts.append(os.write(client.fileno(), bytes(64 << 20))))
+thread.start()
+server = listener.accept()[0]
+select.select([server], [], [])`).openImage(t))
+	invoke[any](t, s, "thread.join(); assert 0 < counts[0] < 64 << 20, counts")
+}
+
 func TestOnlyAHandledSignalShortensATransfer(t *testing.T) {
 	t.Parallel()
 	const signalThreads = `

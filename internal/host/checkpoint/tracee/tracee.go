@@ -27,6 +27,7 @@ type Tracer struct {
 	stops    []Stop // reported, and not yet returned by wait
 	// restartBlocks holds each thread's registers at its last result of restartFromBlock.
 	restartBlocks map[int]unix.PtraceRegs
+	transfers     map[int]*transfer // by thread
 }
 
 // Stop describes why a thread is in a ptrace stop.
@@ -35,7 +36,8 @@ type Stop struct {
 	Signal syscall.Signal
 	Event  int // a PTRACE_EVENT constant, or 0
 
-	reportedAt time.Time
+	reportedAt   time.Time
+	transferStep transferStep // set only by a Tracer
 }
 
 func (s Stop) isSignalDelivery() bool { return s.Event == 0 && s.Signal != SyscallStopSignal }
@@ -43,7 +45,8 @@ func (s Stop) isSignalDelivery() bool { return s.Event == 0 && s.Signal != Sysca
 // Trace calls function with a Tracer, and then detaches from
 // every thread. It never reaps childPID, whose status belongs to its parent.
 func Trace(childPID int, function func(*Tracer) error) error {
-	return osthread.RunDisposable(func() error { return function(&Tracer{childPID: childPID, restartBlocks: map[int]unix.PtraceRegs{}}) })
+	tracer := &Tracer{childPID: childPID, restartBlocks: map[int]unix.PtraceRegs{}, transfers: map[int]*transfer{}}
+	return osthread.RunDisposable(func() error { return function(tracer) })
 }
 
 // Seize attaches to the child process, which has one thread, and leaves it running.
@@ -73,7 +76,7 @@ func (t *Tracer) Serve(ctx context.Context, handle func(Stop) error) error {
 			return err
 		case stop.Thread == nil:
 			waiter.wait(threadID)
-		default:
+		case !t.continueTransfer(stop):
 			if err := handle(stop); err != nil && !errors.Is(err, ErrExited) {
 				return err
 			}
@@ -116,6 +119,7 @@ func (t *Tracer) wait(expectedID, options int) (Stop, error) {
 		case info.code == codeTrapped:
 			if stop, isStopped := consumeStop(tid); isStopped {
 				stop.Thread.waitForStop = t.waitForStop
+				t.recordTransferStep(&stop)
 				t.recordRestartBlock(stop.Thread)
 				t.stops = append(t.stops, stop)
 			}
@@ -123,6 +127,7 @@ func (t *Tracer) wait(expectedID, options int) (Stop, error) {
 			return Stop{}, ErrExited
 		default:
 			reapThread(tid)
+			delete(t.transfers, tid)
 			if tid == expectedID {
 				return Stop{}, ErrExited
 			}

@@ -60,7 +60,7 @@ func waitID(info *childInfo, options int) error {
 func consumeStop(tid int) (stop Stop, isStopped bool) {
 	var info childInfo
 	_ = unix.Waitid(unix.P_PID, tid, (*unix.Siginfo)(unsafe.Pointer(&info)), unix.WSTOPPED|unix.WNOHANG|unix.WALL, nil)
-	return Stop{&Thread{ID: tid}, syscall.Signal(info.status & 0xff), int(info.status >> 8), time.Now()}, info.pid != 0
+	return Stop{Thread: &Thread{ID: tid}, Signal: syscall.Signal(info.status & 0xff), Event: int(info.status >> 8), reportedAt: time.Now()}, info.pid != 0
 }
 
 // reapThread releases a tracee that has exited, or passes it on to its parent.
