@@ -163,7 +163,3 @@ record of a thread that had just woken. Another thread can also take the signal 
 now interrupts the parent's sleeping threads itself, unless the parent handles `SIGCHLD`.
 The call's arguments and the count of context switches show that the thread is still in the same call. Any other ignored signal, which
 only the function itself can send, restarts the call with a deadline counted from then: late, as POSIX allows, and never early.
-
-## Not covered
-
-- A blocked signal that the function takes with `sigwait` or a signalfd causes no stop, so its sender is not seen.

@@ -14,7 +14,6 @@ import (
 	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/host/procfile"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func requireExitError(t *testing.T, s *Sandbox, event, expectedMessage string) {
@@ -173,7 +172,7 @@ func TestOutsideSignalIsSeenIfTheHandlerBlocksIt(t *testing.T) {
 	s := restore(t, python.withInit(pythonPrelude).openImage(t))
 	invoke[any](t, s, "signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})")
 	err := invokeAndSignal(t, s, "os._exit(signal.sigwait({signal.SIGTERM}))", testTimeout, s.process.PID, syscall.SIGTERM)
-	knownfailure.Expect(t, "an outside signal that is never delivered is not seen", func(t require.TestingT) { require.ErrorIs(t, err, errOutsideSignal) })
+	require.ErrorIs(t, err, errOutsideSignal)
 }
 
 func TestWriteThatIsBlockedAtTheCheckpointIsCompleted(t *testing.T) {

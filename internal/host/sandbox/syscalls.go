@@ -37,6 +37,11 @@ func (m *Manager) handleNotification(call *seccomp.Notification) {
 		if s.memoryMB > 0 {
 			complete = s.completeSysinfo
 		}
+	case unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_SIGNALFD, unix.SYS_SIGNALFD4:
+		if s.image != nil {
+			s.supervisor.WatchSignalCall(call)
+			return
+		}
 	default:
 		complete = s.recordKill
 	}

@@ -26,7 +26,7 @@ func (f forwardedSignals) forward(pid int, stop Stop) bool {
 	if stop.Thread.Request(unix.PTRACE_GETSIGINFO, 0, unsafe.Pointer(&info)) != nil {
 		return false
 	}
-	if original, isForwarded := f[stop.Signal]; isForwarded && info.code == codeThreadKill && info.pid == 0 {
+	if original, isForwarded := f.findOriginal(stop.Signal, info); isForwarded {
 		_ = stop.Thread.Request(unix.PTRACE_SETSIGINFO, 0, unsafe.Pointer(&original))
 		return false
 	}
@@ -39,6 +39,12 @@ func (f forwardedSignals) forward(pid int, stop Stop) bool {
 	}
 	f[stop.Signal] = info
 	return true
+}
+
+// findOriginal returns the siginfo that a signal had before forward sent it on with info.
+func (f forwardedSignals) findOriginal(signal syscall.Signal, info childInfo) (original childInfo, isForwarded bool) {
+	original, isForwarded = f[signal]
+	return original, isForwarded && info.code == codeThreadKill && info.pid == 0
 }
 
 // returnSignal blocks the signal of stop in its thread. When that continues, the kernel queues it again for the others.

@@ -28,7 +28,7 @@ const (
 type Observer struct {
 	// OnAttached reports the outcome of attaching. After an error it must kill the process.
 	OnAttached func(error)
-	// OnOutsideSignal precedes the delivery of a signal from outside the process's PID namespace.
+	// OnOutsideSignal reports a signal from outside the process's PID namespace, before the receiver can act on it.
 	OnOutsideSignal func(syscall.Signal)
 	// OnKilled reports a thread that SIGKILL has ended, before its parent can see that. The thread is
 	// still in /proc. It is never the leader of the supervised process.
@@ -48,6 +48,7 @@ type Supervisor struct {
 
 	mu            sync.Mutex
 	tracer        *tracerThread // nil until Run
+	earlyCalls    []func()      // for the tracer, once it has attached
 	freezeReasons FreezeReason
 	// Only the tracer's thread changes threads, so it reads it without mu.
 	threads map[int]*supervisedThread
@@ -58,15 +59,21 @@ type Supervisor struct {
 	hasIdleLeader bool
 	// hasParkedLeader is set until an exec replaces the leader, which must never run a signal handler.
 	hasParkedLeader bool
-	heldStops       []Stop
-	heldRequests    []func()
-	forwarded       forwardedSignals
+	// hasSignalDescriptor is set once a thread has created a signalfd.
+	hasSignalDescriptor bool
+	heldStops           []Stop
+	heldRequests        []func()
+	forwarded           forwardedSignals
 }
 
 type supervisedThread struct {
 	// continueRequest is set during Trace. It takes the thread's next stop, or nil after its exit.
 	continueRequest func(*Stop)
 	transfer        *transfer
+	// isInterrupted is set from an interruption until a stop other than at a system call.
+	isInterrupted bool
+	// isInSignalWait lasts until the exit from rt_sigtimedwait. hasSubstituteInfo is set if its caller passed no siginfo.
+	isInSignalWait, hasSubstituteInfo bool
 }
 
 // NewSupervisor returns a supervisor for the child process pid. That process and its descendants, and no
@@ -95,6 +102,9 @@ func (s *Supervisor) Run() {
 			s.finish()
 		}
 	})
+	for _, call := range s.earlyCalls {
+		tracer.enqueueCall(call)
+	}
 	s.mu.Unlock()
 	<-s.done
 }
@@ -179,19 +189,22 @@ func (s *Supervisor) startRequest(tid int, function func(*Thread) error, result 
 	}
 	var latest *Stop
 	runUntilWait, _ := iter.Pull(func(yield func(struct{}) bool) {
-		result <- function(&Thread{ID: tid, waitForStop: func(int) (Stop, error) {
+		thread := &Thread{ID: tid, StopsAtSyscalls: s.needsSyscallStops(state)}
+		thread.waitForStop = func(int) (Stop, error) {
 			if state.continueRequest == nil || !yield(struct{}{}) || latest == nil {
 				return Stop{}, ErrExited
 			}
+			thread.StopsAtSyscalls = s.needsSyscallStops(state)
 			return *latest, nil
-		}})
+		}
+		result <- function(thread)
 	})
 	state.continueRequest = func(stop *Stop) {
 		latest = stop
 		if _, isWaiting := runUntilWait(); !isWaiting {
 			state.continueRequest = nil
 			if s.isFrozen { // function has consumed the stop that freezing asked for
-				_ = (&Thread{ID: tid}).Interrupt()
+				s.interrupt(tid)
 			}
 		}
 	}
@@ -245,14 +258,25 @@ func (s *Supervisor) removeThread(tid int) {
 	}
 }
 
+func (s *Supervisor) interrupt(tid int) {
+	if state := s.threads[tid]; state != nil {
+		state.isInterrupted = true
+		_ = (&Thread{ID: tid}).Interrupt() // its exit is reported
+	}
+}
+
+// interruptAll leaves out a thread that is not listed yet, which is in the stop with which it began.
+func (s *Supervisor) interruptAll() {
+	for tid := range s.threads {
+		if tid != s.pid || !s.hasIdleLeader {
+			s.interrupt(tid)
+		}
+	}
+}
+
 func (s *Supervisor) setFrozen(isFrozen bool) {
 	if s.isFrozen = isFrozen; isFrozen {
-		// A thread that is not listed yet is in the stop with which it began.
-		for tid := range s.threads {
-			if tid != s.pid || !s.hasIdleLeader {
-				_ = (&Thread{ID: tid}).Interrupt() // its exit is reported
-			}
-		}
+		s.interruptAll()
 		return
 	}
 	for _, stop := range s.heldStops {
@@ -297,7 +321,12 @@ func (s *Supervisor) handleStop(stop Stop) {
 	} else if stop.isSignalDelivery() && isFromOutside(stop.Thread) {
 		s.observer.OnOutsideSignal(stop.Signal)
 	}
-	switch state := s.threads[tid]; {
+	state := s.threads[tid]
+	if s.needsSyscallStops(state) {
+		s.inspectSignalCall(state, stop)
+	}
+	state.isInterrupted = state.isInterrupted && stop.Signal == SyscallStopSignal
+	switch {
 	case state.continueRequest != nil:
 		state.continueRequest(&stop)
 	case s.isFrozen:
@@ -310,7 +339,19 @@ func (s *Supervisor) handleStop(stop Stop) {
 // resume ignores errors, which mean that the thread has been killed.
 func (s *Supervisor) resume(stop Stop) {
 	state := s.threads[stop.Thread.ID]
-	if state == nil || state.advanceTransfer(stop) {
+	if state == nil {
+		return
+	}
+	stop.Thread.StopsAtSyscalls = s.needsSyscallStops(state)
+	if stop.Signal == SyscallStopSignal && state.transfer == nil {
+		// An interrupted call is restarted at the stop of its cause, which follows. This stop has cancelled that of an interruption.
+		if state.isInterrupted {
+			s.interrupt(stop.Thread.ID)
+		}
+		_ = stop.Thread.Continue(0)
+		return
+	}
+	if state.advanceTransfer(stop) {
 		return
 	}
 	if stop.Event == unix.PTRACE_EVENT_STOP && stop.Signal != unix.SIGTRAP {
@@ -333,12 +374,15 @@ func (s *Supervisor) resume(stop Stop) {
 	}
 }
 
-// isFromOutside relies on the kernel, which gives a sender in an ancestor PID namespace the ID 0. A signal for which
-// it had no room to store the sender has that ID too, but also the user 0, which no sandbox's user namespace maps.
 func isFromOutside(thread *Thread) bool {
 	var info childInfo // the sender's ID has the offset of the child's
-	return thread.Request(unix.PTRACE_GETSIGINFO, 0, unsafe.Pointer(&info)) == nil && info.pid == 0 && info.userID != 0 &&
-		(info.code == codeUser || info.code == codeQueue || info.code == codeThreadKill)
+	return thread.Request(unix.PTRACE_GETSIGINFO, 0, unsafe.Pointer(&info)) == nil && info.isFromOutside()
+}
+
+// isFromOutside relies on the kernel, which gives a sender in an ancestor PID namespace the ID 0. A signal for which
+// it had no room to store the sender has that ID too, but also the user 0, which no sandbox's user namespace maps.
+func (i *childInfo) isFromOutside() bool {
+	return i.pid == 0 && i.userID != 0 && (i.code == codeUser || i.code == codeQueue || i.code == codeThreadKill)
 }
 
 // ReadUserID returns the user of thread tid, or 0 if the thread is gone.

@@ -36,14 +36,14 @@ const allowedCalls = `
 	getxattr lgetxattr fgetxattr listxattr llistxattr flistxattr setxattr lsetxattr fsetxattr
 	removexattr lremovexattr fremovexattr
 	poll ppoll select pselect6 epoll_create epoll_create1 epoll_ctl epoll_wait epoll_pwait epoll_pwait2
-	eventfd eventfd2 signalfd signalfd4 timerfd_create timerfd_settime timerfd_gettime
+	eventfd eventfd2 timerfd_create timerfd_settime timerfd_gettime
 	inotify_init inotify_init1 inotify_add_watch inotify_rm_watch
 	brk mmap munmap mprotect msync mincore mlock mlock2 munlock mlockall munlockall membarrier
 	listen accept accept4 connect shutdown getsockname getpeername getsockopt setsockopt
 	sendto sendmsg sendmmsg recvfrom recvmsg recvmmsg
 	fork vfork execve execveat exit exit_group wait4 waitid pidfd_open
 	futex futex_waitv set_tid_address set_robust_list get_robust_list rseq arch_prctl
-	rt_sigaction rt_sigprocmask rt_sigreturn rt_sigpending rt_sigsuspend rt_sigtimedwait
+	rt_sigaction rt_sigprocmask rt_sigreturn rt_sigpending rt_sigsuspend
 	sigaltstack pause restart_syscall
 	time gettimeofday clock_gettime clock_getres nanosleep clock_nanosleep alarm getitimer setitimer
 	timer_create timer_settime timer_gettime timer_getoverrun timer_delete times
@@ -94,6 +94,10 @@ var conditionalCalls = []conditionalCall{
 	}},
 	{unix.SYS_BIND, []block{notify}},
 	{unix.SYS_SYSINFO, []block{notify}},
+	// The host must know the sender of a signal that is taken without a delivery.
+	{unix.SYS_RT_SIGTIMEDWAIT, []block{notify}},
+	{unix.SYS_SIGNALFD, []block{notify}},
+	{unix.SYS_SIGNALFD4, []block{notify}},
 	// The host must know which deaths by SIGKILL a sandbox has caused itself.
 	{unix.SYS_KILL, notifyIfKill(1)},
 	{unix.SYS_TKILL, notifyIfKill(1)},
@@ -116,8 +120,8 @@ const (
 	adviceGuardInstall = 102 // MADV_GUARD_INSTALL, which discards the pages
 )
 
-// MayNotify reports whether the system call with this number can wait for the host. None of these is
-// interruptible outside a sandbox.
+// MayNotify reports whether the system call with this number can wait for the host. None of these
+// returns ERESTARTSYS outside a sandbox.
 func MayNotify(number uint64) bool {
 	return slices.ContainsFunc(conditionalCalls, func(call conditionalCall) bool {
 		return uint64(call.number) == number && slices.Contains(slices.Concat(call.rules...), notify[0])
