@@ -5,7 +5,7 @@ Go, a worker's pool and a short seed. **Cause:** no tracker knew these generator
 
 | Generator | Now | Test |
 | --- | --- | --- |
-| Java's `Random` | Found in the heap, and renewed if [two initializations differ](unrecognized-seeds.md) | `TestLibrariesDrawUniqueValues/java` |
+| Java's `Random` | Found in the heap, and renewed unless [its seed is constant](initialization-ran-twice.md) | `TestLibrariesDrawUniqueValues/java` |
 | `ThreadLocalRandom` | The seed in each running thread and the seeder of new ones are renewed. The class's own static fields give the offset. | The same |
 | `SplittableRandom` | As `Random`, and the seeder of new instances | The same |
 | .NET's `Random` without a seed | The constructor's stack shows the class when it reads its seed. Every instance is renewed. | `TestLibrariesDrawUniqueValues/dotnet` |
@@ -34,4 +34,4 @@ pino with a transport, Mongoose, AWS SDK 3, Piscina, OpenTelemetry as a preload,
 None was refused, and the four in Python initialized once. Three had a listed call site before and four after, because the preload's draws are now seen.
 `test/corpus` has the same five accepted call sites.
 
-**Cost.** A Java function with a `Random` in its heap initializes twice in a deploy. A deploy reads each library's static data once more.
+**Cost.** A deploy reads each library's static data once more.

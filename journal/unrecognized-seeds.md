@@ -8,7 +8,7 @@ even `Kernel#rand` repeated. In the other direction, `MT19937(42).jumped()` and 
 **Cause.** Each tracker had a list of seeds that it recognized as variable, and took everything else for a constant.
 No such list can be complete, because a seed may be any function of the clock or of a draw.
 
-**Fix.** The lists remain as a shortcut. If another generator is alive at the snapshot point, the deploy discards that
+**First fix**, since [replaced](initialization-ran-twice.md) because it ran initialization twice. The lists remain as a shortcut. If another generator is alive at the snapshot point, the deploy discards that
 process, waits for the next second, and initializes again. A generator whose state occurred in the first process is
 kept, and any other is renewed (`entropy.Comparison`, and `POST /init/generators` for Python). A `Random` whose seed is computed from
 a draw used to fail the deploy, and is now renewed, unless the seed happens to be equal twice.

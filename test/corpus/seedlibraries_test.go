@@ -71,11 +71,61 @@ func TestJavaCopiesDropACachedGaussian(t *testing.T) {
 
 func TestCopiesRenewNumpyGeneratorsWithOverlappingSeeds(t *testing.T) {
 	t.Parallel()
-	restore := pythonLibraries.newInlineFunction(t, ".py", `
+	requireUniqueDrawsFrom(t, pythonLibraries.newInlineFunction(t, ".py", `
 import time
 from numpy import random
 first_seed = int(time.time()) - 100_000
 generators = [random.RandomState(first_seed + index) for index in range(1000)]
-def handler(event, context): return generators[0].random()`).takeSnapshot()
-	expectRepeatedDraw(t, "a seed that another generator had in the first initialization counts as constant", restore)
+def handler(event, context): return {index: generators[index].random() for index in (0, 1, 999)}`), fewCopyCount)
+}
+
+const numpySeedOrigins = `
+import copy, os, pickle, random, time, zlib
+import numpy
+from numpy.random import MT19937, PCG64, Generator, RandomState, SeedSequence, default_rng
+BASE = 10**6 + 3
+numpy.random.seed(BASE * 2)
+numpy.random.random(2000)
+parent, bits, reseeded, assigned = default_rng(BASE), MT19937(BASE), RandomState(), default_rng()
+reseeded.seed(BASE + 1)
+assigned.bit_generator.state = default_rng(500).bit_generator.state
+constant = [
+    numpy.random, parent, reseeded, assigned, default_rng(seed=zlib.crc32(b"name")), default_rng([BASE, 2]), RandomState([1, BASE]), Generator(bits.jumped()),
+    RandomState(numpy.random.randint(2**31)), default_rng(parent.integers(2**60)), *map(default_rng, SeedSequence(12345).spawn(2)),
+    copy.deepcopy(RandomState(BASE + 2)), pickle.loads(pickle.dumps(default_rng(BASE + 3))), Generator(PCG64(int(os.environ["VALUE"]))),
+]
+unseeded, cleared = default_rng(), RandomState(1)
+cleared.seed()
+variable = [
+    unseeded, cleared, default_rng(None), RandomState(os.getpid()), default_rng(int(time.time()) % 7), default_rng(unseeded.integers(7)),
+    *map(default_rng, SeedSequence().spawn(2)), Generator(MT19937().jumped()), copy.deepcopy(RandomState()), pickle.loads(pickle.dumps(unseeded)),
+    default_rng(abs(hash("text"))),
+]
+if hasattr(parent, "spawn"):
+    constant += parent.spawn(2)
+    variable += variable[-1].spawn(2)
+`
+
+func TestCopiesTellNumpySeedsByTheirOrigin(t *testing.T) {
+	t.Parallel()
+	checkSeedOrigins(t, pythonLibraries, numpySeedOrigins)
+	checkSeedOrigins(t, newPythonVersionSuite(t, "3.12", "numpy"), numpySeedOrigins) // NumPy 2
+}
+
+func TestCopiesTellSeedsByTheirOriginInEachPythonVersion(t *testing.T) {
+	t.Parallel()
+	for _, version := range []string{"3.9", "3.12", "3.14"} {
+		t.Run(version, func(t *testing.T) { checkSeedOrigins(t, newPythonVersionSuite(t, version), pythonSeedOrigins) })
+	}
+}
+
+// newPythonVersionSuite bundles an interpreter of setup-clients.sh, with some of its packages.
+func newPythonVersionSuite(t *testing.T, version string, packageNames ...string) *suite {
+	cacheDirectory, err := os.UserCacheDir()
+	require.NoError(t, err)
+	prefix, paths := filepath.Join(cacheDirectory, "burst-ci/python"+version), []string{"testdata/python/."}
+	for _, name := range packageNames {
+		paths = append(paths, filepath.Join(prefix, "lib/python"+version, "site-packages", name))
+	}
+	return newSuite(bundle.Options{Runtime: bundle.RuntimePython, Handler: "cache.handler", Interpreter: filepath.Join(prefix, "bin/python3")}, copyPaths(paths...))
 }

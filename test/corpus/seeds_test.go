@@ -57,20 +57,21 @@ def handler(event, context):
 	requireUniqueDrawsFrom(t, golang.newFunction(t, "unknown_seeds"), fewCopyCount)
 }
 
-func TestDeployInitializesTwiceOnlyForASeedThatMayBeConstant(t *testing.T) {
+func TestDeployInitializesOnceWithAnySeed(t *testing.T) {
 	t.Parallel()
-	for seed, expectedCount := range map[string]int32{"": 1, "time.time()": 1, "42": 1, "int('42')": 2} {
+	for _, seed := range []string{"", "time.time()", "42", "int('42')", "id(os)"} {
 		var initializationCount atomic.Int32
 		server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { initializationCount.Add(1) }))
 		t.Cleanup(server.Close)
 		f := python.newInlineFunction(t, ".py", `
-import os, random, time, urllib.request
+import ctypes, os, random, time, urllib.request
 urllib.request.urlopen(os.environ["URL"]).read()
 generator = random.Random(`+seed+`)
+ctypes.CDLL(None).srand(42)
 def handler(event, context): pass`).withVariable("URL", server.URL)
 		f.spec.AllowEgress = []string{server.Listener.Addr().String()}
 		f.takeSnapshot()
-		require.Equal(t, expectedCount, initializationCount.Load(), "seed %q", seed)
+		require.EqualValues(t, 1, initializationCount.Load(), "seed %q", seed)
 	}
 }
 
@@ -97,6 +98,15 @@ func TestPythonDeployRecognizesEverySeedFromUUID4(t *testing.T) {
 import random, uuid
 generators = [random.Random(uuid.uuid4().int) for _ in range(300)]
 def handler(event, context): pass`).listEntropyCallSites())
+}
+
+func TestPythonCopiesRenewASeedFromUUID4(t *testing.T) {
+	t.Parallel()
+	requireUniqueDrawsFrom(t, python.newInlineFunction(t, ".py", `
+import random, uuid
+identifiers = [uuid.uuid4() for _ in range(4)]
+generators = [random.Random(uuid.uuid4().int), *(random.Random(identifier.int) for identifier in identifiers)]
+def handler(event, context): return {index: generator.random() for index, generator in enumerate(generators)}`), fewCopyCount)
 }
 
 func TestPythonCopiesRenewWhatSitecustomizeCreated(t *testing.T) {
@@ -250,14 +260,13 @@ func TestGoCopiesRenewAUsedPCGOutsideAPackageVariable(t *testing.T) {
 	expectRepeatedDraw(t, "a used PCG outside a package variable can repeat in every copy", golang.newFunction(t, "used_pcg").takeSnapshot())
 }
 
-// A seed from a small range can be equal in both initializations by chance, as this one always is.
-func TestPythonDeployRefusesADrawnSeedThatDidNotVary(t *testing.T) {
+// A seed from a small range can equal a constant, as this one always does.
+func TestPythonCopiesRenewADrawnSeedThatEqualsAConstant(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, []string{"main.py:3: the seed of a generator", "main.py:4"}, python.newInlineFunction(t, ".py", `
+	requireUniqueDrawsFrom(t, python.newInlineFunction(t, ".py", `
 import os, random
-unchanged = random.Random(os.urandom(2)[0] // 256)
-renewed = random.Random(os.urandom(16)[1:])
-def handler(event, context): pass`).listEntropyCallSites())
+generators = {"zero": random.Random(os.urandom(2)[0] // 256), "slice": random.Random(os.urandom(16)[1:])}
+def handler(event, context): return {name: generator.random() for name, generator in generators.items()}`), fewCopyCount)
 }
 
 func TestPythonComparesSeedsByTheirWholeStack(t *testing.T) {

@@ -14,8 +14,11 @@ import time
 import weakref
 from collections.abc import Callable, Sequence
 from importlib.machinery import ModuleSpec
-from types import CodeType, FrameType, ModuleType
-from typing import Any, cast
+from types import BuiltinMethodType, FrameType, MethodType, ModuleType
+from typing import Any, NamedTuple, cast
+
+import burst_origins
+from burst_origins import CONSTANT, VARIABLE, Inputs
 
 # Observers get a call's result and then its arguments.
 Observer = Callable[..., object]
@@ -33,25 +36,28 @@ _MIN_BULK_BYTES = 1 << 20
 _VALUE_FUNCTIONS = ("choice", "choices", "getrandbits", "randbytes", "randint", "random", "randrange", "uniform")
 _PLATFORM_PREFIXES = (os.path.dirname(os.__file__), os.path.dirname(__file__), "<frozen ")
 
-_undo_steps: list[Callable[[], object]] = []
+
+class Seeding(NamedTuple):
+    """What a generator's seed was computed from, and where."""
+
+    inputs: Inputs
+    call_site: str
+
+
+undo_steps: list[Callable[[], object]] = []
 _draw_counts: dict[str, int] = {}
 _draws: list[tuple[bytes, str]] = []
 _drawn_bytes: dict[str, int] = {}
 _pool_lengths: dict[str, int] = {}
-_last_draw_site = ""
-_variable_states: set[int] = set()
+_saved_seedings: dict[int, Seeding] = {}  # by the hash of a state
 
-# The random.Random objects whose seed differs between fresh processes, by ID: a subclass may be unhashable.
-variable_generators: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
-# The others, whose seed may be constant.
-unclassified_generators: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
-# The call site that last seeded each of those, by ID.
-seed_sites: dict[int, str] = {}
-# A hash of the whole stack of that call, which is equal in two initializations.
-seed_stacks: dict[int, int] = {}
-# The call sites that computed a seed from a draw. Two equal initializations do not show that it is constant.
-derived_seed_sites: set[str] = set()
-is_numpy_state_assigned = has_literal_numpy_seed = False
+# The random.Random objects and their seedings, by ID: a subclass may be unhashable.
+generators: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+seedings: dict[int, Seeding] = {}
+# Each returns the seeding of one kind of generator, and None for other objects.
+seeding_lookups: list[Callable[[Any], Seeding | None]] = [
+    lambda value: seedings[id(value)] if id(value) in generators else None
+]
 
 
 class _Forwarder(functools.partial):  # type: ignore[type-arg]
@@ -86,10 +92,11 @@ def replace_attribute(owner: object, name: str, wrapper: Callable[..., Any]) -> 
             if isinstance(reference(), _Forwarder):
                 setattr(owner, name, reference())
 
-    _undo_steps.append(undo)
+    undo_steps.append(undo)
 
 
-def _observe_calls(owner: object, name: str, observer: Observer) -> None:
+def observe_calls(owner: object, name: str, observer: Observer) -> None:
+    """Call observer after each call of a function or method, until stop_tracking."""
     original = getattr(owner, name)
 
     def call(*args: Any, **kwargs: Any) -> Any:
@@ -105,7 +112,7 @@ def is_platform_frame(frame: FrameType) -> bool:
     return frame.f_code.co_filename.startswith(_PLATFORM_PREFIXES)
 
 
-def _describe_call_site() -> str:
+def describe_call_site() -> str:
     """Name the innermost and outermost frames of the function, or return "" for the standard library's own draw."""
     frames: list[FrameType] = []
     frame: FrameType | None = sys._getframe()
@@ -119,20 +126,19 @@ def _describe_call_site() -> str:
     return " from ".join(dict.fromkeys(lines))
 
 
-def _hash_stack() -> int:
-    """Hash only integers, because the hash of a string differs between processes."""
-    positions: list[tuple[int, int]] = []
+def list_frames() -> list[FrameType]:
+    """Return the frames of the function's own code, innermost first."""
+    frames: list[FrameType] = []
     frame: FrameType | None = sys._getframe()
     while frame is not None:
         if not is_platform_frame(frame):
-            positions.append((frame.f_lineno, frame.f_lasti))
+            frames.append(frame)
         frame = frame.f_back
-    return hash(tuple(positions))
+    return frames
 
 
 def _count_draw() -> str:
-    global _last_draw_site
-    call_site = _last_draw_site = _describe_call_site()
+    call_site = describe_call_site()
     if call_site in _draw_counts or len(_draw_counts) < _MAX_CALL_SITE_COUNT:
         _draw_counts[call_site] = _draw_counts.get(call_site, 0) + 1
     return call_site
@@ -183,68 +189,55 @@ def claim_variable_seed(seed: object, draw_count: int = _MAX_DRAW_COUNT + _RECEN
     return seed is None or _is_clock_reading(seed)
 
 
-def _set_variable(generator: object, is_variable: bool) -> None:
-    if is_variable:
-        variable_generators[id(generator)] = generator
-        unclassified_generators.pop(id(generator), None)
-    else:
-        unclassified_generators[id(generator)] = generator
-        seed_sites[id(generator)], seed_stacks[id(generator)] = _describe_call_site(), _hash_stack()
-        variable_generators.pop(id(generator), None)
+def find_seeding(value: Any) -> Seeding | None:
+    """Return the seeding of a generator, or of the one whose method value is."""
+    if type(value) is _Forwarder:
+        value = value.__wrapped__
+    if type(value) in (BuiltinMethodType, MethodType):
+        value = value.__self__
+    return next(filter(None, (lookup(value) for lookup in seeding_lookups)), None)
 
 
-def _is_literal(seed: object) -> bool:
-    """Report whether the call in the function's innermost frame has seed as a literal, in its last argument."""
-    frame: FrameType | None = sys._getframe()
-    while frame is not None and is_platform_frame(frame):
-        frame = frame.f_back
-    return frame is not None and type(seed) in (int, str, bytes) and seed == _find_literal(frame.f_code, frame.f_lasti)
+def get_call() -> burst_origins.Call:
+    """Return the call by which the function's code has reached this one."""
+    return burst_origins.Call(list_frames(), lambda value: getattr(find_seeding(value), "inputs", None))
 
 
-@functools.cache
-def _find_literal(code: CodeType, call_offset: int) -> object:
-    """Return the constant that is the last argument of the call at call_offset, or None."""
-    try:
-        instructions = list(importlib.import_module("dis").get_instructions(code))
-    except Exception:  # a module of the function shadows dis or opcode
-        return None
-    loads = [
-        instruction
-        for instruction in instructions
-        if instruction.offset <= call_offset and instruction.opname not in ("PRECALL", "KW_NAMES", "EXTENDED_ARG")
-    ]
-    if loads and loads[-1].opname.startswith("CALL"):
-        loads.pop()
-    return loads[-1].argval if loads and loads[-1].opname in ("LOAD_CONST", "LOAD_SMALL_INT") else None
+def trace_seeding(seed: object) -> Seeding:
+    """Classify the seed that the function's code is passing to a generator."""
+    if seed is None or claim_variable_seed(seed, _RECENT_DRAW_COUNT):
+        return Seeding(VARIABLE, "")
+    return Seeding(burst_origins.resolve_inputs(get_call().trace_arguments(), seed), describe_call_site())
+
+
+def _set_seeding(generator: object, seeding: Seeding) -> None:
+    seedings[id(generator)], generators[id(generator)] = seeding, generator
 
 
 def _record_seed(_result: None, generator: object, seed: object = None, *_args: object) -> None:
-    _set_variable(generator, seed is None or claim_variable_seed(seed, _RECENT_DRAW_COUNT))
-    if _is_literal(seed):
-        unclassified_generators.pop(id(generator), None)
-    elif id(generator) in unclassified_generators and seed_sites[id(generator)] == _last_draw_site:
-        derived_seed_sites.add(_last_draw_site)
+    _set_seeding(generator, trace_seeding(seed))
 
 
 def _record_saved_state(state: Sequence[object], generator: object) -> None:
-    if id(generator) in variable_generators:
-        _variable_states.add(hash(state[1]))
+    if id(generator) in generators:
+        _saved_seedings[hash(state[1])] = seedings[id(generator)]
 
 
 def _record_restored_state(_result: None, generator: object, state: Sequence[object]) -> None:
-    _set_variable(generator, hash(state[1]) in _variable_states)
+    """A state that this process did not save comes from a file or a literal, as it does in every fresh process."""
+    _set_seeding(generator, _saved_seedings.get(hash(state[1]), Seeding(CONSTANT, "")))
 
 
 def _track_random(random: ModuleType) -> None:
     shared = random._inst
-    _set_variable(shared, True)
+    _set_seeding(shared, Seeding(VARIABLE, ""))
     observers: dict[str, Observer] = {
         "seed": _record_seed,
         "getstate": _record_saved_state,
         "setstate": _record_restored_state,
     }
     for name, observer in observers.items():
-        _observe_calls(random.Random, name, observer)
+        observe_calls(random.Random, name, observer)
         replace_attribute(random, name, getattr(shared, name))
     for name in _VALUE_FUNCTIONS:
         _track_values(random, name)
@@ -256,26 +249,13 @@ def _track_values(random: ModuleType, name: str) -> None:
 
     def record_call(*_args: object) -> None:
         nonlocal call_count
-        if id(random._inst) in variable_generators:
+        if seedings[id(random._inst)].inputs == VARIABLE:
             _count_draw()
         if (call_count := call_count + 1) == _MAX_DRAW_COUNT:
             forwarder.set_target(original)
 
-    _observe_calls(random, name, record_call)
+    observe_calls(random, name, record_call)
     forwarder = getattr(random, name)
-
-
-def _track_numpy(numpy_random: ModuleType) -> None:
-    def record_assignment(*_args: object) -> None:
-        global is_numpy_state_assigned, has_literal_numpy_seed
-        is_numpy_state_assigned, has_literal_numpy_seed = True, False
-
-    def record_seed(_result: None, seed: object = None) -> None:
-        global has_literal_numpy_seed
-        has_literal_numpy_seed = not claim_variable_seed(seed, _RECENT_DRAW_COUNT) and _is_literal(seed)
-
-    _observe_calls(numpy_random, "seed", record_seed)
-    _observe_calls(numpy_random, "set_state", record_assignment)
 
 
 class _ImportObserver:
@@ -291,7 +271,7 @@ class _ImportObserver:
         spec = importlib.util.find_spec(name)
         self._trackers[name] = track
         if spec is not None and spec.loader is not None:
-            _observe_calls(spec.loader, "exec_module", lambda _result, module: self._track_once(module))
+            observe_calls(spec.loader, "exec_module", lambda _result, module: self._track_once(module))
         return spec
 
     def _track_once(self, module: ModuleType) -> None:
@@ -300,36 +280,37 @@ class _ImportObserver:
             self._trackers.pop(module.__name__)(module)
 
 
-def start_tracking() -> None:
+def start_tracking(track_numpy: Callable[[ModuleType], None]) -> None:
     """Install the wrappers. It must precede the function's imports."""
     for name in ("urandom", "getrandom"):
         if hasattr(os, name):
-            _observe_calls(os, name, _record_bytes)
-    trackers = {"random": _track_random, "numpy.random": _track_numpy}
+            observe_calls(os, name, _record_bytes)
+    trackers = {"random": _track_random, "numpy.random": track_numpy}
     if random := sys.modules.get("random"):
         replace_attribute(random, "_urandom", os.urandom)
         trackers.pop("random")(random)
     finder: Any = _ImportObserver(trackers)
     sys.meta_path.insert(0, finder)
-    _undo_steps.append(lambda: sys.meta_path.remove(finder) if finder in sys.meta_path else None)
+    undo_steps.append(lambda: sys.meta_path.remove(finder) if finder in sys.meta_path else None)
 
 
 def stop_tracking() -> None:
     """Remove the wrappers."""
-    while _undo_steps:
-        _undo_steps.pop()()
+    while undo_steps:
+        undo_steps.pop()()
+    burst_origins.clear_cache()
 
 
 def _describe_state(call_site: str) -> str:
-    """Name the generator or pool that call_site has left, or return "" if it drew single values."""
-    if call_site in derived_seed_sites and call_site in map(seed_sites.get, unclassified_generators):
-        return "the seed of a generator"
+    """Name the pool that call_site has left, or return "" if it drew single values."""
     if call_site in _pool_lengths and _drawn_bytes[call_site] < _MIN_BULK_BYTES:
         return f"a pool of {_pool_lengths[call_site]} random bytes"
     return ""
 
 
-def format_call_sites() -> bytes:
+def format_call_sites(unknown_seed_sites: list[str]) -> bytes:
     """Return the body of POST /init/entropy."""
     call_sites = [call_site for call_site, count in _draw_counts.items() if call_site and count > 0]
-    return json.dumps([{"location": site, "state": _describe_state(site)} for site in call_sites]).encode()
+    entries: list[object] = [{"location": site, "state": _describe_state(site)} for site in call_sites]
+    entries += [{"location": site, "has_unknown_seed": True} for site in unknown_seed_sites[:_MAX_CALL_SITE_COUNT]]
+    return json.dumps(entries).encode()

@@ -1,7 +1,6 @@
 package checkpoint
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,9 +23,9 @@ const coarseClockLag = 10 * time.Millisecond
 
 // Target is a process to capture.
 type Target struct {
-	// SeedComparison and HasBootstrap are as in an entropy.StoppedProcess.
-	SeedComparison *entropy.Comparison
-	HasBootstrap   bool
+	// SeedConstants and HasBootstrap are as in an entropy.StoppedProcess.
+	SeedConstants *entropy.Constants
+	HasBootstrap  bool
 
 	// PID is a child of this process that leads its process group. It is alone
 	// in its PID namespace, apart from that namespace's init.
@@ -137,7 +136,6 @@ func (c *capture) runIfGo(step func() error) func() error {
 }
 
 // prepareNativeGenerators makes each copy renew the state that the program itself derived from entropy.
-// It may return entropy.ErrUnclassifiedStates.
 func (c *capture) prepareNativeGenerators() (err error) {
 	scanWords := func(within entropy.Span, windowWords int, visit func(address uint64, window []uint64)) {
 		for index := range c.areas {
@@ -148,12 +146,12 @@ func (c *capture) prepareNativeGenerators() (err error) {
 	}
 	var spans []entropy.Span
 	spans, c.process.EntropyCallSites = c.mask.Entropy.Finish(entropy.StoppedProcess{
-		Memory: c.memory, ScanWords: scanWords, Comparison: c.target.SeedComparison, HasBootstrap: c.target.HasBootstrap,
+		Memory: c.memory, ScanWords: scanWords, Constants: c.target.SeedConstants, HasBootstrap: c.target.HasBootstrap,
 	})
 	for _, span := range spans {
 		c.process.RandomSeeds = append(c.process.RandomSeeds, Range{span.Address, span.Address + span.Length})
 	}
-	return cmp.Or(err, c.target.SeedComparison.EndInitialization())
+	return err
 }
 
 func (c *capture) captureAttributes() (err error) {

@@ -162,8 +162,10 @@ func (s *Session) route(poll Poll, request *http.Request, body []byte, isTooLarg
 		return s.acceptPoll(poll)
 	case "POST /init/entropy":
 		return s.acceptEntropyCallSites(body)
+	case "POST /init/seeds":
+		return s.selectUnknownSeeds(body)
 	case "POST /init/generators":
-		return s.classifyGenerators(body)
+		return s.selectAllGenerators(body)
 	case "POST /restore/hooks":
 		s.ReportHooksStarted()
 		return replyAccepted

@@ -26,25 +26,36 @@ func (s *Session) acceptEntropyCallSites(body []byte) []byte {
 	return replyAccepted
 }
 
-// SetSeedComparison sets what answers POST /init/generators. Without it, no state is variable.
-func (s *Session) SetSeedComparison(comparison *entropy.Comparison) {
-	s.seedComparison.Store(comparison)
+// SetSeedConstants sets what answers POST /init/seeds. Without it, every seed counts as constant.
+func (s *Session) SetSeedConstants(constants *entropy.Constants) { s.seedConstants.Store(constants) }
+
+// selectUnknownSeeds takes a JSON array of seeds as text, and replies with those that are not known to be constant.
+func (s *Session) selectUnknownSeeds(body []byte) []byte {
+	constants := s.seedConstants.Load()
+	return s.selectTexts(body, func(seed string) bool { return constants != nil && !constants.ContainsText(seed) })
 }
 
-// classifyGenerators takes a JSON array of digests of generators' states, and replies with the variable ones.
-func (s *Session) classifyGenerators(body []byte) []byte {
+// selectAllGenerators answers the Python bootstrap of release 18cb0f2, which an update runs. It sends digests
+// of states, which show nothing about their seeds, and renews the generators in the reply.
+func (s *Session) selectAllGenerators(body []byte) []byte {
+	return s.selectTexts(body, func(string) bool {
+		s.hasRenewedAllGenerators.Store(true)
+		return true
+	})
+}
+
+func (s *Session) selectTexts(body []byte, isSelected func(text string) bool) []byte {
 	s.mu.Lock()
 	isInitializing := s.state == stateInitializing
 	s.mu.Unlock()
-	var digests []string
+	var texts []string
 	switch {
 	case !isInitializing:
 		return replyInvalidState
-	case len(body) > maxEntropyReportBytes || json.Unmarshal(body, &digests) != nil:
+	case len(body) > maxEntropyReportBytes || json.Unmarshal(body, &texts) != nil:
 		return replyMalformed
 	}
-	comparison := s.seedComparison.Load()
-	encoded, _ := json.Marshal(slices.DeleteFunc(digests, func(digest string) bool { return !comparison.IsVariable([]byte(digest)) })) // strings always encode
+	encoded, _ := json.Marshal(slices.DeleteFunc(texts, func(text string) bool { return !isSelected(text) })) // strings always encode
 	return formatReply(http.StatusOK, encoded)
 }
 
@@ -52,9 +63,12 @@ func (s *Session) classifyGenerators(body []byte) []byte {
 func (s *Session) HasReportedEntropy() bool { return s.entropyCallSites.Load() != nil }
 
 // EntropyCallSites returns what the process has posted to /init/entropy.
-func (s *Session) EntropyCallSites() []entropy.CallSite {
-	if callSites := s.entropyCallSites.Load(); callSites != nil {
-		return *callSites
+func (s *Session) EntropyCallSites() (callSites []entropy.CallSite) {
+	if s.hasRenewedAllGenerators.Load() {
+		callSites = append(callSites, entropy.DescribeUnknownSeed("a seeded generator under the bootstrap of an older release (deploy again to keep a constant seed)"))
 	}
-	return nil
+	if posted := s.entropyCallSites.Load(); posted != nil {
+		callSites = append(callSites, *posted...)
+	}
+	return callSites
 }

@@ -30,8 +30,9 @@ const (
 type Session struct {
 	log logTail
 	// entropyCallSites is nil until the process has reported them.
-	entropyCallSites atomic.Pointer[[]entropy.CallSite]
-	seedComparison   atomic.Pointer[entropy.Comparison]
+	entropyCallSites        atomic.Pointer[[]entropy.CallSite]
+	seedConstants           atomic.Pointer[entropy.Constants]
+	hasRenewedAllGenerators atomic.Bool
 	// largeRequest is held by a requestReader.
 	largeRequest sync.Mutex
 

@@ -73,7 +73,7 @@ func BenchmarkNewProcessID(b *testing.B) {
 			variant, initialCPUTime := &variants[index], readCPUTime(b)
 			mounts, err := variant.image.getMounts(b.Context())
 			require.NoError(b, err)
-			s, err := sharedManager.newSandbox(b.Context(), variant.image, 0, 1024, variant.image.allowlist)
+			s, err := sharedManager.newSandbox(b.Context(), variant.image, 1024, variant.image.allowlist)
 			require.NoError(b, err)
 			require.NoError(b, s.process.WaitPrepared())
 			start := time.Now()

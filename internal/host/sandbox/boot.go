@@ -45,7 +45,6 @@ type Spec struct {
 	// CPUFeatures are the features that a snapshot may depend on; 0 means all.
 	CPUFeatures cpufeature.Set
 	InitTimeout time.Duration
-	processID   int // 0 means launcher.BootProcessID
 }
 
 // SnapshotInfo describes a finished snapshot.
@@ -79,36 +78,15 @@ func (m *Manager) Boot(ctx context.Context, directory string, spec Spec) (*Sandb
 }
 
 // Snapshot boots a function as Boot does, adds its checkpoint to directory and
-// kills it. State that cannot be restored is an *InitError too. It boots the
-// function twice if only a comparison can show whether a generator's seed is constant.
-func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (SnapshotInfo, error) {
-	var comparison entropy.Comparison
-	info, err := m.snapshotOnce(ctx, directory, spec, &comparison)
-	if !errors.Is(err, entropy.ErrUnclassifiedStates) {
-		return info, err
-	}
-	// A seed that is computed from the time in seconds must differ, and time(2) trails the precise clock.
-	select {
-	case <-time.After(time.Until(time.Now().Truncate(time.Second).Add(time.Second + 50*time.Millisecond))):
-	case <-ctx.Done():
-		return SnapshotInfo{}, context.Cause(ctx)
-	}
-	spec.processID = launcher.SecondBootProcessID
-	info, err = m.snapshotOnce(ctx, directory, spec, &comparison)
-	info.Output = append(info.Output, "Initialization ran twice, to check whether the seeds of its random generators are constant.\n"...)
-	if initErr, ok := errors.AsType[*InitError](err); ok && initErr.Type != ErrorTypeUnsupportedState {
-		initErr.Message += " (in the second initialization, which checks whether the seeds of random generators are constant)"
-	}
-	return info, err
-}
-
-func (m *Manager) snapshotOnce(ctx context.Context, directory string, spec Spec, comparison *entropy.Comparison) (info SnapshotInfo, err error) {
+// kills it. State that cannot be restored is an *InitError too.
+func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (info SnapshotInfo, err error) {
 	s, start, err := m.prepareBoot(ctx, directory, spec)
 	if err != nil {
 		return SnapshotInfo{}, err
 	}
 	defer func() { s.Kill(); <-s.done }()
-	s.session.SetSeedComparison(comparison)
+	constants := entropy.NewConstants(filepath.Join(directory, RootDirectory, bundle.TaskRoot), spec.Env)
+	s.session.SetSeedConstants(constants)
 	var process *checkpoint.Process
 	logInfo, statErr := s.process.Log.Stat()
 	prepareErr := s.process.WaitPrepared()
@@ -126,7 +104,7 @@ func (m *Manager) snapshotOnce(ctx context.Context, directory string, spec Spec,
 		info.RequiredCPUFeatures = mask.GetVisibleFeatures()
 		target := checkpoint.Target{
 			PID: s.process.PID, RuntimeAPIClient: poll.Conn.RemoteAddr().(*net.TCPAddr), LogInode: logInfo.Sys().(*syscall.Stat_t).Ino, InitialLimits: limits,
-			SeedComparison: comparison, HasBootstrap: spec.Runtime != bundle.RuntimeProvided || s.session.HasReportedEntropy(),
+			SeedConstants: constants, HasBootstrap: spec.Runtime != bundle.RuntimeProvided || s.session.HasReportedEntropy(),
 		}
 		process, err = s.capture(ctx, mask, target, directory, metadata{
 			Endpoint: poll.Endpoint, MemoryMB: spec.MemoryMB, AllowEgress: spec.AllowEgress, CPUFeatures: info.RequiredCPUFeatures,
@@ -203,7 +181,7 @@ func (m *Manager) prepareBoot(ctx context.Context, directory string, spec Spec) 
 	if err != nil {
 		return nil, nil, err
 	}
-	if s, err = m.newSandbox(ctx, nil, spec.processID, spec.MemoryMB, allowlist); err != nil {
+	if s, err = m.newSandbox(ctx, nil, spec.MemoryMB, allowlist); err != nil {
 		mounts.Close()
 		return nil, nil, err
 	}

@@ -126,7 +126,7 @@ func (i *Image) Restore(ctx context.Context) (*Sandbox, error) {
 	if err != nil {
 		return nil, fmt.Errorf("restore: %w", err)
 	}
-	s, err := i.manager.newSandbox(ctx, i, 0, i.metadata.MemoryMB, i.allowlist)
+	s, err := i.manager.newSandbox(ctx, i, i.metadata.MemoryMB, i.allowlist)
 	if err != nil {
 		return nil, fmt.Errorf("restore: %w", err)
 	}

@@ -203,7 +203,7 @@ func TestDelayedRestoreDoesNotCountAgainstTheTimeout(t *testing.T) {
 	image := golang.openImage(t)
 	mounts, err := image.getMounts(t.Context())
 	require.NoError(t, err)
-	s, err := sharedManager.newSandbox(t.Context(), image, 0, image.metadata.MemoryMB, image.allowlist)
+	s, err := sharedManager.newSandbox(t.Context(), image, image.metadata.MemoryMB, image.allowlist)
 	require.NoError(t, err)
 	defer killAndWait(s)
 	require.NoError(t, syscall.Kill(s.process.PID, syscall.SIGSTOP))

@@ -11,7 +11,7 @@ import (
 // createMounts uses a spare to run entry, from launcher.NewMountsEntry,
 // because this process must not touch the function's directory. image may be nil.
 func (m *Manager) createMounts(ctx context.Context, image *Image, entry *launcher.Entry) (*launcher.Mounts, error) {
-	s, err := m.newSandbox(ctx, image, 0, 0, network.Allowlist{})
+	s, err := m.newSandbox(ctx, image, 0, network.Allowlist{})
 	if err != nil {
 		return nil, err
 	}

@@ -59,12 +59,12 @@ type Sandbox struct {
 }
 
 // newSandbox takes a spare. The caller must call start or waitAndRelease.
-func (m *Manager) newSandbox(ctx context.Context, image *Image, bootProcessID, memoryMB int, allowlist network.Allowlist) (*Sandbox, error) {
+func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, allowlist network.Allowlist) (*Sandbox, error) {
 	s := &Sandbox{
 		manager: m, image: image, memoryMB: memoryMB, session: runtimeapi.NewSession(), createdAt: time.Now(), done: make(chan struct{}),
 	}
 	var err error
-	if s.spare, err = m.spares.take(ctx, image, bootProcessID); err != nil {
+	if s.spare, err = m.spares.take(ctx, image); err != nil {
 		return nil, err
 	}
 	s.supervisor = tracee.NewSupervisor(s.process.PID, s.process.HostUserID, image != nil && !image.process.KeepsProcessID(), tracee.Observer{

@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"cmp"
 	"context"
 	"runtime"
 	"sync"
@@ -73,11 +72,10 @@ func newSparePool(manager *Manager) *sparePool {
 	return p
 }
 
-// take returns a spare whose process ID suits a copy of image, or a boot if image is nil. A boot has
-// bootProcessID, or launcher.BootProcessID if that is 0.
-func (p *sparePool) take(ctx context.Context, image *Image, bootProcessID int) (spare, error) {
+// take returns a spare whose process ID suits a copy of image, or a boot if image is nil.
+func (p *sparePool) take(ctx context.Context, image *Image) (spare, error) {
 	if image == nil {
-		return p.takeUnpooled(ctx, cmp.Or(bootProcessID, launcher.BootProcessID))
+		return p.takeUnpooled(ctx, launcher.BootProcessID)
 	}
 	if image.process.KeepsProcessID() {
 		return p.takeUnpooled(ctx, image.process.Threads[0].ID)

@@ -61,8 +61,21 @@ func newConstantSeeds() handler {
 	expected := checksum()
 	constant, reseeded := rand.New(rand.NewSource(1<<50)), rand.New(rand.NewSource(time.Now().UnixNano()))
 	reseeded.Seed(1 << 40)
-	return func(int) any { return []any{checksum() == expected, constant.Uint32(), reseeded.Uint32()} }
+	others := []*rand.Rand{rand.New(rand.NewSource(packageSeed)), rand.New(rand.NewSource(-12345)), rand.New(rand.NewSource(0xdeadbeef))}
+	for index := range int64(3) {
+		others = append(others, rand.New(rand.NewSource(20240131+index)))
+	}
+	constantPCG = randv2.New(randv2.NewPCG(0x9e3779b97f4a7c15, 54321))
+	return func(int) any {
+		values := []any{checksum() == expected, constant.Uint32(), reseeded.Uint32(), constantPCG.Uint32()}
+		for _, other := range others {
+			values = append(values, other.Uint32())
+		}
+		return values
+	}
 }
+
+var packageSeed int64 = 987654321
 
 var (
 	clockPCG, constantPCG, derivedPCG *randv2.Rand

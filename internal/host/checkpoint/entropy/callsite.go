@@ -9,7 +9,7 @@ import (
 // minBulkBytes in all is building data. The bootstraps apply the same limits.
 const minPoolBytes, maxPoolBytes, minBulkBytes = 128, 64 << 10, 1 << 20
 
-// CallSite drew entropy that no copy renews.
+// CallSite drew entropy that no copy renews, or comes from DescribeUnknownSeed.
 type CallSite struct {
 	// Location is the innermost frame, followed by " from " and the outermost one if there are several.
 	Location string `json:"location"`
@@ -25,7 +25,15 @@ func (c *CallSite) UnmarshalJSON(encoded []byte) error {
 	if json.Unmarshal(encoded, &c.Location) == nil {
 		return nil
 	}
-	return json.Unmarshal(encoded, (*fields)(c))
+	decoded := struct {
+		*fields
+		HasUnknownSeed bool `json:"has_unknown_seed"`
+	}{fields: (*fields)(c)}
+	err := json.Unmarshal(encoded, &decoded)
+	if decoded.HasUnknownSeed {
+		*c = DescribeUnknownSeed(c.Location)
+	}
+	return err
 }
 
 // drawSizes summarizes the draws of one call site.

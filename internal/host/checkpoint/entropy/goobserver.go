@@ -2,6 +2,7 @@ package entropy
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -38,7 +39,7 @@ type goObserver struct {
 	sources   map[uint64]source // by address
 	pools     map[uint64]pool   // by address
 	variables []variable
-	siteSeeds map[string][]int64
+	siteSeeds map[string][]int64 // by stack
 	// suppliedSeeds maps the low 63 bits of each draw of seedBytes to its index in draws.
 	suppliedSeeds map[uint64]int
 }
@@ -111,19 +112,26 @@ func (o *goObserver) handleHit(thread *tracee.Thread, index int, registers unix.
 
 func (o *goObserver) finish(process StoppedProcess) (renewed []Span, callSites []CallSite) {
 	memory, renewedSources := process.Memory, map[uint64]bool{}
+	literals, unknownSites := newGoLiterals(o.program, process), map[string]bool{}
 	for _, found := range o.variables {
 		renewed = append(renewed, found.locate(memory)...)
 	}
 	for address, seeded := range o.sources {
 		spans := o.markRenewed(seeded.locate(memory, address), seeded.drawIndexes)
-		if len(spans) > 0 && (!seeded.mayBeConstant || process.Comparison.IsVariable(o.encodeSiteSeeds(seeded.site))) {
-			renewed, renewedSources[address] = append(renewed, spans...), true
+		if len(spans) == 0 || seeded.mayBeConstant && literals.areConstant(o.siteSeeds[encodeStack(seeded.frames)], seeded.frames) {
+			continue
+		} else if seeded.mayBeConstant {
+			unknownSites[o.program.describeCallSite(seeded.frames[0], seeded.frames[len(seeded.frames)-1])] = true
 		}
+		renewed, renewedSources[address] = append(renewed, spans...), true
 	}
 	for address, filled := range o.pools {
 		renewed = append(renewed, o.markRenewed(filled.locate(memory, address), filled.drawIndexes)...)
 	}
-	pcgStates, callSites := o.findPCGs(process)
+	pcgStates, callSites := o.findPCGs(process, literals)
+	for _, site := range slices.Sorted(maps.Keys(unknownSites))[:min(len(unknownSites), maxCallSiteCount)] {
+		callSites = append(callSites, DescribeUnknownSeed(site))
+	}
 	return slices.Concat(renewed, pcgStates, o.findUnreadBytes(process, renewedSources)), append(o.listCallSites(), callSites...)
 }
 

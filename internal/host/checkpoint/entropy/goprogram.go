@@ -1,6 +1,7 @@
 package entropy
 
 import (
+	"bytes"
 	"cmp"
 	"debug/buildinfo"
 	"debug/elf"
@@ -31,6 +32,9 @@ type GoProgram struct {
 	loadBias   uint64
 	// constants covers the segments' contents in the file, which include the method tables.
 	constants Span
+	// initialData is the section of the variables without pointers, as in the file.
+	initialData        *bytes.Reader
+	initialDataAddress uint64
 }
 
 // openGoProgram returns nil unless the executable is a Go program. entryPoint is its address in the process.
@@ -40,7 +44,7 @@ func openGoProgram(executablePath string, entryPoint uint64) (opened *GoProgram)
 	if err != nil {
 		return nil
 	}
-	opened = &GoProgram{Version: info.GoVersion, table: &gosym.Table{}, mainModule: info.Main.Path}
+	opened = &GoProgram{Version: info.GoVersion, table: &gosym.Table{}, mainModule: info.Main.Path, initialData: &bytes.Reader{}}
 	executable, err := elf.Open(executablePath)
 	if err != nil {
 		return opened
@@ -57,6 +61,10 @@ func openGoProgram(executablePath string, entryPoint uint64) (opened *GoProgram)
 		}
 	}
 	for _, section := range executable.Sections {
+		if section.Name == ".noptrdata" && section.Size <= maxTableBytes {
+			content, _ := section.Data() // a missing value is no evidence
+			opened.initialData, opened.initialDataAddress = bytes.NewReader(content), section.Addr
+		}
 		if strings.HasSuffix(section.Name, ".gopclntab") && section.Size <= maxTableBytes {
 			lines, linesErr := section.Data()
 			table, tableErr := gosym.NewTable(nil, gosym.NewLineTable(lines, findTextStart(executable, section.Addr)))

@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"math/rand"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -33,8 +32,8 @@ type source struct {
 	isULID bool
 	// mayBeConstant is set unless the seed is known to differ between fresh processes.
 	mayBeConstant bool
-	// site identifies the stack of the seeding.
-	site string
+	// frames is the stack of the seeding if mayBeConstant is set.
+	frames []frame
 	// drawIndexes select the elements of goObserver.draws that its renewal covers.
 	drawIndexes []int
 }
@@ -52,7 +51,7 @@ func (o *goObserver) recordSeed(address uint64, seed int64, frames []frame) {
 		seeded.drawIndexes = append(seeded.drawIndexes, origin)
 	} else if !isClockReading(seed) {
 		site := encodeStack(frames)
-		o.sources[address] = source{seed: seed, isULID: seeded.isULID, mayBeConstant: true, site: site}
+		o.sources[address] = source{seed: seed, isULID: seeded.isULID, mayBeConstant: true, frames: frames}
 		if !slices.Contains(o.siteSeeds[site], seed) {
 			o.siteSeeds[site] = append(o.siteSeeds[site], seed)
 		}
@@ -62,19 +61,12 @@ func (o *goObserver) recordSeed(address uint64, seed int64, frames []frame) {
 	o.draws = append(o.draws, draw{frames: frames})
 }
 
-// encodeStack is equal for one stack in two processes, wherever the program is loaded.
 func encodeStack(frames []frame) string {
 	var encoded []byte
 	for _, caller := range frames {
-		encoded = binary.AppendUvarint(append(encoded, caller.function.Name...), caller.returnAddress%uint64(os.Getpagesize()))
+		encoded = binary.AppendUvarint(encoded, caller.returnAddress)
 	}
 	return string(encoded)
-}
-
-// encodeSiteSeeds returns all seeds of a call site. With seeds such as time + index, single ones would match in a Comparison.
-func (o *goObserver) encodeSiteSeeds(site string) []byte {
-	encoded, _ := binary.Append([]byte(site), binary.LittleEndian, slices.Sorted(slices.Values(o.siteSeeds[site]))) // the type is valid
-	return encoded
 }
 
 // findOrigin returns the index of the draw that gave the seed which call passes to a source.

@@ -48,7 +48,7 @@ func findJavaGenerators(process StoppedProcess, pid int, library *procfs.ProcMap
 			callSites = append(callSites, CallSite{"SecureRandom " + generator.algorithm, problem})
 		}
 	}
-	spans, unrenewed := findJavaRandoms(vm, mappings, process.Comparison)
+	spans, unrenewed := findJavaRandoms(vm, mappings, process.Constants)
 	return append(renewed, spans...), append(callSites, unrenewed...)
 }
 

@@ -1,12 +1,12 @@
 package entropy
 
 import (
-	"encoding/binary"
 	"io"
 	"maps"
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/procfs"
 )
@@ -20,8 +20,8 @@ const (
 	maxJavaThreadCount                     = 1 << 16
 )
 
-// findJavaRandoms returns the state of Math.random, of ThreadLocalRandom, and of each Random and SplittableRandom with a variable seed.
-func findJavaRandoms(vm *hotSpot, mappings []*procfs.ProcMap, comparison *Comparison) (renewed []Span, callSites []CallSite) {
+// findJavaRandoms returns the state of Math.random, of ThreadLocalRandom, and of each Random and SplittableRandom whose seed is not constant.
+func findJavaRandoms(vm *hotSpot, mappings []*procfs.ProcMap, constants *Constants) (renewed []Span, callSites []CallSite) {
 	// Every process has String.CASE_INSENSITIVE_ORDER.
 	hasKnownLayout := len(vm.listStaticReferences("java/lang/String", "java/lang/String$CaseInsensitiveComparator")) > 0
 	if !hasKnownLayout && vm.classes[javaRandom] != 0 {
@@ -32,15 +32,19 @@ func findJavaRandoms(vm *hotSpot, mappings []*procfs.ProcMap, comparison *Compar
 			callSites = append(callSites, CallSite{"Math.random", unknownLayout})
 		}
 	}
+	listSeeds := sync.OnceValue(func() []uint64 { return listJavaSeeds(vm, constants) })
+	hasConstantSeed, knownCount := javaRandomSequence.newSeedMatcher(listSeeds), len(renewed)
 	for _, seed := range vm.locateRandomSeeds(vm.findInstances(javaRandom, mappings)) {
 		// An unreachable Random may refer to the address of another AtomicLong, such as a counter or a timestamp.
 		value := readWord(vm.memory, seed.Address)
 		isState := math.MaxUint16 < value && value < 1<<(8*randomSeedBytes) && !isClockReading(int64(value))
-		if isState && !slices.Contains(renewed, seed) && comparison.IsVariable(binary.LittleEndian.AppendUint64(nil, value)) {
+		if isState && !slices.Contains(renewed, seed) && !hasConstantSeed(value) {
 			renewed = append(renewed, seed)
 		}
 	}
-	renewed = append(renewed, locateSplittableRandoms(vm, mappings, comparison)...)
+	seeders, instances := locateSplittableRandoms(vm, mappings, splittableRandomSequence.newSeedMatcher(listSeeds))
+	callSites = slices.Concat(callSites, describeUnknownSeeds("java.util.Random", len(renewed)-knownCount), describeUnknownSeeds("java.util.SplittableRandom", len(instances)))
+	renewed = slices.Concat(renewed, seeders, instances)
 	spans, isRenewed := locateThreadLocalRandom(vm)
 	if !isRenewed && hasKnownLayout {
 		callSites = append(callSites, CallSite{"ThreadLocalRandom", unknownLayout})
@@ -58,25 +62,25 @@ func (vm *hotSpot) locateRandomSeeds(generators []uint64) []Span {
 	return slices.Collect(maps.Keys(seeds))
 }
 
-// locateSplittableRandoms returns the static seeder of new instances, and the seed of each instance that varies.
-func locateSplittableRandoms(vm *hotSpot, mappings []*procfs.ProcMap, comparison *Comparison) (renewed []Span) {
+// locateSplittableRandoms returns the static seeder of new instances, and the seed of each instance unless it is constant.
+func locateSplittableRandoms(vm *hotSpot, mappings []*procfs.ProcMap, hasConstantSeed func(state uint64) bool) (seeders, instances []Span) {
 	const className, seedOffset, gammaOffset = "java/util/SplittableRandom", 16, 24
 	const lockMask, unlocked, headerBitCount, minTransitionCount = 3, 1, 42, 24
 	if vm.classes[className] == 0 {
-		return nil
+		return nil, nil
 	}
 	for _, seeder := range vm.listStaticReferences(className, javaAtomicLong) {
-		renewed = append(renewed, Span{seeder + atomicLongValueOffset, 8})
+		seeders = append(seeders, Span{seeder + atomicLongValueOffset, 8})
 	}
 	for _, object := range vm.findInstances(className, mappings) {
 		// An instance has an unlocked header with at most a hash, and an odd gamma with many bit transitions.
 		header, gamma := readWord(vm.memory, object), readWord(vm.memory, object+gammaOffset)
 		isInstance := header&lockMask == unlocked && header>>headerBitCount == 0 && gamma%2 == 1 && bits.OnesCount64(gamma^gamma>>1) >= minTransitionCount
-		if isInstance && comparison.IsVariable(readBytes(vm.memory, object+seedOffset, 16)) {
-			renewed = append(renewed, Span{object + seedOffset, 8})
+		if isInstance && (gamma != splittableRandomSequence.increment || !hasConstantSeed(readWord(vm.memory, object+seedOffset))) {
+			instances = append(instances, Span{object + seedOffset, 8})
 		}
 	}
-	return renewed
+	return seeders, instances
 }
 
 // locateThreadLocalRandom returns the static seeder of new threads, and the seed in each running Thread.

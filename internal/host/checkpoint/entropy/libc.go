@@ -1,6 +1,7 @@
 package entropy
 
 import (
+	"bytes"
 	"debug/elf"
 	"encoding/binary"
 	"path"
@@ -24,6 +25,9 @@ const getentropyFrameWords = 8
 
 const maxPathBytes = 512
 
+// moveToEDIOpcode passes a literal as a call's first argument.
+const moveToEDIOpcode = 0xbf
+
 var (
 	interpreterFunctions = map[string]int{"getrandom": getrandomBreakpoint, "srandom": srandomBreakpoint, "open64": openBreakpoint, "dlopen": dlopenBreakpoint}
 	// tracedPath matches a random device, a library of the package, and the null path of dlopen.
@@ -44,8 +48,8 @@ type libcObserver struct {
 	breakpoints breakpoints
 	calls       map[uint64]*nativeCall // by return address
 	// seed is the argument of the last call of srandom, if hasSeed is set.
-	seed                  uint32
-	hasSeed, hasClockSeed bool
+	seed                                  uint32
+	hasSeed, hasClockSeed, hasLiteralSeed bool
 	// isInterpreter is set for a bundled Python or Node.js. Its system calls are traced only once it has
 	// opened a tracedPath, because tracing them all would triple the time of a small deploy.
 	isInterpreter, hasOpenedTracedPath  bool
@@ -75,6 +79,9 @@ func (o *libcObserver) handleHit(thread *tracee.Thread, index int, registers uni
 	if index == srandomBreakpoint {
 		o.seed, o.hasSeed = uint32(registers.Rdi), true
 		o.hasClockSeed = isClockReading(int64(o.seed))
+		memory := tracee.Memory(thread.ID)
+		callerCode := readBytes(memory, readWord(memory, registers.Rsp)-maxArgumentDistance, maxArgumentDistance)
+		o.hasLiteralSeed = bytes.Contains(callerCode, binary.LittleEndian.AppendUint32([]byte{moveToEDIOpcode}, o.seed))
 		return nil
 	}
 	returnAddress := readWord(tracee.Memory(thread.ID), registers.Rsp)
@@ -134,13 +141,13 @@ func (o *libcObserver) findFunctions() {
 
 func (o *libcObserver) finish(process StoppedProcess) (renewed []Span, callSites []CallSite) {
 	memory, mappings, isSeedRenewed := process.Memory, listMappings(o.pid), false
-	hasVariableSeed := o.hasClockSeed || o.hasSeed && process.Comparison.IsVariable(binary.LittleEndian.AppendUint32(nil, o.seed))
+	hasVariableSeed := o.hasClockSeed || o.hasSeed && !o.hasLiteralSeed && !process.Constants.containsNumber(uint64(o.seed))
 	if !process.HasBootstrap {
 		callSites = o.listInterpreterGenerators(mappings)
 	}
 	for _, mapping := range mappings {
 		if mapping.Pathname == "[heap]" {
-			o.ruby.resetGenerators(process, mapping)
+			callSites = append(callSites, describeUnknownSeeds("Ruby's Random", o.ruby.resetGenerators(process, mapping))...)
 		}
 		if hasVariableSeed && isLibc(mapping) && mapping.Perms.Write {
 			spans := locateRandomTable(memory, mapping)
@@ -167,6 +174,8 @@ func (o *libcObserver) finish(process StoppedProcess) (renewed []Span, callSites
 	}
 	if hasVariableSeed && !isSeedRenewed {
 		callSites = append(callSites, CallSite{"srand", "a generator whose seed differs between processes"})
+	} else if hasVariableSeed && !o.hasClockSeed {
+		callSites = append(callSites, DescribeUnknownSeed("srand"))
 	}
 	return renewed, callSites
 }

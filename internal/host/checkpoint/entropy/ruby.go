@@ -23,6 +23,7 @@ const (
 	rubySeedBytes    = 16
 	rubyStateLength  = 624
 	rubyStateBytes   = 4 * rubyStateLength
+	rubyFixnumFlag   = 1
 	rubyDigitsOffset = 16 // in a Bignum
 	maxRubyZeroCount = 64 // a state has 10 zero bytes on average
 	heapBlockBytes   = 1 << 20
@@ -33,7 +34,7 @@ func IsRubyInterpreter(file string) bool {
 	return strings.HasPrefix(strings.TrimPrefix(path.Base(file), "lib"), "ruby")
 }
 
-// rubySeeds recognizes the generators that Ruby has seeded through getrandom or getentropy, which need no Comparison.
+// rubySeeds recognizes the generators that Ruby has seeded through getrandom or getentropy.
 type rubySeeds struct {
 	code []*procfs.ProcMap
 	// secondWords has that word of each supplied seed. Ruby combines it with the time in seconds.
@@ -54,15 +55,15 @@ func (r *rubySeeds) supplySeed(thread *tracee.Thread, result uint64, registers u
 }
 
 func (r *rubySeeds) isSupplied(memory *os.File, seed uint64) bool {
-	const fixnumFlag = 1
 	word := uint32(readWord(memory, seed+rubyDigitsOffset) >> 32)
-	return seed&fixnumFlag == 0 && slices.ContainsFunc(r.secondWords, func(supplied uint32) bool {
+	return seed&rubyFixnumFlag == 0 && slices.ContainsFunc(r.secondWords, func(supplied uint32) bool {
 		return word == supplied || isClockReading(int64(word^supplied))
 	})
 }
 
-// resetGenerators finds each generator by its next, which points into the state before it.
-func (r *rubySeeds) resetGenerators(process StoppedProcess, heap *procfs.ProcMap) {
+// resetGenerators finds each generator by its next, which points into the state before it. It returns the number of
+// those whose seed has an unknown origin.
+func (r *rubySeeds) resetGenerators(process StoppedProcess, heap *procfs.ProcMap) (unknownCount int) {
 	memory := process.Memory
 	for start := uint64(heap.StartAddr); len(r.code) > 0 && start < uint64(heap.EndAddr); start += heapBlockBytes {
 		block := readBytes(memory, start, heapBlockBytes+8)
@@ -75,9 +76,27 @@ func (r *rubySeeds) resetGenerators(process StoppedProcess, heap *procfs.ProcMap
 			}
 			// An empty list's head that is followed by 1 has the same two fields, but no random bytes before them.
 			content := readBytes(memory, state, rubyStateBytes)
-			if bytes.Count(content, []byte{0}) <= maxRubyZeroCount && (r.isSupplied(memory, readWord(memory, state-8)) || process.Comparison.IsVariable(content)) {
-				_, _ = memory.WriteAt(make([]byte, 8), int64(address)) // was just read
+			seed := readWord(memory, state-8)
+			value := readRubyInteger(memory, seed)
+			isVariable := r.isSupplied(memory, seed) || isClockReading(int64(value))
+			if bytes.Count(content, []byte{0}) > maxRubyZeroCount || !isVariable && process.Constants.containsNumber(value) {
+				continue
+			} else if !isVariable {
+				unknownCount++
 			}
+			_, _ = memory.WriteAt(make([]byte, 8), int64(address)) // was just read
 		}
 	}
+	return unknownCount
+}
+
+// readRubyInteger returns the low 64 bits of a Fixnum, or of a Bignum's magnitude.
+func readRubyInteger(memory *os.File, value uint64) uint64 {
+	const embeddedFlag = 1 << 14
+	if value&rubyFixnumFlag != 0 {
+		return uint64(int64(value) >> 1)
+	} else if readWord(memory, value)&embeddedFlag != 0 {
+		return readWord(memory, value+rubyDigitsOffset)
+	}
+	return readWord(memory, readWord(memory, value+rubyDigitsOffset+8))
 }

@@ -6,6 +6,7 @@
 package entropy
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
@@ -38,8 +39,8 @@ type StoppedProcess struct {
 	Memory *os.File
 	// ScanWords passes visit every sequence of windowWords words in the private pages that the process has written.
 	ScanWords func(within Span, windowWords int, visit func(address uint64, window []uint64))
-	// Comparison is nil if every seed of an unknown origin counts as constant.
-	Comparison *Comparison
+	// Constants is nil for a function without settings and files.
+	Constants *Constants
 	// HasBootstrap is set if a bootstrap renews the generators of the process's interpreter.
 	HasBootstrap bool
 }
@@ -130,6 +131,7 @@ func (t *Tracker) HandleTrap(thread *tracee.Thread) error {
 // Finish returns the memory that each copy must fill with random bytes, and the call sites that remain.
 // It may write to the process's memory.
 func (t *Tracker) Finish(process StoppedProcess) (renewed []Span, callSites []CallSite) {
+	process.Constants = cmp.Or(process.Constants, NewConstants("", nil))
 	renewed, callSites = t.observer.finish(process)
 	renewed = append(renewed, findSQLiteGenerators(process, t.pid)...)
 	if len(t.deviceReads) > 0 {

@@ -15,8 +15,6 @@ const (
 	// BootProcessID is the ID of a process that will be checkpointed. It is valid under any host's
 	// kernel.pid_max, and a search of memory does not confuse it with a small constant.
 	BootProcessID = 1973
-	// SecondBootProcessID is that of a second initialization, in which a seed from the process ID must differ.
-	SecondBootProcessID = 1931
 	// minCopyProcessID leaves the lower IDs to the threads of snapshots.
 	minCopyProcessID = 2048
 	// kernelProcessIDLimit is PID_MAX_LIMIT.

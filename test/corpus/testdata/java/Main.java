@@ -114,7 +114,10 @@ public final class Main {
   static Handler newConstantSeeds() {
     var generator = new Random(42);
     var splittable = new SplittableRandom(42);
-    return step -> generator.nextInt() ^ splittable.nextInt();
+    var others = List.of(generator, new Random(12345), new Random(-7), new Random(20240131), new Random(1L << 50), new Random("name".hashCode()));
+    var largeSplittable = new SplittableRandom(0x123456789abcdefL);
+    others.forEach(other -> other.doubles(10_000).sum());
+    return step -> others.stream().mapToInt(Random::nextInt).sum() ^ splittable.nextInt() ^ largeSplittable.nextInt();
   }
 
   /** The call during initialization leaves the second value of a pair. */

@@ -28,7 +28,7 @@ PROGRAMS = {
   end,
   "constant_seeds" => lambda do
     srand(42)
-    generators = [Random, Random.new(7), Random.new(Digest::MD5.hexdigest("seed").to_i(16))]
+    generators = [Random, Random.new(7), Random.new(20_240_131), Random.new(0x1234_5678_9abc_def0_1234), Random.new(Digest::MD5.hexdigest("seed").to_i(16))]
     draw = ->(_step) { generators.map(&:rand) }
     draw.tap { draw.call(0) }
   end,

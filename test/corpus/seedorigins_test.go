@@ -1,0 +1,90 @@
+package corpus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const pythonSeedOrigins = `
+import argparse, datetime, hashlib, json, os, time, zlib
+from random import Random, SystemRandom
+import settings
+BASE = 10**6 + 3
+NAME_HASH = zlib.crc32("name".encode())
+with open("/var/task/settings.json") as file:
+    configuration = json.load(file)
+options, parent = argparse.Namespace(value=settings.SEED), Random(BASE)
+def create(value, started_at=None): return Random(value)
+def create_from_global(): return Random(NAME_HASH + 1)
+constant = [
+    parent, Random(parent.getrandbits(64)), Random(x=BASE), Random(f"{BASE}/name"), Random(1.5), Random(-BASE), Random(NAME_HASH),
+    Random(int.from_bytes(hashlib.sha256(b"name").digest()[3:9], "little")), create(7654321, time.time()), create_from_global(),
+    Random(settings.SEED), Random(options.value * 3), Random(configuration["seed"] + 1), Random(configuration.get("name_seed")),
+    Random(int(os.environ["VALUE"])), Random(os.environ["VALUE"]), Random(int(os.getenv("ABSENT", "3456789"))),
+    *[Random(BASE + index) for index in range(3)],
+]
+for name in ("first", "second"):
+    constant.append(Random(name))
+REMAINDER = int(time.time()) % 7
+REPLACED = 0
+def replace():
+    global REPLACED
+    REPLACED = time.time_ns() * 3
+replace()
+digest, unseeded = hashlib.sha256(), Random()
+digest.update(os.urandom(8))
+variable = [
+    unseeded, Random(unseeded.randrange(7)), Random(REMAINDER), Random(REMAINDER + BASE), Random(REPLACED), Random(datetime.datetime.now().second),
+    Random(os.getpid()), Random(digest.digest()), Random(hash("text")), create(time.time_ns() * 3), Random(SystemRandom().random()),
+    Random(time.time_ns() * 3 if BASE else 1), Random(REPLACED or 1),
+]
+`
+
+// checkSeedOrigins runs source, which fills the lists constant and variable with generators.
+func checkSeedOrigins(t *testing.T, language *suite, source string) {
+	f := language.newInlineFunction(t, ".py", source+`
+def handler(event, context):
+    return {"Constant": [each.random() for each in constant], "Variable": [each.random() for each in variable]}`).
+		withFile("settings.py", "SEED = 20_240_131").withFile("settings.json", `{"seed": 87654321, "name_seed": "some text"}`).withVariable("VALUE", "1122334455")
+	type draws struct{ Constant, Variable []float64 }
+	fresh, restore := decodeJSON[draws](t, f.boot().call("0")), f.takeSnapshot()
+	first, second := decodeJSON[draws](t, restore().call("0")), decodeJSON[draws](t, restore().call("0"))
+	require.NotEmpty(t, fresh.Variable)
+	for index, expected := range fresh.Constant {
+		assert.Equal(t, expected, first.Constant[index], "constant[%d]", index)
+	}
+	for index := range fresh.Variable {
+		assert.NotEqual(t, first.Variable[index], second.Variable[index], "variable[%d]", index)
+	}
+}
+
+func TestPythonCopiesTellSeedsByTheirOrigin(t *testing.T) {
+	t.Parallel()
+	checkSeedOrigins(t, python, pythonSeedOrigins)
+}
+
+const unknownSeedNote = ": renewed in every copy, because its seed is not known to be constant"
+
+func TestDeployNamesAGeneratorWithASeedOfUnknownOrigin(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, []string{"main.py:3" + unknownSeedNote}, python.newInlineFunction(t, ".py", `
+import os, random, time
+unknown = random.Random(id(os))
+variable, constant = random.Random(time.time() * 3), random.Random(2**80)
+def handler(event, context): pass`).listEntropyCallSites())
+	require.Contains(t, golang.newFunction(t, "unknown_seeds").listEntropyCallSites(), "math/rand/v2.NewPCG (1 found)"+unknownSeedNote)
+}
+
+// An update runs the bootstrap that was deployed with the package.
+func TestHostRenewsTheGeneratorsOfABootstrapThatSendsDigests(t *testing.T) {
+	t.Parallel()
+	callSites := python.newInlineFunction(t, ".py", `
+import os, urllib.request
+url = "http://" + os.environ["AWS_LAMBDA_RUNTIME_API"] + "/2018-06-01/runtime/init/generators"
+assert urllib.request.urlopen(url, b'["2a","-1f"]').read() == b'["2a","-1f"]'
+def handler(event, context): pass`).listEntropyCallSites()
+	require.Len(t, callSites, 1)
+	require.Contains(t, callSites[0], unknownSeedNote)
+}
