@@ -52,3 +52,22 @@ An independent tester (a model) read these in the code, and unit tests showed th
 
 A rerun at the limit of a minute still counts as an attempt, as the manual says. Otherwise a handler whose calls always add up to that limit would never end, and
 the next run would not learn that an earlier one may have made calls, which it does from the attempt's number.
+
+## A handler that stopped waiting, with the connection open
+
+An independent tester (a model) of the core filled the fleet for 7 s. A caller that gave up with `future.result(timeout=3)`, or 100 ms before its deadline, saved its error, and the
+payment ran afterwards. Only a closed connection counted as giving up, and only an error after the deadline as a late one.
+
+On the first four attempts, an error now runs again if an open call has mostly stalled, for 250 ms or more, or if stalls have taken a tenth of the timeout and more than was left of it.
+The floor keeps the ordinary start of a parallel call from excusing an error, and the limit on attempts keeps a function's own error from becoming `Platform.AttemptsExhausted`.
+
+`TestErrorOfAHandlerThatMayHaveStoppedWaitingIsDoubted` failed without the fix; `TestOpenCallIsStalledOnlyAfterALongWaitForThePlatform` covers the floor. The tester's six orders now succeed.
+The cost is that a function's own error can run up to four more times while the platform is slow.
+
+## A timeout that expired before its calls were measured
+
+`TestCallerTimesOutOnlyWhileItsCalleeRuns` failed once in about ten runs at a load average of 60. Its assertion was not kept, but the times in its logs fit a caller that timed out while its callee
+waited for a slot. Reading gave a cause: one clock decided when to measure the calls, and another when to expire. The first also counts the stalls before the delivery of the event, where
+a wait for pages and a pause of the host can overlap and add up to more than the time that passed. It was then behind the timer, which expired without a measurement. This was not reproduced.
+
+The timer now asks for the measurement itself, each time that it is due. `TestTimeoutExpiresOnlyAfterItsStallIsMeasured` fails without that call.

@@ -454,10 +454,11 @@ type SubmitRequest struct {
 	// The request has a hash and no event. A known ID is answered as usual, and any other is REFUSED.
 	IsLookupOnly bool `protobuf:"varint,24,opt,name=is_lookup_only,json=isLookupOnly,proto3" json:"is_lookup_only,omitempty"`
 	// As in LedgerRecord. A nested call, whose depth is positive, goes ahead of new arrivals.
-	IsAsync       bool   `protobuf:"varint,30,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
-	CallDepth     uint32 `protobuf:"varint,31,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAsync           bool   `protobuf:"varint,30,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
+	CallDepth         uint32 `protobuf:"varint,31,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	RootArrivalUnixNs int64  `protobuf:"varint,32,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -605,6 +606,13 @@ func (x *SubmitRequest) GetIsAsync() bool {
 func (x *SubmitRequest) GetCallDepth() uint32 {
 	if x != nil {
 		return x.CallDepth
+	}
+	return 0
+}
+
+func (x *SubmitRequest) GetRootArrivalUnixNs() int64 {
+	if x != nil {
+		return x.RootArrivalUnixNs
 	}
 	return 0
 }
@@ -2212,9 +2220,11 @@ type LedgerRecord struct {
 	// CompleteRequest.call_ids of the run that caused the last retry. Since cluster version 4.
 	CallIds []string `protobuf:"bytes,24,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
 	// The caller used a public function URL.
-	IsAnonymous   bool `protobuf:"varint,30,opt,name=is_anonymous,json=isAnonymous,proto3" json:"is_anonymous,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAnonymous bool `protobuf:"varint,30,opt,name=is_anonymous,json=isAnonymous,proto3" json:"is_anonymous,omitempty"`
+	// The arrival time of the first invocation in the chain of calls. It is zero in that one, and in the records of earlier releases.
+	RootArrivalUnixNs int64 `protobuf:"varint,31,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LedgerRecord) Reset() {
@@ -2378,6 +2388,13 @@ func (x *LedgerRecord) GetIsAnonymous() bool {
 		return x.IsAnonymous
 	}
 	return false
+}
+
+func (x *LedgerRecord) GetRootArrivalUnixNs() int64 {
+	if x != nil {
+		return x.RootArrivalUnixNs
+	}
+	return 0
 }
 
 // FailedEvent is what a replay needs.
@@ -3359,7 +3376,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x15.burst.v1.LedgerReplyR\areplies\"W\n" +
 	"\vLedgerReply\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xde\x04\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\x8f\x05\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -3380,7 +3397,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0eis_lookup_only\x18\x18 \x01(\bR\fisLookupOnly\x12\x19\n" +
 	"\bis_async\x18\x1e \x01(\bR\aisAsync\x12\x1d\n" +
 	"\n" +
-	"call_depth\x18\x1f \x01(\rR\tcallDepth\"I\n" +
+	"call_depth\x18\x1f \x01(\rR\tcallDepth\x12/\n" +
+	"\x14root_arrival_unix_ns\x18  \x01(\x03R\x11rootArrivalUnixNs\"I\n" +
 	"\x15GetFunctionURLRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\"U\n" +
@@ -3519,7 +3537,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\x9b\x05\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xcc\x05\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -3547,7 +3565,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"call_depth\x18\x17 \x01(\rR\tcallDepth\x12\x19\n" +
 	"\bcall_ids\x18\x18 \x03(\tR\acallIds\x12!\n" +
-	"\fis_anonymous\x18\x1e \x01(\bR\visAnonymous\"\xc3\x01\n" +
+	"\fis_anonymous\x18\x1e \x01(\bR\visAnonymous\x12/\n" +
+	"\x14root_arrival_unix_ns\x18\x1f \x01(\x03R\x11rootArrivalUnixNs\"\xc3\x01\n" +
 	"\vFailedEvent\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
 	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +

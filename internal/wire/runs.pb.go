@@ -317,12 +317,13 @@ type ReleaseRequest struct {
 	// The value of Lambda-Runtime-Trace-Id.
 	TraceId string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
 	// From the record. The IDs and the depth of the handler's calls to other functions follow from them.
-	CallDepth     uint32   `protobuf:"varint,20,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
-	RetryCount    uint32   `protobuf:"varint,21,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
-	ArrivalUnixNs int64    `protobuf:"varint,22,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
-	CallIds       []string `protobuf:"bytes,23,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallDepth         uint32   `protobuf:"varint,20,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	RetryCount        uint32   `protobuf:"varint,21,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
+	ArrivalUnixNs     int64    `protobuf:"varint,22,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
+	CallIds           []string `protobuf:"bytes,23,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
+	RootArrivalUnixNs int64    `protobuf:"varint,24,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReleaseRequest) Reset() {
@@ -458,6 +459,13 @@ func (x *ReleaseRequest) GetCallIds() []string {
 		return x.CallIds
 	}
 	return nil
+}
+
+func (x *ReleaseRequest) GetRootArrivalUnixNs() int64 {
+	if x != nil {
+		return x.RootArrivalUnixNs
+	}
+	return 0
 }
 
 type ReleaseResponse struct {
@@ -665,7 +673,7 @@ const file_runs_proto_rawDesc = "" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf2\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa3\x04\n" +
 	"\x0eReleaseRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -685,7 +693,8 @@ const file_runs_proto_rawDesc = "" +
 	"\vretry_count\x18\x15 \x01(\rR\n" +
 	"retryCount\x12&\n" +
 	"\x0farrival_unix_ns\x18\x16 \x01(\x03R\rarrivalUnixNs\x12\x19\n" +
-	"\bcall_ids\x18\x17 \x03(\tR\acallIds\"\x83\x01\n" +
+	"\bcall_ids\x18\x17 \x03(\tR\acallIds\x12/\n" +
+	"\x14root_arrival_unix_ns\x18\x18 \x01(\x03R\x11rootArrivalUnixNs\"\x83\x01\n" +
 	"\x0fReleaseResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.burst.v1.ReleaseStatusR\x06status\x12&\n" +
 	"\x0fstarted_unix_ns\x18\x02 \x01(\x03R\rstartedUnixNs\x12\x17\n" +

@@ -40,6 +40,8 @@ type Request struct {
 	Event         *Event
 	ClientContext string
 	CallerKind    wire.CallerKind
+	// RootArrivalUnixNs is that of wire.LedgerRecord.
+	RootArrivalUnixNs int64
 	// Wait is how long to wait for the result after acceptance.
 	Wait time.Duration
 }
@@ -153,7 +155,7 @@ func (s *submission) sendTry(deadline time.Time) *wire.InvocationState {
 	request := &wire.SubmitRequest{
 		Shard: s.shard, Function: s.Function, InvocationId: s.ID, RequestHash: event.hash, ArrivalUnixNs: event.arrivalUnixNs,
 		Wait: s.Wait > 0, CallerKind: s.CallerKind, IsIdNew: s.IsIDGenerated && s.term == 0, IsLookupOnly: event.IsShed(),
-		IsAsync: s.IsAsync, CallDepth: s.CallDepth,
+		IsAsync: s.IsAsync, CallDepth: s.CallDepth, RootArrivalUnixNs: s.RootArrivalUnixNs,
 		ClientContext: event.trace.extendClientContext(s.ClientContext), TraceId: event.trace.amazonTraceID,
 	}
 	setTimeout := func(remaining time.Duration) {

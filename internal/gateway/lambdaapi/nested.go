@@ -28,7 +28,7 @@ type NestedCall struct {
 
 // ReadNestedCall checks a request that Route has passed on, by an invocation that may call allowedFunctions, and that
 // callerDepth invocations have led to.
-func ReadNestedCall(w http.ResponseWriter, r *http.Request, allowedFunctions []string, callerDepth uint32) (*NestedCall, error) {
+func ReadNestedCall(w http.ResponseWriter, r *http.Request, allowedFunctions []string, callerDepth uint32, rootArrivalUnixNs int64) (*NestedCall, error) {
 	request, err := parseRequest(r)
 	switch {
 	case err != nil:
@@ -46,7 +46,7 @@ func ReadNestedCall(w http.ResponseWriter, r *http.Request, allowedFunctions []s
 	} else if len(payload) == 0 {
 		payload = []byte(emptyEvent)
 	}
-	request.callDepth = callerDepth + 1
+	request.callDepth, request.rootArrivalUnixNs = callerDepth+1, rootArrivalUnixNs
 	return &NestedCall{
 		Function: request.function, ID: request.id, IsNamed: request.isNamed, Payload: payload, request: request, source: r,
 		IsAsync: request.invocationType == typeEvent, IsDryRun: request.invocationType == typeDryRun,

@@ -39,18 +39,19 @@ type invokeRequest struct {
 	function string
 	id       string
 	// isNamed is set if the caller chose id.
-	isNamed        bool
-	invocationType string
-	includeLogTail bool
-	clientContext  string
-	payloadHash    [sha256.Size]byte
-	callDepth      uint32
+	isNamed           bool
+	invocationType    string
+	includeLogTail    bool
+	clientContext     string
+	payloadHash       [sha256.Size]byte
+	callDepth         uint32
+	rootArrivalUnixNs int64
 }
 
 func (request *invokeRequest) buildSubmission(event *invoker.Event) invoker.Request {
 	submission := invoker.Request{
 		Function: request.function, ID: request.id, Event: event, ClientContext: request.clientContext, IsAsync: request.invocationType == typeEvent,
-		CallDepth: request.callDepth,
+		CallDepth: request.callDepth, RootArrivalUnixNs: request.rootArrivalUnixNs,
 	}
 	if request.invocationType == typeRequestResponse {
 		submission.Wait = api.MaxWait

@@ -8,6 +8,7 @@
 package calls
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -95,9 +96,10 @@ type caller struct {
 	// ctx ends with the run.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// identity is equal in every run of the invocation. Its arrival time tells apart two uses of an ID that
-	// has expired in between, which the result of a call may have outlasted.
+	// identity is equal in every run of the invocation, and whenever the root of its chain of calls repeats it after its
+	// result has expired. The root's arrival time tells apart other uses of the ID, which the result of a call may have outlasted.
 	identity          string
+	rootArrivalUnixNs int64
 	config            *wire.FunctionConfig
 	depth, retryCount uint32
 	payloadBytes      *semaphore.Weighted
@@ -117,8 +119,9 @@ func (s *Server) NewCaller(release *wire.ReleaseRequest) Caller {
 		return nil
 	}
 	s.connect()
+	rootArrivalUnixNs := cmp.Or(release.RootArrivalUnixNs, release.ArrivalUnixNs)
 	c := &caller{
-		Server: s, identity: fmt.Sprintf("%s %q %d", release.Run.Function, release.Run.InvocationId, release.ArrivalUnixNs),
+		Server: s, identity: fmt.Sprintf("%s %q %d", release.Run.Function, release.Run.InvocationId, rootArrivalUnixNs), rootArrivalUnixNs: rootArrivalUnixNs,
 		config: release.Version.Config, depth: release.CallDepth, retryCount: release.RetryCount,
 		payloadBytes: semaphore.NewWeighted(maxPayloadBytes), usedIDs: newUsedIDs(release.CallIds), series: map[fingerprint]*series{},
 	}
@@ -155,7 +158,7 @@ func (c *caller) serveCall(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer c.payloadBytes.Release(byteCount)
-	call, err := lambdaapi.ReadNestedCall(w, r, c.config.AllowInvoke, c.depth)
+	call, err := lambdaapi.ReadNestedCall(w, r, c.config.AllowInvoke, c.depth, c.rootArrivalUnixNs)
 	switch {
 	case err != nil:
 		return err

@@ -312,3 +312,34 @@ func TestAbandonedCallStaysStalledWhenItsCalleeRunsLater(t *testing.T) {
 		require.Equal(t, Stall{Duration: f.startDelay - callOverhead, HasAbandonedCall: true}, run.MeasureStall(t.Context()))
 	})
 }
+
+func TestOpenCallIsStalledOnlyAfterALongWaitForThePlatform(t *testing.T) {
+	for _, test := range []struct {
+		startDelay, waitTime time.Duration
+		isStalled            bool
+	}{{time.Minute, minOpenCallStall, false}, {time.Minute, time.Second, true}, {0, calleeTime * 3 / 4, false}} {
+		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+			f.startDelay = test.startDelay
+			run := f.startRun(t, 0, nil)
+			go invoke(t.Context(), run)
+			time.Sleep(test.waitTime)
+			require.Equal(t, test.isStalled, run.MeasureStall(t.Context()).HasStalledOpenCall, "%+v", test)
+		})
+	}
+}
+
+func TestCallsOfANestedInvocationFollowFromItsRoot(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		findCallID := func(arrivalUnixNs, rootArrivalUnixNs int64) string {
+			run := f.server.NewCaller(&wire.ReleaseRequest{
+				Run: &wire.RunID{Function: "order", InvocationId: "order-1"}, CallDepth: 1, ArrivalUnixNs: arrivalUnixNs, RootArrivalUnixNs: rootArrivalUnixNs,
+				Version: &wire.Version{Config: &wire.FunctionConfig{AllowInvoke: []string{"payment"}}},
+			})
+			defer run.Close()
+			return invoke(t.Context(), run)
+		}
+		require.Equal(t, findCallID(10, 1), findCallID(20, 1))
+		require.NotEqual(t, findCallID(10, 1), findCallID(20, 2))
+		require.NotEqual(t, findCallID(10, 0), findCallID(20, 0))
+	})
+}

@@ -22,6 +22,8 @@ const (
 	// maxStall bounds the extension of a timeout. The caller then runs again, which frees its slot if callers have
 	// deadlocked, and moves it if its host is cut off. Neither would end a wait for space, which is exempt.
 	maxStall = time.Minute
+	// minOpenCallStall keeps the ordinary start of a parallel call from excusing the handler's own error.
+	minOpenCallStall = 250 * time.Millisecond
 	// A callee's host that does not answer within maxMeasureTime counts as stalled.
 	maxMeasureTime     = 2 * time.Second
 	measureConcurrency = 32
@@ -36,6 +38,8 @@ type Stall struct {
 	IsAtLimit bool
 	// HasAbandonedCall is set if the handler has given up on a call whose wait was mostly a stall.
 	HasAbandonedCall bool
+	// HasStalledOpenCall is set if the wait of an open call is mostly a stall. The handler may have stopped waiting for it.
+	HasStalledOpenCall bool
 }
 
 // stallMeter is the account of one run. The zero value is ready.
@@ -155,7 +159,10 @@ func (c *caller) GetStall() (stall Stall) {
 	total, limit := m.settled, maxStall+m.spaceTime
 	for _, w := range m.waits {
 		total = max(total, w.initialStall+w.stall)
-		stall.HasAbandonedCall = stall.HasAbandonedCall || w.tryCount == 0 && 2*w.stall > w.endedAt.Sub(w.startedAt)
+		if 2*w.stall > w.getDurationLocked(time.Now()) {
+			stall.HasAbandonedCall = stall.HasAbandonedCall || w.tryCount == 0
+			stall.HasStalledOpenCall = stall.HasStalledOpenCall || w.tryCount > 0 && w.stall >= minOpenCallStall
+		}
 	}
 	stall.Duration, stall.IsAtLimit = min(total, limit), total >= limit
 	return stall

@@ -36,12 +36,11 @@ func (c *handlerClock) getHandlerTime() time.Duration {
 	return max(time.Since(c.startedAt)-c.getStall(), time.Nanosecond)
 }
 
-// measureStall is getStall, after asking about the unanswered calls if the handler would otherwise time out.
-func (c *handlerClock) measureStall(ctx context.Context, timeout time.Duration) time.Duration {
-	if c.caller != nil && c.getHandlerTime() >= timeout {
+// measureStall asks about the unanswered calls of a handler whose timeout is due.
+func (c *handlerClock) measureStall(ctx context.Context) {
+	if c.caller != nil {
 		c.hasAbandonedCall.Store(c.caller.MeasureStall(ctx).HasAbandonedCall)
 	}
-	return c.getStall()
 }
 
 // findCallFault returns an error if the platform has caused functionError by delaying the handler's calls.

@@ -100,6 +100,7 @@ func TestFailureThatAStalledCallHasCausedIsAPlatformError(t *testing.T) {
 			require.Zero(t, f.invocations[0].StallTime(), "no call is measured before the timeout")
 			if test.timeout < handlerTime {
 				time.Sleep(test.timeout)
+				f.invocations[0].MeasureStall()
 				require.Equal(t, test.stall.Duration, f.invocations[0].StallTime())
 			}
 			finishRuns()
@@ -137,4 +138,30 @@ func TestHandlerTimeOfATokenHolderExcludesTheStallsOfItsCalls(t *testing.T) {
 		require.Equal(t, 7*time.Second, f.GetHandlerTime(t.Context(), &wire.HandlerTimeRequest{Function: "f", InvocationId: "a", IsTokenHolder: true}))
 		finishRuns()
 	})
+}
+
+func TestErrorOfAHandlerThatMayHaveStoppedWaitingIsDoubted(t *testing.T) {
+	for _, test := range []struct {
+		timeout time.Duration
+		stall   calls.Stall
+		attempt uint32
+		isSaved bool
+	}{
+		{time.Hour, calls.Stall{Duration: time.Second, HasStalledOpenCall: true}, 1, false},
+		{time.Hour, calls.Stall{Duration: time.Second, HasStalledOpenCall: true}, 5, true},
+		{handlerTime + 5*time.Second, calls.Stall{Duration: 10 * time.Second}, 1, false},
+		{handlerTime + 5*time.Second, calls.Stall{Duration: 10 * time.Second}, 5, true},
+		{handlerTime + 15*time.Second, calls.Stall{Duration: 10 * time.Second}, 1, true},
+		{handlerTime + time.Second, calls.Stall{Duration: 2 * time.Second}, 1, true},
+	} {
+		runWithTable(t, func(t *testing.T, f *fixture) {
+			go f.Run(t.Context())
+			f.caller, f.functionError = &fakeCaller{stall: test.stall}, "TimeoutError"
+			request := newRequest("a")
+			request.Attempt, request.Version.Config.TimeoutMs = test.attempt, uint32(test.timeout.Milliseconds())
+			f.release(request)
+			finishRuns()
+			require.Equal(t, test.isSaved, f.outcomes[0].Result != nil, "%+v", test)
+		})
+	}
 }

@@ -22,10 +22,10 @@ const (
 	restoreTimeout = time.Minute
 	// maxPageStall bounds the extension of a timeout, so that a run on a host that pages this slowly moves to another.
 	maxPageStall = time.Minute
-	// A handler can watch its deadline, which no stall moves. Its error after that deadline is the
-	// platform's if stalls took one lateErrorStallDivisor-th of the timeout or more.
+	// A handler can watch its deadline, which no stall moves. Its error is the platform's if stalls
+	// took one lateErrorStallDivisor-th of the timeout or more, and more than was left of it.
 	lateErrorStallDivisor = 10
-	// maxDoubtedAttempt is the last attempt whose error a pause alone makes the platform's. An error that every attempt
+	// maxDoubtedAttempt is the last attempt whose error is the platform's on mere suspicion. An error that every attempt
 	// has is the function's, and a host that pauses often must not turn it into Platform.AttemptsExhausted.
 	maxDoubtedAttempt = 4
 )
@@ -134,7 +134,8 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		MayReturnEarly: caller == nil, // a call needs the run, which ends with its outcome
 		FunctionARN:    runtimeapi.FormatFunctionARN(request.Run.Function),
 		Timeout:        timeout,
-		StallTime:      func() time.Duration { return clock.measureStall(ctx, timeout) },
+		StallTime:      clock.getStall,
+		MeasureStall:   func() { clock.measureStall(ctx) },
 		OnDelivered: func(deliveredAt time.Time) {
 			r.startedUnixNs.Store(deliveredAt.Add(t.config.Clock.Offset()).UnixNano())
 			t.answerCalls(r)
@@ -162,9 +163,14 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		}
 	case time.Since(result.DeliveredAt) >= invocation.Timeout && clock.getStall() >= invocation.Timeout/lateErrorStallDivisor:
 		err = fmt.Errorf("the function failed with %s after its deadline, of which the platform had taken %s", failure, clock.getStall())
+	case request.Attempt > maxDoubtedAttempt:
+	case time.Since(result.DeliveredAt)+clock.getStall() >= invocation.Timeout && clock.getStall() >= invocation.Timeout/lateErrorStallDivisor:
+		err = fmt.Errorf("the function failed with %s near its deadline, of which the platform had taken %s", failure, clock.getStall())
+	case caller != nil && caller.GetStall().HasStalledOpenCall:
+		err = fmt.Errorf("the function failed with %s while a call waited for the platform", failure)
 	default:
 		// The handler's own timers run on during a pause, while a reply to it waits in this process.
-		if pause := t.suspension.getLongTotal() - initialPause; pause >= minLongPause && request.Attempt <= maxDoubtedAttempt {
+		if pause := t.suspension.getLongTotal() - initialPause; pause >= minLongPause {
 			err = fmt.Errorf("the function failed with %s after the host had paused for %s", failure, pause.Round(time.Millisecond))
 		}
 	}

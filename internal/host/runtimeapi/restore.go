@@ -61,7 +61,7 @@ func (s *Session) waitIdle(ctx context.Context, timeout time.Duration, stallTime
 	if isIdle { // a timer would wake another thread
 		return nil
 	}
-	stopRestoreTimeout := startTimeout(restoreTimeout, stallTime, func() { s.end(errRestoreTimeout) })
+	stopRestoreTimeout := startTimeout(restoreTimeout, stallTime, nil, func() { s.end(errRestoreTimeout) })
 	s.answerRestorePoll() // of a fresh process
 	err := s.waitUntil(ctx, func() bool {
 		isIdle = s.isIdleLocked()
@@ -71,7 +71,7 @@ func (s *Session) waitIdle(ctx context.Context, timeout time.Duration, stallTime
 		return err
 	}
 	timeout = max(timeout, minHookTimeout)
-	defer startTimeout(timeout, stallTime, func() {
+	defer startTimeout(timeout, stallTime, nil, func() {
 		message := fmt.Sprintf("After-restore hooks timed out after %.2f seconds", timeout.Seconds())
 		s.end(&startError{errorObject{Type: ErrorTypeTimeout, Message: message}})
 	})()

@@ -63,6 +63,8 @@ type Invocation struct {
 	// platform has kept the sandbox from running. Its growth during the
 	// invocation is added to Timeout.
 	StallTime func() time.Duration
+	// MeasureStall, if set, is called before Timeout would expire, and may make StallTime grow.
+	MeasureStall func()
 
 	// OnDelivered, if set, is called once the process has read the event, or cannot
 	// any more. It must not block.

@@ -12,8 +12,9 @@ const (
 )
 
 // startTimeout calls expire once timeout has passed, not counting the growth
-// of stallTime (which may be nil), unless stop is called first.
-func startTimeout(timeout time.Duration, stallTime func() time.Duration, expire func()) (stop func()) {
+// of stallTime (which may be nil), unless stop is called first. Each time that it is due, it first
+// lets measureStall (which may be nil) bring stallTime up to date.
+func startTimeout(timeout time.Duration, stallTime func() time.Duration, measureStall, expire func()) (stop func()) {
 	if stallTime == nil {
 		stallTime = func() time.Duration { return 0 }
 	}
@@ -25,7 +26,13 @@ func startTimeout(timeout time.Duration, stallTime func() time.Duration, expire 
 	mu.Lock()
 	defer mu.Unlock()
 	timer = time.AfterFunc(min(timeout, interval), func() {
-		remaining := timeout - time.Since(startedAt) + stallTime() - initialStall
+		remaining := timeout - time.Since(startedAt) - initialStall
+		stall := stallTime()
+		if remaining+stall <= 0 && measureStall != nil {
+			measureStall()
+			stall = stallTime()
+		}
+		remaining += stall
 		mu.Lock()
 		defer mu.Unlock()
 		switch {

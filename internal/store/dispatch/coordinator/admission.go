@@ -122,16 +122,17 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 
 func buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord {
 	return &wire.LedgerRecord{
-		Function:      request.Function,
-		InvocationId:  request.InvocationId,
-		EventHash:     caller.EventHash,
-		EventBytes:    uint32(len(request.Event)),
-		ClientContext: request.ClientContext,
-		TraceId:       request.TraceId,
-		ArrivalUnixNs: request.ArrivalUnixNs,
-		IsAsync:       request.IsAsync,
-		CallDepth:     request.CallDepth,
-		IsAnonymous:   request.CallerKind == wire.CallerKind_CALLER_KIND_ANONYMOUS_URL,
+		Function:          request.Function,
+		InvocationId:      request.InvocationId,
+		EventHash:         caller.EventHash,
+		EventBytes:        uint32(len(request.Event)),
+		ClientContext:     request.ClientContext,
+		TraceId:           request.TraceId,
+		ArrivalUnixNs:     request.ArrivalUnixNs,
+		IsAsync:           request.IsAsync,
+		CallDepth:         request.CallDepth,
+		RootArrivalUnixNs: request.RootArrivalUnixNs,
+		IsAnonymous:       request.CallerKind == wire.CallerKind_CALLER_KIND_ANONYMOUS_URL,
 	}
 }
 

@@ -68,19 +68,20 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 		return
 	}
 	request := &wire.ReleaseRequest{
-		Run:           c.buildRunID(record),
-		Term:          c.config.Term,
-		HostEpoch:     record.Slot.HostEpoch,
-		ReservationId: record.Slot.ReservationId,
-		Version:       record.Version,
-		Event:         event,
-		Attempt:       record.Attempt,
-		ClientContext: record.ClientContext,
-		TraceId:       record.TraceId,
-		CallDepth:     record.CallDepth,
-		RetryCount:    record.RetryCount,
-		ArrivalUnixNs: record.ArrivalUnixNs,
-		CallIds:       record.CallIds,
+		Run:               c.buildRunID(record),
+		Term:              c.config.Term,
+		HostEpoch:         record.Slot.HostEpoch,
+		ReservationId:     record.Slot.ReservationId,
+		Version:           record.Version,
+		Event:             event,
+		Attempt:           record.Attempt,
+		ClientContext:     record.ClientContext,
+		TraceId:           record.TraceId,
+		CallDepth:         record.CallDepth,
+		RetryCount:        record.RetryCount,
+		ArrivalUnixNs:     record.ArrivalUnixNs,
+		CallIds:           record.CallIds,
+		RootArrivalUnixNs: record.RootArrivalUnixNs,
 	}
 	c.env.Release(record.Slot.Address, request, int(record.EventBytes)-len(request.Event), func(response *wire.ReleaseResponse) {
 		if inv.record != record || inv.run.isLeaving {
