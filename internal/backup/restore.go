@@ -52,7 +52,7 @@ func Restore(ctx context.Context, target Target, input io.Reader) (_ []Access, e
 		if frames.importer != nil {
 			err = errors.Join(err, frames.importer.Close())
 		}
-		if err != nil && frames.isStarted {
+		if err != nil && frames.isStarted || errors.Is(err, replication.ErrBackupTooLarge) {
 			err = errors.Join(err, removeNewEntries(target.DataDirectory, previousEntries))
 		}
 	}()
@@ -68,7 +68,10 @@ func Restore(ctx context.Context, target Target, input io.Reader) (_ []Access, e
 		}
 		return filter.checkNames()
 	})
-	return filter.decisions, err
+	if err != nil {
+		return nil, err
+	}
+	return filter.decisions, nil
 }
 
 func removeNewEntries(directory string, previousEntries []os.DirEntry) error {

@@ -74,11 +74,15 @@ func copyGroup(ctx context.Context, conn grpc.ClientConnInterface, groupID uint3
 	}
 }
 
+// ErrBackupTooLarge ends a Restore that has begun to write.
+var ErrBackupTooLarge = errors.New("the disk lacks space for the backup")
+
 // Restore fills the empty data directory of the store with the given name from a backup. It uses
 // DataDirectory, Stores, Logger and FileSystem of config. Run it for each initial store in config.Stores, with
 // the same backup, and then start them. An initial store that is left empty copies its groups from the others.
 // amend may change the state of each group, and must be deterministic. amendmentHash identifies its effect, and is
 // part of the cluster's identity, so that stores whose first states differ never form a group.
+// After ErrBackupTooLarge, Restore reads and writes nothing more, but its files stay open and amend may still be running.
 func Restore(ctx context.Context, config Config, name string, input io.Reader, amendmentHash uint64, amend func(groupID uint32, restored kv.Reader, state kv.ReadWriter) error) (err error) {
 	if config, err = completeConfig(config); err != nil {
 		return err
@@ -92,6 +96,17 @@ func Restore(ctx context.Context, config Config, name string, input io.Reader, a
 	} else if exists {
 		return fmt.Errorf("restore store %q: %s already holds a store", name, config.DataDirectory)
 	}
+	gate := &fullDiskGate{}
+	config.FileSystem = &spaceWaitingFS{FS: config.FileSystem, gate: gate}
+	err = gate.runTask(func() error { return fillDatabase(ctx, config, name, gatedReader{input, gate}, amendmentHash, amend) })
+	if isDiskFull(err) {
+		return fmt.Errorf("restore store %q into %s: %w: %w", name, config.DataDirectory, ErrBackupTooLarge, err)
+	}
+	return err
+}
+
+// fillDatabase is the part of Restore that writes.
+func fillDatabase(ctx context.Context, config Config, name string, input io.Reader, amendmentHash uint64, amend func(uint32, kv.Reader, kv.ReadWriter) error) (err error) {
 	db, err := openDatabase(ctx, config)
 	if err != nil {
 		return err

@@ -22,12 +22,21 @@ type spaceWaitingFS struct {
 	vfs.FS
 	ctx    context.Context
 	logger *slog.Logger
+	// gate, if it is not nil, runs the operations instead.
+	gate *fullDiskGate
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func (f *spaceWaitingFS) retry(operation func() error) error {
+	if f.gate != nil {
+		return f.gate.runOperation(operation)
+	}
 	for isFirst := true; ; isFirst = false {
 		err := operation()
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		if !isDiskFull(err) {
 			return err
 		}
 		if isFirst {
