@@ -25,3 +25,12 @@ Opening the views at once without a hold only narrows the window. A second pass 
 
 Commits wait for about one commit and two round trips, once for each backup. Every view stays open until its shard is copied, which delays
 the freeing of expired results. If a store dies during the copy, all shards are copied again, and the file holds both copies.
+
+## One store's return ended a backup
+
+A reviewer (a model) read that six failures of leaders end a backup. One fault is enough for that: a store that returns takes its leaderships back one by one, and each
+move can end an attempt, which was repeated at once. With 96 shards under the race detector, 5 of 136 backups failed during four restarts.
+
+A change of leader before anything is written now counts for nothing, and attempts are spaced by up to a second. None of 121 backups failed in the same run.
+`TestBackupOutlastsLeaderChangesBeforeItsCopy` failed without that. Holds that time out stay limited to six, because they delay commits, and so do failures during the copy,
+because each adds to the file (`TestBackupLimitsTheCopiesThatItWrites`).

@@ -14,3 +14,6 @@ itself ends a stream that makes no progress for 4 s.
 **Tests.** `TestRerunsWithMoreEventsThanAStreamHoldsAllStart`, `TestEventCrossesALinkOnWhichItTakesLongerThanTheTimeout`.
 
 **Cost.** A proxy that takes bytes and passes none on is noticed up to a minute later while large events are in flight.
+
+A reviewer (a model) suspected that a detour is such a proxy. It is not, since both of its connections have TCP's timeout, and the relay closes one with the other. With packets dropped on
+either connection, in either direction, and 1 or 16 MiB in flight, the stream ended after 4.2 to 4.3 s. A relay whose process is paused was not tried.

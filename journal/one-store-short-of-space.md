@@ -18,3 +18,6 @@ another store instead; the leaders then kept their logs for it, and results wait
 committed by then. The new one is that the tables fall below half of their peak and below 14 results, and that the disk regains that half. Five was too few, since each shard's log keeps its first entry. The first cases were run again: 521 of 522 accepted, with one 503; and 771 to 898 MiB free.
 
 **Cost.** Results that are saved meanwhile have two replicas, as during any store's failure.
+
+**With four or more stores**, one that lacks space keeps its replicas, and that is left so. The status names it and is not fully replicated, nothing is refused, and `burst drain` moves them
+(`TestStoreWithFullDiskCanBeDrained`). Moving them unasked would add a share of the results to disks that, if they are equal as the manual asks, are nearly as full.

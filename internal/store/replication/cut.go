@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/retry"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -27,6 +28,8 @@ const (
 	firstHoldTimeout = 250 * time.Millisecond
 	cutAttemptCount  = 6
 	holdPollInterval = time.Millisecond
+	// The delay between attempts lets commits proceed while leaders move.
+	minCutRetryDelay, maxCutRetryDelay = 20 * time.Millisecond, time.Second
 	// exportIdleTimeout bounds the wait for one message of a leader.
 	exportIdleTimeout = 30 * time.Second
 )
@@ -129,18 +132,26 @@ func (s *exportService) ExportShard(stream wire.ShardExport_ExportShardServer) e
 }
 
 // copyShards writes the state that all shards had at one instant. After a failure of a leader, all of them start again.
-func copyShards(ctx context.Context, routes *router.Router, output io.Writer) (err error) {
-	for attempt := range cutAttemptCount {
-		err = tryCopyShards(ctx, routes, output, firstHoldTimeout<<attempt)
-		if _, isExportError := errors.AsType[exportError](err); !isExportError || ctx.Err() != nil {
-			break
+// Only the attempts that have outlasted a hold or enlarged the output are limited. One store's return moves many leaders.
+func copyShards(ctx context.Context, routes *router.Router, output io.Writer) error {
+	for attempt, delays := 0, retry.NewBackoff(minCutRetryDelay, maxCutRetryDelay); ; {
+		err := tryCopyShards(ctx, routes, output, firstHoldTimeout<<attempt)
+		failure, isExportError := errors.AsType[exportError](err)
+		if !failure.isLeaderChange {
+			attempt++
+		}
+		if !isExportError || attempt == cutAttemptCount || !delays.Sleep(ctx) {
+			return err
 		}
 	}
-	return err
 }
 
 // exportError is a failure of a leader, and not of the output.
-type exportError struct{ error }
+type exportError struct {
+	error
+	// isLeaderChange is set if a leadership has ended before anything was written.
+	isLeaderChange bool
+}
 
 // shardExport is the client's end of ExportShard.
 type shardExport struct {
@@ -149,11 +160,11 @@ type shardExport struct {
 	cancel  context.CancelFunc
 }
 
-func (x *shardExport) receive() (*wire.SnapshotPart, error) {
+func (x *shardExport) receive(hasWritten bool) (*wire.SnapshotPart, error) {
 	defer time.AfterFunc(exportIdleTimeout, x.cancel).Stop()
 	part, err := x.stream.Recv()
 	if err != nil {
-		return nil, exportError{fmt.Errorf("back up group %d: %w", x.groupID, err)}
+		return nil, exportError{fmt.Errorf("back up group %d: %w", x.groupID, err), !hasWritten && status.Code(err) == codes.Unavailable}
 	}
 	return part, nil
 }
@@ -210,7 +221,7 @@ func tryCopyShards(ctx context.Context, routes *router.Router, output io.Writer,
 			if part.IsLast {
 				break
 			}
-			if part, err = export.receive(); err != nil {
+			if part, err = export.receive(true); err != nil {
 				return err
 			}
 		}
@@ -225,7 +236,7 @@ func runStep(exports []*shardExport) (answers []*wire.SnapshotPart, err error) {
 	}
 	answers = make([]*wire.SnapshotPart, len(exports))
 	for index, export := range exports {
-		if answers[index], err = export.receive(); err != nil {
+		if answers[index], err = export.receive(false); err != nil {
 			return nil, err
 		}
 	}

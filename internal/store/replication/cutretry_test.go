@@ -1,0 +1,59 @@
+package replication
+
+import (
+	"io"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/transport/transporttest"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// failingExportService loses its leadership in place of the answer with failingIndex, in its first failureCount exports.
+type failingExportService struct {
+	wire.UnimplementedShardExportServer
+	failingIndex, failureCount int
+	exportCount                atomic.Int64
+}
+
+func (s *failingExportService) ExportShard(stream wire.ShardExport_ExportShardServer) error {
+	isFailing := s.exportCount.Add(1) <= int64(s.failureCount)
+	for index, answer := range []*wire.SnapshotPart{{}, {Header: &wire.SnapshotHeader{Group: 1}}, {}, {IsLast: true}} {
+		if _, err := stream.Recv(); err != nil {
+			return err
+		}
+		if isFailing && index == s.failingIndex {
+			return router.NotLeaderError(1)
+		}
+		if err := stream.Send(answer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func copyFailingShard(t *testing.T, service *failingExportService) error {
+	endpoint, announcer := transporttest.NewEndpoint(t, "store"), newAnnouncer()
+	stores := []*wire.Store{{Name: "store", Address: endpoint.Address()}}
+	announcer.publish(&wire.LeaderAnnouncement{ClusterId: 1, DirectoryVersion: 1, ShardCount: 1, Terms: map[uint32]uint64{1: 1}, Stores: stores})
+	wire.RegisterStoreRoutingServer(endpoint, announcer)
+	wire.RegisterShardExportServer(endpoint, service)
+	routes, err := router.New(router.Config{Endpoint: transporttest.NewEndpoint(t, "client"), Seeds: []string{endpoint.Address()}})
+	require.NoError(t, err)
+	transporttest.Start(t, endpoint.Serve, routes.Run)
+	require.NoError(t, routes.WaitReady(t.Context()))
+	return copyShards(t.Context(), routes, io.Discard)
+}
+
+func TestBackupOutlastsLeaderChangesBeforeItsCopy(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, copyFailingShard(t, &failingExportService{failingIndex: 2, failureCount: cutAttemptCount + 1}))
+}
+
+func TestBackupLimitsTheCopiesThatItWrites(t *testing.T) {
+	t.Parallel()
+	require.ErrorContains(t, copyFailingShard(t, &failingExportService{failingIndex: 3, failureCount: 2 * cutAttemptCount}), "not the leader")
+}
