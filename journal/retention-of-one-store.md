@@ -14,3 +14,21 @@ of the directory voids the proof of an orderly shutdown.
 **Test.** `TestLongestRetentionOfAnyStoreHolds`. The reviewer's case was rerun: 90 of 90 results, and a finding.
 
 **Cost.** A lower retention takes effect only once every store has it.
+
+## A restart forgot the value of a store that was down
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** A lower value was being rolled out, and the store that still had 24 hours was down. A second store restarted with the lower one, and 22 of 60 results
+were deleted and ran again, while the status said that the longest held.
+
+**Cause.** A store knew only the values of those that had connected since its own start, and left an unknown one out of the maximum.
+
+**Fix.** Nothing expires while the value of any store is unknown, and the status names that store. Stores pass on the values that they know in their reports, so only
+a restart of all the others at once loses one. Without that, any restart during a long outage would have stopped expiry and filled the disks. Saving the values on each disk would
+have left out new and wiped stores, and trusted rolled-back ones.
+
+**Tests.** `TestRetentionOfAStoreThatIsDownOutlastsRestartsOfTheOthers` and `TestNoResultExpiresWhileAStoresRetentionIsUnknown`. Both failed with unknown values left out again.
+The tester's case was rerun and passes.
+
+**Cost.** A cluster that restarts without one of its stores keeps all results until that one returns or is drained. The report's new field is optional, so the protocol's version stays.

@@ -1324,8 +1324,10 @@ type StoreReport struct {
 	LiveStoreIds []uint64 `protobuf:"fixed64,16,rep,packed,name=live_store_ids,json=liveStoreIds,proto3" json:"live_store_ids,omitempty"`
 	// The sender's files hold a certificate with which it could not connect to the others after a restart.
 	HasRefusedCertificate bool `protobuf:"varint,17,opt,name=has_refused_certificate,json=hasRefusedCertificate,proto3" json:"has_refused_certificate,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// By store, the last result retention of the other stores that the sender knows.
+	ResultRetentionsNs map[uint64]int64 `protobuf:"bytes,18,rep,name=result_retentions_ns,json=resultRetentionsNs,proto3" json:"result_retentions_ns,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1433,6 +1435,13 @@ func (x *StoreReport) GetHasRefusedCertificate() bool {
 		return x.HasRefusedCertificate
 	}
 	return false
+}
+
+func (x *StoreReport) GetResultRetentionsNs() map[uint64]int64 {
+	if x != nil {
+		return x.ResultRetentionsNs
+	}
+	return nil
 }
 
 type ReplicaReport struct {
@@ -2415,7 +2424,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
-	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\x88\x04\n" +
+	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\xb0\x05\n" +
 	"\vStoreReport\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\x120\n" +
 	"\x14has_damaged_database\x18\x02 \x01(\bR\x12hasDamagedDatabase\x12*\n" +
@@ -2428,7 +2437,11 @@ const file_replication_proto_rawDesc = "" +
 	"\bwarnings\x18\x0e \x03(\tR\bwarnings\x12+\n" +
 	"\x11directory_version\x18\x0f \x01(\x04R\x10directoryVersion\x12$\n" +
 	"\x0elive_store_ids\x18\x10 \x03(\x06R\fliveStoreIds\x126\n" +
-	"\x17has_refused_certificate\x18\x11 \x01(\bR\x15hasRefusedCertificate\"\xd6\x02\n" +
+	"\x17has_refused_certificate\x18\x11 \x01(\bR\x15hasRefusedCertificate\x12_\n" +
+	"\x14result_retentions_ns\x18\x12 \x03(\v2-.burst.v1.StoreReport.ResultRetentionsNsEntryR\x12resultRetentionsNs\x1aE\n" +
+	"\x17ResultRetentionsNsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd6\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2533,7 +2546,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_replication_proto_goTypes = []any{
 	(StoreState)(0),             // 0: burst.v1.StoreState
 	(*WatchLeadersRequest)(nil), // 1: burst.v1.WatchLeadersRequest
@@ -2571,12 +2584,13 @@ var file_replication_proto_goTypes = []any{
 	nil,                         // 33: burst.v1.StoreDirectory.RemovalsEntry
 	nil,                         // 34: burst.v1.StateChecksum.BucketsEntry
 	nil,                         // 35: burst.v1.ShutdownRecord.WitnessesEntry
-	(*Store)(nil),               // 36: burst.v1.Store
-	(*StoreSpace)(nil),          // 37: burst.v1.StoreSpace
-	(*Empty)(nil),               // 38: burst.v1.Empty
+	nil,                         // 36: burst.v1.StoreReport.ResultRetentionsNsEntry
+	(*Store)(nil),               // 37: burst.v1.Store
+	(*StoreSpace)(nil),          // 38: burst.v1.StoreSpace
+	(*Empty)(nil),               // 39: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	36, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	37, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
 	30, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
 	31, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
 	5,  // 3: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
@@ -2592,45 +2606,46 @@ var file_replication_proto_depIdxs = []int32{
 	3,  // 13: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
 	20, // 14: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
 	16, // 15: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
-	36, // 16: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	37, // 16: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
 	3,  // 17: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
 	35, // 18: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
 	18, // 19: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
 	17, // 20: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
 	19, // 21: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	37, // 22: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
-	37, // 23: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
-	36, // 24: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
-	12, // 25: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
-	21, // 26: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	21, // 27: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	8,  // 28: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	10, // 29: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
-	23, // 30: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	9,  // 31: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	14, // 32: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
-	28, // 33: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	29, // 34: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	6,  // 35: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	7,  // 36: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	4,  // 37: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	1,  // 38: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	38, // 39: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	38, // 40: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	38, // 41: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	26, // 42: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	25, // 43: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 44: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	38, // 45: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	3,  // 46: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	27, // 47: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	38, // 48: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	22, // 49: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	44, // [44:50] is the sub-list for method output_type
-	38, // [38:44] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	38, // 22: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
+	38, // 23: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
+	37, // 24: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
+	36, // 25: burst.v1.StoreReport.result_retentions_ns:type_name -> burst.v1.StoreReport.ResultRetentionsNsEntry
+	12, // 26: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
+	21, // 27: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	21, // 28: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	8,  // 29: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	10, // 30: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
+	23, // 31: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	9,  // 32: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	14, // 33: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
+	28, // 34: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	29, // 35: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	6,  // 36: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	7,  // 37: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	4,  // 38: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	1,  // 39: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	39, // 40: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	39, // 41: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	39, // 42: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	26, // 43: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	25, // 44: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 45: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	39, // 46: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	3,  // 47: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	27, // 48: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	39, // 49: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	22, // 50: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	45, // [45:51] is the sub-list for method output_type
+	39, // [39:45] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2647,7 +2662,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

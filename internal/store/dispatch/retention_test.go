@@ -29,3 +29,27 @@ func TestLongestRetentionOfAnyStoreHolds(t *testing.T) {
 		require.Equal(t, statusCompleted, f.get(fmt.Sprint(index), 0).Status)
 	}
 }
+
+func TestNoResultExpiresWhileAStoresRetentionIsUnknown(t *testing.T) {
+	const shortRetention, resultCount = 200 * time.Millisecond, 20
+	isRestart := false
+	f := startFixture(t, shortRetention, 0, func(store *replicationtest.Store) {
+		store.Config.ResultRetention, store.Config.TrustDisk = shortRetention, isRestart
+	})
+	close(f.gate)
+	for index := range 3 {
+		f.cluster.Kill(index)
+	}
+	isRestart = true
+	f.cluster.Restart(1)
+	f.cluster.Restart(2)
+	for index := range resultCount {
+		require.Equal(t, statusCompleted, f.submit(fmt.Sprint(index), nil, true).Status)
+	}
+	time.Sleep(10 * shortRetention)
+	for index := range resultCount {
+		require.Equal(t, statusCompleted, f.get(fmt.Sprint(index), 0).Status)
+	}
+	f.cluster.Restart(0)
+	require.Eventually(t, func() bool { return f.get("0", 0).Status != statusCompleted }, time.Minute, shortRetention)
+}

@@ -76,7 +76,8 @@ func (l *leader) advanceTime() {
 		if !l.ledger.HasResults() {
 			continue
 		}
-		advance := &wire.LedgerCommand_AdvanceTime{ElapsedNs: int64(interval), RetentionNs: int64(l.getResultRetention())}
+		expiryAge := max(l.service.config.ResultRetention, l.group.GetExpiryAge())
+		advance := &wire.LedgerCommand_AdvanceTime{ElapsedNs: int64(interval), RetentionNs: int64(expiryAge)}
 		if err := l.commitCommand(l.ctx, &wire.LedgerCommand{Kind: &wire.LedgerCommand_AdvanceTime_{AdvanceTime: advance}}); err != nil {
 			return
 		}

@@ -66,8 +66,8 @@ type engine struct {
 	foreignCallerTicks map[string]int
 	// savedIDTick is the tick from which every store of an upgraded cluster has its ID on disk.
 	savedIDTick int
-	// resultRetention is the result of Group.GetResultRetention.
-	resultRetention atomic.Int64
+	// resultRetention and expiryAge are the results of Group.GetResultRetention and Group.GetExpiryAge.
+	resultRetention, expiryAge atomic.Int64
 	// joiningID is nonzero from a start with an empty disk until the directory lists the store as active.
 	joiningID          uint64
 	hasDamagedDatabase bool
@@ -234,6 +234,7 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 	report.DirectoryVersion, report.Problems, report.Warnings = e.directory.Version, e.describeLostCommits(), e.listOwnWarnings()
 	report.DiskSpace, report.HasDeclinedWrites = e.disk.measured, e.tickCount < e.disk.declinedUntilTick
 	report.UnreachableStores, report.LiveStoreIds = e.listUnreachableStores(), e.listLivePeerIDs()
+	report.ResultRetentionsNs = e.exchangeResultRetentions()
 	e.reportRefusedCertificate(report)
 	for _, r := range e.orderedReplicas {
 		if r.isHeld() {

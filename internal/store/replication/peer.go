@@ -38,8 +38,8 @@ type peer struct {
 	connectionCount uint32
 	// runIDs holds the runs of the peer that have connected, in order.
 	runIDs []uint64
-	// resultRetention is that of the last connection, or zero.
-	resultRetention time.Duration
+	// resultRetention is that of the last connection, a longer one that another store has reported since, or nil.
+	resultRetention *time.Duration
 
 	// heartbeat and report are the last ones of link, or nil.
 	heartbeat    *wire.PeerHeartbeat
@@ -216,7 +216,7 @@ func (e *engine) attachLink(link *peerLink) {
 		p.resetDetector()
 	}
 	p.link, p.healthyTicks, p.failedProbeCount = link, 0, 0
-	p.resultRetention = time.Duration(link.hello.ResultRetentionNs)
+	p.resultRetention = new(time.Duration(link.hello.ResultRetentionNs))
 	e.updateResultRetention()
 	p.stopDialing()
 	p.connectionCount++

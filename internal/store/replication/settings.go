@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -9,33 +10,63 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// GetResultRetention returns the longest Config.ResultRetention of the stores, so that one store's lower value
-// deletes nothing. A store that is down counts with the value of its last connection. Every leader of a group with
-// several replicas has had one to another store.
+// GetResultRetention returns the longest known Config.ResultRetention of the stores, so that one store's lower value
+// deletes nothing. A store that is down counts with the value of its last connection to any running store.
 func (g *Group) GetResultRetention() time.Duration {
 	return time.Duration(g.replica.engine.resultRetention.Load())
 }
 
-// listResultRetentions returns the known values of the stores that are not removed, by name.
-func (e *engine) listResultRetentions() map[string]time.Duration {
-	retentions := map[string]time.Duration{}
-	if isExpected(findEntry(e.directory, e.storeID)) {
-		retentions[e.config.Endpoint.Name()] = e.config.ResultRetention
-	}
-	for _, p := range e.peers {
-		if p.resultRetention > 0 && isExpected(findEntry(e.directory, p.id)) {
-			retentions[p.name] = p.resultRetention
+// GetExpiryAge returns the age at which a result may be deleted. It is the result of GetResultRetention, or the
+// longest duration while a store's value is unknown.
+func (g *Group) GetExpiryAge() time.Duration {
+	return time.Duration(g.replica.engine.expiryAge.Load())
+}
+
+// listResultRetentions returns the known values of the stores that are not removed, by name, and the names of the others.
+func (e *engine) listResultRetentions() (retentions map[string]time.Duration, unknownNames []string) {
+	retentions = map[string]time.Duration{}
+	for _, entry := range e.directory.Entries {
+		switch p := e.peers[getStoreID(entry.Name)]; {
+		case !isExpected(entry):
+		case entry.Name == e.config.Endpoint.Name():
+			retentions[entry.Name] = e.config.ResultRetention
+		case p != nil && p.resultRetention != nil:
+			retentions[entry.Name] = *p.resultRetention
+		default:
+			unknownNames = append(unknownNames, entry.Name)
 		}
 	}
-	return retentions
+	return retentions, unknownNames
 }
 
 func (e *engine) updateResultRetention() {
+	retentions, unknownNames := e.listResultRetentions()
 	longest := e.config.ResultRetention
-	for _, retention := range e.listResultRetentions() {
+	for _, retention := range retentions {
 		longest = max(longest, retention)
 	}
-	e.resultRetention.Store(int64(longest))
+	if e.resultRetention.Store(int64(longest)); len(unknownNames) > 0 {
+		longest = math.MaxInt64
+	}
+	e.expiryAge.Store(int64(longest))
+}
+
+// exchangeResultRetentions raises the value of each peer without a link to those that the others report, and returns
+// all values for this store's report.
+func (e *engine) exchangeResultRetentions() map[uint64]int64 {
+	retentions := map[uint64]int64{}
+	for id, p := range e.peers {
+		for _, other := range e.peers {
+			reported, isKnown := other.report.GetResultRetentionsNs()[id]
+			if isKnown && p.link == nil && (p.resultRetention == nil || *p.resultRetention < time.Duration(reported)) {
+				p.resultRetention = new(time.Duration(reported))
+			}
+		}
+		if p.resultRetention != nil {
+			retentions[id] = int64(*p.resultRetention)
+		}
+	}
+	return retentions
 }
 
 // listOwnWarnings returns the warnings of this store's report.
@@ -46,7 +77,11 @@ func (e *engine) listOwnWarnings() []string {
 // listWarnings describes what needs an operator but does not endanger a drain, with the remedy.
 func (e *engine) listWarnings() (warnings []string) {
 	var values []string
-	retentions, isUniform := e.listResultRetentions(), true
+	retentions, unknownNames := e.listResultRetentions()
+	for _, name := range unknownNames {
+		warnings = append(warnings, fmt.Sprintf("no result expires, because no running store knows the --result-retention of %s. Start it, or drain it if it is gone for good", name))
+	}
+	isUniform := true
 	for _, entry := range e.directory.Entries {
 		warnings = append(warnings, e.getReport(getStoreID(entry.Name)).GetWarnings()...)
 		if retention, isKnown := retentions[entry.Name]; isKnown {
