@@ -14,9 +14,16 @@ Go, a worker's pool and a short seed. **Cause:** no tracker knew these generator
 | An unused `NewPCG` from the clock, elsewhere | Refused: it looks like a timestamp in a freed generator's memory, which must not be overwritten. | `TestGoDeployRefusesAClockSeededPCGThatMayBeFreed` |
 | A pool in a Node.js worker | Refused: a worker may resume anywhere, so no callback could renew it in time. | `TestDeployRefusesAPoolInALiveNodeWorker` |
 | A function's own generator with a short seed | Open | `TestCopiesRenewAGeneratorThatLooksLikeAKey` |
-| .NET's `Random` with a seed from the clock, a subclass of Java's `Random`, the value that `nextGaussian` has cached | Open; not attempted | `TestDotnetCopiesRenewARandomWithAClockSeed`, `TestJavaCopiesRenewASubclassOfRandom`, `TestJavaCopiesDropACachedGaussian` |
-| A used `NewPCG` elsewhere whose other seed word is large | Open: nothing shows that its memory is still in use. | `TestGoCopiesRenewAUsedPCGOutsideAPackageVariable` |
+| .NET's `Random` with a seed, and its subclasses | Found by its two indexes, which are 21 apart, next to an `int[56]`. It is run backward, and renewed unless it reaches the first state of a [constant seed](initialization-ran-twice.md). | `TestDotnetCopiesRenewARandomWithAClockSeed`, `TestDotnetMatchesFresh` |
+| A subclass of Java's `Random` | As `Random`. Only the first `AtomicLong` counts, because a subclass's field can lie in the padding. | `TestJavaCopiesRenewASubclassOfRandom` |
+| The value that `nextGaussian` has cached | Dropped in each renewed `Random` and each `SecureRandom` | `TestJavaCopiesDropACachedGaussian` |
+| A used `NewPCG` elsewhere | Renewed if running it backward reaches a constant in one word, which shows that the memory still holds the generator | `TestGoCopiesRenewAUsedPCGOutsideAPackageVariable` |
 | A native draw after 1,024 others | Open. The limit bounds the time that tracing adds, and refusing at it would hit any program that makes many UUIDs. | `TestDeployFindsANativeGeneratorAfterManyDraws` |
+
+The last four of the renewed ones were expected failures at first, and their tests fail without the fix. They also pass on Java 25 and .NET 8.
+.NET's state needs 31 random bits in each element, and a copy can only fill whole bytes. Filling three would leave `Next(100)` equal for the first 55 draws. With four, a step still
+gives a valid result unless its difference is exactly -2^31, which about one copy in 10^8 meets. The restore program has room for about 26,000 spans, so over 25,000 generators are
+now refused by name, in place of an error about mappings (`TestDeployRefusesMoreJavaGeneratorsThanACopyCanRenew`).
 
 Refusing .NET's 32-byte read of `/dev/urandom` was considered, but its thread pool is expected to create such generators in every
 application. A check that a `SplittableRandom` has padding after its header failed on Java 17. The first search for `ThreadLocalRandom`'s
@@ -34,4 +41,4 @@ pino with a transport, Mongoose, AWS SDK 3, Piscina, OpenTelemetry as a preload,
 None was refused, and the four in Python initialized once. Three had a listed call site before and four after, because the preload's draws are now seen.
 `test/corpus` has the same five accepted call sites.
 
-**Cost.** A deploy reads each library's static data once more.
+**Cost.** A deploy reads each library's static data once more. A constant seed of .NET's `Random` that is no literal or setting is now renewed and named.

@@ -28,7 +28,7 @@ cp $gems/extensions/*/*/bson-*/*.so extensions`)
 	java = newProvidedSuite("java", `
 jdk=/usr/lib/jvm/java-17-openjdk-amd64
 $jdk/bin/javac Main.java
-$jdk/bin/jlink --add-modules java.base --strip-debug --output jre`)
+$jdk/bin/jlink --add-modules java.base,jdk.random --strip-debug --output jre`)
 	dotnet = newProvidedSuite("dotnet", `
 export DOTNET_ROOT="${XDG_CACHE_HOME:-$HOME/.cache}/burst-ci/dotnet/lib/dotnet" DOTNET_CLI_TELEMETRY_OPTOUT=1
 export DOTNET_CLI_WORKLOAD_UPDATE_NOTIFY_DISABLE=1 DOTNET_SYSTEM_GLOBALIZATION_INVARIANT=1
@@ -76,9 +76,8 @@ func TestManagedHeapsAreSizedFromTheMemoryLimit(t *testing.T) {
 
 func TestDeployNamesTheGeneratorsOfManagedRuntimes(t *testing.T) {
 	t.Parallel()
-	for generator, language := range map[string]*suite{"subclasses of Random": java, "Random objects with a seed": dotnet} {
-		require.Contains(t, strings.Join(language.newFunction(t, "threads").listEntropyCallSites(), "\n"), generator)
-	}
+	require.Contains(t, strings.Join(java.newFunction(t, "threads").listEntropyCallSites(), "\n"), "subclasses of Random")
+	require.Contains(t, dotnet.newFunction(t, "clock_seed").listEntropyCallSites(), "System.Random (2 found)"+unknownSeedNote)
 }
 
 func TestDeployRefusesJavaGeneratorsThatCannotBeRenewed(t *testing.T) {

@@ -56,17 +56,50 @@ await handler();`), fewCopyCount)
 
 func TestDotnetCopiesRenewARandomWithAClockSeed(t *testing.T) {
 	t.Parallel()
-	expectRepeatedDraw(t, ".NET's Random with a variable seed repeats in every copy", dotnet.newFunction(t, "clock_seed").takeSnapshot())
+	requireUniqueDrawsFrom(t, dotnet.newFunction(t, "clock_seed"), fewCopyCount)
+}
+
+func TestDotnetCopiesRenewTraceIDs(t *testing.T) {
+	t.Parallel()
+	requireUniqueDrawsFrom(t, dotnet.newFunction(t, "trace_ids"), fewCopyCount)
+}
+
+func TestRubyCopiesRenewTheGeneratorsOfOtherThreads(t *testing.T) {
+	t.Parallel()
+	requireUniqueDrawsFrom(t, ruby.newFunction(t, "thread_generators"), fewCopyCount)
+}
+
+func TestJavaCopiesRenewTheSeedersOfRandomGenerator(t *testing.T) {
+	t.Parallel()
+	requireUniqueDrawsFrom(t, java.newFunction(t, "algorithms"), fewCopyCount)
+}
+
+func TestDeployRefusesMoreJavaGeneratorsThanACopyCanRenew(t *testing.T) {
+	t.Parallel()
+	require.Contains(t, java.newFunction(t, "many_generators").listEntropyCallSites(), "java.util.Random: over 25000 generators without a constant seed, unreachable ones included")
+}
+
+func TestDeployAcceptsTheResolverOfEachNodeVersion(t *testing.T) {
+	t.Parallel()
+	cacheDirectory, err := os.UserCacheDir()
+	require.NoError(t, err)
+	for _, version := range []string{"18", "20", "22"} {
+		options := bundle.Options{Runtime: bundle.RuntimeNode, Handler: "cache.handler", Interpreter: filepath.Join(cacheDirectory, "burst-ci/node"+version+"/bin/node")}
+		nodeVersion, source := newSuite(options, copyPaths("testdata/nodejs/.")), `require("node:dns"); exports.handler = async () => {};`
+		require.Empty(t, nodeVersion.newInlineFunction(t, ".js", source).listEntropyCallSites(), version)
+		source += `const fs = require("node:fs"); fs.readSync(fs.openSync("/dev/urandom"), Buffer.alloc(256));`
+		require.Equal(t, []string{"a read of /dev/urandom: an open file with a buffer of 256 random bytes"}, nodeVersion.newInlineFunction(t, ".js", source).listEntropyCallSites(), version)
+	}
 }
 
 func TestJavaCopiesRenewASubclassOfRandom(t *testing.T) {
 	t.Parallel()
-	expectRepeatedDraw(t, "a subclass of Java's Random repeats in every copy", java.newFunction(t, "subclass").takeSnapshot())
+	requireUniqueDrawsFrom(t, java.newFunction(t, "subclass"), fewCopyCount)
 }
 
 func TestJavaCopiesDropACachedGaussian(t *testing.T) {
 	t.Parallel()
-	expectRepeatedDraw(t, "the value that Java's nextGaussian has cached repeats in every copy", java.newFunction(t, "gaussian").takeSnapshot())
+	requireUniqueDrawsFrom(t, java.newFunction(t, "gaussian"), fewCopyCount)
 }
 
 func TestCopiesRenewNumpyGeneratorsWithOverlappingSeeds(t *testing.T) {

@@ -257,7 +257,7 @@ func TestGoDeployRefusesAClockSeededPCGThatMayBeFreed(t *testing.T) {
 
 func TestGoCopiesRenewAUsedPCGOutsideAPackageVariable(t *testing.T) {
 	t.Parallel()
-	expectRepeatedDraw(t, "a used PCG outside a package variable can repeat in every copy", golang.newFunction(t, "used_pcg").takeSnapshot())
+	requireUniqueDrawsFrom(t, golang.newFunction(t, "used_pcg"), fewCopyCount)
 }
 
 // A seed from a small range can equal a constant, as this one always does.

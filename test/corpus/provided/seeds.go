@@ -122,9 +122,15 @@ func newUnusedPCG() handler {
 }
 
 func newUsedPCG() handler {
-	keptGenerators = append(keptGenerators, randv2.New(randv2.NewPCG(uint64(time.Now().UnixNano()), 0x9e3779b97f4a7c15)))
-	for range 1000 {
-		keptGenerators[0].Uint64()
+	now := uint64(time.Now().UnixNano())
+	for _, seed := range [][2]uint64{{now, 0x9e3779b97f4a7c15}, {now * 31, 1}, {uint64(time.Now().Nanosecond()), now >> 32}} {
+		generator := randv2.New(randv2.NewPCG(seed[0], seed[1]))
+		for range 1000 {
+			generator.Uint64()
+		}
+		keptGenerators = append(keptGenerators, generator)
 	}
-	return func(int) any { return keptGenerators[0].Uint64() }
+	return func(int) any {
+		return map[string]uint64{"large literal": keptGenerators[0].Uint64(), "product": keptGenerators[1].Uint64(), "two halves": keptGenerators[2].Uint64()}
+	}
 }

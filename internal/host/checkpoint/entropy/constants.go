@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"math"
 	"math/big"
 	"os"
@@ -26,6 +27,9 @@ const (
 	maxLiteralDistance = 120
 	// These bound the memory and the time that a package can make a search take.
 	maxValueCount, maxSearchedFileBytes, maxSearchedBytes = 1 << 20, 4 << 20, 512 << 20
+
+	// maxGeneratorCount bounds the generators of one class, each of which is a system call in the restore program.
+	maxGeneratorCount = 25_000
 
 	// unknownSeedNote follows the name of a generator in the deploy's report.
 	unknownSeedNote = ": renewed in every copy, because its seed is not known to be constant"
@@ -71,6 +75,16 @@ func (c *Constants) containsNumber(seed uint64) bool {
 	}
 	c.loadOnce.Do(c.load)
 	return c.numbers[seed] || c.numbers[-seed] || c.digests[seed]
+}
+
+// cloneNumbers returns a set with the small seeds and the integers, for a caller that cannot read a generator's seed.
+func (c *Constants) cloneNumbers() map[uint64]bool {
+	c.loadOnce.Do(c.load)
+	numbers := maps.Clone(c.numbers)
+	for seed := range uint64(smallSeedLimit) {
+		numbers[seed], numbers[-seed] = true, true
+	}
+	return numbers
 }
 
 func parseLowBits(text string) (number uint64, isInteger bool) {
@@ -170,4 +184,12 @@ func describeUnknownSeeds(name string, generatorCount int) []CallSite {
 		return nil
 	}
 	return []CallSite{DescribeUnknownSeed(name + " (" + strconv.Itoa(generatorCount) + " found)")}
+}
+
+// limitUnknownSeeds returns the states to renew with their entry, or only a refusal if there are too many.
+func limitUnknownSeeds(name string, states []Span) ([]Span, []CallSite) {
+	if len(states) > maxGeneratorCount {
+		return nil, []CallSite{{name, "over " + strconv.Itoa(maxGeneratorCount) + " generators without a constant seed, unreachable ones included"}}
+	}
+	return states, describeUnknownSeeds(name, len(states))
 }

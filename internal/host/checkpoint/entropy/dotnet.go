@@ -1,7 +1,6 @@
 package entropy
 
 import (
-	"bytes"
 	"encoding/binary"
 	"io"
 	"slices"
@@ -15,7 +14,7 @@ import (
 const (
 	dotnetRuntimeFile = "libcoreclr.so"
 	// Offsets in a method table.
-	baseSizeOffset, parentOffset = 4, 16
+	baseSizeOffset, parentOffset, moduleOffset = 4, 16, 24
 	// maxStateZeroCount tells random bytes from pointers and small numbers.
 	maxStateZeroCount = 5
 	stackSearchBytes  = 1024
@@ -55,17 +54,49 @@ func hasBaseSizes(memory io.ReaderAt, table uint64, sizes []uint32) bool {
 	return table == 0
 }
 
-// findXoshiroStates returns the state of each object with this method table.
+// findXoshiroStates returns the state of each object with this method table, which may be 0, and of the generators
+// from which Activity draws trace and span IDs.
 func findXoshiroStates(process StoppedProcess, mappings []*procfs.ProcMap, table uint64) (renewed []Span) {
-	for _, mapping := range mappings {
-		if mapping.Pathname != "" {
-			continue
+	isGenerator := map[uint64]bool{table: true, 0: false}
+	scanAnonymousWords(process, mappings, 1+generatorSeedBytes/8, func(address uint64, words []uint64) {
+		const addressBitCount = 47
+		if words[0]%8 != 0 || words[0]>>addressBitCount != 0 || countZeroBytes(words[1:]) > maxStateZeroCount {
+			return
 		}
-		process.ScanWords(getSpan(mapping), 1, func(address uint64, words []uint64) {
-			if words[0] == table && bytes.Count(readBytes(process.Memory, address+8, generatorSeedBytes), []byte{0}) <= maxStateZeroCount {
-				renewed = append(renewed, Span{address + 8, generatorSeedBytes})
-			}
-		})
-	}
+		isFound, isKnown := isGenerator[words[0]]
+		if !isKnown && len(isGenerator) < maxValueCount {
+			isFound = isActivityGeneratorTable(process.Memory, words[0])
+			isGenerator[words[0]] = isFound
+		}
+		if isFound {
+			renewed = append(renewed, Span{address + 8, generatorSeedBytes})
+		}
+	})
 	return renewed
+}
+
+func countZeroBytes(words []uint64) (zeroCount int) {
+	for _, word := range words {
+		for shift := 0; shift < 64; shift += 8 {
+			if byte(word>>shift) == 0 {
+				zeroCount++
+			}
+		}
+	}
+	return zeroCount
+}
+
+// isActivityGeneratorTable recognizes System.Diagnostics.RandomNumberGenerator by its assembly and its 32 bytes without
+// references. One of a module's first fields is the assembly's name.
+func isActivityGeneratorTable(memory io.ReaderAt, table uint64) bool {
+	const assemblyName, hasReferencesFlag, moduleSearchWords = "System.Diagnostics.DiagnosticSource\x00", 1 << 24, 64
+	if !hasBaseSizes(memory, table, []uint32{16 + generatorSeedBytes, 24}) || readWord(memory, table)&hasReferencesFlag != 0 {
+		return false
+	}
+	for word := range slices.Chunk(readBytes(memory, readWord(memory, table+moduleOffset), 8*moduleSearchWords), 8) {
+		if string(readBytes(memory, binary.LittleEndian.Uint64(word), len(assemblyName))) == assemblyName {
+			return true
+		}
+	}
+	return false
 }

@@ -90,23 +90,26 @@ func (o *goObserver) findUnreadBytes(process StoppedProcess, renewedSources map[
 
 // findPCGs returns the state of each math/rand/v2.PCG that copies must renew. Its constructor is inlined, so no
 // breakpoint sees the seed. Freed memory must not be written, so a PCG is renewed only if a package variable
-// refers to it, or if its state follows from a clock reading.
+// refers to it, or if its state follows from a clock reading or a constant.
 func (o *goObserver) findPCGs(process StoppedProcess, literals *goLiterals) (renewed []Span, callSites []CallSite) {
 	const method = "math/rand/v2.(*PCG).Uint64"
 	values := o.findInterfaceValues(process, method)[method]
 	isReachable := o.findReachableData(process, values)
 	rewoundCount, unknownCount := 0, 0
 	for address, isLive := range isReachable {
-		stepCount, hasClockSeed := 0, false
+		var seed pcgSeed
 		if rewoundCount++; rewoundCount <= maxRewoundPCGCount {
-			stepCount, hasClockSeed = findPCGClockSeed(process.Memory, address, o.startedAt)
+			seed = findPCGSeed(process.Memory, address, o.startedAt, literals)
 		}
-		switch {
-		case hasClockSeed && (isLive || stepCount > 0):
+		// Memory that has other contents by now does not lead to a seed, unless it looks like one itself.
+		switch isIntact := isLive || seed.stepCount > 0; {
+		case seed.isConstant:
+		case isIntact:
 			renewed = append(renewed, Span{address, pcgStateBytes})
-		case isLive && (rewoundCount > maxRewoundPCGCount || !hasConstantPCGSeed(process.Memory, address, literals)):
-			renewed, unknownCount = append(renewed, Span{address, pcgStateBytes}), unknownCount+1
-		case hasClockSeed: // this could also be a timestamp in the memory of a freed generator
+			if !seed.hasClockReading {
+				unknownCount++
+			}
+		case seed.hasClockReading: // this could also be a timestamp in the memory of a freed generator
 			callSites = []CallSite{{"math/rand/v2.NewPCG", "a generator that was seeded with the time and is not in a package variable"}}
 		}
 	}
@@ -135,8 +138,16 @@ func (o *goObserver) findReachableData(process StoppedProcess, values []interfac
 	return isReachable
 }
 
-// findPCGClockSeed runs the generator at address backward until its state has a reading of the clock since startedAt.
-func findPCGClockSeed(memory io.ReaderAt, address uint64, startedAt time.Time) (stepCount int, isFound bool) {
+// pcgSeed describes the seed from which a PCG has made stepCount steps. It is zero if none was found.
+type pcgSeed struct {
+	stepCount                   int
+	isConstant, hasClockReading bool
+}
+
+// findPCGSeed runs the generator at address backward until its state has a constant or a reading of the clock since startedAt.
+func findPCGSeed(memory io.ReaderAt, address uint64, startedAt time.Time, literals *goLiterals) pcgSeed {
+	// The constants of state = state*multiplier + increment, with the multiplier's inverse modulo 2^128.
+	const inverseHigh, inverseLow, incrementHigh, incrementLow = 0x7dda22b93979860, 0x98abc8b0716eac8d, 6364136223846793005, 1442695040888963407
 	now := time.Now()
 	var readings []Span
 	for _, unit := range []int64{1, 1e3, 1e6, 1e9} {
@@ -147,32 +158,17 @@ func findPCGClockSeed(memory io.ReaderAt, address uint64, startedAt time.Time) (
 		return slices.ContainsFunc(readings, func(span Span) bool { return span.contains(word) })
 	}
 	isRecognizable := func(word uint64) bool { return word <= math.MaxUint32 || isReading(word) }
-	return rewindPCG(memory, address, func(stepCount int, high, low uint64) bool {
-		return (isReading(high) || isReading(low)) && (stepCount < maxPCGStepCountForOneWord || isRecognizable(high) && isRecognizable(low))
-	})
-}
-
-func hasConstantPCGSeed(memory io.ReaderAt, address uint64, literals *goLiterals) bool {
-	_, isFound := rewindPCG(memory, address, func(_ int, high, low uint64) bool {
-		return literals.isConstant(high, nil) && literals.isConstant(low, nil)
-	})
-	return isFound
-}
-
-// rewindPCG runs the generator at address backward until isSeed accepts its state.
-func rewindPCG(memory io.ReaderAt, address uint64, isSeed func(stepCount int, high, low uint64) bool) (stepCount int, isFound bool) {
-	// The constants of state = state*multiplier + increment, with the multiplier's inverse modulo 2^128.
-	const inverseHigh, inverseLow, incrementHigh, incrementLow = 0x7dda22b93979860, 0x98abc8b0716eac8d, 6364136223846793005, 1442695040888963407
 	state := readBytes(memory, address, pcgStateBytes)
 	high, low := binary.LittleEndian.Uint64(state), binary.LittleEndian.Uint64(state[8:])
 	for stepCount := range maxPCGStepCount {
-		if isSeed(stepCount, high, low) {
-			return stepCount, true
+		hasReading, isHighConstant, isLowConstant := isReading(high) || isReading(low), literals.isConstant(high, nil), literals.isConstant(low, nil)
+		if isHighConstant || isLowConstant || isRecognizable(high) && isRecognizable(low) || hasReading && stepCount < maxPCGStepCountForOneWord {
+			return pcgSeed{stepCount, isHighConstant && isLowConstant, hasReading}
 		}
 		previousLow, borrow := bits.Sub64(low, incrementLow, 0)
 		previousHigh, _ := bits.Sub64(high, incrementHigh, borrow)
 		high, low = bits.Mul64(previousLow, inverseLow)
 		high += previousHigh*inverseLow + previousLow*inverseHigh
 	}
-	return 0, false
+	return pcgSeed{}
 }

@@ -70,22 +70,27 @@ func (vm *hotSpot) listClasses() {
 	}
 }
 
-// findInstances returns the objects of a class, unreachable ones included.
-func (vm *hotSpot) findInstances(className string, mappings []*procfs.ProcMap) (objects []uint64) {
-	class, isLoaded := vm.classes[className]
-	if !isLoaded {
+// findInstances returns the objects of some classes, unreachable ones included.
+func (vm *hotSpot) findInstances(mappings []*procfs.ProcMap, classNames ...string) (objects []uint64) {
+	var classPointers []uint32
+	for _, name := range classNames {
+		if class, isLoaded := vm.classes[name]; isLoaded {
+			classPointers = append(classPointers, uint32((class-vm.classBase)>>vm.classShift))
+		}
+	}
+	if len(classPointers) == 0 {
 		return nil
 	}
+	slices.Sort(classPointers)
 	region := vm.readField(0, "Universe::_collectedHeap") + vm.fields["CollectedHeap::_reserved"]
 	heapStart := vm.readField(region, "MemRegion::_start")
 	heapEnd := heapStart + 8*vm.readField(region, "MemRegion::_word_size")
-	classPointer := uint32((class - vm.classBase) >> vm.classShift)
 	for _, mapping := range mappings {
 		end := min(heapEnd, uint64(mapping.EndAddr))
 		for start := max(heapStart, uint64(mapping.StartAddr)); mapping.Perms.Write && start < end; start += heapBlockBytes {
 			block := readBytes(vm.memory, start, int(min(heapBlockBytes, end-start)))
 			for offset := 0; offset+8 <= len(block); offset += 8 {
-				if binary.LittleEndian.Uint32(block[offset:]) == classPointer {
+				if _, isFound := slices.BinarySearch(classPointers, binary.LittleEndian.Uint32(block[offset:])); isFound {
 					objects = append(objects, start+uint64(offset)-classPointerOffset)
 				}
 			}
@@ -111,11 +116,24 @@ func (vm *hotSpot) getClass(object uint64) uint64 {
 
 // isInstance reports whether object is of className or of a subclass.
 func (vm *hotSpot) isInstance(object uint64, className string) bool {
-	class := vm.getClass(object)
-	for index := 0; index < maxSuperclassCount && class != vm.classes[className]; index++ {
+	return vm.isSubclass(vm.getClass(object), className)
+}
+
+// listSubclasses includes className itself.
+func (vm *hotSpot) listSubclasses(className string) (names []string) {
+	for name, class := range vm.classes {
+		if vm.classes[className] != 0 && vm.isSubclass(class, className) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (vm *hotSpot) isSubclass(class uint64, className string) bool {
+	for index := 0; index < maxSuperclassCount && class != 0 && class != vm.classes[className]; index++ {
 		class = vm.readField(class, "Klass::_super")
 	}
-	return class == vm.classes[className]
+	return class != 0 && class == vm.classes[className]
 }
 
 // getMirror returns the Class object of className, which ends in the static fields.

@@ -48,7 +48,7 @@ func findJavaGenerators(process StoppedProcess, pid int, library *procfs.ProcMap
 			callSites = append(callSites, CallSite{"SecureRandom " + generator.algorithm, problem})
 		}
 	}
-	spans, unrenewed := findJavaRandoms(vm, mappings, process.Constants)
+	spans, unrenewed := findJavaRandoms(process, vm, mappings)
 	return append(renewed, spans...), append(callSites, unrenewed...)
 }
 
@@ -57,7 +57,7 @@ const unknownLayout = "a generator in a heap without compressed references, or w
 // locate requires both arrays of an instance. The references of an unreachable one may point at other objects.
 func (g javaGenerator) locate(vm *hotSpot, mappings []*procfs.ProcMap) (renewed []Span, problem string) {
 	for className, lengths := range g.stateLengths {
-		for _, object := range vm.findInstances(className, mappings) {
+		for _, object := range vm.findInstances(mappings, className) {
 			arrays := slices.DeleteFunc(vm.listByteArrays(object, className), func(array Span) bool { return !slices.Contains(lengths, array.Length) })
 			if len(arrays) >= 2 {
 				renewed = append(renewed, arrays...)

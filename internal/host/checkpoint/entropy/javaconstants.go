@@ -17,11 +17,7 @@ import (
 // listJavaSeeds returns the seeds that count as constant: the small ones, the function's Constants, and the
 // literals of each loaded class that has a word of seedWords.
 func listJavaSeeds(vm *hotSpot, constants *Constants) []uint64 {
-	constants.loadOnce.Do(constants.load)
-	seeds, remainingBytes := maps.Clone(constants.numbers), maxSearchedBytes
-	for seed := range uint64(smallSeedLimit) {
-		seeds[seed], seeds[-seed] = true, true
-	}
+	seeds, remainingBytes := constants.cloneNumbers(), maxSearchedBytes
 	for _, value := range constants.settings {
 		seeds[hashJavaString(value)] = true
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"math/bits"
+	"regexp"
 	"slices"
 	"sync"
 
@@ -20,8 +21,11 @@ const (
 	maxJavaThreadCount                     = 1 << 16
 )
 
-// findJavaRandoms returns the state of Math.random, of ThreadLocalRandom, and of each Random and SplittableRandom whose seed is not constant.
-func findJavaRandoms(vm *hotSpot, mappings []*procfs.ProcMap, constants *Constants) (renewed []Span, callSites []CallSite) {
+// seederOwner matches the classes that seed new instances from a static AtomicLong. Java 22 has moved the algorithms.
+var seederOwner = regexp.MustCompile(`^(java/util/SplittableRandom|jdk/(internal/)?random/\w+)$`)
+
+// findJavaRandoms returns the state of Math.random, of ThreadLocalRandom, of the seeders, and of each Random and SplittableRandom whose seed is not constant.
+func findJavaRandoms(process StoppedProcess, vm *hotSpot, mappings []*procfs.ProcMap) (renewed []Span, callSites []CallSite) {
 	// Every process has String.CASE_INSENSITIVE_ORDER.
 	hasKnownLayout := len(vm.listStaticReferences("java/lang/String", "java/lang/String$CaseInsensitiveComparator")) > 0
 	if !hasKnownLayout && vm.classes[javaRandom] != 0 {
@@ -32,19 +36,17 @@ func findJavaRandoms(vm *hotSpot, mappings []*procfs.ProcMap, constants *Constan
 			callSites = append(callSites, CallSite{"Math.random", unknownLayout})
 		}
 	}
-	listSeeds := sync.OnceValue(func() []uint64 { return listJavaSeeds(vm, constants) })
-	hasConstantSeed, knownCount := javaRandomSequence.newSeedMatcher(listSeeds), len(renewed)
-	for _, seed := range vm.locateRandomSeeds(vm.findInstances(javaRandom, mappings)) {
-		// An unreachable Random may refer to the address of another AtomicLong, such as a counter or a timestamp.
-		value := readWord(vm.memory, seed.Address)
-		isState := math.MaxUint16 < value && value < 1<<(8*randomSeedBytes) && !isClockReading(int64(value))
-		if isState && !slices.Contains(renewed, seed) && !hasConstantSeed(value) {
-			renewed = append(renewed, seed)
+	listSeeds := sync.OnceValue(func() []uint64 { return listJavaSeeds(vm, process.Constants) })
+	randoms, randomSites := limitUnknownSeeds("java.util.Random", locateRandoms(process, vm, mappings, renewed, javaRandomSequence.newSeedMatcher(listSeeds)))
+	splittables, splittableSites := limitUnknownSeeds("java.util.SplittableRandom", locateSplittableRandoms(vm, mappings, splittableRandomSequence.newSeedMatcher(listSeeds)))
+	renewed, callSites = slices.Concat(renewed, randoms, splittables), slices.Concat(callSites, randomSites, splittableSites)
+	for name := range vm.classes {
+		if seederOwner.MatchString(name) {
+			for _, seeder := range vm.listStaticReferences(name, javaAtomicLong) {
+				renewed = append(renewed, Span{seeder + atomicLongValueOffset, 8})
+			}
 		}
 	}
-	seeders, instances := locateSplittableRandoms(vm, mappings, splittableRandomSequence.newSeedMatcher(listSeeds))
-	callSites = slices.Concat(callSites, describeUnknownSeeds("java.util.Random", len(renewed)-knownCount), describeUnknownSeeds("java.util.SplittableRandom", len(instances)))
-	renewed = slices.Concat(renewed, seeders, instances)
 	spans, isRenewed := locateThreadLocalRandom(vm)
 	if !isRenewed && hasKnownLayout {
 		callSites = append(callSites, CallSite{"ThreadLocalRandom", unknownLayout})
@@ -52,27 +54,42 @@ func findJavaRandoms(vm *hotSpot, mappings []*procfs.ProcMap, constants *Constan
 	return append(renewed, spans...), callSites
 }
 
-func (vm *hotSpot) locateRandomSeeds(generators []uint64) []Span {
-	seeds := map[Span]bool{}
+func (vm *hotSpot) locateRandomSeeds(generators []uint64) (seeds []Span) {
 	for _, generator := range generators {
-		for _, seed := range vm.listReferences(generator, vm.getInstanceBytes(javaRandom), javaAtomicLong) {
-			seeds[Span{seed + atomicLongValueOffset, randomSeedBytes}] = true
+		// A second one is a subclass's field, in the padding.
+		if references := vm.listReferences(generator, vm.getInstanceBytes(javaRandom), javaAtomicLong); len(references) > 0 {
+			seeds = append(seeds, Span{references[0] + atomicLongValueOffset, randomSeedBytes})
+		}
+	}
+	return seeds
+}
+
+// locateRandoms returns the state of each Random, of any subclass, unless it is constant or in knownSeeds. It drops the
+// value that nextGaussian has cached in those, and in each SecureRandom.
+func locateRandoms(process StoppedProcess, vm *hotSpot, mappings []*procfs.ProcMap, knownSeeds []Span, hasConstantSeed func(state uint64) bool) []Span {
+	const hasNextGaussianOffset = firstFieldOffset
+	seeds := map[Span]bool{}
+	for _, object := range vm.findInstances(mappings, vm.listSubclasses(javaRandom)...) {
+		for _, seed := range vm.locateRandomSeeds([]uint64{object}) {
+			// An unreachable Random may refer to the address of another AtomicLong, such as a counter or a timestamp.
+			value := readWord(vm.memory, seed.Address)
+			isState := math.MaxUint16 < value && value < 1<<(8*randomSeedBytes) && !isClockReading(int64(value))
+			if isState && !slices.Contains(knownSeeds, seed) && !hasConstantSeed(value) {
+				seeds[seed] = true
+			}
+			if readBytes(vm.memory, object+hasNextGaussianOffset, 1)[0] == 1 && (seeds[seed] || vm.isInstance(object, "java/security/SecureRandom")) {
+				_, _ = process.Memory.WriteAt([]byte{0}, int64(object+hasNextGaussianOffset)) // was just read
+			}
 		}
 	}
 	return slices.Collect(maps.Keys(seeds))
 }
 
-// locateSplittableRandoms returns the static seeder of new instances, and the seed of each instance unless it is constant.
-func locateSplittableRandoms(vm *hotSpot, mappings []*procfs.ProcMap, hasConstantSeed func(state uint64) bool) (seeders, instances []Span) {
+// locateSplittableRandoms returns the seed of each instance unless it is constant.
+func locateSplittableRandoms(vm *hotSpot, mappings []*procfs.ProcMap, hasConstantSeed func(state uint64) bool) (instances []Span) {
 	const className, seedOffset, gammaOffset = "java/util/SplittableRandom", 16, 24
 	const lockMask, unlocked, headerBitCount, minTransitionCount = 3, 1, 42, 24
-	if vm.classes[className] == 0 {
-		return nil, nil
-	}
-	for _, seeder := range vm.listStaticReferences(className, javaAtomicLong) {
-		seeders = append(seeders, Span{seeder + atomicLongValueOffset, 8})
-	}
-	for _, object := range vm.findInstances(className, mappings) {
+	for _, object := range vm.findInstances(mappings, className) {
 		// An instance has an unlocked header with at most a hash, and an odd gamma with many bit transitions.
 		header, gamma := readWord(vm.memory, object), readWord(vm.memory, object+gammaOffset)
 		isInstance := header&lockMask == unlocked && header>>headerBitCount == 0 && gamma%2 == 1 && bits.OnesCount64(gamma^gamma>>1) >= minTransitionCount
@@ -80,7 +97,7 @@ func locateSplittableRandoms(vm *hotSpot, mappings []*procfs.ProcMap, hasConstan
 			instances = append(instances, Span{object + seedOffset, 8})
 		}
 	}
-	return seeders, instances
+	return instances
 }
 
 // locateThreadLocalRandom returns the static seeder of new threads, and the seed in each running Thread.

@@ -25,6 +25,8 @@ const getentropyFrameWords = 8
 
 const maxPathBytes = 512
 
+const unobservedJavaGenerators = "Java's other RandomGenerator algorithms, and subclasses of Random with their own state, if initialization has kept them"
+
 // moveToEDIOpcode passes a literal as a call's first argument.
 const moveToEDIOpcode = 0xbf
 
@@ -35,11 +37,6 @@ var (
 	libcFunctions = map[string]int{"getrandom": getrandomBreakpoint, "getentropy": getentropyBreakpoint, "srandom": srandomBreakpoint}
 	// The bootstraps report their interpreters' draws, and OpenSSL reseeds when the process ID changes.
 	unreportedFile = regexp.MustCompile(`^/var/lang/bin/|^\[vdso]$|/lib(python|node|uv|crypto|c)[-.\d][^/]*$`)
-	// managedGenerators has, by the file of a virtual machine, the generators whose use cannot be observed.
-	managedGenerators = map[string]string{
-		"libjvm.so":       "Java's RandomGenerator algorithms and subclasses of Random, if initialization has created them",
-		dotnetRuntimeFile: ".NET's Random objects with a seed, if initialization has created them",
-	}
 )
 
 // libcObserver follows a program that is not written in Go.
@@ -56,6 +53,8 @@ type libcObserver struct {
 	hasEntered, isJava                  bool
 	syscallFunction, getentropyFunction elf.Symbol
 	ruby                                rubySeeds
+	// resolverCode has the functions of c-ares in Node.js, by the start of a mapping.
+	resolverCode map[uintptr][]Span
 	// xoshiroTable is the method table of .NET's unseeded generators, once one has been created.
 	xoshiroTable uint64
 }
@@ -145,10 +144,10 @@ func (o *libcObserver) finish(process StoppedProcess) (renewed []Span, callSites
 	if !process.HasBootstrap {
 		callSites = o.listInterpreterGenerators(mappings)
 	}
+	if len(o.ruby.code) > 0 {
+		callSites = append(callSites, describeUnknownSeeds("Ruby's Random", o.ruby.resetGenerators(process, mappings))...)
+	}
 	for _, mapping := range mappings {
-		if mapping.Pathname == "[heap]" {
-			callSites = append(callSites, describeUnknownSeeds("Ruby's Random", o.ruby.resetGenerators(process, mapping))...)
-		}
 		if hasVariableSeed && isLibc(mapping) && mapping.Perms.Write {
 			spans := locateRandomTable(memory, mapping)
 			renewed, isSeedRenewed = append(renewed, spans...), isSeedRenewed || len(spans) > 0
@@ -161,12 +160,11 @@ func (o *libcObserver) finish(process StoppedProcess) (renewed []Span, callSites
 			o.isJava = true
 			spans, unrenewed := findJavaGenerators(process, o.pid, mapping, mappings)
 			renewed, callSites = append(renewed, spans...), append(callSites, unrenewed...)
+			callSites = append(callSites, CallSite{Location: unobservedJavaGenerators})
 		}
-		if name == dotnetRuntimeFile && o.xoshiroTable != 0 {
-			renewed = append(renewed, findXoshiroStates(process, mappings, o.xoshiroTable)...)
-		}
-		if warning, isManaged := managedGenerators[name]; isManaged {
-			callSites = append(callSites, CallSite{Location: warning})
+		if name == dotnetRuntimeFile {
+			spans, unknown := limitUnknownSeeds("System.Random", findSubtractiveStates(process, mappings))
+			renewed, callSites = slices.Concat(renewed, spans, findXoshiroStates(process, mappings, o.xoshiroTable)), append(callSites, unknown...)
 		}
 		if !unreportedFile.MatchString(mapping.Pathname) {
 			callSites = append(callSites, o.listCallSites(mapping)...)
@@ -190,6 +188,15 @@ func listMappings(pid int) (mappings []*procfs.ProcMap) {
 		mappings, _ = process.ProcMaps()
 	}
 	return mappings
+}
+
+// scanAnonymousWords covers the heaps of every allocator and every thread.
+func scanAnonymousWords(process StoppedProcess, mappings []*procfs.ProcMap, windowWords int, visit func(address uint64, window []uint64)) {
+	for _, mapping := range mappings {
+		if mapping.Inode == 0 {
+			process.ScanWords(getSpan(mapping), windowWords, visit)
+		}
+	}
 }
 
 func getSpan(mapping *procfs.ProcMap) Span {

@@ -63,30 +63,25 @@ func (r *rubySeeds) isSupplied(memory *os.File, seed uint64) bool {
 
 // resetGenerators finds each generator by its next, which points into the state before it. It returns the number of
 // those whose seed has an unknown origin.
-func (r *rubySeeds) resetGenerators(process StoppedProcess, heap *procfs.ProcMap) (unknownCount int) {
+func (r *rubySeeds) resetGenerators(process StoppedProcess, mappings []*procfs.ProcMap) (unknownCount int) {
 	memory := process.Memory
-	for start := uint64(heap.StartAddr); len(r.code) > 0 && start < uint64(heap.EndAddr); start += heapBlockBytes {
-		block := readBytes(memory, start, heapBlockBytes+8)
-		for offset := 0; offset < heapBlockBytes; offset += 8 {
-			address := start + uint64(offset)
-			state := address - rubyStateBytes
-			usedBytes, left := binary.LittleEndian.Uint64(block[offset:])-state, uint64(binary.LittleEndian.Uint32(block[offset+8:]))
-			if usedBytes > rubyStateBytes || usedBytes/4+left != rubyStateLength+1 {
-				continue
-			}
-			// An empty list's head that is followed by 1 has the same two fields, but no random bytes before them.
-			content := readBytes(memory, state, rubyStateBytes)
-			seed := readWord(memory, state-8)
-			value := readRubyInteger(memory, seed)
-			isVariable := r.isSupplied(memory, seed) || isClockReading(int64(value))
-			if bytes.Count(content, []byte{0}) > maxRubyZeroCount || !isVariable && process.Constants.containsNumber(value) {
-				continue
-			} else if !isVariable {
-				unknownCount++
-			}
-			_, _ = memory.WriteAt(make([]byte, 8), int64(address)) // was just read
+	scanAnonymousWords(process, mappings, 2, func(address uint64, words []uint64) {
+		state := address - rubyStateBytes
+		usedBytes, left := words[0]-state, uint64(uint32(words[1]))
+		// An empty list's head that is followed by 1 has the same two fields, but no random bytes before them.
+		if usedBytes > rubyStateBytes || usedBytes/4+left != rubyStateLength+1 || bytes.Count(readBytes(memory, state, rubyStateBytes), []byte{0}) > maxRubyZeroCount {
+			return
 		}
-	}
+		seed := readWord(memory, state-8)
+		value := readRubyInteger(memory, seed)
+		if !r.isSupplied(memory, seed) && !isClockReading(int64(value)) {
+			if process.Constants.containsNumber(value) {
+				return
+			}
+			unknownCount++
+		}
+		_, _ = memory.WriteAt(make([]byte, 8), int64(address)) // was just read
+	})
 	return unknownCount
 }
 

@@ -1,6 +1,7 @@
 package entropy
 
 import (
+	"debug/elf"
 	"fmt"
 	"io"
 	"path"
@@ -51,18 +52,35 @@ func (t *Tracker) recordDeviceRead(memory io.ReaderAt, descriptor int32, registe
 	if isLibc && registers.Rdx == generatorSeedBytes && libc.xoshiroTable == 0 {
 		libc.xoshiroTable = findXoshiroTable(memory, registers)
 	}
-	if !isPoolSize(registers.Rdx) || !t.isCalledByResolver(memory, registers) {
+	if !isLibc || !isPoolSize(registers.Rdx) || !libc.isCalledByResolver(memory, registers) {
 		t.deviceReads[descriptor] = registers.Rdx
 	}
 }
 
-// isCalledByResolver recognizes c-ares, which some builds of Node.js load. It keeps random IDs for DNS queries,
+// isCalledByResolver recognizes c-ares, which some builds of Node.js load or link. It keeps random IDs for DNS queries,
 // which no server answers in a sandbox.
-func (t *Tracker) isCalledByResolver(memory io.ReaderAt, registers unix.PtraceRegs) bool {
+func (o *libcObserver) isCalledByResolver(memory io.ReaderAt, registers unix.PtraceRegs) bool {
 	words := listStackWords(memory, registers)
-	return slices.ContainsFunc(listMappings(t.pid), func(mapping *procfs.ProcMap) bool {
-		return mapping.Perms.Execute && strings.HasPrefix(path.Base(mapping.Pathname), "libcares.so") && slices.ContainsFunc(words, getSpan(mapping).contains)
+	isOnStack := func(code Span) bool { return slices.ContainsFunc(words, code.contains) }
+	return slices.ContainsFunc(listMappings(o.pid), func(mapping *procfs.ProcMap) bool {
+		return mapping.Perms.Execute && slices.ContainsFunc(o.listResolverCode(mapping), isOnStack)
 	})
+}
+
+func (o *libcObserver) listResolverCode(mapping *procfs.ProcMap) []Span {
+	if strings.HasPrefix(path.Base(mapping.Pathname), "libcares.so") {
+		return []Span{getSpan(mapping)}
+	}
+	code, isKnown := o.resolverCode[mapping.StartAddr]
+	if !isKnown && nodeFile.MatchString(mapping.Pathname) {
+		for _, symbol := range readSymbols(o.pid, mapping, elf.STT_FUNC) {
+			if strings.HasPrefix(symbol.Name, "ares_") {
+				code = append(code, Span{symbol.Value, symbol.Size})
+			}
+		}
+		o.resolverCode[mapping.StartAddr] = code
+	}
+	return code
 }
 
 func (t *Tracker) isRandomDevice(descriptor int32) bool {

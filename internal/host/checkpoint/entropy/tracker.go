@@ -82,6 +82,7 @@ func (t *Tracker) Reset(thread *tracee.Thread) error {
 	isInterpreter := strings.HasPrefix(executable, "/var/lang/bin/")
 	*t = Tracker{pid: thread.ID, deviceReads: map[int32]uint64{}, observer: &libcObserver{
 		pid: thread.ID, isInterpreter: isInterpreter, breakpoints: breakpoints{entryBreakpoint: entryPoint}, calls: map[uint64]*nativeCall{},
+		resolverCode: map[uintptr][]Span{},
 	}}
 	if t.GoProgram = openGoProgram(procfile.Path(thread.ID, "exe"), entryPoint); t.GoProgram != nil {
 		t.observer = newGoObserver(thread.ID, t.GoProgram)

@@ -1,5 +1,7 @@
 // The .NET programs of the corpus. _HANDLER selects one.
 
+using System.Collections.Concurrent;
+using System.Diagnostics;
 using System.Security.Cryptography;
 using System.Text.Json;
 
@@ -8,8 +10,9 @@ Func<int, object> handler = Environment.GetEnvironmentVariable("_HANDLER") switc
     "garbage_collection" => NewGarbageCollection(),
     "threads" => SumOnThreadPool,
     "random" => NewDraw(),
-    "clock_seed" => NewSeeded(Environment.TickCount),
-    "constant_seeds" => NewSeeded(42),
+    "clock_seed" => NewVariableSeeds(),
+    "trace_ids" => NewTraceIds(),
+    "constant_seeds" => NewConstantSeeds(),
     "large_objects" => AllocateLargeObjects,
     "heap_limit" => _ => GC.GetGCMemoryInfo().TotalAvailableMemoryBytes,
     var name => throw new ArgumentException($"unknown _HANDLER {name}"),
@@ -44,10 +47,36 @@ static Func<int, object> NewGarbageCollection()
     };
 }
 
-static Func<int, object> NewSeeded(int seed)
+static Func<int, object> NewConstantSeeds()
 {
-    var generator = new Random(seed);
-    return _ => generator.Next();
+    Random[] generators = [new(42), new(12345), new(-20240131), new(int.MaxValue), new DerivedRandom(1_900_000_000), new(7)];
+    generators[1].NextBytes(new byte[10_000]);
+    return step => generators.Take(step == 9 ? 5 : 6).Select(generator => generator.Next()).ToArray();
+}
+
+static Func<int, object> NewVariableSeeds()
+{
+    Random clock = new(Environment.TickCount), derived = new DerivedRandom();
+    return _ => new { Clock = clock.NextDouble(), Derived = derived.NextDouble() };
+}
+
+// Each thread has its own generator, so one thread makes every draw.
+static Func<int, object> NewTraceIds()
+{
+    BlockingCollection<object> requests = new(), replies = new();
+    new Thread(() =>
+    {
+        foreach (var _ in requests.GetConsumingEnumerable())
+        {
+            using var activity = new Activity("request").Start();
+            replies.Add(new { Trace = activity.TraceId.ToString(), Span = activity.SpanId.ToString() });
+        }
+    }).Start();
+    return step =>
+    {
+        requests.Add(step);
+        return replies.Take();
+    };
 }
 
 // Keeps 100 MB, and replaces it 10 times.
@@ -87,4 +116,11 @@ static object Draw(Random generator)
         ["RandomNumberGenerator"] = RandomNumberGenerator.GetHexString(32),
         ["ECDsa"] = Convert.ToHexString(key.ExportSubjectPublicKeyInfo()),
     };
+}
+
+sealed class DerivedRandom : Random
+{
+    public DerivedRandom() { }
+
+    public DerivedRandom(int seed) : base(seed) { }
 }

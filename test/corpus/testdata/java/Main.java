@@ -16,6 +16,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
 /** The Java programs of the corpus. _HANDLER selects one. */
@@ -114,21 +116,37 @@ public final class Main {
   static Handler newConstantSeeds() {
     var generator = new Random(42);
     var splittable = new SplittableRandom(42);
-    var others = List.of(generator, new Random(12345), new Random(-7), new Random(20240131), new Random(1L << 50), new Random("name".hashCode()));
+    var others = List.of(generator, new Random(12345), new Random(-7), new Random(20240131), new Random(1L << 50), new Random("name".hashCode()), new Random(4321) {});
     var largeSplittable = new SplittableRandom(0x123456789abcdefL);
     others.forEach(other -> other.doubles(10_000).sum());
-    return step -> others.stream().mapToInt(Random::nextInt).sum() ^ splittable.nextInt() ^ largeSplittable.nextInt();
+    return step -> others.stream().mapToInt(Random::nextInt).sum() ^ Double.hashCode(generator.nextGaussian()) ^ splittable.nextInt() ^ largeSplittable.nextInt();
   }
 
   /** The call during initialization leaves the second value of a pair. */
   static Handler newGaussian() {
     var generator = new Random();
-    return step -> generator.nextGaussian();
+    var secure = new SecureRandom();
+    return step -> "{\"Random\": %s, \"SecureRandom\": %s}".formatted(generator.nextGaussian(), secure.nextGaussian());
+  }
+
+  static final class CountingRandom extends Random {
+    final AtomicLong counter = new AtomicLong(1_000_000);
   }
 
   static Handler newSubclass() {
-    var generator = new Random() {};
-    return step -> generator.nextLong();
+    var anonymous = new Random() {};
+    var counting = new CountingRandom();
+    return step -> counting.counter.get() != 1_000_000 ? "{\"changed counter\": 0}"
+        : "{\"anonymous\": %d, \"counting\": %d}".formatted(anonymous.nextLong(), counting.nextLong());
+  }
+
+  static Handler newAlgorithms() {
+    return step -> "{\"default\": %d, \"Xoshiro\": %d}".formatted(RandomGenerator.getDefault().nextLong(), RandomGenerator.of("Xoshiro256PlusPlus").nextLong());
+  }
+
+  static Handler newManyGenerators() {
+    var generators = LongStream.range(0, 30_000).mapToObj(index -> new Random()).toList();
+    return step -> generators.size();
   }
 
   /** The generator is seeded for a key that only a handler derives. */
@@ -152,6 +170,8 @@ public final class Main {
           case "random" -> newRandom();
           case "constant_seeds" -> newConstantSeeds();
           case "gaussian" -> newGaussian();
+          case "algorithms" -> newAlgorithms();
+          case "many_generators" -> newManyGenerators();
           case "subclass" -> newSubclass();
           case "key_derivation" -> newKeyDerivation();
           case "heap_limit" -> step -> Runtime.getRuntime().maxMemory();

@@ -32,6 +32,10 @@ PROGRAMS = {
     draw = ->(_step) { generators.map(&:rand) }
     draw.tap { draw.call(0) }
   end,
+  "thread_generators" => lambda do
+    generator = Thread.new { rand && Random.new.tap(&:rand) }.value
+    ->(_step) { { "Kernel#rand" => rand(2**60), "Random" => generator.rand(2**60) } }
+  end,
   "random" => lambda do
     require "bson"
     generator = Random.new
