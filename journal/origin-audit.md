@@ -31,4 +31,22 @@ silent one is removed all the same, and it says nothing about chunks that were l
 
 A deploy hashes its shared chunks on each store again, which `deploy-throughput.md` measured as a third of a store's CPU with 320 deploys at once.
 With S3 it downloads them. Neither was measured again. A drain does not end while a version is lost, until that function is deleted.
-A corrupt object in S3 is noticed only when something reads it.
+
+## Damage in S3 that nothing has read
+
+The fix above left a corrupt or deleted object unnoticed until a host or a backup read it, and hosts with a cached copy never do. Disks had a scrub, and the bucket had none.
+
+Each store now scrubs its share of the live chunks (`origin/bucket_scrub.go`). A listing shows an absent object, and through its ETag a replaced one. A read shows
+the rest, once for each new object and then daily. Any failed read marks the chunk, whatever the error, and the audit reports it until a read succeeds.
+
+| Option | Why not |
+| --- | --- |
+| List the bucket for each status request | A dashboard asks every few seconds, and a large bucket takes minutes to list. |
+| Compare ETags only | A restarted store has nothing to compare with, and a server's own disk can rot under an unchanged ETag. |
+| Not fully replicated until every object is read, as on disks | That takes hours after each restart with a large bucket. Only the first round counts, newest objects first. |
+
+`TestDamagedObjectIsReportedWithoutARead` and `TestRestartedStoresAreNotReplicatedWithACorruptObject` were run without the fix, and failed.
+`TestScrubReadsNeitherUnchangedNorCollectedChunks` guards the cost.
+
+Cost: about 8,600 listings a day for each store, and one download of the live chunks after each deploy or start and each day, which `origin_read_bytes` does not count.
+Damage is still unknown until the next round, as it is on disks until the next scrub.

@@ -17,3 +17,14 @@ Deploys that failed on a host which the status named as faulty already passed, s
 ## Cost
 
 Each read of the origin's disk takes a goroutine and one copy. A handler that has started and then misses a page during an outage still uses an attempt, because it may have had effects.
+
+## A manifest that S3 always refuses
+
+A model that reviewed the last fix above noted that one refused object looks like an outage. A test confirmed it: with 403 for the manifest alone, the check
+that hosts make failed every time, so starts were repeated without end, and the status was fully replicated.
+
+A store that gets 401 or 403 now reads another chunk, and then the refused one again. If only that one is refused, it counts as lost: starts use their attempts,
+as they do for any other chunk, and the status quotes the refusal. A refusal of every object is still an outage. So is a 5xx for one object, because a server with one
+volume down answers that way, and failing accepted invocations would be wrong. The status now names that object too, and deleting it ends the wait.
+
+`TestRefusalOfOneObjectIsNotAnOutage` and `TestObjectThatTheBucketFailsToSendIsReported` were run without the fix, and failed.

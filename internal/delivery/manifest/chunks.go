@@ -2,6 +2,8 @@ package manifest
 
 import (
 	"context"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -55,6 +57,9 @@ func (s *ChunkSet) Has(hash chunk.Hash) bool {
 	_, found := s.hashes[hash]
 	return found
 }
+
+// All yields the chunks in no particular order.
+func (s *ChunkSet) All() iter.Seq[chunk.Hash] { return maps.Keys(s.hashes) }
 
 // Len returns the number of distinct chunks.
 func (s *ChunkSet) Len() int { return len(s.hashes) }

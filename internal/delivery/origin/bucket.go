@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,8 @@ const (
 	keySuffixSeparator = "."
 	// maxDamagedCount bounds the memory for chunks that could not be read.
 	maxDamagedCount = 4096
+	// maxControlReadCount bounds the other objects that are read to tell the refusal of one from an outage.
+	maxControlReadCount = 8
 )
 
 // permanentErrorCodes are S3's refusals that can come with another HTTP status than 401 or 403.
@@ -57,10 +60,12 @@ type bucket struct {
 	// owners is nil until this cluster is known to be one of them.
 	owners     atomic.Pointer[ownerList]
 	generation atomic.Uint64
+	// isScrubbed is set after the first round of the bucketScrubber.
+	isScrubbed atomic.Bool
 	// outage is the error that makes reads fail at once. outages has an element from its start until run handles it.
 	outage  atomic.Pointer[error]
 	outages chan struct{}
-	// damaged holds the chunks whose last read found no valid object. A listing does not show a corrupt one.
+	// damaged holds the chunks whose last read returned no valid object. A listing does not show a corrupt one.
 	damaged *lru.Cache[chunk.Hash, struct{}]
 }
 
@@ -100,14 +105,42 @@ func (b *bucket) read(ctx context.Context, _ []byte, hash chunk.Hash) ([]byte, e
 		return nil, err
 	}
 	// The read outlives its caller, because the bytes of an abandoned response could not be counted.
-	stored, err := b.readAnyKey(context.WithoutCancel(ctx), hash)
-	b.recordReadError(stored, err)
-	if errors.Is(err, chunk.ErrNotFound) {
-		if isKnown, _ := b.damaged.ContainsOrAdd(hash, struct{}{}); !isKnown {
-			b.advanceGeneration()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), bucketTimeout)
+	defer cancel()
+	stored, err := b.readAnyKey(ctx, hash)
+	// An object that is refused both before and after another one was sent is as lost as a deleted one.
+	if isPermanentRefusal(err) && b.canReadOtherChunk(ctx, hash) {
+		if stored, err = b.readAnyKey(ctx, hash); isPermanentRefusal(err) {
+			err = errors.Join(err, chunk.ErrNotFound)
 		}
 	}
+	b.recordReadError(stored, err)
+	if err != nil {
+		b.markDamaged(hash)
+	}
 	return stored, err
+}
+
+// markDamaged has the audit read a chunk, and name its version for as long as that fails.
+func (b *bucket) markDamaged(hash chunk.Hash) {
+	if isKnown, _ := b.damaged.ContainsOrAdd(hash, struct{}{}); !isKnown {
+		b.advanceGeneration()
+	}
+}
+
+func (b *bucket) canReadOtherChunk(ctx context.Context, excluded chunk.Hash) bool {
+	readCount := 0
+	for object, err := range b.listObjects(ctx, b.getChunkPrefix()) {
+		if readCount++; err != nil || readCount > maxControlReadCount {
+			break
+		}
+		if !strings.HasPrefix(object.Key, b.getKey(excluded)) {
+			if _, err := b.getObject(ctx, object.Key, 1); err == nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Get implements chunk.Source.
@@ -155,24 +188,17 @@ func (b *bucket) readChunk(ctx context.Context, key string, hash chunk.Hash) ([]
 
 // newAbsenceFinder lists the bucket at most once. A new version needs no listing, as its deploy has just verified every chunk.
 func (b *bucket) newAbsenceFinder([]*wire.Store) absenceFinder {
-	var present map[chunk.Hash]bool
-	return func(ctx context.Context, hashes []chunk.Hash, isNew bool) ([]chunk.Hash, error) {
+	var listed map[chunk.Hash]listedChunk
+	return func(ctx context.Context, hashes []chunk.Hash, isNew bool) (absent []chunk.Hash, err error) {
 		if isNew {
-			return nil, nil
+			return slices.DeleteFunc(hashes, func(hash chunk.Hash) bool { return !b.damaged.Contains(hash) }), nil
 		}
-		if present == nil {
-			listed := map[chunk.Hash]bool{}
-			for object, err := range b.listObjects(ctx, b.getChunkPrefix()) {
-				if err != nil {
-					return nil, err
-				}
-				if hash, err := parseKey(object.Key); err == nil {
-					listed[hash] = true
-				}
+		if listed == nil {
+			if listed, err = b.listChunks(ctx); err != nil {
+				return nil, err
 			}
-			present = listed
 		}
-		return slices.DeleteFunc(hashes, func(hash chunk.Hash) bool { return present[hash] && !b.damaged.Contains(hash) }), nil
+		return slices.DeleteFunc(hashes, func(hash chunk.Hash) bool { return listed[hash] != listedChunk{} && !b.damaged.Contains(hash) }), nil
 	}
 }
 

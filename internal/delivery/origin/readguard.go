@@ -85,8 +85,11 @@ func (b *bucket) recordReadError(stored []byte, err error) {
 	}
 }
 
-// run ends each outage when the bucket answers a probe.
+// run scrubs the bucket, and ends each outage when the bucket answers a probe.
 func (b *bucket) run(ctx context.Context) error {
+	var scrub sync.WaitGroup
+	defer scrub.Wait()
+	scrub.Go(func() { (&bucketScrubber{bucket: b}).run(ctx) })
 	for {
 		select {
 		case <-b.outages:

@@ -32,7 +32,9 @@ type server struct {
 	wire.UnimplementedOriginServer
 	service  *Service
 	exchange exchange.Server
-	disk     *disk // nil when the origin is a bucket
+	// One of disk and bucket is set.
+	disk   *disk
+	bucket *bucket
 
 	retainSlots, uploadSlots *semaphore.Weighted
 }
@@ -153,7 +155,7 @@ func (s *server) GetReplicationStatus(context.Context, *wire.Empty) (*wire.Origi
 		return s.disk.repairer.getStatus(), nil
 	}
 	// A bucket replicates itself, so every store counts as synchronized in generation zero.
-	complete := &wire.OriginReplicationStatus{Scrubbed: true, Location: s.service.backend.getLocation(), SynchronizedGenerations: map[string]uint64{}}
+	complete := &wire.OriginReplicationStatus{Scrubbed: s.bucket.isScrubbed.Load(), Location: s.service.backend.getLocation(), SynchronizedGenerations: map[string]uint64{}}
 	for _, store := range s.service.config.Router.Stores() {
 		complete.SynchronizedGenerations[store.Name] = 0
 	}

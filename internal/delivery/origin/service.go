@@ -50,6 +50,8 @@ type Config struct {
 	// CollectionGrace is both the interval between collections, and how long after its last upload a
 	// chunk that no version references is kept. The default is one hour.
 	CollectionGrace time.Duration
+	// BucketScrubInterval is the least mean time between two checks of a bucket's objects. The default is 10 s.
+	BucketScrubInterval time.Duration
 	// IsNewCluster means that this store is about to create a cluster, which cannot own a bucket's prefix yet.
 	IsNewCluster bool
 	// GetReservedBytes, if set, returns the free space of the data directory that chunks must leave to other data.
@@ -118,7 +120,8 @@ func New(config Config) (*Service, error) {
 		handler.disk, err = openDisk(config, s.metrics)
 		s.backend = handler.disk
 	} else {
-		s.backend, err = openBucket(config, s.metrics)
+		handler.bucket, err = openBucket(config, s.metrics)
+		s.backend = handler.bucket
 		handler.exchange.LoadConcurrency = bucketReadConcurrency
 	}
 	if err != nil {

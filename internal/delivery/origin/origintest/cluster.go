@@ -30,10 +30,11 @@ const WaitTimeout = 60 * time.Second
 
 // Config configures a Cluster of three stores.
 type Config struct {
-	MeasureUtilization func() float64
-	URL                string
-	CollectionGrace    time.Duration
-	GetReservedBytes   func(isRecovery bool) int64
+	MeasureUtilization  func() float64
+	URL                 string
+	CollectionGrace     time.Duration
+	BucketScrubInterval time.Duration
+	GetReservedBytes    func(isRecovery bool) int64
 	// Roots is the first argument of SetRoots, before any store starts.
 	Roots *wire.Roots
 }
@@ -157,7 +158,7 @@ func (c *Cluster) RestartUnlisted(index int) {
 	node.Metrics = prometheus.NewRegistry()
 	service, err := origin.New(origin.Config{
 		Endpoint: node.Endpoint, Router: c, DataDirectory: node.Directory, URL: c.config.URL, CollectionGrace: c.config.CollectionGrace, MeasureUtilization: c.config.MeasureUtilization,
-		Logger: slog.New(slog.DiscardHandler), Metrics: node.Metrics, GetReservedBytes: c.config.GetReservedBytes,
+		Logger: slog.New(slog.DiscardHandler), Metrics: node.Metrics, GetReservedBytes: c.config.GetReservedBytes, BucketScrubInterval: c.config.BucketScrubInterval,
 	})
 	require.NoError(c.t, err)
 	node.Stop = transporttest.Start(c.t, node.Endpoint.Serve, service.Run)

@@ -3,6 +3,7 @@ package origintest
 import (
 	"encoding/xml"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"net/http"
@@ -108,7 +109,10 @@ func (b *MemoryBucket) serveRequest(writer http.ResponseWriter, request *http.Re
 	case key == "":
 		fmt.Fprint(writer, "<ListBucketResult>")
 		for _, key := range b.ListKeys(request.URL.Query().Get("prefix")) {
-			fmt.Fprintf(writer, "<Contents><Key>%s</Key><LastModified>%s</LastModified></Contents>", key, modifiedTime.Format(time.RFC3339))
+			b.mu.Lock()
+			entityTag := crc32.ChecksumIEEE(b.objects[key])
+			b.mu.Unlock()
+			fmt.Fprintf(writer, "<Contents><Key>%s</Key><LastModified>%s</LastModified><ETag>%x</ETag></Contents>", key, modifiedTime.Format(time.RFC3339), entityTag)
 		}
 		fmt.Fprint(writer, "</ListBucketResult>")
 	case !exists:
