@@ -13,6 +13,11 @@ The audit knows those versions. Saved read counts would not do, as a killed or w
 only one host of each other cell. The scheduler now tells each home host the other's address, which it asks first. The case now stays at 1.02x
 (`TestHomeCopyComesFromTheOtherHomeHost`, `TestHomeHostsAreToldOfEachOther`). A wider search would not reach a fleet of 2,000 hosts.
 
+**A kill of all stores lost up to a minute of `origin_read_bytes`**, because each save rewrote and synced the whole file. A store now appends each count within 10 ms,
+and syncs within a second. Each record has a checksum: counts only rise, so one flipped bit would have spread to every store and stayed. The earlier format is still read.
+`TestReadCountSurvivesAKillOfAllStores` was run without the fix, and failed; `TestCountsBeforeADamagedRecordAreKept` covers torn and flipped records.
+Cost: one more sync a second on each store while the origin is read. Writing before each reply would make every fault wait for the store's disk.
+
 ## Open
 
 | Case | Why | Expected failure |

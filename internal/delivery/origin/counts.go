@@ -3,28 +3,26 @@ package origin
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/google/renameio/v2"
-	"google.golang.org/protobuf/proto"
+	"golang.org/x/time/rate"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
-	readCountsFormat = 1
 	// shareDelay is how long counts accumulate before they go to the other stores.
 	shareDelay = 50 * time.Millisecond
-	// saveInterval is long because a save syncs megabytes on the disk of the Raft log.
-	saveInterval = time.Minute
+	// saveDelay separates two writes of the counts. syncDelay is longer, because a sync delays those of the Raft log.
+	saveDelay = 10 * time.Millisecond
+	syncDelay = time.Second
 	// fetchInterval separates the checks for stores whose counts this process has not fetched.
 	fetchInterval = 200 * time.Millisecond
 )
@@ -34,71 +32,94 @@ const (
 // total survives the loss of any store.
 type readCounts struct {
 	config    Config
-	path      string
 	processID uint64
-	added     chan struct{}
+	// added signals run, and raised signals saveContinuously, which alone uses file.
+	added, raised chan struct{}
+	file          countsFile
 
 	mu sync.Mutex
 	// byteCounts is indexed by version, then by process.
 	byteCounts map[chunk.Hash]map[uint64]uint64
 	unshared   map[chunk.Hash]struct{}
-	isUnsaved  bool
+	unsaved    map[countKey]struct{}
 }
 
-// loadReadCounts starts from zero if the saved counts cannot be read, as they are only statistics.
+type countKey struct {
+	version   chunk.Hash
+	processID uint64
+}
+
+// loadReadCounts keeps what it can read of the saved counts, as they are only statistics.
 func loadReadCounts(path string, config Config) *readCounts {
 	c := &readCounts{
-		config: config, path: path, processID: rand.Uint64(), added: make(chan struct{}, 1),
-		byteCounts: map[chunk.Hash]map[uint64]uint64{}, unshared: map[chunk.Hash]struct{}{},
+		config: config, processID: rand.Uint64(), added: make(chan struct{}, 1), file: countsFile{path: path}, raised: make(chan struct{}, 1),
+		byteCounts: map[chunk.Hash]map[uint64]uint64{}, unshared: map[chunk.Hash]struct{}{}, unsaved: map[countKey]struct{}{},
 	}
-	if err := c.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		config.Logger.Warn("ignoring saved origin read counts", "path", path, "error", err)
+	saved, err := c.file.load()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		config.Logger.Warn("some saved origin read counts are unreadable", "path", path, "error", err)
 	}
+	c.merge(saved)
 	return c
 }
 
-func (c *readCounts) load() error {
-	encoded, err := os.ReadFile(c.path)
-	if err != nil {
-		return err
+// save appends the counts that have risen, or rewrites the file. isRetry means that the last write or sync failed.
+func (c *readCounts) save(isRetry bool) error {
+	var raised []*wire.ReadCount
+	c.mu.Lock()
+	for key := range c.unsaved {
+		raised = append(raised, &wire.ReadCount{Version: key.version[:], ProcessId: key.processID, ByteCount: c.byteCounts[key.version][key.processID]})
 	}
-	var saved wire.ReadCounts
-	if err := proto.Unmarshal(encoded, &saved); err != nil {
-		return err
+	clear(c.unsaved)
+	c.mu.Unlock()
+	if len(raised) == 0 && !isRetry {
+		return nil
+	} else if c.file.needsRewrite() {
+		return c.file.rewrite(c.listAllCounts())
 	}
-	if saved.Format != readCountsFormat {
-		return fmt.Errorf("format is %d, expected %d", saved.Format, readCountsFormat)
-	}
-	c.merge(saved.Counts)
-	return nil
+	return c.file.appendCounts(raised)
 }
 
-func (c *readCounts) save() error {
-	c.mu.Lock()
-	isUnsaved := c.isUnsaved
-	c.isUnsaved = false
-	c.mu.Unlock()
-	if !isUnsaved {
-		return nil
+// saveContinuously writes each count as soon as it rises, because all stores can be killed at once.
+func (c *readCounts) saveContinuously(ctx context.Context) {
+	defer c.file.close()
+	warnings := rate.Sometimes{Interval: time.Minute}
+	var syncTime <-chan time.Time
+	var err error
+	for isLast := false; !isLast; {
+		select {
+		case <-syncTime:
+			syncTime, err = nil, c.file.sync()
+		case <-c.raised:
+		case <-ctx.Done():
+			isLast = true
+		}
+		if err = c.save(err != nil); err != nil {
+			warnings.Do(func() { c.config.Logger.Warn("cannot save origin read counts", "path", c.file.path, "error", err) })
+			clock.Sleep(ctx, syncDelay)
+			sendSignal(c.raised)
+		} else if syncTime == nil && c.file.isUnsynced {
+			syncTime = time.After(syncDelay)
+		}
+		clock.Sleep(ctx, saveDelay)
 	}
-	encoded, err := proto.Marshal(&wire.ReadCounts{Format: readCountsFormat, Counts: c.listAllCounts()})
-	if err != nil {
-		return err
+}
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
 	}
-	if err = renameio.WriteFile(c.path, encoded, 0o600); err != nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.isUnsaved = true
-	}
-	return err
 }
 
 func (c *readCounts) raiseLocked(version chunk.Hash, processID, byteCount uint64) {
 	if c.byteCounts[version] == nil {
 		c.byteCounts[version] = map[uint64]uint64{}
 	}
-	c.byteCounts[version][processID] = max(c.byteCounts[version][processID], byteCount)
-	c.isUnsaved = true
+	if byteCount > c.byteCounts[version][processID] {
+		c.byteCounts[version][processID], c.unsaved[countKey{version, processID}] = byteCount, struct{}{}
+		sendSignal(c.raised)
+	}
 }
 
 func (c *readCounts) add(version chunk.Hash, byteCount int) {
@@ -109,10 +130,7 @@ func (c *readCounts) add(version chunk.Hash, byteCount int) {
 	defer c.mu.Unlock()
 	c.raiseLocked(version, c.processID, c.byteCounts[version][c.processID]+uint64(byteCount))
 	c.unshared[version] = struct{}{}
-	select {
-	case c.added <- struct{}{}:
-	default:
-	}
+	sendSignal(c.added)
 }
 
 func (c *readCounts) merge(counts []*wire.ReadCount) {
@@ -148,14 +166,13 @@ func (c *readCounts) listCountsLocked(version chunk.Hash) []*wire.ReadCount {
 	return counts
 }
 
-// removeUnless forgets the versions for which isLive is false.
+// removeUnless forgets the versions for which isLive is false. They leave the file at its next rewrite.
 func (c *readCounts) removeUnless(isLive func(chunk.Hash) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for version := range c.byteCounts {
 		if !isLive(version) {
 			delete(c.byteCounts, version)
-			c.isUnsaved = true
 		}
 	}
 }
@@ -195,23 +212,18 @@ func (c *readCounts) fetchCounts(ctx context.Context) {
 }
 
 func (c *readCounts) run(ctx context.Context) {
-	var fetch sync.WaitGroup
-	defer fetch.Wait()
-	fetch.Go(func() { c.fetchCounts(ctx) })
-	saveTicker := time.NewTicker(saveInterval)
-	defer saveTicker.Stop()
-	for ctx.Err() == nil {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { c.fetchCounts(ctx) })
+	running.Go(func() { c.saveContinuously(ctx) })
+	for {
 		select {
 		case <-c.added:
 			if membership.SleepWithJitter(ctx, shareDelay) {
 				c.publishCounts(ctx)
-				continue
 			}
-		case <-saveTicker.C:
 		case <-ctx.Done():
-		}
-		if err := c.save(); err != nil {
-			c.config.Logger.Warn("cannot save origin read counts", "path", c.path, "error", err)
+			return
 		}
 	}
 }

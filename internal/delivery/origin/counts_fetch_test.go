@@ -1,6 +1,9 @@
 package origin_test
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -31,4 +34,30 @@ func TestReadCountSurvivesTheLossOfEachStoreInTurn(t *testing.T) {
 		cluster.Restart(index)
 		waitForCount(index)
 	}
+}
+
+// A copy of a running store's file is what SIGKILL leaves.
+func TestReadCountSurvivesAKillOfAllStores(t *testing.T) {
+	t.Parallel()
+	cluster := origintest.StartCluster(t, origintest.Config{})
+	chunks := chunktest.GenerateSet(1, 1, 1000)
+	cluster.Upload(chunks)
+	cluster.WaitFullyReplicated()
+	requestChunks(t, cluster, cluster.Stores()[0], chunks)
+	path := filepath.Join(cluster.Nodes[0].Directory, "origin-read-counts")
+	require.Eventually(t, func() bool {
+		content, _ := os.ReadFile(path) // It may not exist yet.
+		return bytes.Contains(content, chunks.Hashes[0][:])
+	}, origintest.WaitTimeout/2, pollInterval)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+
+	for index, node := range cluster.Nodes {
+		node.Stop()
+		cluster.Wipe(index)
+	}
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	cluster.Restart(0)
+	require.Equal(t, chunks.StoredBytes, cluster.GetReadBytes(chunks.Hashes[0]))
 }
