@@ -100,7 +100,9 @@ func (s *statusCollector) queryScheduler(ctx context.Context, scheduler *wire.Me
 		for _, host := range fleet.GetHosts() {
 			if node := s.nodes[host.Name]; node != nil {
 				node.BusyCount, node.IdleCount, node.Fault, node.HasSession = host.BusyCount, host.IdleCount, host.Fault, true
-				s.hosts[host.Name] = host
+				if s.hosts[host.Name] = host; host.LacksAwaitedCopies {
+					s.observation.HostsWithoutCopies = append(s.observation.HostsWithoutCopies, host.Name)
+				}
 			}
 		}
 	})

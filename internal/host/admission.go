@@ -46,7 +46,7 @@ func (h schedulerInterface) UpdatePlan(update *wire.PlanUpdate) {
 	var entries []versions.PlanEntry
 	for _, entry := range update.Entries {
 		if h.canRun(entry.Version) {
-			entries = append(entries, versions.PlanEntry{Version: entry.Version, Level: versions.Level(entry.Level), Priority: entry.Priority, OtherHomeAddress: entry.OtherHomeAddress})
+			entries = append(entries, versions.PlanEntry{Version: entry.Version, Level: versions.Level(entry.Level), Priority: entry.Priority, OtherHomeAddress: entry.OtherHomeAddress, IsAwaited: entry.IsAwaited})
 		}
 	}
 	h.versions.UpdatePlan(update.IsReset, entries)

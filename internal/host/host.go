@@ -144,7 +144,7 @@ func New(config Config) (*Host, error) {
 	h.versions = versions.New(versions.Config{
 		FileSystem: h.fileSystem, Sandboxes: h.sandboxes, Delivery: h.swarm, FetchSample: h.fetchSample,
 		Disk: h.swarm.Cache(), DisableFill: config.DisableFill,
-		Processors: h.processors, OnChange: h.sessions.MarkChanged,
+		Processors: h.processors, OnChange: h.sessions.MarkChanged, OnSettledCopiesChange: h.sessions.MarkLoadChanged,
 		StageSeconds: stageSeconds, Logger: config.Logger,
 	})
 	h.headroom = cgroup.FindHeadroom()

@@ -39,7 +39,7 @@ func (h schedulerInterface) GetLoad() *wire.HostLoad {
 		BusyCount: uint32(counts.Running), RestoringCount: uint32(counts.Restoring + h.versions.CountStarting()), FreeMemoryBytes: uint64(h.getFreeMemory()),
 		CoreCount: uint32(runtime.NumCPU()), CpuLoad: float32(cpuLoad), ResidencyBytes: uint64(h.residencyBytes.Load()),
 		CacheBytes: uint64(cache.GetCapacityBytes()), PlanBytes: uint64(h.versions.GetPlanCapacity()),
-		PeerBytes: h.swarm.GetPeerBytes(), EvictedOwnedBytes: cache.GetEvictedOwnedBytes(),
+		PeerBytes: h.swarm.GetPeerBytes(), EvictedOwnedBytes: cache.GetEvictedOwnedBytes(), SettledCopiesDigest: h.versions.GetSettledCopiesDigest(),
 	}
 	load.CpuQueueLength, load.CpuQueueLimit = h.measureCPUQueue(cpuLoad, counts)
 	if err := h.getFault(); err != nil {

@@ -427,6 +427,8 @@ type HostLoad struct {
 	CpuLoad float32 `protobuf:"fixed32,11,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"`
 	// The part of cache_bytes that the plan may take.
 	PlanBytes uint64 `protobuf:"varint,12,opt,name=plan_bytes,json=planBytes,proto3" json:"plan_bytes,omitempty"`
+	// The XOR of the keys, as in VersionReport, of the plan's awaited versions that the host has stored or has no room for.
+	SettledCopiesDigest uint64 `protobuf:"fixed64,40,opt,name=settled_copies_digest,json=settledCopiesDigest,proto3" json:"settled_copies_digest,omitempty"`
 	// Memory for further runs, including that of idle sandboxes.
 	FreeMemoryBytes uint64 `protobuf:"varint,30,opt,name=free_memory_bytes,json=freeMemoryBytes,proto3" json:"free_memory_bytes,omitempty"`
 	// The runs that compete for a CPU, and the number at which the host should get no more.
@@ -539,6 +541,13 @@ func (x *HostLoad) GetCpuLoad() float32 {
 func (x *HostLoad) GetPlanBytes() uint64 {
 	if x != nil {
 		return x.PlanBytes
+	}
+	return 0
+}
+
+func (x *HostLoad) GetSettledCopiesDigest() uint64 {
+	if x != nil {
+		return x.SettledCopiesDigest
 	}
 	return 0
 }
@@ -783,8 +792,10 @@ type PlanEntry struct {
 	Priority float32 `protobuf:"fixed32,3,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Set for a home copy: the host that has the other one.
 	OtherHomeAddress string `protobuf:"bytes,4,opt,name=other_home_address,json=otherHomeAddress,proto3" json:"other_home_address,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A home copy that replaces a lost one. The cluster is not fully replicated without it, so it yields to no other work.
+	IsAwaited     bool `protobuf:"varint,5,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanEntry) Reset() {
@@ -843,6 +854,13 @@ func (x *PlanEntry) GetOtherHomeAddress() string {
 		return x.OtherHomeAddress
 	}
 	return ""
+}
+
+func (x *PlanEntry) GetIsAwaited() bool {
+	if x != nil {
+		return x.IsAwaited
+	}
+	return false
 }
 
 // PlanUpdate changes which versions a host holds ahead of their invocations. Entries apply in order.
@@ -1077,7 +1095,7 @@ const file_placement_proto_rawDesc = "" +
 	"\ademands\x18\x03 \x03(\v2#.burst.v1.DemandReport.DemandsEntryR\ademands\x1a:\n" +
 	"\fDemandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"\xfb\x03\n" +
+	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"\xaf\x04\n" +
 	"\bHostLoad\x12\x1d\n" +
 	"\n" +
 	"busy_count\x18\x01 \x01(\rR\tbusyCount\x12'\n" +
@@ -1095,7 +1113,8 @@ const file_placement_proto_rawDesc = "" +
 	" \x01(\tR\x05fault\x12\x19\n" +
 	"\bcpu_load\x18\v \x01(\x02R\acpuLoad\x12\x1d\n" +
 	"\n" +
-	"plan_bytes\x18\f \x01(\x04R\tplanBytes\x12*\n" +
+	"plan_bytes\x18\f \x01(\x04R\tplanBytes\x122\n" +
+	"\x15settled_copies_digest\x18( \x01(\x06R\x13settledCopiesDigest\x12*\n" +
 	"\x11free_memory_bytes\x18\x1e \x01(\x04R\x0ffreeMemoryBytes\x12(\n" +
 	"\x10cpu_queue_length\x18\x1f \x01(\rR\x0ecpuQueueLength\x12&\n" +
 	"\x0fcpu_queue_limit\x18  \x01(\rR\rcpuQueueLimit\"\xdf\x01\n" +
@@ -1120,12 +1139,14 @@ const file_placement_proto_rawDesc = "" +
 	"\x0fstored_permille\x18\x06 \x01(\rR\x0estoredPermille\x12-\n" +
 	"\x12installed_permille\x18\a \x01(\rR\x11installedPermille\x12'\n" +
 	"\x0fprewarmed_count\x18\x14 \x01(\rR\x0eprewarmedCount\x12$\n" +
-	"\x0emakes_no_calls\x18\x15 \x01(\bR\fmakesNoCalls\"\xad\x01\n" +
+	"\x0emakes_no_calls\x18\x15 \x01(\bR\fmakesNoCalls\"\xcc\x01\n" +
 	"\tPlanEntry\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12)\n" +
 	"\x05level\x18\x02 \x01(\x0e2\x13.burst.v1.PlanLevelR\x05level\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x02R\bpriority\x12,\n" +
-	"\x12other_home_address\x18\x04 \x01(\tR\x10otherHomeAddress\"\x80\x01\n" +
+	"\x12other_home_address\x18\x04 \x01(\tR\x10otherHomeAddress\x12\x1d\n" +
+	"\n" +
+	"is_awaited\x18\x05 \x01(\bR\tisAwaited\"\x80\x01\n" +
 	"\n" +
 	"PlanUpdate\x12\x19\n" +
 	"\bis_reset\x18\x01 \x01(\bR\aisReset\x12-\n" +

@@ -1352,9 +1352,11 @@ type HostStatus struct {
 	IsEvictingOwnedChunks bool   `protobuf:"varint,12,opt,name=is_evicting_owned_chunks,json=isEvictingOwnedChunks,proto3" json:"is_evicting_owned_chunks,omitempty"`
 	CacheBytes            uint64 `protobuf:"varint,13,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
 	// As in HostLoad.
-	Fault         string `protobuf:"bytes,14,opt,name=fault,proto3" json:"fault,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fault string `protobuf:"bytes,14,opt,name=fault,proto3" json:"fault,omitempty"`
+	// The host has not confirmed every copy that is awaited, as in PlanEntry.
+	LacksAwaitedCopies bool `protobuf:"varint,15,opt,name=lacks_awaited_copies,json=lacksAwaitedCopies,proto3" json:"lacks_awaited_copies,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HostStatus) Reset() {
@@ -1483,6 +1485,13 @@ func (x *HostStatus) GetFault() string {
 		return x.Fault
 	}
 	return ""
+}
+
+func (x *HostStatus) GetLacksAwaitedCopies() bool {
+	if x != nil {
+		return x.LacksAwaitedCopies
+	}
+	return false
 }
 
 type FleetStatus struct {
@@ -1637,7 +1646,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0ePreseedRequest\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\"0\n" +
 	"\x12FleetStatusRequest\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\xdc\x03\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\x8e\x04\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1659,7 +1668,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x18is_evicting_owned_chunks\x18\f \x01(\bR\x15isEvictingOwnedChunks\x12\x1f\n" +
 	"\vcache_bytes\x18\r \x01(\x04R\n" +
 	"cacheBytes\x12\x14\n" +
-	"\x05fault\x18\x0e \x01(\tR\x05fault\"9\n" +
+	"\x05fault\x18\x0e \x01(\tR\x05fault\x120\n" +
+	"\x14lacks_awaited_copies\x18\x0f \x01(\bR\x12lacksAwaitedCopies\"9\n" +
 	"\vFleetStatus\x12*\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x14.burst.v1.HostStatusR\x05hosts*L\n" +
 	"\bPriority\x12\x14\n" +

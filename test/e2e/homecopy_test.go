@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -30,7 +29,5 @@ func TestFullyReplicatedWaitsForTheCopiesOfAWipedHost(t *testing.T) {
 		}
 		return nil // Files of a running host may vanish.
 	}))
-	knownfailure.ExpectIntermittent(t, "fully replicated ignores the hosts' copies", func(t require.TestingT) {
-		require.GreaterOrEqual(t, cachedBytes, int64(version.StoredBytes))
-	})
+	require.GreaterOrEqual(t, cachedBytes, int64(version.StoredBytes))
 }

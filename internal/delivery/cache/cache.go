@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunklog"
 )
@@ -202,6 +203,18 @@ func (c *Cache) enqueue(queued queuedChunk) {
 // WaitForRoom returns when the write queue is short, or at once while the disk fails.
 func (c *Cache) WaitForRoom(ctx context.Context) error {
 	return c.queue.waitForRoom(ctx)
+}
+
+// WaitUntilWritten returns when none of hashes is in the write queue.
+func (c *Cache) WaitUntilWritten(ctx context.Context, hashes []chunk.Hash) error {
+	for _, hash := range hashes {
+		for c.queue.has(hash) {
+			if !clock.Sleep(ctx, writeDelay) {
+				return context.Cause(ctx)
+			}
+		}
+	}
+	return nil
 }
 
 // SizeBytes returns the total size of the cache's segments, which never exceeds the capacity.

@@ -38,6 +38,8 @@ type Priority int
 const (
 	// fillAhead is for a version without demand. It stays within the store-ahead budget, and waits for other fills.
 	fillAhead Priority = iota
+	// fillUrgent is for a copy that replaces a lost one. It takes the store-ahead budget, however busy the processors are.
+	fillUrgent
 	// FillSpare takes the CPU time that nothing else uses. Taking more saves some faults and slows the others by
 	// as much; see journal/fills-yield.md.
 	FillSpare
@@ -47,19 +49,21 @@ const (
 
 // fillSet holds what a node's fills share.
 type fillSet struct {
-	config                 Config
-	sparePacer, aheadPacer pacer
+	config                              Config
+	sparePacer, aheadPacer, urgentPacer pacer
 	// faultTimeNs is when another host last sent a fault.
 	faultTimeNs atomic.Int64
-	// demandedCount is the number of running fills above fillAhead.
+	// demandedCount is the number of running fills above fillUrgent.
 	demandedCount atomic.Int32
 }
 
 func newFillSet(config Config) *fillSet {
+	aheadRate := float64(cmp.Or(config.StoreAheadBitsPerSecond, DefaultStoreAheadMbit*1e6)) / 8
 	return &fillSet{
-		config:     config,
-		sparePacer: pacer{targetUtilization: spareUtilization, maxRate: math.MaxFloat64},
-		aheadPacer: pacer{targetUtilization: aheadUtilization, maxRate: float64(cmp.Or(config.StoreAheadBitsPerSecond, DefaultStoreAheadMbit*1e6)) / 8},
+		config:      config,
+		sparePacer:  pacer{targetUtilization: spareUtilization, maxRate: math.MaxFloat64},
+		aheadPacer:  pacer{targetUtilization: aheadUtilization, maxRate: aheadRate},
+		urgentPacer: pacer{targetUtilization: aheadUtilization, minRate: aheadRate, maxRate: aheadRate},
 	}
 }
 
@@ -75,10 +79,14 @@ func (s *fillSet) measureUtilization() float64 {
 }
 
 func (s *fillSet) getPacer(priority Priority) *pacer {
-	if priority == fillAhead {
+	switch priority {
+	case fillAhead:
 		return &s.aheadPacer
+	case fillUrgent:
+		return &s.urgentPacer
+	default:
+		return &s.sparePacer
 	}
-	return &s.sparePacer
 }
 
 // waitForTurn returns when a fill may request a batch, or ctx has ended.
@@ -103,7 +111,7 @@ func (n *Node) Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash
 // fillFrom first asks the host at holderAddress, if that is set, for its own copies.
 func (n *Node) fillFrom(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, priority Priority, holderAddress string) error {
 	hashes = slices.DeleteFunc(slices.Clone(hashes), n.cache.Has)
-	if priority != fillAhead {
+	if priority > fillUrgent {
 		n.fills.demandedCount.Add(1)
 		defer n.fills.demandedCount.Add(-1)
 	}
@@ -150,15 +158,27 @@ func (n *Node) fillFrom(ctx context.Context, version chunk.Hash, hashes []chunk.
 // store-ahead budget. It stops with cache.ErrFull. holderAddress, if set, is a host that probably has them, and that a
 // search from another cell would not find.
 func (n *Node) StoreAhead(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, holderAddress string) error {
+	return n.storeVersion(ctx, version, hashes, fillAhead, holderAddress)
+}
+
+// StoreUrgently is StoreAhead at the whole budget, whatever else the host does. It returns when the chunks are on the disk.
+func (n *Node) StoreUrgently(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, holderAddress string) error {
+	if err := n.storeVersion(ctx, version, hashes, fillUrgent, holderAddress); err != nil {
+		return err
+	}
+	return n.cache.WaitUntilWritten(ctx, hashes)
+}
+
+func (n *Node) storeVersion(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, priority Priority, holderAddress string) error {
 	// A round is not pinned until it has arrived, so it must fit beside the pinned chunks.
 	unpinnedBytes := n.cache.GetCapacityBytes() - n.cache.GetPinCapacityBytes()
 	for round := range slices.Chunk(hashes, int(min(unpinnedBytes/chunk.Size+1, fillRoundCount))) {
 		// Listing and pinning a chunk costs about as much as receiving its hash.
-		n.fills.aheadPacer.charge(len(round) * chunk.HashSize)
-		n.fills.waitForTurn(ctx, fillAhead)
+		n.fills.getPacer(priority).charge(len(round) * chunk.HashSize)
+		n.fills.waitForTurn(ctx, priority)
 		missing, err := n.cache.Pin(round)
 		if err == nil {
-			err = n.fillFrom(ctx, version, missing, fillAhead, holderAddress)
+			err = n.fillFrom(ctx, version, missing, priority, holderAddress)
 		}
 		if err == nil {
 			missing, err = n.cache.Pin(missing)

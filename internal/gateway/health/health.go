@@ -31,6 +31,8 @@ type Observation struct {
 	OriginFindings []string
 	// OverflowingCells is the result of ListOverflowingCells.
 	OverflowingCells []string
+	// HostsWithoutCopies names the hosts that have yet to store the home copies which replace lost ones.
+	HostsWithoutCopies []string
 	// DuplicateNodes describes the processes that wait for the name of another live one.
 	DuplicateNodes []string
 	// These count the decisions of all gateways in the last minute.
@@ -136,9 +138,11 @@ func (a *assessment) checkCapacity() {
 // hasUnreportedHosts reports whether hosts may be taking work although no scheduler has reported them, because theirs did not answer.
 func (a *assessment) hasUnreportedHosts() bool {
 	isSilentScheduler := func(node api.Node) bool { return node.Down && slices.Contains(node.Roles, api.RoleScheduler) }
-	return slices.ContainsFunc(a.Nodes, isSilentScheduler) && slices.ContainsFunc(a.Nodes, func(node api.Node) bool {
-		return slices.Contains(node.Roles, api.RoleHost) && !node.HasSession && !node.Down && !node.Draining
-	})
+	return slices.ContainsFunc(a.Nodes, isSilentScheduler) && slices.ContainsFunc(a.Nodes, isUnreportedHost)
+}
+
+func isUnreportedHost(node api.Node) bool {
+	return slices.Contains(node.Roles, api.RoleHost) && !node.HasSession && !node.Down && !node.Draining
 }
 
 func (a *assessment) checkDecisions() {
@@ -218,6 +222,10 @@ func (a *assessment) checkRedundancy() {
 		cause = "not every chunk has three replicas"
 	case slices.ContainsFunc(a.Nodes, func(node api.Node) bool { return node.Down }):
 		cause = "a node that does not answer is still a member"
+	case len(a.HostsWithoutCopies) > 0:
+		cause = "hosts are still storing their copies of the current versions: " + joinNames(slices.Sorted(slices.Values(a.HostsWithoutCopies)))
+	case slices.ContainsFunc(a.Nodes, isUnreportedHost):
+		cause = "no scheduler has reported the copies of every host"
 	}
 	if a.FullyReplicated = cause == ""; !a.FullyReplicated {
 		a.addFinding(api.StateDegraded, "the cluster cannot lose another node: %s", cause)

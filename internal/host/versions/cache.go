@@ -49,6 +49,7 @@ type Delivery interface {
 	Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, access chunk.Access, deliver func(index int, stored []byte)) error
 	Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, priority swarm.Priority) error
 	StoreAhead(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, holderAddress string) error
+	StoreUrgently(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, holderAddress string) error
 }
 
 // Disk is the cache that Delivery fills. *cache.Cache implements it.
@@ -79,6 +80,8 @@ type Config struct {
 	FetchSample func(ctx context.Context, address string, version chunk.Hash) ([]manifest.Page, error)
 	// OnChange is called, with no lock held, when a version's State or Residency changes.
 	OnChange func(manifest chunk.Hash)
+	// OnSettledCopiesChange is called, with no lock held, when the result of GetSettledCopiesDigest changes.
+	OnSettledCopiesChange func()
 	// StageSeconds has one label, the stage.
 	StageSeconds prometheus.ObserverVec
 	Logger       *slog.Logger

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/cache"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -32,6 +34,9 @@ type PlanEntry struct {
 	Priority float32
 	// OtherHomeAddress, if set, is a host that is to have the whole version too.
 	OtherHomeAddress string
+	// IsAwaited marks a home copy that replaces a lost one. Until it is stored, neither a pause nor a busy processor
+	// delays it, or the versions that come before it.
+	IsAwaited bool
 }
 
 // plan is the set of versions that the host is to hold, and the state of the goroutine that stores them.
@@ -43,6 +48,8 @@ type PlanEntry struct {
 // Invariant: in a generation that is not stale, no version that is due and unpinned outranks a pinned one in a full cache.
 type plan struct {
 	changed chan struct{}
+	// settledDigest is the result of GetSettledCopiesDigest.
+	settledDigest atomic.Uint64
 
 	// mutex is taken after Cache.mutex.
 	mutex sync.Mutex
@@ -58,6 +65,8 @@ type plan struct {
 type planItem struct {
 	PlanEntry
 	isPinned bool
+	// isSettled means that the version was stored, or that the cache had no room for it. It outlasts a generation.
+	isSettled bool
 	// stopStoring is nil until the version has been pinned in part.
 	stopStoring           context.CancelFunc
 	storeRetry, openRetry backoff
@@ -66,6 +75,7 @@ type planItem struct {
 // UpdatePlan adds or replaces entries, and removes those of LevelNone. With isReset it removes all others. It does not block.
 func (c *Cache) UpdatePlan(isReset bool, entries []PlanEntry) {
 	c.plan.update(isReset, entries)
+	c.updateSettledDigest()
 	c.openResidentVersions(time.Now())
 }
 
@@ -74,10 +84,44 @@ func (c *Cache) PauseStoring(duration time.Duration) {
 	c.plan.mutex.Lock()
 	defer c.plan.mutex.Unlock()
 	c.plan.pausedUntil = time.Now().Add(duration)
-	for _, item := range c.plan.items {
-		if item.stopStoring != nil {
+	c.plan.stopStoringLocked(c.plan.getUrgentPriorityLocked())
+}
+
+// stopStoringLocked interrupts the storing of a version whose priority is below keptPriority.
+func (p *plan) stopStoringLocked(keptPriority float32) {
+	for _, item := range p.items {
+		if item.stopStoring != nil && item.Priority < keptPriority {
 			item.stopStoring()
 		}
+	}
+}
+
+// getUrgentPriorityLocked returns the least priority of an awaited version that is not settled, or math.MaxFloat32.
+func (p *plan) getUrgentPriorityLocked() float32 {
+	var priority float32 = math.MaxFloat32
+	for _, item := range p.items {
+		if item.IsAwaited && !item.isSettled {
+			priority = min(priority, item.Priority)
+		}
+	}
+	return priority
+}
+
+// GetSettledCopiesDigest returns wire.HostLoad's SettledCopiesDigest.
+func (c *Cache) GetSettledCopiesDigest() uint64 { return c.plan.settledDigest.Load() }
+
+func (c *Cache) updateSettledDigest() {
+	var digest uint64
+	c.plan.mutex.Lock()
+	for hash, item := range c.plan.items {
+		if item.IsAwaited && (item.isSettled || c.config.DisableFill) {
+			digest ^= placement.KeyOf(hash[:])
+		}
+	}
+	hasChanged := c.plan.settledDigest.Swap(digest) != digest
+	c.plan.mutex.Unlock()
+	if hasChanged {
+		c.config.OnSettledCopiesChange()
 	}
 }
 
@@ -88,6 +132,7 @@ func (p *plan) update(isReset bool, entries []PlanEntry) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	defer sendSignal(p.changed)
+	defer p.preemptStoringLocked(p.getUrgentPriorityLocked())
 	isListed := make(map[chunk.Hash]bool, len(entries))
 	for _, updated := range entries {
 		hash := chunk.Hash(updated.Version.Manifest)
@@ -109,6 +154,13 @@ func (p *plan) update(isReset bool, entries []PlanEntry) {
 	}
 }
 
+// preemptStoringLocked interrupts storing that began at the background rate, if more versions have become urgent.
+func (p *plan) preemptStoringLocked(previousUrgentPriority float32) {
+	if p.getUrgentPriorityLocked() < previousUrgentPriority {
+		p.stopStoringLocked(previousUrgentPriority)
+	}
+}
+
 func (p *plan) removeLocked(hash chunk.Hash) {
 	if item := p.items[hash]; item != nil && item.stopStoring != nil {
 		item.stopStoring()
@@ -122,7 +174,8 @@ func (p *plan) markIncomplete(hash chunk.Hash) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if item := p.items[hash]; item != nil && item.isPinned {
-		item.isPinned, p.isStale = false, true
+		defer p.preemptStoringLocked(p.getUrgentPriorityLocked())
+		item.isPinned, item.isSettled, p.isStale = false, false, true
 		item.storeRetry.postpone(time.Now())
 	}
 }
@@ -172,17 +225,19 @@ func (c *Cache) storePlannedVersions(ctx context.Context) {
 func (c *Cache) storeNextVersion(ctx context.Context) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	item, planned, shouldRelease := c.plan.selectNext(c.config.Disk, cancel)
+	item, planned, isUrgent, shouldRelease := c.plan.selectNext(c.config.Disk, cancel)
+	c.updateSettledDigest()
 	if shouldRelease {
 		c.config.Disk.ReleaseUnpinned()
 	}
 	if item == nil {
 		return shouldRelease
 	}
-	err := c.storeVersion(ctx, planned.Version, planned.OtherHomeAddress)
+	err := c.storeVersion(ctx, planned, isUrgent)
 	c.plan.mutex.Lock()
 	defer c.plan.mutex.Unlock()
 	item.isPinned, c.plan.isFull = err == nil, errors.Is(err, cache.ErrFull)
+	item.isSettled = item.isSettled || item.isPinned
 	if err != nil && !c.plan.isFull && ctx.Err() == nil {
 		c.config.Logger.Warn("version not stored ahead", "version", chunk.Hash(planned.Version.Manifest), "error", err)
 		item.storeRetry.postpone(time.Now())
@@ -191,13 +246,14 @@ func (c *Cache) storeNextVersion(ctx context.Context) bool {
 }
 
 // selectNext returns the item to store, if any, and begins a generation if that needs one. stop ends the storing.
-func (p *plan) selectNext(disk Disk, stop context.CancelFunc) (next *planItem, planned PlanEntry, shouldRelease bool) {
+func (p *plan) selectNext(disk Disk, stop context.CancelFunc) (next *planItem, planned PlanEntry, isUrgent, shouldRelease bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if time.Now().Before(p.pausedUntil) {
-		return nil, PlanEntry{}, false
-	}
 	next, leastPinnedPriority := p.findBestLocked()
+	urgentPriority := p.getUrgentPriorityLocked()
+	if time.Now().Before(p.pausedUntil) && (next == nil || next.Priority < urgentPriority) {
+		return nil, PlanEntry{}, false, false
+	}
 	isOutranked := p.isFull && next != nil && next.Priority > leastPinnedPriority
 	if !p.hasUnreleased && (isOutranked || p.isStale && (p.isFull || disk.SizeBytes() > disk.GetPinCapacityBytes())) {
 		disk.UnpinAll()
@@ -208,11 +264,16 @@ func (p *plan) selectNext(disk Disk, stop context.CancelFunc) (next *planItem, p
 		next, _ = p.findBestLocked()
 	}
 	if next == nil || p.isFull {
+		if p.isFull && !p.hasUnreleased {
+			for _, item := range p.items {
+				item.isSettled = item.isSettled || item.IsAwaited
+			}
+		}
 		shouldRelease, p.hasUnreleased = p.hasUnreleased, false
-		return nil, PlanEntry{}, shouldRelease
+		return nil, PlanEntry{}, false, shouldRelease
 	}
 	next.stopStoring = stop
-	return next, next.PlanEntry, false
+	return next, next.PlanEntry, next.Priority >= urgentPriority, false
 }
 
 // findBestLocked returns the unpinned item of the highest priority that is due.
@@ -229,13 +290,17 @@ func (p *plan) findBestLocked() (best *planItem, leastPinnedPriority float32) {
 	return best, leastPinnedPriority
 }
 
-func (c *Cache) storeVersion(ctx context.Context, version *wire.Version, holderAddress string) error {
-	hash := chunk.Hash(version.Manifest)
-	hashes, err := manifest.ListChunks(ctx, c.config.Delivery.Source(hash), version)
+func (c *Cache) storeVersion(ctx context.Context, planned PlanEntry, isUrgent bool) error {
+	hash := chunk.Hash(planned.Version.Manifest)
+	hashes, err := manifest.ListChunks(ctx, c.config.Delivery.Source(hash), planned.Version)
 	if err != nil {
 		return err
 	}
-	err = c.config.Delivery.StoreAhead(ctx, hash, hashes, holderAddress)
+	store := c.config.Delivery.StoreAhead
+	if isUrgent {
+		store = c.config.Delivery.StoreUrgently
+	}
+	err = store(ctx, hash, hashes, planned.OtherHomeAddress)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

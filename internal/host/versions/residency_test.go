@@ -96,6 +96,10 @@ func (*fakeDelivery) StoreAhead(ctx context.Context, _ chunk.Hash, _ []chunk.Has
 	return ctx.Err()
 }
 
+func (d *fakeDelivery) StoreUrgently(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, holderAddress string) error {
+	return d.StoreAhead(ctx, version, hashes, holderAddress)
+}
+
 func (*fakeDelivery) SizeBytes() int64 { return 0 }
 
 func (d *fakeDelivery) GetPinCapacityBytes() int64 { return d.pinCapacityBytes.Load() }

@@ -387,10 +387,13 @@ func (c *Cell) ListWarmth() map[VersionKey]wire.Warmth {
 
 // DescribeHosts returns the status of the hosts of the active cells. The fields about a version refer to manifest.
 func (p *Planner) DescribeHosts(manifest []byte, now time.Time) (statuses []*wire.HostStatus) {
+	awaitedDigests := p.computeAwaitedDigests()
 	for _, c := range p.cells {
 		for _, h := range c.hosts {
 			if c.isActive {
-				statuses = append(statuses, h.describe(c.versions[KeyOf(manifest)].getHolding(h), now))
+				status := h.describe(c.versions[KeyOf(manifest)].getHolding(h), now)
+				status.LacksAwaitedCopies = !p.hasFunctions || awaitedDigests[h] != 0 && awaitedDigests[h] != h.Load.GetSettledCopiesDigest()
+				statuses = append(statuses, status)
 			}
 		}
 	}

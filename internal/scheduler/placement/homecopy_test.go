@@ -21,3 +21,36 @@ func TestHomeHostsAreToldOfEachOther(t *testing.T) {
 		f.advance(0)
 	}
 }
+
+func TestOnlyCopiesThatReplaceLostOnesAreAwaited(t *testing.T) {
+	f := newFixture(1, 4, 15)
+	versions := f.deploy(8)
+	countLackingHosts := func() (count int) {
+		for _, status := range f.DescribeHosts(nil, f.now) {
+			count += countIf(status.LacksAwaitedCopies)
+		}
+		return count
+	}
+	require.Zero(t, countLackingHosts())
+
+	for index, wiped := range f.hosts {
+		isHome := slices.ContainsFunc(f.deployed, func(deployed *function) bool { return slices.Contains(deployed.homeHosts[:], wiped.Host) })
+		wiped.Remove()
+		f.hosts[index] = f.addHost("cell-0", wiped.Member.Name, 15)
+		require.Equal(t, isHome, countLackingHosts() > 0, "before the hosts have their plans")
+		f.advance(0)
+		require.Equal(t, isHome, countLackingHosts() > 0)
+		for _, h := range f.hosts {
+			h.hostLoad.SettledCopiesDigest = 0
+			for key, entry := range h.plan {
+				h.hostLoad.SettledCopiesDigest ^= key * uint64(countIf(entry.IsAwaited))
+			}
+		}
+		require.Zero(t, countLackingHosts())
+	}
+
+	for _, version := range versions {
+		f.publish(newVersion(version.Function, 1), nil)
+	}
+	require.Zero(t, countLackingHosts())
+}

@@ -80,6 +80,9 @@ type function struct {
 	// homeHosts keep a copy whatever else needs the space. They are nil unless this planner is active for homeCell.
 	homeCell  string
 	homeHosts [homeCopyCount]*Host
+	// awaitsHomeCopies is set if homeHosts have changed since the version's deploy, which a host's new session also does.
+	// A deploy alone loses no copy, and leaves the cluster fully replicated.
+	awaitsHomeCopies bool
 }
 
 // CellSize describes one cell of the fleet.
@@ -157,6 +160,9 @@ func (p *Planner) updateFunction(f *function, state *wire.FunctionState) {
 		}
 		p.byKey[KeyOf(f.version.Manifest)] = f
 		p.assignHomeCell(f)
+		if p.hasFunctions && KeyOf(previous.GetManifest()) != KeyOf(f.version.Manifest) {
+			f.awaitsHomeCopies = false
+		}
 	}
 	for _, c := range p.cells {
 		if v := c.versions[KeyOf(f.version.GetManifest())]; v != nil && f.version != nil {

@@ -113,8 +113,31 @@ func (f *function) setHomeHosts(hosts [homeCopyCount]*Host) {
 		for _, h := range slices.Concat(hosts[:], f.homeHosts[:]) {
 			h.markStale()
 		}
-		f.homeHosts = hosts
+		f.homeHosts, f.awaitsHomeCopies = hosts, f.version != nil && f.hasHomeCopies()
 	}
+}
+
+// isCopyAwaited reports whether h is to replace a lost home copy of f's current version.
+func (h *Host) isCopyAwaited(f *function) bool {
+	return f.awaitsHomeCopies && slices.Contains(f.homeHosts[:], h) && h.getStoragePriority(f) >= 1
+}
+
+// computeAwaitedDigests returns the HostLoad.SettledCopiesDigest that each host reports once it has its awaited copies.
+func (p *Planner) computeAwaitedDigests() map[*Host]uint64 {
+	for _, c := range p.cells {
+		if c.isActive {
+			c.planHomes()
+		}
+	}
+	digests := map[*Host]uint64{}
+	for _, f := range p.deployed {
+		for _, h := range f.homeHosts {
+			if h != nil && h.isCopyAwaited(f) {
+				digests[h] ^= KeyOf(f.version.Manifest)
+			}
+		}
+	}
+	return digests
 }
 
 // hasHomeCopies is false for a version with NoPreseed that has not run.
@@ -242,11 +265,12 @@ func (h *Host) sendPlanEntry(f *function, descriptor *wire.Version) {
 			otherHomeAddress = other.Member.Address
 		}
 	}
-	if sent := h.planned[key]; sent.GetLevel() != level || sent.GetPriority() != priority || sent.GetOtherHomeAddress() != otherHomeAddress {
+	isAwaited := isCurrent && level != wire.PlanLevel_PLAN_LEVEL_NONE && h.isCopyAwaited(f)
+	if sent := h.planned[key]; sent.GetIsAwaited() != isAwaited || sent.GetLevel() != level || sent.GetPriority() != priority || sent.GetOtherHomeAddress() != otherHomeAddress {
 		if h.planned == nil {
 			h.planned = make(map[VersionKey]*wire.PlanEntry)
 		}
-		entry := &wire.PlanEntry{Version: descriptor, Level: level, Priority: priority, OtherHomeAddress: otherHomeAddress}
+		entry := &wire.PlanEntry{Version: descriptor, Level: level, Priority: priority, OtherHomeAddress: otherHomeAddress, IsAwaited: isAwaited}
 		if h.planned[key] = entry; level == wire.PlanLevel_PLAN_LEVEL_NONE {
 			delete(h.planned, key)
 		}
