@@ -22,6 +22,8 @@ const (
 	HeaderStartLatencyMs    = "Burst-Start-Latency-Ms"
 	HeaderHostClockOffsetNs = "Burst-Host-Clock-Offset-Ns"
 	HeaderRetryAfterMs      = "Retry-After-Ms"
+	// HeaderReadTime is CLOCK:NANOSECONDS, the time on a gateway process's monotonic clock at which it read a submit's last byte.
+	HeaderReadTime = "Burst-Read-Time"
 	// HeaderTimeNs is the cluster time, on /healthz.
 	HeaderTimeNs = "Burst-Time-Ns"
 )

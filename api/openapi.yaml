@@ -398,6 +398,7 @@ components:
     InvocationID: {schema: {$ref: "#/components/schemas/InvocationID"}}
     Version: {schema: {$ref: "#/components/schemas/VersionID"}}
     AcceptLatency: {description: Milliseconds from the last byte of a submit to the decision., schema: {type: number}}
+    ReadTime: {description: "CLOCK:NANOSECONDS, when the gateway read the last byte of a submit. Only times with the same CLOCK can be compared.", schema: {type: string}}
   responses:
     Result:
       description: The saved result.
@@ -405,6 +406,7 @@ components:
         Burst-Invocation-Id: {$ref: "#/components/headers/InvocationID"}
         Burst-Version: {$ref: "#/components/headers/Version"}
         Burst-Accept-Latency-Ms: {$ref: "#/components/headers/AcceptLatency"}
+        Burst-Read-Time: {$ref: "#/components/headers/ReadTime"}
         Burst-Function-Error: {description: "The error type, if the handler raised, crashed or timed out.", schema: {type: string}}
         Burst-Host: {schema: {type: string}}
         Burst-Attempt: {schema: {type: integer, minimum: 1}}
@@ -420,6 +422,7 @@ components:
         Burst-Invocation-Id: {$ref: "#/components/headers/InvocationID"}
         Burst-Version: {$ref: "#/components/headers/Version"}
         Burst-Accept-Latency-Ms: {$ref: "#/components/headers/AcceptLatency"}
+        Burst-Read-Time: {$ref: "#/components/headers/ReadTime"}
       content:
         application/json:
           schema:
@@ -434,6 +437,7 @@ components:
         Retry-After-Ms: {schema: {type: integer}}
         Burst-Invocation-Id: {$ref: "#/components/headers/InvocationID"}
         Burst-Accept-Latency-Ms: {$ref: "#/components/headers/AcceptLatency"}
+        Burst-Read-Time: {$ref: "#/components/headers/ReadTime"}
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Problem:

@@ -40,6 +40,7 @@ func (g *Gateway) decideRequest(w http.ResponseWriter, r *http.Request, request 
 		return nil, invoker.DescribeUnconfirmed(w, request.ID, err)
 	}
 	defer request.Event.Release()
+	request.Event.SetReadTime(w.Header())
 	outcome, err := g.invoker.Submit(r.Context(), request)
 	if err != nil {
 		return nil, invoker.DescribeUnconfirmed(w, request.ID, err)

@@ -56,13 +56,15 @@ type Response struct {
 	Gateway string
 	// GatewayDecision is the gateway's Burst-Accept-Latency-Ms.
 	GatewayDecision time.Duration
-	// Decision equals GatewayDecision, except for a 503, where it is the time from the request's last
-	// byte to the response. That includes the network, and any delay before the gateway's timer starts.
+	// Decision is GatewayDecision plus the time for which the request waited to be read. For a 503, and for an immediate
+	// response without Burst-Read-Time, it is Elapsed, which includes the network and any delay in this process.
 	Decision time.Duration
 	// Elapsed is the time from the request's last byte to the response.
 	Elapsed         time.Duration
 	StartLatency    time.Duration
 	HostClockOffset time.Duration
+
+	readTimeHeader string
 }
 
 // IsAccepted reports whether the response confirms that the invocation is durable.
@@ -85,6 +87,7 @@ type Pool struct {
 	authorization string
 	// Consecutive connections lead to different gateways.
 	connections []connection
+	readClocks  readClocks
 }
 
 // Open connects to the gateways with enough connections for concurrentRequestCount requests.
@@ -92,7 +95,7 @@ func Open(ctx context.Context, gateways []string, token string, concurrentReques
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	pool := &Pool{authorization: "Bearer " + token}
+	pool := &Pool{authorization: "Bearer " + token, readClocks: readClocks{byID: map[string]*readClock{}}}
 	for len(pool.connections) < max(minConnectionCount, concurrentRequestCount/streamsPerConnection+1) {
 		for _, gateway := range gateways {
 			transport := &http.Transport{Protocols: &protocols, DisableCompression: true}
@@ -179,6 +182,7 @@ func (p *Pool) send(ctx context.Context, route int, method, pathSuffix string, r
 		WroteHeaders: func() { sentAt.Store(new(time.Now())) },
 		WroteRequest: func(httptrace.WroteRequestInfo) { lastByteAt.Store(new(time.Now())) },
 	})
+	startTime := time.Now()
 	response, err := p.exchange(ctx, connection, method, url, request)
 	if err != nil {
 		response = Response{Body: []byte(err.Error())}
@@ -187,10 +191,15 @@ func (p *Pool) send(ctx context.Context, route int, method, pathSuffix string, r
 		response.SentAt = *at
 	}
 	response.Gateway, response.Decision = connection.gateway, response.GatewayDecision
-	if at := lastByteAt.Load(); at != nil {
-		response.Elapsed = time.Since(*at)
+	at := lastByteAt.Load()
+	if at == nil {
+		return response
 	}
-	isTimedHere := response.Status == http.StatusServiceUnavailable || response.IsRefused() && response.Decision == 0
+	response.Elapsed = time.Since(*at)
+	wait, isMeasured := p.readClocks.measureWait(response.readTimeHeader, startTime, *at)
+	response.Decision = max(response.Decision, min(response.Decision+wait, response.Elapsed))
+	isImmediate := response.IsRefused() || response.IsAccepted() && request.Wait == 0
+	isTimedHere := response.Status == http.StatusServiceUnavailable || isImmediate && !isMeasured
 	if method == http.MethodPost && isTimedHere {
 		response.Decision = max(response.Decision, response.Elapsed)
 	}
@@ -226,6 +235,7 @@ func (p *Pool) exchange(ctx context.Context, connection connection, method, url 
 		GatewayDecision: parseDuration(header.Get("Burst-Accept-Latency-Ms"), time.Millisecond),
 		StartLatency:    parseDuration(header.Get("Burst-Start-Latency-Ms"), time.Millisecond),
 		HostClockOffset: parseDuration(header.Get("Burst-Host-Clock-Offset-Ns"), time.Nanosecond),
+		readTimeHeader:  header.Get("Burst-Read-Time"),
 	}, err
 }
 

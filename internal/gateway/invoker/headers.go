@@ -2,6 +2,7 @@ package invoker
 
 import (
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -11,6 +12,14 @@ import (
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+// readClockID and readClockStart define the clock of api.HeaderReadTime.
+var readClockID, readClockStart = strconv.FormatUint(rand.Uint64(), 36), time.Now()
+
+// SetReadTime lets a client find out how long its request waited before this process read it.
+func (e *Event) SetReadTime(header http.Header) {
+	header.Set(api.HeaderReadTime, readClockID+":"+strconv.FormatInt(e.receivedAt.Sub(readClockStart).Nanoseconds(), 10))
+}
 
 // DescribeUnconfirmed sets the headers of a 503 if err calls for one, and returns err.
 func DescribeUnconfirmed(w http.ResponseWriter, id string, err error) error {
