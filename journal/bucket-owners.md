@@ -21,8 +21,18 @@ sole owner, because it looked like that cluster's upgrade, and collected the sou
 when it finds chunks without an owner that no restore has put there (`TestRestoreRecordsTheOwnerOfEarlierChunks`).
 
 The same tester gave one store another S3 server with the same bucket name, and it took a third of a deploy's chunks. Comparing endpoints would refuse
-a server with several addresses, so each store now writes an object with its name and needs to find those of a majority
+a server with several addresses, so each store then wrote an object with its name and needed to find those of a majority
 (`TestStoreWithAnotherServerIsReportedAndTakesNoUpload`).
+
+An independent tester (a model) of the operator's tools broke that with the manual's own procedure: copy the prefix, and restart the stores one at a time. A deploy before the last
+restart was acknowledged with a third of its chunks at the old location. The copy contained the stores' objects, and a running store never repeated the check.
+
+- A store now asks the others before every batch of an upload, every sweep and every pass of the audit (`origin/bucket_peers.go`). Two processes share a location if one finds an object that the other
+  has just written, which no earlier copy can contain.
+- A deploy after the copy, while most stores still have the old value, rightly goes to the old location. The stores that have moved copy such chunks from those that have not, once
+  they are the majority. That takes seconds, and stops with the last restart; the status then names what is missing, and copying the prefix again repairs it.
+
+`TestMoveOfTheOriginLosesNoUpload` was run without the fix, and failed. Cost: one call to each store for each batch, and an upload needs a majority of the stores to answer.
 
 | Rejected | Why |
 | --- | --- |

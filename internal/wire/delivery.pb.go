@@ -938,7 +938,9 @@ type OriginReplicationStatus struct {
 	// generation in which they had them.
 	SynchronizedGenerations map[string]uint64 `protobuf:"bytes,3,rep,name=synchronized_generations,json=synchronizedGenerations,proto3" json:"synchronized_generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Where this store's --origin keeps the chunks.
-	Location      string `protobuf:"bytes,4,opt,name=location,proto3" json:"location,omitempty"`
+	Location string `protobuf:"bytes,4,opt,name=location,proto3" json:"location,omitempty"`
+	// Random for each start of the store's process. Only set with a bucket.
+	ProcessId     uint64 `protobuf:"fixed64,5,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,6 +1003,66 @@ func (x *OriginReplicationStatus) GetLocation() string {
 	return ""
 }
 
+func (x *OriginReplicationStatus) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+type CheckObject struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Set only in a reply.
+	Exists        bool `protobuf:"varint,2,opt,name=exists,proto3" json:"exists,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckObject) Reset() {
+	*x = CheckObject{}
+	mi := &file_delivery_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckObject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckObject) ProtoMessage() {}
+
+func (x *CheckObject) ProtoReflect() protoreflect.Message {
+	mi := &file_delivery_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckObject.ProtoReflect.Descriptor instead.
+func (*CheckObject) Descriptor() ([]byte, []int) {
+	return file_delivery_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CheckObject) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CheckObject) GetExists() bool {
+	if x != nil {
+		return x.Exists
+	}
+	return false
+}
+
 type OriginAudit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The store has every chunk that it should have among the stores with these names.
@@ -1016,7 +1078,7 @@ type OriginAudit struct {
 
 func (x *OriginAudit) Reset() {
 	*x = OriginAudit{}
-	mi := &file_delivery_proto_msgTypes[14]
+	mi := &file_delivery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1090,7 @@ func (x *OriginAudit) String() string {
 func (*OriginAudit) ProtoMessage() {}
 
 func (x *OriginAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[14]
+	mi := &file_delivery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1103,7 @@ func (x *OriginAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginAudit.ProtoReflect.Descriptor instead.
 func (*OriginAudit) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{14}
+	return file_delivery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OriginAudit) GetIsComplete() bool {
@@ -1140,17 +1202,22 @@ const file_delivery_proto_rawDesc = "" +
 	"\x06counts\x18\x01 \x03(\v2\x13.burst.v1.ReadCountR\x06counts\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\fR\aversion\x12\x16\n" +
 	"\x06format\x18\x03 \x01(\rR\x06format\x12,\n" +
-	"\x12lists_all_versions\x18\x04 \x01(\bR\x10listsAllVersions\"\xb8\x02\n" +
+	"\x12lists_all_versions\x18\x04 \x01(\bR\x10listsAllVersions\"\xd7\x02\n" +
 	"\x17OriginReplicationStatus\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x06R\n" +
 	"generation\x12\x1a\n" +
 	"\bscrubbed\x18\x02 \x01(\bR\bscrubbed\x12y\n" +
 	"\x18synchronized_generations\x18\x03 \x03(\v2>.burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntryR\x17synchronizedGenerations\x12\x1a\n" +
-	"\blocation\x18\x04 \x01(\tR\blocation\x1aJ\n" +
+	"\blocation\x18\x04 \x01(\tR\blocation\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x05 \x01(\x06R\tprocessId\x1aJ\n" +
 	"\x1cSynchronizedGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"z\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"9\n" +
+	"\vCheckObject\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06exists\x18\x02 \x01(\bR\x06exists\"z\n" +
 	"\vOriginAudit\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\x12\x16\n" +
@@ -1163,7 +1230,7 @@ const file_delivery_proto_rawDesc = "" +
 	"\x11CHUNK_STATUS_MISS\x10\x02\x12\x19\n" +
 	"\x15CHUNK_STATUS_REDIRECT\x10\x03\x12\x17\n" +
 	"\x13CHUNK_STATUS_SEARCH\x10\x04\x12\x1c\n" +
-	"\x18CHUNK_STATUS_UNAVAILABLE\x10\x052\x9d\x04\n" +
+	"\x18CHUNK_STATUS_UNAVAILABLE\x10\x052\xde\x04\n" +
 	"\x06Origin\x12;\n" +
 	"\vDecideClaim\x12\x14.burst.v1.ChunkClaim\x1a\x16.burst.v1.ClaimVerdict\x120\n" +
 	"\x06Retain\x12\x12.burst.v1.HashList\x1a\x12.burst.v1.HashList\x121\n" +
@@ -1173,7 +1240,8 @@ const file_delivery_proto_rawDesc = "" +
 	"\vReadReplica\x12\x12.burst.v1.HashList\x1a\x14.burst.v1.ChunkBatch\x12=\n" +
 	"\x0fMergeReadCounts\x12\x14.burst.v1.ReadCounts\x1a\x14.burst.v1.ReadCounts\x12J\n" +
 	"\x14GetReplicationStatus\x12\x0f.burst.v1.Empty\x1a!.burst.v1.OriginReplicationStatus\x125\n" +
-	"\vAuditChunks\x12\x0f.burst.v1.Empty\x1a\x15.burst.v1.OriginAudit2\\\n" +
+	"\vAuditChunks\x12\x0f.burst.v1.Empty\x1a\x15.burst.v1.OriginAudit\x12?\n" +
+	"\x0fFindCheckObject\x12\x15.burst.v1.CheckObject\x1a\x15.burst.v1.CheckObject2\\\n" +
 	"\x10VersionInventory\x12H\n" +
 	"\x12ListStoredVersions\x12\x18.burst.v1.StoredVersions\x1a\x18.burst.v1.StoredVersionsB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
@@ -1190,7 +1258,7 @@ func file_delivery_proto_rawDescGZIP() []byte {
 }
 
 var file_delivery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_delivery_proto_goTypes = []any{
 	(ChunkStatus)(0),                // 0: burst.v1.ChunkStatus
 	(*StoredVersions)(nil),          // 1: burst.v1.StoredVersions
@@ -1207,13 +1275,14 @@ var file_delivery_proto_goTypes = []any{
 	(*ReadCount)(nil),               // 12: burst.v1.ReadCount
 	(*ReadCounts)(nil),              // 13: burst.v1.ReadCounts
 	(*OriginReplicationStatus)(nil), // 14: burst.v1.OriginReplicationStatus
-	(*OriginAudit)(nil),             // 15: burst.v1.OriginAudit
-	nil,                             // 16: burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
-	(*Version)(nil),                 // 17: burst.v1.Version
-	(*Empty)(nil),                   // 18: burst.v1.Empty
+	(*CheckObject)(nil),             // 15: burst.v1.CheckObject
+	(*OriginAudit)(nil),             // 16: burst.v1.OriginAudit
+	nil,                             // 17: burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
+	(*Version)(nil),                 // 18: burst.v1.Version
+	(*Empty)(nil),                   // 19: burst.v1.Empty
 }
 var file_delivery_proto_depIdxs = []int32{
-	17, // 0: burst.v1.StoredVersions.versions:type_name -> burst.v1.Version
+	18, // 0: burst.v1.StoredVersions.versions:type_name -> burst.v1.Version
 	3,  // 1: burst.v1.ChunkRequests.requests:type_name -> burst.v1.ChunkRequest
 	4,  // 2: burst.v1.ChunkRequest.report:type_name -> burst.v1.ReaderReport
 	0,  // 3: burst.v1.ChunkReply.status:type_name -> burst.v1.ChunkStatus
@@ -1221,7 +1290,7 @@ var file_delivery_proto_depIdxs = []int32{
 	4,  // 5: burst.v1.ChunkClaim.report:type_name -> burst.v1.ReaderReport
 	8,  // 6: burst.v1.ChunkClaim.revoked:type_name -> burst.v1.ClaimVerdict
 	12, // 7: burst.v1.ReadCounts.counts:type_name -> burst.v1.ReadCount
-	16, // 8: burst.v1.OriginReplicationStatus.synchronized_generations:type_name -> burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
+	17, // 8: burst.v1.OriginReplicationStatus.synchronized_generations:type_name -> burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
 	7,  // 9: burst.v1.Origin.DecideClaim:input_type -> burst.v1.ChunkClaim
 	9,  // 10: burst.v1.Origin.Retain:input_type -> burst.v1.HashList
 	11, // 11: burst.v1.Origin.Upload:input_type -> burst.v1.ChunkBatch
@@ -1229,21 +1298,23 @@ var file_delivery_proto_depIdxs = []int32{
 	11, // 13: burst.v1.Origin.WriteReplica:input_type -> burst.v1.ChunkBatch
 	9,  // 14: burst.v1.Origin.ReadReplica:input_type -> burst.v1.HashList
 	13, // 15: burst.v1.Origin.MergeReadCounts:input_type -> burst.v1.ReadCounts
-	18, // 16: burst.v1.Origin.GetReplicationStatus:input_type -> burst.v1.Empty
-	18, // 17: burst.v1.Origin.AuditChunks:input_type -> burst.v1.Empty
-	1,  // 18: burst.v1.VersionInventory.ListStoredVersions:input_type -> burst.v1.StoredVersions
-	8,  // 19: burst.v1.Origin.DecideClaim:output_type -> burst.v1.ClaimVerdict
-	9,  // 20: burst.v1.Origin.Retain:output_type -> burst.v1.HashList
-	18, // 21: burst.v1.Origin.Upload:output_type -> burst.v1.Empty
-	9,  // 22: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
-	18, // 23: burst.v1.Origin.WriteReplica:output_type -> burst.v1.Empty
-	11, // 24: burst.v1.Origin.ReadReplica:output_type -> burst.v1.ChunkBatch
-	13, // 25: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
-	14, // 26: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
-	15, // 27: burst.v1.Origin.AuditChunks:output_type -> burst.v1.OriginAudit
-	1,  // 28: burst.v1.VersionInventory.ListStoredVersions:output_type -> burst.v1.StoredVersions
-	19, // [19:29] is the sub-list for method output_type
-	9,  // [9:19] is the sub-list for method input_type
+	19, // 16: burst.v1.Origin.GetReplicationStatus:input_type -> burst.v1.Empty
+	19, // 17: burst.v1.Origin.AuditChunks:input_type -> burst.v1.Empty
+	15, // 18: burst.v1.Origin.FindCheckObject:input_type -> burst.v1.CheckObject
+	1,  // 19: burst.v1.VersionInventory.ListStoredVersions:input_type -> burst.v1.StoredVersions
+	8,  // 20: burst.v1.Origin.DecideClaim:output_type -> burst.v1.ClaimVerdict
+	9,  // 21: burst.v1.Origin.Retain:output_type -> burst.v1.HashList
+	19, // 22: burst.v1.Origin.Upload:output_type -> burst.v1.Empty
+	9,  // 23: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
+	19, // 24: burst.v1.Origin.WriteReplica:output_type -> burst.v1.Empty
+	11, // 25: burst.v1.Origin.ReadReplica:output_type -> burst.v1.ChunkBatch
+	13, // 26: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
+	14, // 27: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
+	16, // 28: burst.v1.Origin.AuditChunks:output_type -> burst.v1.OriginAudit
+	15, // 29: burst.v1.Origin.FindCheckObject:output_type -> burst.v1.CheckObject
+	1,  // 30: burst.v1.VersionInventory.ListStoredVersions:output_type -> burst.v1.StoredVersions
+	20, // [20:31] is the sub-list for method output_type
+	9,  // [9:20] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -1261,7 +1332,7 @@ func file_delivery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_delivery_proto_rawDesc), len(file_delivery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

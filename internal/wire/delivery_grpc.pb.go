@@ -28,6 +28,7 @@ const (
 	Origin_MergeReadCounts_FullMethodName      = "/burst.v1.Origin/MergeReadCounts"
 	Origin_GetReplicationStatus_FullMethodName = "/burst.v1.Origin/GetReplicationStatus"
 	Origin_AuditChunks_FullMethodName          = "/burst.v1.Origin/AuditChunks"
+	Origin_FindCheckObject_FullMethodName      = "/burst.v1.Origin/FindCheckObject"
 )
 
 // OriginClient is the client API for Origin service.
@@ -55,6 +56,8 @@ type OriginClient interface {
 	GetReplicationStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*OriginReplicationStatus, error)
 	// AuditChunks compares this store's chunks with the versions that the catalog has at the time of the call.
 	AuditChunks(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*OriginAudit, error)
+	// FindCheckObject looks for an object below checks/ of this store's bucket.
+	FindCheckObject(ctx context.Context, in *CheckObject, opts ...grpc.CallOption) (*CheckObject, error)
 }
 
 type originClient struct {
@@ -158,6 +161,16 @@ func (c *originClient) AuditChunks(ctx context.Context, in *Empty, opts ...grpc.
 	return out, nil
 }
 
+func (c *originClient) FindCheckObject(ctx context.Context, in *CheckObject, opts ...grpc.CallOption) (*CheckObject, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckObject)
+	err := c.cc.Invoke(ctx, Origin_FindCheckObject_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OriginServer is the server API for Origin service.
 // All implementations must embed UnimplementedOriginServer
 // for forward compatibility.
@@ -183,6 +196,8 @@ type OriginServer interface {
 	GetReplicationStatus(context.Context, *Empty) (*OriginReplicationStatus, error)
 	// AuditChunks compares this store's chunks with the versions that the catalog has at the time of the call.
 	AuditChunks(context.Context, *Empty) (*OriginAudit, error)
+	// FindCheckObject looks for an object below checks/ of this store's bucket.
+	FindCheckObject(context.Context, *CheckObject) (*CheckObject, error)
 	mustEmbedUnimplementedOriginServer()
 }
 
@@ -219,6 +234,9 @@ func (UnimplementedOriginServer) GetReplicationStatus(context.Context, *Empty) (
 }
 func (UnimplementedOriginServer) AuditChunks(context.Context, *Empty) (*OriginAudit, error) {
 	return nil, status.Error(codes.Unimplemented, "method AuditChunks not implemented")
+}
+func (UnimplementedOriginServer) FindCheckObject(context.Context, *CheckObject) (*CheckObject, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindCheckObject not implemented")
 }
 func (UnimplementedOriginServer) mustEmbedUnimplementedOriginServer() {}
 func (UnimplementedOriginServer) testEmbeddedByValue()                {}
@@ -392,6 +410,24 @@ func _Origin_AuditChunks_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Origin_FindCheckObject_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckObject)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OriginServer).FindCheckObject(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Origin_FindCheckObject_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OriginServer).FindCheckObject(ctx, req.(*CheckObject))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Origin_ServiceDesc is the grpc.ServiceDesc for Origin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -430,6 +466,10 @@ var Origin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AuditChunks",
 			Handler:    _Origin_AuditChunks_Handler,
+		},
+		{
+			MethodName: "FindCheckObject",
+			Handler:    _Origin_FindCheckObject_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

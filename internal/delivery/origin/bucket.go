@@ -11,6 +11,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +61,8 @@ type bucket struct {
 	// owners is nil until this cluster is known to be one of them.
 	owners     atomic.Pointer[ownerList]
 	generation atomic.Uint64
+	// peerLocations maps a store's name to its peerLocation.
+	peerLocations sync.Map
 	// isScrubbed is set after the first round of the bucketScrubber.
 	isScrubbed atomic.Bool
 	// outage is the error that makes reads fail at once. outages has an element from its start until run handles it.
@@ -143,9 +146,17 @@ func (b *bucket) canReadOtherChunk(ctx context.Context, excluded chunk.Hash) boo
 	return false
 }
 
-// Get implements chunk.Source.
+// Get implements chunk.Source. It copies a missing chunk of a live version from a store with another --origin. While stores
+// move to a copy of the prefix, those have the versions that were deployed after the copy was made.
 func (b *bucket) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
 	stored, err := b.readAnyKey(ctx, hash)
+	if errors.Is(err, chunk.ErrNotFound) {
+		if copied, copyErr := NewReplicaSource(b.config.Endpoint, foreignStores{b}).Get(ctx, hash); copyErr == nil {
+			if stored, err = copied, b.upload(ctx, []storedChunk{{hash: hash, stored: copied}}); err == nil {
+				b.damaged.Remove(hash)
+			}
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -202,7 +213,7 @@ func (b *bucket) newAbsenceFinder([]*wire.Store) absenceFinder {
 	}
 }
 
-// recoverChunks can only find that a deploy has uploaded the chunks again.
+// recoverChunks finds that a deploy has uploaded the chunks again, or that Get can copy them.
 func (b *bucket) recoverChunks(ctx context.Context, hashes []chunk.Hash) error {
 	_, err := readChunks(ctx, b, hashes)
 	return err
@@ -211,10 +222,14 @@ func (b *bucket) recoverChunks(ctx context.Context, hashes []chunk.Hash) error {
 // forEachKey calls visit with the index and the key of each of hashes. No sweep deletes such a key while the caller's intent is open.
 func (b *bucket) forEachKey(ctx context.Context, hashes []chunk.Hash, visit func(ctx context.Context, index int, key string) error) error {
 	// An importer has no cluster yet. That claims the prefix when it starts.
-	if b.config.Endpoint != nil && b.owners.Load() == nil {
-		if _, err := b.claimPrefix(ctx); err != nil {
-			return b.reportUploadError(ctx, err)
-		}
+	var err error
+	if b.owners.Load() != nil {
+		err = b.checkMajorityLocation(ctx)
+	} else if b.config.Endpoint != nil {
+		_, err = b.claimPrefix(ctx)
+	}
+	if err != nil {
+		return b.reportUploadError(ctx, err)
 	}
 	locked, err := b.listLockedKeys(ctx)
 	if err != nil {

@@ -129,7 +129,7 @@ func (b *bucket) checkSettings(ctx context.Context) error {
 // checkAccess puts, gets, lists and deletes an object. S3 reports a missing object as 403 to a caller that
 // may not list the bucket, so it also asks for the deleted one.
 func (b *bucket) checkAccess(ctx context.Context) error {
-	key := b.prefix + "/checks/" + rand.Text()
+	key := b.getCheckKey(rand.Text())
 	if err := b.putObject(ctx, key, []byte("access check")); err != nil {
 		return err
 	}

@@ -78,6 +78,8 @@ func (b *bucket) checkOwnership(ctx context.Context) (warning string, err error)
 		} else if known == nil || errors.As(err, new(refusalError)) {
 			return "", err
 		}
+	} else if err := b.checkMajorityLocation(ctx); errors.As(err, new(refusalError)) {
+		return "", err
 	}
 	if len(known.others) == 0 {
 		return "", nil
@@ -96,13 +98,8 @@ func (b *bucket) claimPrefix(ctx context.Context) (*ownerList, error) {
 		return nil, err
 	}
 	self := fmt.Sprintf("%016x", clusterID)
-	if b.owners.Load() == nil {
-		if err := b.checkMajorityLocation(ctx); err != nil {
-			return nil, err
-		}
-		if err := b.checkMajorityEndpoint(ctx, self); err != nil {
-			return nil, err
-		}
+	if err := b.checkMajorityLocation(ctx); err != nil {
+		return nil, err
 	}
 	owners, err := b.listOwners(ctx)
 	if err == nil && !slices.Contains(owners, self) {
@@ -117,49 +114,6 @@ func (b *bucket) claimPrefix(ctx context.Context) (*ownerList, error) {
 	current := &ownerList{others: slices.DeleteFunc(owners, func(owner string) bool { return owner == self }), listTime: time.Now()}
 	b.owners.Store(current)
 	return current, nil
-}
-
-// checkMajorityLocation keeps a store with another --origin from acknowledging chunks that the others cannot read.
-func (b *bucket) checkMajorityLocation(ctx context.Context) error {
-	statuses, err := askStores(b.config.Router.Stores(), func(store *wire.Store) (*wire.OriginReplicationStatus, error) {
-		return getReplicationStatus(ctx, b.config.Endpoint, store)
-	})
-	equalCount := 0
-	for _, reply := range statuses {
-		if reply.GetLocation() == b.getLocation() {
-			equalCount++
-		}
-	}
-	if 2*equalCount > len(statuses) {
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("compare --origin with that of the other stores: %w", err)
-	}
-	return refusalError{fmt.Errorf("only %d of %d stores have --origin %s; give every store the same value", equalCount, len(statuses), b.getLocation())}
-}
-
-// checkMajorityEndpoint tells equal names on different servers apart by content, because one server may have several
-// addresses. Each store writes an object with its name, and has to find those of a majority.
-func (b *bucket) checkMajorityEndpoint(ctx context.Context, self string) error {
-	prefix := b.prefix + "/checks/" + self + "/"
-	if err := b.putObject(ctx, prefix+b.config.Endpoint.Name(), nil); err != nil {
-		return err
-	}
-	names, foundCount := listNames(b.config.Router.Stores()), 0
-	for object, err := range b.listObjects(ctx, prefix) {
-		if err != nil {
-			return err
-		}
-		if slices.Contains(names, path.Base(object.Key)) {
-			foundCount++
-		}
-	}
-	if 2*foundCount > len(names) {
-		return nil
-	}
-	// This is no refusal, because the first store that checks finds only its own object.
-	return fmt.Errorf("only %d of %d stores have written to %s at %s; give every store an endpoint of the same server",
-		foundCount, len(names), b.getLocation(), b.client.EndpointURL())
 }
 
 func (b *bucket) hasChunks(ctx context.Context) (bool, error) {
@@ -218,7 +172,7 @@ func (b *bucket) findAnyVersion(ctx context.Context, versions []*wire.Version, s
 	for _, version := range versions[:min(len(versions), maxProbedVersionCount)] {
 		hash, err := chunk.HashFromBytes(version.Manifest)
 		if err == nil {
-			_, err = b.Get(ctx, hash)
+			_, err = b.readAnyKey(ctx, hash)
 		}
 		if !errors.Is(err, chunk.ErrNotFound) {
 			return err

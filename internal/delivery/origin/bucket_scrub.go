@@ -172,7 +172,7 @@ func (s *bucketScrubber) verifyChunks(ctx context.Context, hashes []chunk.Hash, 
 type markingSource struct{ bucket *bucket }
 
 func (s markingSource) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
-	stored, err := s.bucket.Get(ctx, hash)
+	stored, err := s.bucket.readAnyKey(ctx, hash)
 	if err != nil && ctx.Err() == nil {
 		s.bucket.markDamaged(hash)
 	}

@@ -108,6 +108,6 @@ func (b *bucket) run(ctx context.Context) error {
 func (b *bucket) probe(ctx context.Context) (isAnswered bool) {
 	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
 	defer cancel()
-	_, err := b.hasObject(ctx, b.prefix+"/checks/probe")
+	_, err := b.hasObject(ctx, b.getCheckKey("probe"))
 	return err == nil
 }

@@ -155,11 +155,20 @@ func (s *server) GetReplicationStatus(context.Context, *wire.Empty) (*wire.Origi
 		return s.disk.repairer.getStatus(), nil
 	}
 	// A bucket replicates itself, so every store counts as synchronized in generation zero.
-	complete := &wire.OriginReplicationStatus{Scrubbed: s.bucket.isScrubbed.Load(), Location: s.service.backend.getLocation(), SynchronizedGenerations: map[string]uint64{}}
+	complete := &wire.OriginReplicationStatus{
+		ProcessId: s.service.counts.processID, Scrubbed: s.bucket.isScrubbed.Load(), Location: s.service.backend.getLocation(), SynchronizedGenerations: map[string]uint64{},
+	}
 	for _, store := range s.service.config.Router.Stores() {
 		complete.SynchronizedGenerations[store.Name] = 0
 	}
 	return complete, nil
+}
+
+func (s *server) FindCheckObject(ctx context.Context, check *wire.CheckObject) (_ *wire.CheckObject, err error) {
+	if s.bucket != nil {
+		check.Exists, err = s.bucket.hasObject(ctx, s.bucket.getCheckKey(check.Name))
+	}
+	return check, err
 }
 
 func (s *server) AuditChunks(ctx context.Context, _ *wire.Empty) (*wire.OriginAudit, error) {

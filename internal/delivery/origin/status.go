@@ -72,10 +72,12 @@ func checkReplication(ctx context.Context, endpoint *transport.Endpoint, stores 
 	if err != nil {
 		return Replication{}
 	}
+	replication := Replication{IsReplicated: areSynchronized(stores, statuses)}
 	for index, status := range statuses {
 		if status.Location != statuses[0].Location {
-			return Replication{Problems: []string{fmt.Sprintf("store %s keeps chunks in %s, and store %s in %s; give every store the same --origin",
+			replication = Replication{Problems: []string{fmt.Sprintf("store %s keeps chunks in %s, and store %s in %s; give every store the same --origin",
 				stores[0].Name, statuses[0].Location, stores[index].Name, status.Location)}}
+			break
 		}
 	}
 	audits, _ := askStores(stores, func(store *wire.Store) (*wire.OriginAudit, error) { // A store that fails counts as incomplete.
@@ -83,7 +85,6 @@ func checkReplication(ctx context.Context, endpoint *transport.Endpoint, stores 
 		defer cancel()
 		return newControlClient(endpoint, store).AuditChunks(ctx, &wire.Empty{})
 	})
-	replication := Replication{IsReplicated: areSynchronized(stores, statuses)}
 	for _, audit := range audits {
 		replication.IsReplicated = replication.IsReplicated && audit.GetIsComplete() && slices.Equal(audit.GetStores(), listNames(stores))
 		replication.Problems = appendDistinct(replication.Problems, audit.GetProblem())

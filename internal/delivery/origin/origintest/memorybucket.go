@@ -72,6 +72,13 @@ func (b *MemoryBucket) ListKeys(prefix string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.objects)), func(key string) bool { return !strings.HasPrefix(key, prefix) })
 }
 
+// GetObject returns nil if there is no such object.
+func (b *MemoryBucket) GetObject(key string) []byte {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.objects[key]
+}
+
 // SetObject writes an object, or deletes it if content is nil.
 func (b *MemoryBucket) SetObject(key string, content []byte) {
 	b.mu.Lock()
@@ -109,9 +116,7 @@ func (b *MemoryBucket) serveRequest(writer http.ResponseWriter, request *http.Re
 	case key == "":
 		fmt.Fprint(writer, "<ListBucketResult>")
 		for _, key := range b.ListKeys(request.URL.Query().Get("prefix")) {
-			b.mu.Lock()
-			entityTag := crc32.ChecksumIEEE(b.objects[key])
-			b.mu.Unlock()
+			entityTag := crc32.ChecksumIEEE(b.GetObject(key))
 			fmt.Fprintf(writer, "<Contents><Key>%s</Key><LastModified>%s</LastModified><ETag>%x</ETag></Contents>", key, modifiedTime.Format(time.RFC3339), entityTag)
 		}
 		fmt.Fprint(writer, "</ListBucketResult>")
