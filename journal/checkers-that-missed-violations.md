@@ -44,7 +44,20 @@ broke no rule but that of 50 ms, for 76 and 9 IDs, on a 32-core machine with a l
 Recordings of `burst bench` have format 4, and a store sends all its read counts once to each store that starts.
 Still missing from the local schedule: power loss, a full disk, an S3 origin, expiry and several cells.
 
+## The wait for a paused gateway
+
+Both commands took the time of an acceptance or a 429 from the gateway's header, so they missed the time that a request waits in the socket of a paused gateway. The client's clock would
+also count the network and a starved generator, and sees no acceptance in a request that waits for its result.
+
+The gateway now reports when it read the request, on its process's monotonic clock. The probe compares that with the least delayed request to the same process
+(`probe/readclock.go`), which cancels the clocks' offset and the network's latency. That reference is timed from before its write, and each request from after its write, so a starved
+generator can hide a wait but not invent one. The reference loosens by 500 ppm for drift. An immediate response without the header is timed at the client.
+
+`TestDecisionIncludesTheWaitForAPausedGateway` and `TestProbeMeasuresTheWaitForAPausedGateway` were run without the fix, and failed. `TestMeasuredWaitIsNeverTooLong` checks for false violations.
+Cost: one header on each submit's response. A queue in the network between the generator and a gateway now counts, as it already did for a 503.
+
 ## Still open
 
-Both commands take the time of an acceptance or a 429 from the gateway's header, so they miss the time that a request waits in the socket of a paused gateway. The client's clock would
-also count the network and a starved generator, and sees no acceptance in a request that waits for its result. `TestDecisionIncludesTheWaitForAPausedGateway` is an expected failure.
+`burst verify` has no local fault for a power loss or a full disk (`TestFaultKindsCoverTheFaultModel`, an expected failure). Neither was built. A power loss needs a file system under every
+node that forgets unsynced writes, and a full disk needs a mount for each node, while the verifier runs on any directory. A file size limit would give EFBIG and not ENOSPC, and
+leave the free space that the stores act on unchanged. `TestWholeClusterRestartsAfterPowerLoss` and the tests on small disks cover both without the verifier's load.

@@ -18,10 +18,27 @@ and syncs within a second. Each record has a checksum: counts only rise, so one 
 `TestReadCountSurvivesAKillOfAllStores` was run without the fix, and failed; `TestCountsBeforeADamagedRecordAreKept` covers torn and flipped records.
 Cost: one more sync a second on each store while the origin is read. Writing before each reply would make every fault wait for the store's disk.
 
+**The status was fully replicated before a wiped host had its copies**, so hosts that were replaced in turn lost both. The scheduler now marks a version's home copies
+as awaited when its home hosts change, which a new session also does. A host reports a digest of the awaited versions that it has stored, and the status waits until
+that equals the scheduler's. A count would have been wrong while a plan is on its way.
+
+- Storing ahead pauses in a surge and yields to busy processors, so a loaded cluster would never have recovered. An awaited copy does neither.
+- A deploy is not awaited. It loses no copy, and every deploy would otherwise make the cluster degraded for some seconds.
+- A copy for which the cache has no room counts as settled. The status has its own finding for that.
+
+`TestFullyReplicatedWaitsForTheCopiesOfAWipedHost` was run without the fix, and failed. As an expected failure it had limited the hosts to 1 Mbit/s, at which its 25 MB cannot
+arrive within its timeout; it now has 25 Mbit/s and the same assertion. `TestOnlyCopiesThatReplaceLostOnesAreAwaited` and `TestAwaitedCopiesAreStoredDuringAPauseAsFarAsTheyFit` cover the parts.
+Cost: recovery from a host's fault lasts until the copies have arrived, and a host that crashes in a burst makes others fetch at `--store-ahead-mbit` during it. That was not timed.
+
 ## Open
 
 | Case | Why | Expected failure |
 | --- | --- | --- |
-| Two hosts wiped in turn, each as soon as the status is fully replicated | The status ignores the hosts' copies. Storing ahead pauses under load, so counting them would leave a busy cluster not fully replicated without a limit. Not attempted. | `TestFullyReplicatedWaitsForTheCopiesOfAWipedHost` |
-| Many rollbacks with caches of the documented size | Only current versions are pinned. Not attempted. | `TestOriginBoundHoldsOverRollbacks` |
+| Many rollbacks with caches of the documented size | See below. | `TestOriginBoundHoldsOverRollbacks` |
 | Caches smaller than the versions | No host can keep a copy, so the only way to hold the bound is to fail the invocation. | `TestOriginBoundHoldsWhenNoCacheCanKeepTheVersions` |
+
+Both cases have one cause: the count is for a version's whole life, and a byte that no host has room for must come from the origin each time that it is needed.
+The rollback test has caches of three times one version. Two home copies of the current version take two of the three, and the other version with its
+record headers does not fit into the third, so every rollback reads some of it again, whatever is evicted. Rollbacks among three versions would read half of one at least.
+A better choice of victims only raises the number of rollbacks that it takes. What would hold the bound is refusing a rollback or an invocation, which is worse than a read,
+or resetting the count at a rollback, which weakens the promise.

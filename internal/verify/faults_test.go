@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -30,4 +31,10 @@ func TestSelectFaultKinds(t *testing.T) {
 		_, err = SelectFaultKinds([]string{"*", pattern})
 		require.ErrorContains(t, err, "must match one of")
 	}
+}
+
+func TestFaultKindsCoverTheFaultModel(t *testing.T) {
+	knownfailure.Expect(t, "burst verify has no local fault for a power loss or a full disk", func(t require.TestingT) {
+		require.Subset(t, ListFaultKinds(), []string{"all:power-loss", "store:power-loss", "store:fill-disk", "host:fill-disk"})
+	})
 }

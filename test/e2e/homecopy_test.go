@@ -11,9 +11,9 @@ import (
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
-// If the other host lost its disk now, the origin would have to send the version again.
+// If the other host lost its disk now, the origin would have to send the version again. The copy takes about 8 s.
 func TestFullyReplicatedWaitsForTheCopiesOfAWipedHost(t *testing.T) {
-	c := startCluster(t, localcluster.Options{Hosts: 2, NodeFlags: []string{"--store-ahead-mbit", "1"}})
+	c := startCluster(t, localcluster.Options{Hosts: 2, NodeFlags: []string{"--store-ahead-mbit", "25"}})
 	version := c.deployPython(t, "echo", echoSource)
 	require.NoError(t, c.Kill(t.Context(), "host-0"))
 	require.NoError(t, c.Wipe(t.Context(), "host-0"))
