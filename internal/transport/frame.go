@@ -104,6 +104,8 @@ type dispatchingCredentials struct {
 }
 
 func (c dispatchingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	// The server's Stop waits for handshakes, and a silent client's lasts for two minutes.
+	defer context.AfterFunc(c.endpoint.lifetime, func() { _ = raw.Close() })()
 	secure, info, err := c.coalescingCredentials.ServerHandshake(raw)
 	if err != nil || info.(credentials.TLSInfo).State.NegotiatedProtocol != frameProtocol {
 		return secure, info, err
