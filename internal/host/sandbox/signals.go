@@ -130,10 +130,17 @@ func (s *Sandbox) isOwnKill(tid int) bool {
 		return false
 	}
 	status, _ := procfile.ReadFields(procfile.Path(tid, "status"))
-	var cpuLimit unix.Rlimit
 	return cause == cgroup.OwnLimit ||
-		s.killTargets.containsAny(allProcesses, status.GetInnermostID("NStgid"), -status.GetInnermostID("NSpgid")) ||
-		unix.Prlimit(tid, unix.RLIMIT_CPU, nil, &cpuLimit) == nil && cpuLimit.Max != unix.RLIM_INFINITY
+		s.killTargets.containsAny(allProcesses, status.GetInnermostID("NStgid"), -status.GetInnermostID("NSpgid")) || hasHardCPULimit(tid)
+}
+
+// hasHardCPULimit reads procfs, because prlimit for another user's process needs CAP_SYS_RESOURCE.
+func hasHardCPULimit(tid int) bool {
+	limits, _ := procfile.Read(procfile.Path(tid, "limits"))
+	_, row, _ := strings.Cut(limits, "Max cpu time")
+	var soft, hard string
+	_, err := fmt.Sscan(row, &soft, &hard)
+	return err == nil && hard != "unlimited"
 }
 
 func (s *Sandbox) handleKilledThread(tid int) {

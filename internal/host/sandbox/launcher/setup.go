@@ -113,9 +113,6 @@ func appendProcessSetup(p *stub.Program) error {
 	const ignore = 1
 	p.Call(unix.SYS_RT_SIGACTION, uint64(unix.SIGCHLD), p.Value(checkpoint.SignalAction{Handler: ignore}), 0, 8)
 
-	// A user namespace keeps its creator's limit, and applies it to the total of all sandboxes. Raising it needs CAP_SYS_RESOURCE.
-	p.Call(unix.SYS_SETRLIMIT, unix.RLIMIT_SIGPENDING, p.Words(unix.RLIM_INFINITY, unix.RLIM_INFINITY)).IgnoreFailure()
-
 	var limit unix.Rlimit
 	err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
 	p.Call(unix.SYS_SETRLIMIT, unix.RLIMIT_NOFILE, p.Words(limit.Max, limit.Max))

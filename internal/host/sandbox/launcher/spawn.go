@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -22,10 +24,12 @@ const (
 	// firstHostUserID plus the PID of a sandbox's init is its user outside. No
 	// two sandboxes of a machine share a user.
 	firstHostUserID = 0x70000000
+	// A random one of ownerUserCount users from firstOwnerUserID owns each user namespace. No process of a function has one of them.
+	firstOwnerUserID, ownerUserCount = firstHostUserID + kernelProcessIDLimit, 1 << 24
 
 	// MaxProcesses bounds a sandbox's processes and threads.
 	MaxProcesses = 1024
-	// maxPendingSignals bounds a sandbox's queued signals and POSIX timers, which also count for the host's user.
+	// maxPendingSignals bounds a sandbox's queued signals and POSIX timers.
 	maxPendingSignals = 1024
 	// MinOOMScoreAdjustment is the oom_score_adj of a new process, whose death would free nothing. It still comes before the host.
 	MinOOMScoreAdjustment = 500
@@ -105,9 +109,13 @@ func buildSpawnProgram(innerPID int, attachment cgroup.Attachment) *stub.Program
 	}
 
 	const initFlags = unix.CLONE_PARENT | unix.CLONE_VM | unix.CLONE_PIDFD | unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWIPC
+	// The kernel adds a namespace's inotify instances, watches and queued signals to its owner's, and applies the limits
+	// of one user to that sum. The owner is the creator's effective user. See journal/shared-user-limits.md.
+	appendEffectiveUser(p, firstOwnerUserID+rand.Uint64N(ownerUserCount))
 	cloneInit := p.CallPrivileged(unix.SYS_CLONE, initFlags, 0, unused)
 	cloneInit.StoreResult(pids)
 	cloneInit.BranchIfZero(resident.init)
+	appendEffectiveUser(p, uint64(os.Geteuid()))
 
 	// The second process stays privileged until it has mounted its root.
 	p.CallPrivileged(unix.SYS_SETNS, fdInit, unix.CLONE_NEWPID)
@@ -120,6 +128,15 @@ func buildSpawnProgram(innerPID int, attachment cgroup.Attachment) *stub.Program
 	fork.BranchIfZero(p.Nop().Address())
 	appendPreparation(p, attachment)
 	return p
+}
+
+// appendEffectiveUser changes the effective user and keeps the capabilities.
+func appendEffectiveUser(p *stub.Program, userID uint64) {
+	const unchanged = math.MaxUint32
+	header, sets := p.Value(unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}), p.Value([2]unix.CapUserData{})
+	p.Call(unix.SYS_CAPGET, header, sets)
+	p.Call(unix.SYS_SETRESUID, unchanged, userID, unchanged)
+	p.Call(unix.SYS_CAPSET, header, sets)
 }
 
 // appendPreparation does all the isolation that does not depend on the function.
