@@ -10,4 +10,28 @@ busy machine has them all the time. From the fifth attempt on the error is saved
 real error behind `Platform.AttemptsExhausted`.
 
 **Test.** `TestErrorAfterAPauseOfTheHostIsNotSaved`. Both of the tester's cases pass. **Cost.** A real error during a pause repeats
-the handler. A timer that a shorter pause makes expire is still saved.
+the handler.
+
+## Shorter pauses and later attempts
+
+The tester's case with a socket timeout of 120 ms and a pause of the host's process for 170 ms saved 8 of 8 errors. Asynchronous retries
+also counted as attempts, so a function with four of them had no protection in its last round.
+
+| Option | Verdict |
+| --- | --- |
+| A lower threshold, or one relative to the run | A busy machine would repeat every real error and its side effects. Not built. |
+| Only errors whose name says timeout | Misses caught errors, and repeats the real timeouts of a busy machine. Not built. |
+| Hide the pause from the sandbox's clocks | A time namespace's offsets cannot change, and the wall clock has none. Impossible. |
+| Evidence from the relay | Chosen. |
+
+**Fix.** `TCP_INFO` tells when bytes reached the host and when the sandbox closed its socket. A failure is the platform's, on any attempt, if the
+sandbox closed a connection whose bytes had waited 20 ms for the relay, or reset one without reading a reply that had. Bytes that wait for a slow
+receiver do not count, so a healthy host never finds such evidence. Retries no longer count among the four attempts.
+
+**Tests.** `TestErrorAfterADelayedConnectionIsNotSavedOnAnyAttempt` and `TestAsynchronousRetriesDoNotMakeAPauseTheFunctionsError` fail without it, and
+`TestConnectionThatIsAbandonedWhileTheRelayDelaysItIsReported` checks the evidence. The case above saves 0 of 8 errors.
+
+**Cost.** Two more system calls for each relayed read. A real error runs again if an overloaded host has delayed a reply that the handler left partly unread.
+
+**Left.** A timer that expires without such a close leaves no trace: UDP, a connection that stays open or is still being made, and a request
+that a TLS client follows with its closing alert. The rule of 250 ms and four attempts still applies there (`TestTimeoutThatAShortPauseCausesIsNotSaved`).

@@ -25,3 +25,25 @@ refused none and saved an error for three. Now none is refused and none fails.
 **Left.** Other code that stores the numbers still sees them change (`TestFileNumbersThatAProgramHasStoredStayValid`), and older
 snapshots need a new deploy. **Cost.** Three system calls and at most one written page for each library in every start, and one scan
 of memory at deploy if a file of `/tmp` is open. Neither was timed.
+
+## An attempt at one rule
+
+Only interception can keep the numbers. A file system has one device number on a machine, and chooses its inode numbers itself unless it is FUSE. So two
+copies cannot have different writable files with the snapshot's numbers, short of passing all of `/tmp` through the host's process and memory.
+
+A prototype notified `stat`, `fstat`, `lstat` and `newfstatat`, ran each in the calling thread as `madvise` is run, and put the old numbers into the result.
+`TestFileNumbersThatAProgramHasStoredStayValid` passed. CPU time of host and sandbox in ms, three alternating runs on 4 shared cores at a load average of 50:
+
+| In a Python handler | Without | With |
+| --- | --- | --- |
+| 2,000 calls of `os.stat` | 7, 7, 7 | 1,109, 990, 1,339 |
+| 2,000 SQLite queries | 30, 29, 27 | 2,591, 3,067, 2,998 |
+| Importing `asyncio`, `http.client` and three more modules | 63, 66, 78 | 379, 404, 421 |
+
+It was dropped. seccomp sees no path, so every function would pay, and handlers that work today would reach their timeouts. The prototype stops
+four times in each call; a tuned one needs two, which by that count leaves the same order of magnitude.
+
+| Narrower rule | Verdict |
+| --- | --- |
+| Intercept only in snapshots with an open file of `/tmp` | Those are mostly SQLite's, which are right today at no cost. It would not replace the linker's fields. Not built. |
+| Give initialization distinctive numbers, and replace or refuse them wherever memory has them | Interpreters keep them as digits, doubles and hashes, and stale `stat` buffers would refuse ordinary functions. Not built. |

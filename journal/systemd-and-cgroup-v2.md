@@ -63,3 +63,12 @@ reasoning: the kernel refuses to disable one that a child has enabled. This was 
 
 A process is now created in its v2 cgroup with `CLONE_INTO_CGROUP`, since a move waits for an RCU grace period under a global lock.
 The test runs on a real v2 hierarchy without controllers. The gain was not measured here.
+
+## A second reading of the v2 code
+
+A model read `internal/host/cgroup` and the launcher against its knowledge of the kernel's interface, and ran nothing on v2 but the test above. It found no mistake in:
+the files' names and values; `oom`, which counts at the cgroup whose limit was reached, against `oom_kill`, which counts at the victim's; the rule against inner processes;
+`CLONE_INTO_CGROUP` with an `O_PATH` descriptor; and an ancestor's `memory.oom.group`, which a sandbox's own limit does not reach. Two differences remain, and save no wrong result:
+
+- The headroom ignores `memory.high`, so a host under `MemoryHigh=` is throttled before it refuses work.
+- Lowering `memory.max` below what a reused group still holds kills its spare, where v1 returns `EBUSY`. Both fail the start before any function code runs.

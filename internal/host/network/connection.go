@@ -20,6 +20,7 @@ const orphanSendBufferBytes = 64 << 20
 type connection struct {
 	inner, outer *net.TCPConn
 	releaseSlot  func()
+	delays       *delayDetector
 
 	orphanOnce sync.Once
 	isOrphaned chan struct{} // closed by orphan
@@ -41,7 +42,7 @@ func (c *connection) orphan() {
 // relay returns when both streams have ended, or the sandbox's has and the connection is orphaned.
 func (c *connection) relay(waitForLease func() error) {
 	copyOrAbort := func(destination, source *net.TCPConn) {
-		if err := copyStream(destination, source, waitForLease); err != nil && !errors.Is(err, net.ErrClosed) {
+		if err := copyStream(destination, source, c.delays, waitForLease); err != nil && !errors.Is(err, net.ErrClosed) {
 			reset(c.inner) // a truncated stream must not look complete
 			reset(c.outer)
 		}
@@ -64,9 +65,7 @@ func (c *connection) relay(waitForLease func() error) {
 // isClosedBySandbox tells a closed socket from one that is only shut down for writing, although both send
 // the same FIN. It must run inside the namespace.
 func (c *connection) isClosedBySandbox() bool {
-	var info *unix.TCPInfo
-	_ = getRawConn(c.inner).Control(func(fd uintptr) { info, _ = unix.GetsockoptTCPInfo(int(fd), unix.SOL_TCP, unix.TCP_INFO) })
-	if info == nil || info.State == unix.BPF_TCP_CLOSE {
+	if readTCPInfo(c.inner).State == unix.BPF_TCP_CLOSE {
 		return true
 	}
 	host, client := c.inner.LocalAddr().(*net.TCPAddr), c.inner.RemoteAddr().(*net.TCPAddr)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -31,6 +32,8 @@ type forwarder struct {
 	cancelDials context.CancelFunc
 	slots       chan struct{}
 	running     sync.WaitGroup
+	// abandonedAt is the time of the latest verdict of a delayDetector.
+	abandonedAt atomic.Pointer[time.Time]
 
 	mu          sync.Mutex
 	connections map[*connection]struct{}
@@ -108,9 +111,18 @@ func (f *forwarder) forward(destination string, acceptInner func(dialErr error) 
 	case inner == nil:
 		outer.Close()
 	default:
-		c := &connection{inner: inner, outer: outer.(*net.TCPConn), releaseSlot: releaseSlot, isOrphaned: make(chan struct{})}
+		c := f.newConnection(inner, outer.(*net.TCPConn), releaseSlot)
 		defer f.addConnection(c)()
 		c.relay(func() error { return f.waitForLease(epoch) })
+	}
+}
+
+func (f *forwarder) newConnection(inner, outer *net.TCPConn, releaseSlot func()) *connection {
+	return &connection{
+		inner: inner, outer: outer, releaseSlot: releaseSlot, isOrphaned: make(chan struct{}),
+		delays: &delayDetector{
+			inner: inner, outer: outer, waitingSince: map[*net.TCPConn]time.Time{}, onAbandoned: func() { f.abandonedAt.Store(new(time.Now())) },
+		},
 	}
 }
 
@@ -143,9 +155,10 @@ func (f *forwarder) waitForLease(expectedEpoch uint64) error {
 }
 
 // copyStream calls waitToSend before it passes on any bytes or the end of the stream.
-func copyStream(destination, source *net.TCPConn, waitToSend func() error) error {
+func copyStream(destination, source *net.TCPConn, delays *delayDetector, waitToSend func() error) error {
 	buffer := make([]byte, forwardBufferBytes)
 	for {
+		_ = delays.waitReadable(source) // Read has the same error
 		byteCount, readErr := source.Read(buffer)
 		if readErr != nil && !errors.Is(readErr, io.EOF) {
 			return readErr

@@ -106,6 +106,8 @@ type Network struct {
 	serveRuntimeAPI func(net.Conn)
 	bufferLimit     BufferLimit
 	isClosed        atomic.Bool
+	// openedForwarder is forwarder for those that must not wait for Close.
+	openedForwarder atomic.Pointer[forwarder]
 
 	mu             sync.Mutex
 	namespace      *namespace // nil until the first socket
@@ -251,6 +253,7 @@ func (n *Network) openLocked() error {
 		return err
 	}
 	n.namespace = private
+	n.openedForwarder.Store(n.forwarder)
 	return nil
 }
 

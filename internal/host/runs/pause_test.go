@@ -42,6 +42,43 @@ func TestErrorAfterAPauseOfTheHostIsNotSaved(t *testing.T) {
 	}
 }
 
+// abandonedConnectionError is the error of a fakeSandbox that has given up on a delayed connection.
+const abandonedConnectionError = "ReadTimeout"
+
+func (s *fakeSandbox) HasAbandonedDelayedBytes(time.Time) bool {
+	return s.fixture.functionError == abandonedConnectionError
+}
+
+func TestErrorAfterADelayedConnectionIsNotSavedOnAnyAttempt(t *testing.T) {
+	for _, attempt := range []uint32{1, 5, 6} {
+		runWithTable(t, func(t *testing.T, f *fixture) {
+			f.functionError = abandonedConnectionError
+			request := newRequest("a")
+			request.Attempt, request.Version.Config.TimeoutMs = attempt, uint32(2*handlerTime.Milliseconds())
+			f.release(request)
+			go f.Run(t.Context())
+			finishRuns()
+			require.Contains(t, f.outcomes[0].PlatformError, "the host had delayed")
+		})
+	}
+}
+
+func TestAsynchronousRetriesDoNotMakeAPauseTheFunctionsError(t *testing.T) {
+	for attempt, isSaved := range map[uint32]bool{5: false, 8: false, 9: true} {
+		runWithTable(t, func(t *testing.T, f *fixture) {
+			f.functionError = "TimeoutError"
+			request := newRequest("a")
+			request.Attempt, request.RetryCount, request.Version.Config.TimeoutMs = attempt, 4, uint32(2*handlerTime.Milliseconds())
+			f.release(request)
+			time.Sleep(time.Second)
+			f.Tick()
+			go f.Run(t.Context())
+			finishRuns()
+			require.Equal(t, isSaved, f.outcomes[0].Result != nil, "attempt %d", attempt)
+		})
+	}
+}
+
 func TestEarlyResultIsReportedWhileItsSandboxKeepsTheSlot(t *testing.T) {
 	runWithTable(t, func(t *testing.T, f *fixture) {
 		becameIdle := make(chan bool, 1)

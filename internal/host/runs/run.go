@@ -25,8 +25,8 @@ const (
 	// A handler can watch its deadline, which no stall moves. Its error is the platform's if stalls
 	// took one lateErrorStallDivisor-th of the timeout or more, and more than was left of it.
 	lateErrorStallDivisor = 10
-	// maxDoubtedAttempt is the last attempt whose error is the platform's on mere suspicion. An error that every attempt
-	// has is the function's, and a host that pauses often must not turn it into Platform.AttemptsExhausted.
+	// maxDoubtedAttempt is the last attempt, without asynchronous retries, whose error is the platform's on mere suspicion. An error that
+	// every attempt has is the function's, and a host that pauses often must not turn it into Platform.AttemptsExhausted.
 	maxDoubtedAttempt = 4
 )
 
@@ -163,7 +163,9 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		}
 	case time.Since(result.DeliveredAt) >= invocation.Timeout && clock.getStall() >= invocation.Timeout/lateErrorStallDivisor:
 		err = fmt.Errorf("the function failed with %s after its deadline, of which the platform had taken %s", failure, clock.getStall())
-	case request.Attempt > maxDoubtedAttempt:
+	case sandbox.HasAbandonedDelayedBytes(restoredAt):
+		err = fmt.Errorf("the function failed with %s after it had given up on a connection that the host had delayed", failure)
+	case request.Attempt > maxDoubtedAttempt+request.RetryCount:
 	case time.Since(result.DeliveredAt)+clock.getStall() >= invocation.Timeout && clock.getStall() >= invocation.Timeout/lateErrorStallDivisor:
 		err = fmt.Errorf("the function failed with %s near its deadline, of which the platform had taken %s", failure, clock.getStall())
 	case caller != nil && caller.GetStall().HasStalledOpenCall:

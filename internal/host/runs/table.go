@@ -41,6 +41,8 @@ type Sandbox interface {
 	Invoke(context.Context, runtimeapi.Invocation) (runtimeapi.Result, error)
 	// StallTime is a cumulative count of the time for which the sandbox has waited for pages.
 	StallTime() time.Duration
+	// HasAbandonedDelayedBytes reports whether it has given up on a connection that the host had delayed, at since or later.
+	HasAbandonedDelayedBytes(since time.Time) bool
 }
 
 // SelfTest is implemented by *selftest.Tester.
