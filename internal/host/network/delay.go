@@ -1,6 +1,7 @@
 package network
 
 import (
+	"errors"
 	"net"
 	"sync"
 	"time"
@@ -84,7 +85,7 @@ func pollDescriptor(descriptor int) (events int16) {
 		state := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}
 		if _, err := unix.Poll(state, 0); err == nil {
 			return state[0].Revents
-		} else if err != unix.EINTR { //nolint:errorlint // a bare errno
+		} else if !errors.Is(err, unix.EINTR) {
 			return unix.POLLIN // the read waits instead
 		}
 	}
