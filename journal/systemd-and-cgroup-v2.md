@@ -66,9 +66,11 @@ The test runs on a real v2 hierarchy without controllers. The gain was not measu
 
 ## A second reading of the v2 code
 
-A model read `internal/host/cgroup` and the launcher against its knowledge of the kernel's interface, and ran nothing on v2 but the test above. It found no mistake in:
+A model read `internal/host/cgroup` and the launcher against the memory controller's section of the kernel's `cgroup-v2.rst`, and for the rest from memory. It ran nothing on v2 but the test above. It found no mistake in:
 the files' names and values; `oom`, which counts at the cgroup whose limit was reached, against `oom_kill`, which counts at the victim's; the rule against inner processes;
 `CLONE_INTO_CGROUP` with an `O_PATH` descriptor; and an ancestor's `memory.oom.group`, which a sandbox's own limit does not reach. Two differences remain, and save no wrong result:
 
 - The headroom ignores `memory.high`, so a host under `MemoryHigh=` is throttled before it refuses work.
 - Lowering `memory.max` below what a reused group still holds kills its spare, where v1 returns `EBUSY`. Both fail the start before any function code runs.
+
+One lead is on v1: `memory.failcnt` also counts a refusal that reclaim resolves. If a sandbox's page cache reaches its limit, and the machine's OOM killer takes it in the same invocation, that would be saved as its own excess. It was not tried.
