@@ -71,3 +71,9 @@ waited for a slot. Reading gave a cause: one clock decided when to measure the c
 a wait for pages and a pause of the host can overlap and add up to more than the time that passed. It was then behind the timer, which expired without a measurement. This was not reproduced.
 
 The timer now asks for the measurement itself, each time that it is due. `TestTimeoutExpiresOnlyAfterItsStallIsMeasured` fails without that call.
+
+## The parts of a large result
+
+An independent tester (a model) of the core cut a host's link to a store after the headers of a result of 6 MB, and 2 of 9 callers saved `Sandbox.Timeout`. A call's wait had ended with its first byte.
+The time between two parts is now a wait of its own, and a response that is aborted for lack of a part counts as abandoned. The time that the handler takes to read stays its own.
+`TestWaitForAPartOfAResultIsAStall` failed without the fix.

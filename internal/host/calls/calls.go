@@ -201,7 +201,7 @@ func (c *caller) serveUnnamedCall(ctx context.Context, w http.ResponseWriter, ca
 // may have closed its connection, or have sent its next call.
 func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, call *lambdaapi.NestedCall, id string, onAnswer func()) error {
 	wait := c.stalls.beginWait(call.Function, id, call.IsAsync)
-	defer c.endWait(ctx, wait)
+	defer func() { c.endWait(wait, ctx.Err() != nil) }()
 	return repeatUntilFinal(ctx, wait, func() (*wire.InvocationState, error) {
 		isNewID := !call.IsNamed && c.usedIDs.add(id)
 		state, err := call.Submit(ctx, w, c.invoker, id)
@@ -209,16 +209,22 @@ func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, call *
 			c.usedIDs.remove(id)
 		} else if !call.IsNamed && !call.IsAsync && state.GetResult().GetFunctionError() != "" {
 			c.usedIDs.markFailed(id)
+		} else if !call.IsNamed && !call.IsAsync && state.GetResult() != nil {
+			c.usedIDs.markSucceeded(id)
 		}
 		if err != nil {
 			return state, err
 		}
-		return state, call.WriteAnswer(ctx, &answerWriter{ResponseWriter: w, onFirstWrite: func() {
+		answer := &answerWriter{ResponseWriter: w, caller: c, key: wait.key, onFirstWrite: func() {
 			if ctx.Err() == nil {
 				wait.settle(state.Result)
 				onAnswer()
 			}
-		}}, c.invoker, state)
+		}}
+		defer answer.abandonTransfer()
+		err = call.WriteAnswer(ctx, answer, c.invoker, state)
+		answer.settleTransfer()
+		return state, err
 	})
 }
 
@@ -240,7 +246,7 @@ func (c *caller) readOutcome(ctx context.Context, call *lambdaapi.NestedCall, id
 		timeout = 0
 	}
 	wait := c.stalls.beginWait(call.Function, id, call.IsAsync)
-	defer c.endWait(ctx, wait)
+	defer func() { c.endWait(wait, ctx.Err() != nil) }()
 	var state *wire.InvocationState
 	err := repeatUntilFinal(ctx, wait, func() (_ *wire.InvocationState, err error) {
 		state, err = c.invoker.Get(ctx, call.Function, id, timeout)
@@ -280,21 +286,4 @@ func repeatUntilFinal(ctx context.Context, wait *wait, try func() (*wire.Invocat
 			return err
 		}
 	}
-}
-
-// answerWriter calls onFirstWrite before it passes on a status or any part of a body.
-type answerWriter struct {
-	http.ResponseWriter
-	onFirstWrite func()
-	once         sync.Once
-}
-
-func (w *answerWriter) WriteHeader(status int) {
-	w.once.Do(w.onFirstWrite)
-	w.ResponseWriter.WriteHeader(status)
-}
-
-func (w *answerWriter) Write(part []byte) (int, error) {
-	w.once.Do(w.onFirstWrite)
-	return w.ResponseWriter.Write(part)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -341,5 +342,24 @@ func TestCallsOfANestedInvocationFollowFromItsRoot(t *testing.T) {
 		require.Equal(t, findCallID(10, 1), findCallID(20, 1))
 		require.NotEqual(t, findCallID(10, 1), findCallID(20, 2))
 		require.NotEqual(t, findCallID(10, 0), findCallID(20, 0))
+	})
+}
+
+// order has charged and then failed, so its caller's retry repeats it.
+func TestRepeatOfAFailedCalleeKeepsTheIDsOfItsCalls(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		var chargeIDs []string
+		for _, orderID := range []string{storedIDPrefix + "0-0", storedIDPrefix + "1-0"} {
+			run := f.server.NewCaller(&wire.ReleaseRequest{
+				Run: &wire.RunID{Function: "order", InvocationId: orderID}, CallDepth: 1, RootArrivalUnixNs: 1,
+				Version: &wire.Version{Config: &wire.FunctionConfig{AllowInvoke: []string{"payment"}}},
+			})
+			chargeIDs = append(chargeIDs, invoke(t.Context(), run))
+			run.Close()
+		}
+		require.Contains(t, chargeIDs[0], "call-")
+		knownfailure.Expect(t, "The repeat of a failed callee makes its successful calls again", func(t require.TestingT) {
+			require.Equal(t, chargeIDs[0], chargeIDs[1])
+		})
 	})
 }

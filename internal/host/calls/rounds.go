@@ -13,12 +13,15 @@ import (
 // it could never succeed. So the calls that have not failed in earlier rounds fill the first indexes of a series, and
 // the others have IDs of this round.
 
-// maxUsedIDCount bounds the entries of each kind in a caller's record: IDs, marks of failed calls and marks of lost runs.
+// maxUsedIDCount bounds the entries of each kind in a caller's record: IDs, and marks of failures, of successes and of lost runs.
 // A retry finds further calls only by their saved results.
 const maxUsedIDCount = 1000
 
-// failedMark precedes the IDs in usedIDs that a run has seen fail.
-const failedMark = "failed-"
+// These precede the IDs in usedIDs that a run has seen fail or succeed.
+const (
+	failedMark    = "failed-"
+	succeededMark = "succeeded-"
+)
 
 type outcome int
 
@@ -79,9 +82,14 @@ func (u *usedIDs) remove(id string) {
 
 // markFailed keeps a later round from taking id for a call that a lost run may have made, once the failure has expired.
 func (u *usedIDs) markFailed(id string) {
-	u.remove(id)
-	u.add(failedMark + id)
+	if !u.has(succeededMark + id) {
+		u.remove(id)
+		u.add(failedMark + id)
+	}
 }
+
+// markSucceeded keeps id in every later round, even if its call fails when it is repeated after its result has expired.
+func (u *usedIDs) markSucceeded(id string) { u.add(succeededMark + id) }
 
 func (u *usedIDs) list() []string {
 	u.mu.Lock()
@@ -135,28 +143,49 @@ func formatLostRunMark(round uint32) string { return fmt.Sprint("lost-", round) 
 // all rounds after its own continue that one's IDs.
 func (s *series) planIDs(roundCount uint32, used *usedIDs, readOutcome func(id string) (outcome, error)) (*idPlan, error) {
 	var reusedIDs []string
+	skippedCount := 0
 	for round := range roundCount {
-		prefix, index := s.formatPrefix(round), len(reusedIDs)
 		// A failure that no earlier round has reported may be this round's, whose rerun must get it again.
-		isContinued := used.has(formatLostRunMark(round))
-		for isUsed, maxUsedIndex := used.findIndexes(prefix); ; index++ {
+		prefix, nextIndex, isContinued := s.formatPrefix(round), len(reusedIDs), used.has(formatLostRunMark(round))
+		isUsed, lastIndex := used.findIndexes(prefix)
+		if isContinued { // The lost run may have begun after IDs that have failed since.
+			lastIndex = max(lastIndex, nextIndex+skippedCount-1)
+		}
+		for index := nextIndex; ; index++ {
 			id := formatID(prefix, index)
 			found, err := readOutcome(id)
+			isSkipped := used.has(failedMark + id)
+			if err == nil && !isSkipped && !isContinued && !used.has(succeededMark+id) && (found == outcomeFailed || found == outcomeUnknown && isUsed[index]) {
+				isSkipped, err = s.isReplaced(found, len(reusedIDs), round+1, roundCount, used, readOutcome)
+			}
 			if err != nil {
 				return nil, err
-			} else if used.has(failedMark+id) || found == outcomeFailed && !isContinued {
+			} else if isSkipped {
 				used.markFailed(id)
+				skippedCount, nextIndex = skippedCount+1, index+1
 			} else if found != outcomeUnknown || isUsed[index] {
-				reusedIDs = append(reusedIDs, id)
-			} else if index > maxUsedIndex {
+				reusedIDs, nextIndex = append(reusedIDs, id), index+1
+			} else if index > lastIndex {
 				break
 			}
 		}
 		if isContinued {
-			return &idPlan{reusedIDs, prefix, index}, nil
+			return &idPlan{reusedIDs, prefix, nextIndex}, nil
 		}
 	}
 	return &idPlan{reusedIDs, s.formatPrefix(roundCount), len(reusedIDs)}, nil
+}
+
+// isReplaced decides about an ID at index of the plan that no run has reported an answer to. A lost run of a round from firstRound to
+// lastRound has decided already, and may have changed what is found since. It replaced the ID if its own IDs begin at index.
+func (s *series) isReplaced(found outcome, index int, firstRound, lastRound uint32, used *usedIDs, readOutcome func(id string) (outcome, error)) (bool, error) {
+	for round := firstRound; round <= lastRound; round++ {
+		if used.has(formatLostRunMark(round)) {
+			replacement, err := readOutcome(formatID(s.formatPrefix(round), index))
+			return replacement != outcomeUnknown, err
+		}
+	}
+	return found == outcomeFailed, nil
 }
 
 // formatPrefix and formatID are part of the stored state: a caller that runs again after an upgrade must derive the same IDs.

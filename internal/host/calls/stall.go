@@ -93,15 +93,15 @@ func (m *stallMeter) beginWait(function, id string, isAsync bool) *wait {
 	return w
 }
 
-// endWait keeps and measures the wait of a client that has given up, which may make the handler fail. ctx is the try's.
-func (c *caller) endWait(ctx context.Context, w *wait) {
-	m, isAbandoned := w.meter, ctx.Err() != nil && c.ctx.Err() == nil
+// endWait keeps and measures the wait of a client that has given up, which may make the handler fail.
+func (c *caller) endWait(w *wait, isAbandoned bool) {
+	m := w.meter
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	w.tryCount, w.endedAt = w.tryCount-1, time.Now()
 	switch {
 	case m.waits[w.key] != w || w.tryCount > 0:
-	case !isAbandoned || len(m.waits) > maxWaitCount:
+	case !isAbandoned || c.ctx.Err() != nil || len(m.waits) > maxWaitCount:
 		delete(m.waits, w.key)
 	default:
 		go func() {

@@ -1,0 +1,78 @@
+package calls
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// slowStore has a result of two parts, of which the second takes delay.
+type slowStore struct {
+	*fakeCluster
+	grpc.ClientConnInterface
+	delay time.Duration
+}
+
+func (slowStore) StartCall(_ uint32, _ transport.Class, _ *wire.LedgerCall, replies chan<- *wire.InvocationState) (cancel func()) {
+	replies <- &wire.InvocationState{
+		Status: wire.InvocationStatus_INVOCATION_STATUS_COMPLETED, Result: &wire.Result{HandlerTimeNs: 1}, BodyReference: &wire.BodyReference{ByteCount: 2},
+	}
+	return func() {}
+}
+
+func (s slowStore) CallBulk(ctx context.Context, _ uint32, call func(context.Context, grpc.ClientConnInterface) (int, error)) error {
+	_, err := call(ctx, s)
+	return err
+}
+
+func (s slowStore) Invoke(ctx context.Context, _ string, request, reply any, _ ...grpc.CallOption) error {
+	if reply.(*wire.ResultPart).Data = []byte("1"); request.(*wire.ReadResultPartRequest).PartIndex > 0 {
+		select {
+		case <-time.After(s.delay):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// slowReader is a handler that takes a second for each part.
+type slowReader struct{ *httptest.ResponseRecorder }
+
+func (r slowReader) Write(part []byte) (int, error) {
+	time.Sleep(time.Second)
+	return r.ResponseRecorder.Write(part)
+}
+
+func TestWaitForAPartOfAResultIsAStall(t *testing.T) {
+	for delay, expected := range map[time.Duration]Stall{
+		0:               {},
+		5 * time.Second: {Duration: 5*time.Second - callOverhead},
+		time.Hour:       {Duration: invoker.OutageTimeout - callOverhead, HasAbandonedCall: true},
+	} {
+		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+			store := slowStore{fakeCluster: f, delay: delay}
+			f.server.invoker = invoker.New(invoker.Config{Router: store, Ledger: store})
+			run := f.startRun(t, 0, nil)
+			serve := func() {
+				run.ServeHTTP(slowReader{httptest.NewRecorder()}, httptest.NewRequest(http.MethodPost, "/2015-03-31/functions/payment/invocations", nil))
+			}
+			if expected.HasAbandonedCall {
+				require.PanicsWithValue(t, http.ErrAbortHandler, serve)
+			} else {
+				serve()
+			}
+			synctest.Wait()
+			require.Equal(t, expected, run.MeasureStall(t.Context()), delay)
+		})
+	}
+}
