@@ -18,9 +18,10 @@ Go, a worker's pool and a short seed. **Cause:** no tracker knew these generator
 | A subclass of Java's `Random` | As `Random`. Only the first `AtomicLong` counts, because a subclass's field can lie in the padding. | `TestJavaCopiesRenewASubclassOfRandom` |
 | The value that `nextGaussian` has cached | Dropped in each renewed `Random` and each `SecureRandom` | `TestJavaCopiesDropACachedGaussian` |
 | A used `NewPCG` elsewhere | Renewed if running it backward reaches a constant in one word, which shows that the memory still holds the generator | `TestGoCopiesRenewAUsedPCGOutsideAPackageVariable` |
-| A native draw after 1,024 others | Open. The limit bounds the time that tracing adds, and refusing at it would hit any program that makes many UUIDs. | `TestDeployFindsANativeGeneratorAfterManyDraws` |
+| A native draw after 1,024 of Python's own | Found: during initialization, `os.urandom` makes the system call itself, so it no longer uses up the breakpoint's hits. | `TestDeployFindsANativeGeneratorAfterManyDraws` |
+| A native draw after 1,024 by native code | Open. Without the limit, 100,000 draws took 24.7 s in place of 1.4 s on a loaded machine, and refusing at it would hit any program that makes many keys. | `TestDeployFindsANativeGeneratorAfterManyDrawsByNativeCode` |
 
-The last four of the renewed ones were expected failures at first, and their tests fail without the fix. They also pass on Java 25 and .NET 8.
+The rows from .NET's seeded `Random` to Python's own draws were expected failures at first, and their tests fail without the fix. Those for Java and .NET also pass on Java 25 and .NET 8.
 .NET's state needs 31 random bits in each element, and a copy can only fill whole bytes. Filling three would leave `Next(100)` equal for the first 55 draws. With four, a step still
 gives a valid result unless its difference is exactly -2^31, which about one copy in 10^8 meets. The restore program has room for about 26,000 spans, so over 25,000 generators are
 now refused by name, in place of an error about mappings (`TestDeployRefusesMoreJavaGeneratorsThanACopyCanRenew`).

@@ -130,6 +130,20 @@ def handler(event, context): return calls`).withVariable("AWS_LAMBDA_EXEC_WRAPPE
 	require.JSONEq(t, `["before", "child"]`, restore().call("0"))
 }
 
+func TestDeployFindsANativeGeneratorAfterManyDrawsByNativeCode(t *testing.T) {
+	t.Parallel()
+	callSites := python.newInlineFunction(t, ".py", `
+import ctypes, os
+library = ctypes.CDLL(None)
+for _ in range(2000): library.getrandom(ctypes.create_string_buffer(8), 8, 0)
+for _ in range(20_000): os.getppid()
+library.getrandom(ctypes.create_string_buffer(32), 32, 0)
+def handler(event, context): pass`).listEntropyCallSites()
+	knownfailure.Expect(t, "native draws after the first thousand are not seen", func(t require.TestingT) {
+		require.Contains(t, strings.Join(callSites, "\n"), "the seed of a generator")
+	})
+}
+
 func TestDeployFindsANativeGeneratorAfterManyDraws(t *testing.T) {
 	t.Parallel()
 	callSites := python.newInlineFunction(t, ".py", `
@@ -139,9 +153,7 @@ library = ctypes.CDLL(None)
 for _ in range(20_000): os.getppid()
 library.getrandom(ctypes.create_string_buffer(32), 32, 0)
 def handler(event, context): pass`).listEntropyCallSites()
-	knownfailure.Expect(t, "native draws after the first thousand are not seen", func(t require.TestingT) {
-		require.Contains(t, strings.Join(callSites, "\n"), "the seed of a generator")
-	})
+	require.Contains(t, strings.Join(callSites, "\n"), "the seed of a generator")
 }
 
 func TestNodeSnapshotLeavesNamedImportsUnchanged(t *testing.T) {

@@ -5,7 +5,7 @@ set -eu
 apt-get update -qq
 apt-get install -y -qq --no-install-recommends \
   python3-cryptography python3-dateutil python3-jinja2 python3-lxml python3-numpy python3-pil python3-yaml \
-  python3-bcrypt python3-bson python3-fake-factory python3-jwt python3-nacl python3-passlib python3-pkg-resources \
+  python3-bcrypt python3-bson python3-fake-factory python3-gevent python3-jwt python3-nacl python3-passlib python3-pkg-resources \
   python3-pycryptodome python3-pyotp python3-sentry-sdk python3-shortuuid python3-unidecode libssl-dev \
   libpython3.11-testsuite postgresql-15 redis-server \
   ruby ruby-bson openjdk-17-jdk-headless

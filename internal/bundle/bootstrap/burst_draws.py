@@ -33,6 +33,7 @@ _UUID_BYTES, _UUID_FIXED_BITS = 16, 0xF << 76 | 0x3 << 62
 # A pool is longer than any key. A call site that draws _MIN_BULK_BYTES in all is building data.
 _POOL_LENGTHS = range(128, 65536 + 1)
 _MIN_BULK_BYTES = 1 << 20
+_MAX_ATOMIC_DRAW_BYTES = 256  # getrandom(2) never returns a part of this many
 _VALUE_FUNCTIONS = ("choice", "choices", "getrandbits", "randbytes", "randint", "random", "randrange", "uniform")
 _PLATFORM_PREFIXES = (os.path.dirname(os.__file__), os.path.dirname(__file__), "<frozen ")
 
@@ -280,11 +281,25 @@ class _ImportObserver:
             self._trackers.pop(module.__name__)(module)
 
 
+def _track_urandom_by_syscall() -> None:
+    """Bypass the C library's getrandom, of which the host observes only the first thousand calls."""
+    urandom, getrandom = os.urandom, os.getrandom
+
+    def draw(size: int, /) -> bytes:
+        data = getrandom(size) if type(size) is int and 0 < size <= _MAX_ATOMIC_DRAW_BYTES else urandom(size)
+        _record_bytes(data)
+        return data
+
+    replace_attribute(os, "urandom", draw)
+
+
 def start_tracking(track_numpy: Callable[[ModuleType], None]) -> None:
     """Install the wrappers. It must precede the function's imports."""
-    for name in ("urandom", "getrandom"):
-        if hasattr(os, name):
-            observe_calls(os, name, _record_bytes)
+    if hasattr(os, "getrandom"):
+        _track_urandom_by_syscall()
+        observe_calls(os, "getrandom", _record_bytes)
+    else:
+        observe_calls(os, "urandom", _record_bytes)
     trackers = {"random": _track_random, "numpy.random": track_numpy}
     if random := sys.modules.get("random"):
         replace_attribute(random, "_urandom", os.urandom)

@@ -63,6 +63,19 @@ def find_instances(*types: type) -> list[Any]:
     return [candidate for candidate in gc.get_objects() if issubclass(type(candidate), types)]
 
 
+def list_thread_pool_updates() -> list[Callable[[], object]]:
+    """Return the functions that give gevent's thread pools the process ID of a copy.
+
+    A pool that notices another one takes its threads for dead, and discards its tasks.
+    """
+    pool_type = getattr(sys.modules.get("gevent.threadpool"), "ThreadPool", None)
+    return [functools.partial(_update_process_id, pool) for pool in find_instances(pool_type)] if pool_type else []
+
+
+def _update_process_id(pool: Any) -> None:
+    pool.pid = os.getpid()
+
+
 def pause_event_loops() -> list[Callable[[], object]]:
     """Pause the event loops that other threads run, and return the functions that resume them.
 

@@ -48,7 +48,7 @@ def prepare_snapshot(client: Client) -> list[Reseeder]:
         reseed()  # does the libraries' one-time setup
     client.send(format_post(b"/init/entropy", burst_draws.format_call_sites(unknown_seed_sites)))
     client.receive_reply()
-    return reseeders + burst_fork.pause_event_loops()
+    return burst_fork.list_thread_pool_updates() + reseeders + burst_fork.pause_event_loops()
 
 
 def _select_constant(client: Client, texts: list[str]) -> set[object]:
