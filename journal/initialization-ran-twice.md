@@ -24,6 +24,11 @@ before. One that is shown to be constant is kept. Any other is renewed, and the 
 | Only values in Python too | It renews `seed(2**80)` and `SEED + rank`, and keeps `time % 7`. |
 | Refuse a seed of unknown origin | Every unseeded Java `Random` is one. |
 
+**A regression**, found by another developer (a model) within half an hour: copies of `burst doctor`'s function failed with `getrandom: bad address`. The comparison had also
+discarded words that only follow the method table of Go's `PCG`, as in the runtime's list of tables. The state must now be writable and no method table, and a package variable must hold
+the interface value, unless the state leads back to a seed (`TestGoCopiesKeepMemoryThatOnlyFollowsTheMethodTableOfPCG`, which fails without that). For the same reason,
+an `AtomicLong` below 2^32 no longer counts as the state of an unreachable Java `Random`.
+
 **Tests.** `TestDeployInitializesOnceWithAnySeed` replaces the test that expected two runs. Without the fix it fails, as do `TestCopiesRenewNumpyGeneratorsWithOverlappingSeeds` (an expected
 failure until now), `TestCopiesTellNumpySeedsByTheirOrigin` and `TestDeployNamesAGeneratorWithASeedOfUnknownOrigin`. `TestPythonCopiesTellSeedsByTheirOrigin`
 shows that one run gives the answers of two. A drawn seed that equals a constant

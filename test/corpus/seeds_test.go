@@ -267,6 +267,11 @@ func TestGoDeployRefusesAClockSeededPCGThatMayBeFreed(t *testing.T) {
 	require.Contains(t, strings.Join(golang.newFunction(t, "unused_pcg").listEntropyCallSites(), "\n"), "NewPCG: a generator that was seeded with the time")
 }
 
+func TestGoCopiesKeepMemoryThatOnlyFollowsTheMethodTableOfPCG(t *testing.T) {
+	t.Parallel()
+	compareWithFresh(t, golang.newFunction(t, "false_pcgs"), defaultStepCount)
+}
+
 func TestGoCopiesRenewAUsedPCGOutsideAPackageVariable(t *testing.T) {
 	t.Parallel()
 	requireUniqueDrawsFrom(t, golang.newFunction(t, "used_pcg"), fewCopyCount)

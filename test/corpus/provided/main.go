@@ -29,6 +29,7 @@ var programs = map[string]func() handler{
 	"constant_seeds":     newConstantSeeds,
 	"unknown_seeds":      newUnknownSeeds,
 	"used_pcg":           newUsedPCG,
+	"false_pcgs":         newFalsePCGs,
 	"unused_pcg":         newUnusedPCG,
 	"pools":              newPools,
 	"unknown_state":      newUnknownState,

@@ -10,6 +10,7 @@ import (
 	randv2 "math/rand/v2"
 	"runtime"
 	"time"
+	"unsafe"
 )
 
 // newVariableSeeds draws from generators that each fresh process seeds differently.
@@ -132,5 +133,22 @@ func newUsedPCG() handler {
 	}
 	return func(int) any {
 		return map[string]uint64{"large literal": keptGenerators[0].Uint64(), "product": keptGenerators[1].Uint64(), "two halves": keptGenerators[2].Uint64()}
+	}
+}
+
+var (
+	adjacentTables [2]unsafe.Pointer
+	spilledWords   [][2]unsafe.Pointer
+	totals         *[2]uint64
+)
+
+// newFalsePCGs puts the method table of PCG before words that are no generator, as the runtime's own tables and stack frames do.
+func newFalsePCGs() handler {
+	sources := []randv2.Source{randv2.NewPCG(1, 2), randv2.NewChaCha8([32]byte{})}
+	getTable := func(index int) unsafe.Pointer { return *(*unsafe.Pointer)(unsafe.Pointer(&sources[index])) }
+	adjacentTables, totals = [2]unsafe.Pointer{getTable(0), getTable(1)}, &[2]uint64{uint64(crc32.ChecksumIEEE([]byte("total"))), 1}
+	spilledWords = [][2]unsafe.Pointer{{}, {getTable(0), unsafe.Pointer(totals)}}
+	return func(int) any {
+		return []any{totals, sources[0].Uint64(), sources[1].Uint64(), adjacentTables[0] == spilledWords[1][0]}
 	}
 }

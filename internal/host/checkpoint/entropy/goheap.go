@@ -1,12 +1,15 @@
 package entropy
 
 import (
+	"cmp"
 	"encoding/binary"
 	"io"
 	"math"
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 const (
@@ -89,20 +92,25 @@ func (o *goObserver) findUnreadBytes(process StoppedProcess, renewedSources map[
 }
 
 // findPCGs returns the state of each math/rand/v2.PCG that copies must renew. Its constructor is inlined, so no
-// breakpoint sees the seed. Freed memory must not be written, so a PCG is renewed only if a package variable
-// refers to it, or if its state follows from a clock reading or a constant.
+// breakpoint sees the seed. Other memory must not be written, and the word after a method table may be no PCG: the runtime
+// has lists of such tables, and a stack has leftovers. So a PCG is renewed only if a package variable is its interface
+// value or points to that, or if its state follows from a clock reading or a constant.
 func (o *goObserver) findPCGs(process StoppedProcess, literals *goLiterals) (renewed []Span, callSites []CallSite) {
 	const method = "math/rand/v2.(*PCG).Uint64"
 	values := o.findInterfaceValues(process, method)[method]
-	isReachable := o.findReachableData(process, values)
+	mappings := listMappings(o.pid)
+	values = slices.DeleteFunc(values, func(value interfaceValue) bool {
+		return !slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool { return mapping.Perms.Write && contains(mapping, value.data) }) ||
+			o.program.isMethodTable(process.Memory, value.data)
+	})
 	rewoundCount, unknownCount := 0, 0
-	for address, isLive := range isReachable {
+	for address, references := range o.findPackageReferences(process, values) {
 		var seed pcgSeed
 		if rewoundCount++; rewoundCount <= maxRewoundPCGCount {
 			seed = findPCGSeed(process.Memory, address, o.startedAt, literals)
 		}
 		// Memory that has other contents by now does not lead to a seed, unless it looks like one itself.
-		switch isIntact := isLive || seed.stepCount > 0; {
+		switch isIntact := references.hasValue || seed.stepCount > 0 || references.hasData && seed.hasClockReading; {
 		case seed.isConstant:
 		case isIntact:
 			renewed = append(renewed, Span{address, pcgStateBytes})
@@ -116,26 +124,37 @@ func (o *goObserver) findPCGs(process StoppedProcess, literals *goLiterals) (ren
 	return renewed, append(callSites, describeUnknownSeeds("math/rand/v2.NewPCG", unknownCount)...)
 }
 
-// findReachableData reports for the data of each of values whether a package variable is the value, points to
-// it or points to its data.
-func (o *goObserver) findReachableData(process StoppedProcess, values []interfaceValue) map[uint64]bool {
-	isReachable, dataByAddress := map[uint64]bool{}, map[uint64]uint64{}
+// packageReferences tells what package variables hold of an interface value.
+type packageReferences struct {
+	hasValue bool // the value itself, or a pointer to it
+	hasData  bool
+}
+
+// findPackageReferences has an entry for the data of each of values.
+func (o *goObserver) findPackageReferences(process StoppedProcess, values []interfaceValue) map[uint64]*packageReferences {
+	byData, byAddress := map[uint64]*packageReferences{}, map[uint64]*packageReferences{}
 	for _, value := range values {
-		if value.data != 0 {
-			isReachable[value.data], dataByAddress[value.address], dataByAddress[value.data] = false, value.data, value.data
-		}
+		byData[value.data] = cmp.Or(byData[value.data], &packageReferences{})
+		byAddress[value.address] = byData[value.data]
 	}
 	for _, segment := range o.program.Data {
-		if len(isReachable) == 0 {
+		if len(values) == 0 {
 			break
 		}
-		process.ScanWords(segment, 1, func(_ uint64, words []uint64) {
-			if data, isFound := dataByAddress[words[0]]; isFound {
-				isReachable[data] = true
+		process.ScanWords(segment, 1, func(address uint64, words []uint64) {
+			if references := cmp.Or(byAddress[address], byAddress[words[0]]); references != nil {
+				references.hasValue = true
+			} else if references = byData[words[0]]; references != nil {
+				references.hasData = true
 			}
 		})
 	}
-	return isReachable
+	return byData
+}
+
+// isMethodTable recognizes one by its two types. The runtime creates some in writable memory.
+func (p *GoProgram) isMethodTable(memory io.ReaderAt, address uint64) bool {
+	return p.constants.contains(readWord(memory, address)) && p.constants.contains(readWord(memory, address+8))
 }
 
 // pcgSeed describes the seed from which a PCG has made stepCount steps. It is zero if none was found.

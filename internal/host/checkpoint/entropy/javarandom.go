@@ -73,7 +73,7 @@ func locateRandoms(process StoppedProcess, vm *hotSpot, mappings []*procfs.ProcM
 		for _, seed := range vm.locateRandomSeeds([]uint64{object}) {
 			// An unreachable Random may refer to the address of another AtomicLong, such as a counter or a timestamp.
 			value := readWord(vm.memory, seed.Address)
-			isState := math.MaxUint16 < value && value < 1<<(8*randomSeedBytes) && !isClockReading(int64(value))
+			isState := math.MaxUint32 < value && value < 1<<(8*randomSeedBytes) && !isClockReading(int64(value))
 			if isState && !slices.Contains(knownSeeds, seed) && !hasConstantSeed(value) {
 				seeds[seed] = true
 			}
