@@ -34,6 +34,9 @@ failure until now), `TestCopiesTellNumpySeedsByTheirOrigin` and `TestDeployNames
 shows that one run gives the answers of two. A drawn seed that equals a constant
 was refused and is now renewed (`TestPythonCopiesRenewADrawnSeedThatEqualsAConstant`). The constant seeds of the Go, Java and Ruby programs got more forms. The testers' cases for seeds were rerun.
 
+**False alarms.** Four examples, an application with scikit-learn, pandas and Faker, and one with gevent and NumPy were deployed before and after. None was refused, the same generators were kept
+and renewed, and the last two no longer initialize twice. `test/corpus` accepts the same call sites. `TestPythonCopiesRenewASeedFromUUID4` adds a check that was missing; it passed before too.
+
 **Cost.** A constant seed that is computed in a way that the table does not cover, such as an FNV hash of a name in Go, or one that is read from a server, is now renewed, with a line in the report.
 A variable seed below 256, or one that equals a literal by chance, is kept where Python's code does not show its origin. A deploy with a larger seed that needs the evidence reads the package's text files once. An update of a package
 that the previous release bundled sends only digests, so its generators that needed the second run are renewed and named until the next deploy. Snapshots have the same format.
