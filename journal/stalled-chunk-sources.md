@@ -28,3 +28,17 @@ as they do for any other chunk, and the status quotes the refusal. A refusal of 
 volume down answers that way, and failing accepted invocations would be wrong. The status now names that object too, and deleting it ends the wait.
 
 `TestRefusalOfOneObjectIsNotAnOutage` and `TestObjectThatTheBucketFailsToSendIsReported` were run without the fix, and failed.
+
+## A response that stalls in its body, and an outage of some objects
+
+An independent tester (a model) of the operator's tools found both.
+
+One listing that stopped in its body ended a store's audit for good, because the HTTP client bounds only the wait for headers. Sweeps and restores had the same gap. The transport now
+fails any response that sends nothing for 8 s. `TestListingThatStallsInItsBodyIsRepeated` was run without the fix, and failed.
+
+With 503 for 14 objects of a version that no host had cached, an invocation saved `Platform.AttemptsExhausted` while the status was healthy. The status now names the version (`origin-audit.md`).
+A failed start now also checks the chunk that it failed on, and not only the manifest, so it waits for that chunk without using an attempt. `TestStartThatFailedOnAnUnavailableChunkWaitsForIt` was run
+without the fix, and failed.
+
+The tester's own case remains, because there the handler has begun when it misses the page. Not counting that attempt would repeat its effects without a bound. Blocking the version on that chunk would
+stop every invocation that does not read it, and only on hosts that have seen the failure, so six hosts could still use up the attempts. The manual counts such a run as an attempt.

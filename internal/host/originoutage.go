@@ -16,13 +16,14 @@ import (
 // The host stays in service for the versions that it has.
 type outageTest struct {
 	runs.SelfTest
-	checkOrigin func(ctx context.Context, hash chunk.Hash) error
-	// blockedVersions holds the manifest hashes of the versions that have failed to start during an outage.
+	checkOrigin        func(ctx context.Context, hash chunk.Hash) error
+	getLastFailedChunk func(version chunk.Hash) (chunk.Hash, bool)
+	// blockedVersions maps the manifest hash of each version that has failed to start during an outage to an unreadable chunk of it.
 	blockedVersions sync.Map
 }
 
 func (h *Host) newOutageTest() *outageTest {
-	return &outageTest{SelfTest: h.selfTest, checkOrigin: func(ctx context.Context, hash chunk.Hash) error {
+	return &outageTest{SelfTest: h.selfTest, getLastFailedChunk: h.swarm.GetLastFailedChunk, checkOrigin: func(ctx context.Context, hash chunk.Hash) error {
 		return origin.CheckReadable(ctx, h.config.Endpoint, h.config.Router, hash)
 	}}
 }
@@ -33,9 +34,13 @@ func (t *outageTest) Test(ctx context.Context, failed *wire.Version) error {
 	if _, isBlocked := t.blockedVersions.Load(hash); isBlocked {
 		return fmt.Errorf("version %s waits for the origin", hash)
 	}
-	originErr := t.checkOrigin(ctx, hash)
+	checked, originErr := hash, t.checkOrigin(ctx, hash)
+	// An outage may affect only some objects of a bucket.
+	if failedChunk, found := t.getLastFailedChunk(hash); found && originErr == nil {
+		checked, originErr = failedChunk, t.checkOrigin(ctx, failedChunk)
+	}
 	if originErr != nil {
-		t.blockedVersions.Store(hash, struct{}{})
+		t.blockedVersions.Store(hash, checked)
 	}
 	return cmp.Or(t.SelfTest.Test(ctx, failed), originErr)
 }
@@ -44,10 +49,11 @@ func (t *outageTest) Test(ctx context.Context, failed *wire.Version) error {
 // and would otherwise hold every slot while they wait for pages.
 func (t *outageTest) checkVersion(ctx context.Context, version *wire.Version) error {
 	hash := chunk.Hash(version.Manifest)
-	if _, isBlocked := t.blockedVersions.Load(hash); !isBlocked {
+	unreadable, isBlocked := t.blockedVersions.Load(hash)
+	if !isBlocked {
 		return nil
 	}
-	if err := t.checkOrigin(ctx, hash); err != nil {
+	if err := t.checkOrigin(ctx, unreadable.(chunk.Hash)); err != nil {
 		return fmt.Errorf("no store can read version %s: %w", hash, err)
 	}
 	t.blockedVersions.Delete(hash)

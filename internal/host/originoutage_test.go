@@ -27,6 +27,7 @@ func (p passingSelfTest) Test(context.Context, *wire.Version) error {
 func TestFailedStartDuringAnOriginOutageIsNotTheVersionsFault(t *testing.T) {
 	outage := errors.New("the bucket answers 503")
 	test := &outageTest{SelfTest: passingSelfTest{outage: &outage}, checkOrigin: func(context.Context, chunk.Hash) error { return outage }}
+	test.getLastFailedChunk = func(chunk.Hash) (chunk.Hash, bool) { return chunk.Hash{}, false }
 	version := &wire.Version{Manifest: make([]byte, chunk.HashSize)}
 	require.ErrorContains(t, test.Test(t.Context(), version), "503")
 
@@ -34,6 +35,24 @@ func TestFailedStartDuringAnOriginOutageIsNotTheVersionsFault(t *testing.T) {
 	require.ErrorContains(t, test.checkVersion(t.Context(), version), "500")
 	require.Error(t, test.Test(t.Context(), version))
 	require.NoError(t, test.checkVersion(t.Context(), &wire.Version{Manifest: bytes.Repeat([]byte{1}, chunk.HashSize)}))
+
+	outage = nil
+	require.NoError(t, test.checkVersion(t.Context(), version))
+	require.NoError(t, test.Test(t.Context(), version))
+}
+
+func TestStartThatFailedOnAnUnavailableChunkWaitsForIt(t *testing.T) {
+	outage, unavailable := errors.New("the bucket answers 503"), chunk.Hash{7}
+	test := &outageTest{
+		SelfTest:           passingSelfTest{outage: new(error)},
+		getLastFailedChunk: func(chunk.Hash) (chunk.Hash, bool) { return unavailable, true },
+		checkOrigin: func(_ context.Context, hash chunk.Hash) error {
+			return map[chunk.Hash]error{unavailable: outage}[hash]
+		},
+	}
+	version := &wire.Version{Manifest: make([]byte, chunk.HashSize)}
+	require.ErrorContains(t, test.Test(t.Context(), version), "503")
+	require.ErrorContains(t, test.checkVersion(t.Context(), version), "503")
 
 	outage = nil
 	require.NoError(t, test.checkVersion(t.Context(), version))

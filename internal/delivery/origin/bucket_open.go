@@ -92,7 +92,7 @@ func newBucketClients(ctx context.Context, query url.Values) (client, singleAtte
 	httpTransport.MaxIdleConnsPerHost = httpTransport.MaxIdleConns
 	options := minio.Options{
 		Creds: credentials.New(credentialProvider{settings.Credentials}), Secure: endpoint.Scheme == "https",
-		Region: region, Transport: httpTransport, MaxRetries: bucketRetryCount,
+		Region: region, Transport: idleTimeoutTransport{httpTransport}, MaxRetries: bucketRetryCount,
 	}
 	if client, err = minio.New(endpoint.Host, &options); err == nil {
 		options.MaxRetries = 1

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/burst-runtime/burst/internal/delivery/cache"
@@ -30,7 +31,8 @@ import (
 const (
 	minHostProbeTimeout = 8 * time.Millisecond
 	// minStoreProbeTimeout is longer, because a needless change of store repeats origin reads.
-	minStoreProbeTimeout = 100 * time.Millisecond
+	minStoreProbeTimeout  = 100 * time.Millisecond
+	maxFailedVersionCount = 1024
 )
 
 // Config configures a Node.
@@ -60,6 +62,8 @@ type Node struct {
 	fetcher *fetcher
 	metrics *metrics
 	fills   *fillSet
+	// lastFailedChunks maps a version to the result of GetLastFailedChunk.
+	lastFailedChunks *lru.Cache[chunk.Hash, chunk.Hash]
 	// subscriptionCount is the number of Subscribe calls so far.
 	subscriptionCount atomic.Uint64
 }
@@ -79,6 +83,7 @@ func New(config Config) (*Node, error) {
 		return nil, fmt.Errorf("open chunk cache: %w", err)
 	}
 	n := &Node{config: config, cache: chunkCache, metrics: newMetrics(config.Metrics), fills: newFillSet(config)}
+	n.lastFailedChunks, _ = lru.New[chunk.Hash, chunk.Hash](maxFailedVersionCount) // fails only for a size below one
 	n.fetcher = &fetcher{
 		self: config.Endpoint.Address(), cache: chunkCache, listStores: config.Router.Stores, metrics: n.metrics,
 	}
@@ -110,6 +115,11 @@ func (n *Node) Run(ctx context.Context) error {
 // HasChunk reports whether the cache holds a chunk. It does not touch the disk.
 func (n *Node) HasChunk(hash chunk.Hash) bool {
 	return n.cache.Has(hash)
+}
+
+// GetLastFailedChunk returns the last chunk of a version that a fault or a subscription has waited for in vain.
+func (n *Node) GetLastFailedChunk(version chunk.Hash) (hash chunk.Hash, found bool) {
+	return n.lastFailedChunks.Get(version)
 }
 
 // Cache returns the host's disk cache.

@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -68,6 +69,7 @@ func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, fetchMode
 		select {
 		case arrived := <-arrivals:
 			if arrived.err != nil {
+				n.lastFailedChunks.Add(version, hash)
 				return nil, fmt.Errorf("fetch chunk %s: %w", hash, arrived.err)
 			}
 			if !fetchMode.isBulk {
@@ -75,6 +77,9 @@ func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, fetchMode
 			}
 			return arrived.stored, nil
 		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				n.lastFailedChunks.Add(version, hash)
+			}
 			return nil, fmt.Errorf("fetch chunk %s: %w", hash, context.Cause(ctx))
 		}
 	}
@@ -208,6 +213,7 @@ func (s *subscription) receiveChunk(ctx context.Context) error {
 	select {
 	case arrived := <-s.arrivals:
 		if arrived.err != nil {
+			s.node.lastFailedChunks.Add(s.version, s.hashes[arrived.index])
 			return fmt.Errorf("fetch chunk %s: %w", s.hashes[arrived.index], arrived.err)
 		}
 		s.pendingCount--

@@ -1,0 +1,24 @@
+package swarm
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestChunkThatAReaderWaitedForInVainIsRecorded(t *testing.T) {
+	f := startFleet(t, fleetConfig{hostCount: 1})
+	deployed, host := f.deploy(1, 2, 100), f.hosts[0]
+	for _, store := range f.origin.Nodes {
+		store.Stop()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	_, err := host.Source(deployed.id).Get(ctx, deployed.Hashes[1])
+	require.Error(t, err)
+	actual, found := host.GetLastFailedChunk(deployed.id)
+	require.True(t, found)
+	require.Equal(t, deployed.Hashes[1], actual)
+}
