@@ -13,5 +13,12 @@ Applying the share to all calls would deadlock recursion, because the deepest ca
 `TestRecursionLeavesSlotsToOthers`, `TestCallersOfEveryDepthLeaveSlotsToOtherFunctions`, `TestOverloadedCallerLeavesRoomToOtherCallers` and `TestFanOutLeavesSlotsToOthers` show it.
 In the tester's case the other function now gets 100 of 100.
 
-A recursive function gets up to 18 slots fewer in each cell, and a caller that competes 5% fewer. Two separate cycles that run away together leave room only to functions that make no calls:
-`TestTwoRecursiveFunctionsLeaveSlotsToOtherCallers` is expected to fail. One limit for all cycles would close that, but would let one runaway function stop every other recursive one.
+A recursive function gets up to 18 slots fewer in each cell, and a caller that competes 5% fewer.
+
+## Two cycles at once
+
+Two separate cycles that ran away together each stayed within their own limit, and left room only to functions that make no calls. One limit for all cycles would let one runaway function stop every
+other recursive one. So there are two: all recursive functions together have the limit that one had, and each cycle leaves the levels of another chain and three slots within it.
+
+`TestTwoRecursiveFunctionsLeaveSlotsToOtherCallers` was the expected failure; it and `TestRunawayRecursionLeavesEveryLevelToAnother` fail without the fix. Neither ran on a cluster.
+A recursive function now gets up to 36 slots fewer in each cell than another caller. Two runaway cycles stop a third. A cycle always has 16 slots, so in cells under about 40 two can still stop other callers.

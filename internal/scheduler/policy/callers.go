@@ -12,7 +12,8 @@ import (
 // have ended.
 //
 // Recursion can reach any depth in any number. So callers of every depth leave a few slots to the other functions, and
-// the functions of a cycle have all of their levels below the limit of other callers' arrivals.
+// the recursive functions together have all of their levels below the limit of other callers' arrivals. One cycle
+// in turn has all of its levels below the limit of other recursive functions' arrivals.
 
 func isCaller(version *wire.Version) bool { return len(version.GetConfig().GetAllowInvoke()) > 0 }
 
@@ -43,8 +44,11 @@ func (s *shares) hasRoomForRecursion(cycle []*function, depth, slots int) bool {
 	for _, f := range cycle {
 		usedCount += max(0, f.busyCount-f.reservedCount)
 	}
-	limit := max(s.getCallerLimit(0, slots)-countKeptSlots(slots-s.reservedSlots), api.MaxCallChainLength)
-	return cycle == nil || usedCount+s.countLevelSlots(depth, slots-s.reservedSlots) < limit
+	unreservedSlots := slots - s.reservedSlots
+	keptSlots, levelSlots := countKeptSlots(unreservedSlots), s.countLevelSlots(depth, unreservedSlots)
+	otherCycleSlots := s.countLevelSlots(0, unreservedSlots) + keptSlots
+	cycleLimit := max(s.getCallerLimit(0, slots)-keptSlots-otherCycleSlots, api.MaxCallChainLength)
+	return cycle == nil || usedCount+levelSlots < cycleLimit && s.recursiveSlots+levelSlots < cycleLimit+otherCycleSlots
 }
 
 // hasLostRoomForCallees reports whether the callers are too many for a call to start, even if all other runs end.

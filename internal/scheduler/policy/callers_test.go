@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -112,7 +111,21 @@ func TestTwoRecursiveFunctionsLeaveSlotsToOtherCallers(t *testing.T) {
 	}
 	require.Equal(t, 1, w.submitAll(&wire.PlaceRequest{Version: newTestVersion("echo")}, 1).acceptedCount)
 	shop := w.submitAll(&wire.PlaceRequest{Version: newCallerVersion("shop", "payment")}, 1)
-	knownfailure.Expect(t, "two runaway recursions stop other callers", func(t require.TestingT) { require.Equal(t, 1, shop.acceptedCount) })
+	require.Equal(t, 1, shop.acceptedCount)
+}
+
+// Each level takes all that it can and never ends.
+func TestRunawayRecursionLeavesEveryLevelToAnother(t *testing.T) {
+	for slots, levelCount := range map[uint32]uint32{40: 5, 128: api.MaxCallChainLength, 1000: api.MaxCallChainLength} {
+		w := newWorld(t, 1, 1, slots)
+		for _, version := range []*wire.Version{newCallerVersion("crawl", "crawl"), newCallerVersion("index", "index")} {
+			for depth := range uint32(api.MaxCallChainLength) {
+				o := w.submitAll(&wire.PlaceRequest{Version: version, CallDepth: depth}, int(slots))
+				require.True(t, o.acceptedCount > 0 || depth >= levelCount, "%s in %d slots, depth %d", version.Function, slots, depth)
+			}
+		}
+		require.Equal(t, minKeptSlots, w.submitAll(&wire.PlaceRequest{Version: newCallerVersion("shop", "payment")}, minKeptSlots).acceptedCount, "%d slots", slots)
+	}
 }
 
 func TestCallersOfEveryDepthLeaveSlotsToOtherFunctions(t *testing.T) {

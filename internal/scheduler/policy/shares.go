@@ -46,6 +46,8 @@ type shares struct {
 	unusedBytes int64
 	// reservedSlots sums all reservations, and callerSlots what callers use beyond theirs.
 	reservedSlots, callerSlots int
+	// recursiveSlots is the part of callerSlots of recursive functions.
+	recursiveSlots int
 	// minCallerDepth is the least call depth of a caller in this cell.
 	minCallerDepth int
 	// settledSlots is the size of the cell when it last had room for another caller's arrival.
@@ -64,6 +66,8 @@ type function struct {
 	busyCount, reservedCount int
 	// isCaller is set while any of its runs may call other functions.
 	isCaller bool
+	// isRecursive is set if the calls of the version of its last request can lead back to it.
+	isRecursive bool
 	// memoryBytes is the last estimate that a host has reported, or zero.
 	memoryBytes int64
 	granted     decay.Sum
@@ -97,6 +101,9 @@ func (s *shares) addToSums(f *function, sign int) {
 	s.reservedSlots += sign * f.reservedCount
 	if f.isCaller {
 		s.callerSlots += sign * max(0, f.busyCount-f.reservedCount)
+	}
+	if f.isCaller && f.isRecursive {
+		s.recursiveSlots += sign * max(0, f.busyCount-f.reservedCount)
 	}
 }
 
