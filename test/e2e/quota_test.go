@@ -4,13 +4,12 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -25,21 +24,28 @@ func TestOneFunctionCannotTakeTheResultSpaceOfOthers(t *testing.T) {
 			response, body := c.sendRequest(t, http.MethodPost, "/v1/functions/other/invocations", nil, `{"bytes": 4}`)
 			require.NotContains(t, body, "--result-quota", "request %d has status %d", index, response.StatusCode)
 		}
+		require.Len(t, c.invoke(t, "other", "", `{"bytes": 4}`).Body, 6)
 	}
 
-	// These events lack "bytes", so the handler raises. Together they are twice the quota.
-	body, keptBytes := strings.Repeat("x", 256<<10), 0
-	for count, deadline := 0, time.Now().Add(waitTimeout); count < 64 || keptBytes == 0 && time.Now().Before(deadline); count++ {
-		response, _ := c.sendRequest(t, http.MethodPost, api.URLPathPrefix+"padding", http.Header{"Authorization": {""}, "Content-Type": {"text/plain"}}, body)
+	// These events lack "bytes", so the handler raises. Together they are twice the quota. A request may take 1/24 of the
+	// room that is left, so at least minAcceptedCount fit. The others may be refused only for space.
+	const requestCount, minAcceptedCount = 64, 7
+	body, keptBytes, acceptedCount := strings.Repeat("x", 256<<10), 0, 0
+	for decidedCount, ctx := 0, newContext(t); decidedCount < requestCount || acceptedCount < minAcceptedCount; {
+		require.NoError(t, ctx.Err(), "%d requests were accepted, and %d refused for space", acceptedCount, decidedCount-acceptedCount)
+		response, answer := c.sendRequest(t, http.MethodPost, api.URLPathPrefix+"padding", http.Header{"Authorization": {""}, "Content-Type": {"text/plain"}}, body)
 		if response.StatusCode == http.StatusTooManyRequests {
+			if strings.Contains(answer, "public URL") {
+				decidedCount++
+			}
 			continue
 		}
 		require.Equal(t, http.StatusBadGateway, response.StatusCode)
 		event, err := c.client.GetEvent(newContext(t), "padding", response.Header.Get(api.HeaderInvocationID))
 		require.NoError(t, err)
-		keptBytes += len(event)
+		require.True(t, strings.Contains(string(event), body), "the kept event has %d bytes", len(event))
+		decidedCount, acceptedCount, keptBytes = decidedCount+1, acceptedCount+1, keptBytes+len(event)
 	}
-	require.Positive(t, keptBytes)
 	require.Empty(t, c.waitForStatus(t, func(status api.Status) bool { return status.FullyReplicated }).Problems)
 	requireOtherRuns()
 
@@ -48,7 +54,7 @@ func TestOneFunctionCannotTakeTheResultSpaceOfOthers(t *testing.T) {
 		c.invoke(t, "padding", "", `{"bytes": 1000000}`)
 	}
 	c.fillResultSpace(t, `{"bytes": 10000}`, "--result-quota")
-	c.waitForStatus(t, hasProblem("padding"))
+	c.waitForStatus(t, hasProblem("of function padding in its"))
 	requireOtherRuns()
 }
 
@@ -57,14 +63,20 @@ func TestFailingRequestsOfStrangersLeaveAFunctionOpen(t *testing.T) {
 	deployment := newPythonDeployment(t, "padding", paddingSource)
 	deployment.URL = api.URLPublic
 	c.deploy(t, deployment)
-	// Together they are twice the quota. Each is small enough to be accepted until the function's share is used up.
-	runInParallel(t, 1024, 8, func(context.Context, int) error {
-		c.sendRequest(t, http.MethodPost, api.URLPathPrefix+"padding", http.Header{"Authorization": {""}, "Content-Type": {"text/plain"}}, strings.Repeat("x", 4<<10))
-		return nil
-	})
+	// Each batch is twice the quota. Under load, requests are also refused for other causes, and then take no space.
+	for ctx, isStopped := newContext(t), false; !isStopped; {
+		require.NoError(t, ctx.Err())
+		var spaceRefusalCount atomic.Int32
+		runInParallel(t, 1024, 8, func(context.Context, int) error {
+			response, body := c.sendRequest(t, http.MethodPost, api.URLPathPrefix+"padding", http.Header{"Authorization": {""}, "Content-Type": {"text/plain"}}, strings.Repeat("x", 4<<10))
+			if response.StatusCode == http.StatusTooManyRequests && strings.Contains(body, " room ") {
+				spaceRefusalCount.Add(1)
+			}
+			return nil
+		})
+		isStopped = spaceRefusalCount.Load() > 512
+	}
 	_, body := c.sendRequest(t, http.MethodPost, "/v1/functions/padding/invocations", nil, `{"bytes": 4}`)
-	// Under load, requests are also refused for other causes, and then take no space.
-	knownfailure.ExpectIntermittent(t, "Failing requests to a public URL can use up its function's space", func(t require.TestingT) {
-		require.NotContains(t, body, "--result-quota")
-	})
+	require.NotContains(t, body, "--result-quota")
+	require.Len(t, c.invoke(t, "padding", "", `{"bytes": 4}`).Body, 6)
 }

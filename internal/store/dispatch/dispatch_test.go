@@ -82,6 +82,8 @@ func (*echoSandbox) Freeze()                  {}
 func (s *echoSandbox) WaitExit()              { <-s.exited.Done() }
 func (*echoSandbox) StallTime() time.Duration { return 0 }
 
+func (*echoSandbox) HasAbandonedDelayedBytes(time.Time) bool { return false }
+
 func (s *echoSandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
 	s.fixture.runCount.Add(1)
 	invocation.OnDelivered(time.Now())

@@ -86,7 +86,8 @@ func (s *Service) registerSpaceMetrics() {
 	factory := promauto.With(s.config.Metrics)
 	registerGauge := func(name, help string, getBytes func(*wire.StoreSpace) int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
-			return float64(getBytes(s.measureSpace()))
+			space, _ := s.measureSpace()
+			return float64(getBytes(space))
 		})
 	}
 	registerGauge("burst_ledger_result_bytes", "Size of the results in this store's replicas.", (*wire.StoreSpace).GetResultBytes)

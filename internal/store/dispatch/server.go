@@ -54,7 +54,7 @@ func (s *server) GetShardStatus(ctx context.Context, request *wire.ShardStatusRe
 	}
 	shardStatus := l.describeBacklog()
 	shardStatus.ResultRetentionMs = l.getResultRetention().Milliseconds()
-	shardStatus.SpaceShortage = s.service.getSpaceVerdict().describeShortages()
+	shardStatus.SpaceShortage = l.describeShortages()
 	return askLeader(ctx, l, func(reply func(*wire.ShardStatus)) {
 		l.coordinator.CopyTotals(shardStatus)
 		reply(shardStatus)

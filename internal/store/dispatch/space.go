@@ -30,6 +30,11 @@ const (
 	// Anonymous callers choose the size of their events. Those of one function that are unfinished may take
 	// 1/anonymousShareDivisor of the available space, so that they cannot use it up by failing together.
 	anonymousShareDivisor = 2
+	// A public URL stops when a function that it can reach holds urlShareFactor times the available space. Its requests in
+	// flight cannot bring that above maxURLShareFactor, which leaves the rest of the share to callers with a token.
+	urlShareFactor, maxURLShareFactor = 8, 12
+	// reportedShareFactor leaves room for the expected results, of which a store knows only a part.
+	reportedShareFactor = urlShareFactor / 2
 
 	// An accepted invocation needs its calls to finish, so those may exceed the quota by 1/callQuotaDivisor of it,
 	// and by minCallQuotaBytes at least. They stop when their function holds that much and callShareFactor times the
@@ -49,6 +54,12 @@ type spaceVerdict struct {
 	callShortage string
 	// callShortages holds the reason for each function whose calls have used up its share.
 	callShortages map[string]string
+	// urlShortages holds the reason for each function that public URLs may no longer reach.
+	urlShortages map[string]string
+	// urlBytes replaces availableBytes for the public URLs that reach a large function.
+	urlBytes map[string]int64
+	// shardBytes holds the size of each local shard's results when this store was measured.
+	shardBytes map[*shard]int64
 	// availableBytes is that of the store that has least.
 	availableBytes int64
 	// isReserveReached makes large results wait.
@@ -69,7 +80,10 @@ func countAvailableBytes(space *wire.StoreSpace) int64 {
 
 // evaluateSpace takes the space of each store, by name.
 func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
-	verdict := &spaceVerdict{functionShortages: map[string]string{}, callShortages: map[string]string{}, availableBytes: math.MaxInt64}
+	verdict := &spaceVerdict{
+		functionShortages: map[string]string{}, callShortages: map[string]string{}, urlShortages: map[string]string{}, urlBytes: map[string]int64{},
+		availableBytes: math.MaxInt64,
+	}
 	var expectedBytes int64
 	for _, space := range spaces {
 		expectedBytes += space.GetExpectedBytes()
@@ -86,6 +100,12 @@ func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 			verdict.callShortage = describeShortage(name, space, "")
 		}
 		for function, byteCount := range space.FunctionBytes {
+			if known, isKnown := verdict.urlBytes[function]; !isKnown || availableBytes-byteCount/maxURLShareFactor < known {
+				verdict.urlBytes[function] = availableBytes - byteCount/maxURLShareFactor
+			}
+			if byteCount/urlShareFactor >= availableBytes {
+				verdict.urlShortages[function] = describeShortage(name, space, " of function "+function+" from public URLs")
+			}
 			if byteCount/shareFactor >= availableBytes {
 				verdict.functionShortages[function] = describeShortage(name, space, " of function "+function)
 			}
@@ -128,17 +148,48 @@ func (l *leader) GetSpaceShortage(function string, isNested bool) string {
 		return verdict.shortage
 	}
 	// An arrival brings calls, which their functions' shares no longer stop.
-	for _, reachable := range append([]string{function}, l.ledger.ListCallees(function)...) {
-		if shortage := verdict.functionShortages[reachable]; shortage != "" {
-			return shortage
-		}
+	return l.findShortage(function, verdict.functionShortages)
+}
+
+// findShortage returns the entry of shortages for function or for one that it can reach, or "".
+func (l *leader) findShortage(function string, shortages map[string]string) string {
+	if len(shortages) == 0 {
+		return ""
+	}
+	shortage := shortages[function]
+	for _, callee := range l.ledger.ListCallees(function) {
+		shortage = cmp.Or(shortage, shortages[callee])
+	}
+	return shortage
+}
+
+// GetAnonymousShortage also counts what the shard has saved since the verdict, because small requests can fill a small quota between two polls.
+func (l *leader) GetAnonymousShortage(function string, eventBytes int) string {
+	verdict := l.service.getSpaceVerdict()
+	if shortage := l.findShortage(function, verdict.urlShortages); shortage != "" {
+		return shortage
+	}
+	availableBytes, usedBytes := verdict.availableBytes, int64(eventBytes)
+	if urlBytes, isLarge := verdict.urlBytes[function]; isLarge {
+		availableBytes = min(availableBytes, urlBytes)
+	}
+	if measuredBytes, isMeasured := verdict.shardBytes[l.shard]; isMeasured {
+		usedBytes += max(0, l.ledger.CountResultBytes()-measuredBytes)
+	}
+	if usedBytes > availableBytes/anonymousShareDivisor/int64(max(1, l.service.config.Router.ShardCount())) {
+		return "a store has too little room to keep this request of a public URL if it fails"
 	}
 	return ""
 }
 
-func (l *leader) HasRoomForAnonymousEvents(byteCount int) bool {
-	shareBytes := l.service.getSpaceVerdict().availableBytes / anonymousShareDivisor / int64(max(1, l.service.config.Router.ShardCount()))
-	return int64(byteCount) <= shareBytes
+// describeShortages adds the public URLs that are refused, if nothing else is.
+func (l *leader) describeShortages() string {
+	verdict := l.service.getSpaceVerdict()
+	description := verdict.describeShortages()
+	for _, function := range l.ledger.ListPublicFunctions() {
+		description = cmp.Or(description, l.findShortage(function, verdict.urlShortages))
+	}
+	return description
 }
 
 func (s *Service) getSpaceVerdict() *spaceVerdict { return s.spaceVerdict.Load() }
@@ -146,12 +197,13 @@ func (s *Service) getSpaceVerdict() *spaceVerdict { return s.spaceVerdict.Load()
 // pollSpace updates the verdict until ctx ends.
 func (s *Service) pollSpace(ctx context.Context) {
 	for s.config.GetDiskSpace != nil && clock.Sleep(ctx, spacePollInterval) {
-		own := s.measureSpace()
+		own, shardBytes := s.measureSpace()
 		spaces, isRedundant := s.config.ExchangeSpace(own)
 		if isRedundant {
 			omitFullestDisk(spaces)
 		}
 		verdict := evaluateSpace(spaces)
+		verdict.shardBytes = shardBytes
 		// A leader cannot decline its own entries, so it holds large results until it has handed over.
 		verdict.isReserveReached = verdict.isReserveReached || own.GetFreeBytes() < own.GetReserveBytes()
 		if previous := s.spaceVerdict.Swap(verdict); previous.describeShortages() == "" && verdict.describeShortages() != "" {
@@ -161,26 +213,27 @@ func (s *Service) pollSpace(ctx context.Context) {
 }
 
 // measureSpace returns nil while the disk has not been measured.
-func (s *Service) measureSpace() *wire.StoreSpace {
-	space := proto.CloneOf(s.config.GetDiskSpace())
+func (s *Service) measureSpace() (space *wire.StoreSpace, shardBytes map[*shard]int64) {
+	space = proto.CloneOf(s.config.GetDiskSpace())
 	if space == nil {
-		return nil
+		return nil, nil
 	}
-	space.QuotaBytes = s.config.ResultQuotaBytes
+	space.QuotaBytes, shardBytes = s.config.ResultQuotaBytes, map[*shard]int64{}
 	for _, value := range s.shards.Range {
-		space.ResultBytes += value.(*shard).ledger.CountResultBytes()
+		local := value.(*shard)
+		shardBytes[local] = local.ledger.CountResultBytes()
+		space.ResultBytes += shardBytes[local]
 	}
-	// Half of the share leaves room for the expected results, of which this store knows only a part.
-	if availableBytes := countAvailableBytes(space); availableBytes > 0 && space.ResultBytes/(shareFactor/2) >= availableBytes {
+	if availableBytes := countAvailableBytes(space); availableBytes > 0 && space.ResultBytes/reportedShareFactor >= availableBytes {
 		space.FunctionBytes = map[string]int64{}
 		for _, value := range s.shards.Range {
 			value.(*shard).ledger.AddFunctionBytes(space.FunctionBytes)
 		}
-		maps.DeleteFunc(space.FunctionBytes, func(_ string, byteCount int64) bool { return byteCount/(shareFactor/2) < availableBytes })
+		maps.DeleteFunc(space.FunctionBytes, func(_ string, byteCount int64) bool { return byteCount/reportedShareFactor < availableBytes })
 	}
 	for l := range s.listLeaders {
 		expectedBytes, _ := askLeader(l.ctx, l, func(reply func(int64)) { reply(l.coordinator.EstimateResultBytes()) }) // zero after the term
 		space.ExpectedBytes += expectedBytes
 	}
-	return space
+	return space, shardBytes
 }

@@ -81,3 +81,21 @@ func TestCallsCannotTakeTheSpaceOfOtherFunctions(t *testing.T) {
 		require.Equal(t, factor == callShareFactor, l.GetSpaceShortage("invoice", true) != "")
 	}
 }
+
+func TestPublicURLStopsBeforeCallersWithAToken(t *testing.T) {
+	l := &leader{shard: &shard{service: &Service{}, ledger: ledger.New()}}
+	version := &wire.Version{Function: "shop", Config: &wire.FunctionConfig{AllowInvoke: []string{"invoice"}, Url: &wire.FunctionURL{IsPublic: true}}}
+	l.ledger.Apply(ledgertest.State{}, &wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: &wire.SetFunctionRequest{Version: version}}})
+	setLargeFunction := func(function string) {
+		space := &wire.StoreSpace{FreeBytes: 1000, FunctionBytes: map[string]int64{function: urlShareFactor * 1000}}
+		l.service.spaceVerdict.Store(evaluateSpace(map[string]*wire.StoreSpace{"a": space}))
+	}
+	for _, function := range []string{"shop", "invoice"} {
+		setLargeFunction(function)
+		require.Empty(t, l.GetSpaceShortage("shop", false))
+		require.Contains(t, l.GetAnonymousShortage("shop", 1), "of function "+function+" from public URLs")
+		require.Equal(t, l.GetAnonymousShortage("shop", 1), l.describeShortages())
+	}
+	setLargeFunction("report")
+	require.Empty(t, l.describeShortages())
+}

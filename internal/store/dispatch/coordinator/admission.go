@@ -20,17 +20,16 @@ const (
 type refusalCause struct{ label, reason string }
 
 var (
-	causeOverload       = refusalCause{"overload", "the function exceeds its share of what the store can commit in time"}
-	causeGateway        = refusalCause{"gateway", "the gateway is overloaded"}
-	causeSpace          = refusalCause{"space", "a store has no room for more results"}
-	causeAnonymousSpace = refusalCause{"space", "a store has too little room to keep this request of a public URL if it fails"}
-	causeConcurrency    = refusalCause{"max_concurrency", "the function has reached its max concurrency"}
-	causeStalledCap     = refusalCause{"max_concurrency", "the function has reached its max concurrency, and some of its invocations wait for a slot or a host"}
-	causeTokenDelay     = refusalCause{"overload", "the stores did not count the function's unfinished invocations in time"}
-	causeBacklog        = refusalCause{"backlog", "accepted invocations of the function are waiting for slots"}
-	causeCapacity       = refusalCause{"capacity", "no host has a free slot"}
-	causeEvent          = refusalCause{"event", "the offered event did not arrive in time"}
-	causeScheduler      = refusalCause{"scheduler", "no scheduler answered in time"}
+	causeOverload    = refusalCause{"overload", "the function exceeds its share of what the store can commit in time"}
+	causeGateway     = refusalCause{"gateway", "the gateway is overloaded"}
+	causeSpace       = refusalCause{"space", "a store has no room for more results"}
+	causeConcurrency = refusalCause{"max_concurrency", "the function has reached its max concurrency"}
+	causeStalledCap  = refusalCause{"max_concurrency", "the function has reached its max concurrency, and some of its invocations wait for a slot or a host"}
+	causeTokenDelay  = refusalCause{"overload", "the stores did not count the function's unfinished invocations in time"}
+	causeBacklog     = refusalCause{"backlog", "accepted invocations of the function are waiting for slots"}
+	causeCapacity    = refusalCause{"capacity", "no host has a free slot"}
+	causeEvent       = refusalCause{"event", "the offered event did not arrive in time"}
+	causeScheduler   = refusalCause{"scheduler", "no scheduler answered in time"}
 )
 
 // waitCauses tells a caller's host how to count the wait after a refusal.
@@ -140,7 +139,7 @@ func buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord 
 func (c *Coordinator) admitInvocation(inv *invocation) {
 	state := inv.admission
 	state.version = c.config.Ledger.GetVersion(inv.key.Function)
-	switch shortage := c.env.GetSpaceShortage(inv.key.Function, inv.isNested); {
+	switch shortage := c.reserveSpace(inv); {
 	case len(inv.callers) == 0:
 		// The gateway has already answered 503. A store that is this far behind only catches up by
 		// starting less.
@@ -152,8 +151,6 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 		c.refuseInvocation(inv, causeSpace, &wire.PlaceResponse{RefusalReason: shortage, RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
 	case state.isLookupOnly:
 		c.refuseInvocation(inv, causeGateway, nil)
-	case state.draft.IsAnonymous && !c.reserveAnonymousBytes(inv):
-		c.refuseInvocation(inv, causeAnonymousSpace, &wire.PlaceResponse{RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
 	case !inv.isNested && c.isWaitingForCapacity(state.version): // A waiting rerun may need this caller to end.
 		c.refuseInvocation(inv, causeBacklog, nil)
 	case !c.reserveBytes(inv):
@@ -168,9 +165,14 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 	}
 }
 
-func (c *Coordinator) reserveAnonymousBytes(inv *invocation) bool {
+// reserveSpace returns why the stores have no room for the result of inv, or "".
+func (c *Coordinator) reserveSpace(inv *invocation) string {
+	shortage := c.env.GetSpaceShortage(inv.key.Function, inv.isNested)
+	if shortage != "" || !inv.admission.draft.IsAnonymous || inv.admission.isLookupOnly {
+		return shortage
+	}
 	c.setAnonymousBytes(inv, inv.admission.eventBytes)
-	return c.env.HasRoomForAnonymousEvents(c.anonymousBytes[inv.key.Function])
+	return c.env.GetAnonymousShortage(inv.key.Function, c.anonymousBytes[inv.key.Function])
 }
 
 func (c *Coordinator) setAnonymousBytes(inv *invocation, byteCount int) {

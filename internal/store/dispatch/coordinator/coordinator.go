@@ -45,9 +45,9 @@ type Environment interface {
 	// GetSpaceShortage returns why the stores have no room for more results of function, or "" if they have.
 	// A nested call may use the room that is kept for accepted invocations.
 	GetSpaceShortage(function string, isNested bool) string
-	// HasRoomForAnonymousEvents reports whether the unfinished requests of one public URL may have events of this total
-	// size in the shard. Each is kept if its handler fails.
-	HasRoomForAnonymousEvents(byteCount int) bool
+	// GetAnonymousShortage returns why the unfinished requests of a public URL may not have events of this total
+	// size in the shard, or "". Each is kept if its handler fails.
+	GetAnonymousShortage(function string, eventBytes int) string
 	// ReserveBytes admits an event to the store's byte budget, or returns nil. The end of the term releases
 	// what the coordinator has not.
 	ReserveBytes(function string, eventBytes int, isNested bool) (release func(isCommitted bool))

@@ -201,7 +201,7 @@ func (l *simLeader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
 
 func (*simLeader) GetSpaceShortage(string, bool) string { return "" }
 
-func (*simLeader) HasRoomForAnonymousEvents(int) bool { return true }
+func (*simLeader) GetAnonymousShortage(string, int) string { return "" }
 
 func (l *simLeader) ReserveBytes(function string, eventBytes int, isNested bool) func(bool) {
 	if l.world.linkBitsPerSecond == 0 {
