@@ -27,3 +27,9 @@ expects each to be refused or to have its event. The testers' seven cases were r
 ## Cost
 
 A replay takes one more commit and one more read. With 12 shards, a public URL refuses a request above 1/24 of the room left.
+
+## The replay of an earlier release's replay
+
+An independent tester (a model) read that a replay which 21284de made of a URL's request has no `url:` prefix. If it failed, its own replay had none either, so a 5xx would be saved as a success.
+The gateway now recognizes such a replay by the request ID in its event, and first looks for a replay without the prefix, which 18cb0f2 may have made.
+`TestUnprefixedReplayOfAURLsRequestIsRecognized` fails without that. The case was not run through an upgrade.

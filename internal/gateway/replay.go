@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,6 +14,8 @@ import (
 	"github.com/burst-runtime/burst/internal/urlresponse"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+const replayIDPrefix = "replay-"
 
 func (g *Gateway) getFailedEvent(w http.ResponseWriter, r *http.Request) error {
 	failed, err := g.readFailedEvent(r)
@@ -32,9 +35,9 @@ func (g *Gateway) replayInvocation(w http.ResponseWriter, r *http.Request) error
 	}
 	// The arrival time tells apart two uses of an ID that has expired in between.
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s", failed.ArrivalUnixNs, r.PathValue("id")))
-	id := fmt.Sprintf("replay-%x", digest[:16])
+	id := fmt.Sprintf("%s%x", replayIDPrefix, digest[:16])
 	function, isReplayed := r.PathValue("function"), failed.GetIsReplayed()
-	if strings.HasPrefix(r.PathValue("id"), urlresponse.IDPrefix) {
+	if isURLRequest(r.PathValue("id"), failed.Event) {
 		if hasReplay, err := g.hasUnprefixedReplay(r, failed, id); err != nil {
 			return invoker.DescribeUnconfirmed(w, id, err)
 		} else if hasReplay {
@@ -58,10 +61,19 @@ func (g *Gateway) replayInvocation(w http.ResponseWriter, r *http.Request) error
 	return g.writeState(w, r, function, id, state)
 }
 
+// isURLRequest also recognizes the replay of a URL's request by an earlier release, whose ID lacks the prefix.
+func isURLRequest(id string, event []byte) bool {
+	var decoded struct{ RequestContext struct{ RequestID string } }
+	if strings.HasPrefix(id, replayIDPrefix) && json.Unmarshal(event, &decoded) == nil {
+		id = decoded.RequestContext.RequestID
+	}
+	return strings.HasPrefix(id, urlresponse.IDPrefix)
+}
+
 // hasUnprefixedReplay reports whether a release before cluster version 4 has replayed a URL's request, which it did
 // under id. One that saved a 5xx response as a success does not count, because it has kept no event to replay in turn.
 func (g *Gateway) hasUnprefixedReplay(r *http.Request, failed *wire.FailedEvent, id string) (bool, error) {
-	if failed.IsReplayed != nil {
+	if failed.IsReplayed != nil && strings.HasPrefix(r.PathValue("id"), urlresponse.IDPrefix) {
 		return false, nil
 	}
 	state, err := g.invoker.Get(r.Context(), r.PathValue("function"), id, 0)

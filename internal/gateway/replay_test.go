@@ -44,3 +44,19 @@ func TestReplayOfAnEarlierReleaseCountsUnlessItsEventIsLost(t *testing.T) {
 		require.Equal(t, expected, hasReplay, state)
 	}
 }
+
+func TestUnprefixedReplayOfAURLsRequestIsRecognized(t *testing.T) {
+	const urlEvent = `{"version": "2.0", "requestContext": {"requestId": "url:1"}}`
+	for _, test := range []struct {
+		id, event string
+		expected  bool
+	}{
+		{"url:1", urlEvent, true},
+		{"replay-1", urlEvent, true},
+		{"replay-1", `{"requestContext": {"requestId": "1"}}`, false},
+		{"replay-1", `[]`, false},
+		{"order-1", urlEvent, false},
+	} {
+		require.Equal(t, test.expected, isURLRequest(test.id, []byte(test.event)), "%+v", test)
+	}
+}
