@@ -15,7 +15,9 @@ Draining stores do not count. The other generations of each group are compacted 
 **Tests.** `TestOnlyTheFullestDiskIsOmitted`, `TestOneSmallDiskFallsBehindAndCatchesUpAfterExpiry`.
 `TestOneSmallDiskRefusesNewWorkUntilResultsExpire` encoded the bug, and `TestTwoSmallDisksRefuseNewWorkUntilResultsExpire` replaces it. A first replacement stopped
 another store instead; the leaders then kept their logs for it, and results waited for expiry. The old bound, that expiry frees half of the results, depended on how many had
-committed by then. The new one is that the tables fall below half of their peak and below 14 results, and that the disk regains that half. Five was too few, since each shard's log keeps its first entry. The first cases were run again: 521 of 522 accepted, with one 503; and 771 to 898 MiB free.
+committed by then. A second one, that the disk regains half of the tables' peak, was found weaker by a second reader (a model): it counted from the least free space, so the end of one
+compaction could meet it. The present one counts from before the first result. Apart from at most five log files, the disk must get back all but 16 results' size, and in any case half of all that were
+accepted, within one timeout. The old bound allowed 35 to 38 to remain. Five was too few, since each shard's log keeps its first entry. The first cases were run again: 521 of 522 accepted, with one 503; and 771 to 898 MiB free.
 
 **Cost.** Results that are saved meanwhile have two replicas, as during any store's failure.
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -86,11 +87,20 @@ func (c *testCluster) moveToSmallDisk(t *testing.T, store string) (disk string) 
 }
 
 // countTableBytes returns the size of a store's tables, which its log files do not count toward.
-func (c *testCluster) countTableBytes(store string) (byteCount int64) {
-	paths, _ := filepath.Glob(filepath.Join(c.DataDirectory(store), "raft", "*.sst")) // The pattern is valid.
+func (c *testCluster) countTableBytes(store string) int64 {
+	return c.countFileBytes(store, "*.sst", os.FileInfo.Size)
+}
+
+// countLogBytes returns the space of a store's log files, which Pebble allocates ahead and keeps for reuse.
+func (c *testCluster) countLogBytes(store string) int64 {
+	return c.countFileBytes(store, "*.log", func(info os.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Blocks * 512 })
+}
+
+func (c *testCluster) countFileBytes(store, pattern string, getSize func(os.FileInfo) int64) (byteCount int64) {
+	paths, _ := filepath.Glob(filepath.Join(c.DataDirectory(store), "raft", pattern)) // The pattern is valid.
 	for _, path := range paths {
 		if info, err := os.Stat(path); err == nil {
-			byteCount += info.Size()
+			byteCount += getSize(info)
 		}
 	}
 	return byteCount
@@ -136,15 +146,23 @@ func TestTwoSmallDisksRefuseNewWorkUntilResultsExpire(t *testing.T) {
 	const event, resultBytes = `{"bytes": 3000000, "sleep": 1}`, 3_000_002
 	c := startSmallDiskCluster(t, "40s")
 	c.moveToSmallDisk(t, "store-2")
+	var initial unix.Statfs_t
+	require.NoError(t, unix.Statfs(c.DataDirectory(smallDiskStore), &initial))
+	initialBytes := int64(initial.Bavail)*initial.Frsize + c.countLogBytes(smallDiskStore)
 	ids := c.fillResultSpace(t, event, "the disk of store store-")
 	c.requireResultSizes(t, ids[len(ids)/2:], resultBytes)
 
 	// With no new invocation, only expiry writes to the disk. Slow hosts let more be accepted than fit, so the bound is on what remains:
-	// the log of each of the 12 shards keeps its first entry.
-	const remainingBytes = (12 + 2) * resultBytes
-	require.Eventually(t, func() bool { return c.countTableBytes(smallDiskStore) < remainingBytes }, waitTimeout, pollInterval)
+	// the log of each of the 12 shards keeps its first entry, and Pebble keeps up to five log files of 36 MiB.
+	const remainingBytes, maxLogBytes = (12 + 2) * resultBytes, 5 * 36 << 20
+	maxUsedBytes := int64(min(remainingBytes+2*resultBytes, len(ids)*resultBytes/2))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		logBytes := c.countLogBytes(smallDiskStore)
+		assert.Less(t, c.countTableBytes(smallDiskStore), int64(remainingBytes))
+		assert.Less(t, initialBytes-logBytes-c.freeBytes.Load(), maxUsedBytes)
+		assert.LessOrEqual(t, logBytes, int64(maxLogBytes))
+	}, waitTimeout, pollInterval)
 	require.Greater(t, c.maxTableBytes.Load(), int64(2*remainingBytes))
-	require.Eventually(t, func() bool { return c.freeBytes.Load()-c.minFreeBytes.Load() > c.maxTableBytes.Load()/2 }, waitTimeout, pollInterval)
 	c.invoke(t, "padding", "", event)
 }
 
