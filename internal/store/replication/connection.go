@@ -27,6 +27,8 @@ const (
 type peerNetwork interface {
 	// dial attaches links to a store until ctx ends, which does not end the link that is attached by then.
 	dial(ctx context.Context, e *engine, p *peer, address string)
+	// probe opens a connection to address and closes it.
+	probe(ctx context.Context, e *engine, address string) error
 	// openExport calls ExportGroup at address, and returns the function that receives its next part.
 	openExport(ctx context.Context, e *engine, address string, request *wire.ExportGroupRequest) (func() (*wire.SnapshotPart, error), error)
 }
@@ -145,6 +147,10 @@ func (s *peerService) dial(ctx context.Context, e *engine, p *peer, address stri
 			return
 		}
 	}
+}
+
+func (*peerService) probe(ctx context.Context, e *engine, address string) error {
+	return e.config.Endpoint.ProbeConnection(ctx, address)
 }
 
 func (*peerService) openExport(ctx context.Context, e *engine, address string, request *wire.ExportGroupRequest) (func() (*wire.SnapshotPart, error), error) {

@@ -42,7 +42,7 @@ func (p *peer) startProbe() {
 	e.spawn(func() {
 		ctx, cancel := context.WithTimeout(e.ctx, probeTimeoutFactor*e.config.FailureTimeout)
 		defer cancel()
-		err := e.config.Endpoint.ProbeConnection(ctx, address)
+		err := e.network.probe(ctx, e, address)
 		e.postEvent(func() {
 			if p.isProbing = false; err == nil || !p.isLive() || p.link != link {
 				p.failedProbeCount = 0

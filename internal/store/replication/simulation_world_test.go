@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -39,6 +40,10 @@ type world struct {
 	streams   []*simulatedStream
 	// isCut holds the directions in which nothing arrives, by the indexes of sender and receiver.
 	isCut [simulatedStoreCount][simulatedStoreCount]bool
+	// isDialBlocked holds, by the indexes of caller and callee, the connections that carry nothing in either direction.
+	isDialBlocked [simulatedStoreCount][simulatedStoreCount]bool
+	// hasProbes makes the stores probe each other.
+	hasProbes bool
 }
 
 type simulatedStore struct {
@@ -70,6 +75,8 @@ type simulatedStream struct {
 	receiverLink     *peerLink
 	frames           [][]byte
 	isClosed         *bool
+	// isBlocked points to the element of isDialBlocked for the link's connection.
+	isBlocked *bool
 }
 
 func (s *simulatedStream) Send(message proto.Message) bool {
@@ -160,7 +167,7 @@ func (w *world) findReachable(endpoint *transport.Endpoint, address string) (cal
 			callee = s
 		}
 	}
-	if callee == nil || w.isCut[caller.index][callee.index] || w.isCut[callee.index][caller.index] {
+	if callee == nil || w.isCut[caller.index][callee.index] || w.isCut[callee.index][caller.index] || w.isDialBlocked[caller.index][callee.index] {
 		return caller, nil
 	}
 	return caller, callee
@@ -210,9 +217,17 @@ func (w *world) dial(ctx context.Context, e *engine, p *peer, address string) {
 	forward.receiverLink = newPeerLink(backward, callee.engine.metrics, e.makeHello(p.name), isPreferred)
 	backward.receiverLink = newPeerLink(forward, e.metrics, callee.engine.makeHello(caller.endpoint.Name()), isPreferred)
 	for _, stream := range []*simulatedStream{forward, backward} {
+		stream.isBlocked = &w.isDialBlocked[caller.index][callee.index]
 		stream.receiverEngine.postEvent(func() { stream.receiverEngine.attachLink(stream.receiverLink) })
 		w.streams = append(w.streams, stream)
 	}
+}
+
+func (w *world) probe(_ context.Context, e *engine, address string) error {
+	if _, callee := w.findReachable(e.config.Endpoint, address); callee == nil {
+		return errUnreachable
+	}
+	return nil
 }
 
 func (w *world) openExport(_ context.Context, e *engine, address string, request *wire.ExportGroupRequest) (func() (*wire.SnapshotPart, error), error) {
@@ -240,7 +255,7 @@ func (w *world) deliverFrames() {
 			stream.Close()
 			return true
 		}
-		if w.isCut[stream.sender.index][stream.receiver.index] {
+		if w.isCut[stream.sender.index][stream.receiver.index] || *stream.isBlocked {
 			return false
 		}
 		for ; len(stream.frames) > 0 && w.random.IntN(8) != 0; stream.frames = stream.frames[1:] {
@@ -261,6 +276,11 @@ func (w *world) deliverFrames() {
 func (w *world) runStore(s *simulatedStore, isTickDue bool) {
 	e := s.engine
 	e.rounds.lastStart = time.Time{} // The pacing of rounds would depend on real time.
+	if w.hasProbes && isTickDue && w.tickCount%int(probeInterval/tickInterval) == 0 {
+		for _, id := range slices.Sorted(maps.Keys(e.peers)) {
+			e.peers[id].startProbe()
+		}
+	}
 	e.iterate(isTickDue)
 	require.NoError(w.t, context.Cause(e.ctx))
 	if w.tickCount >= s.stalledUntil && w.random.IntN(4) != 0 {
