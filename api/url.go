@@ -56,3 +56,6 @@ func (c *FunctionConfig) normalizeURL() error {
 	}
 	return nil
 }
+
+// HeaderFunctionURL is "true" in the responses of function URLs, and absent from those of the API.
+const HeaderFunctionURL = "Burst-Function-Url"

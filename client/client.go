@@ -135,7 +135,12 @@ func (c *Client) send(ctx context.Context, method, endpoint, path string, header
 		request.ContentLength = sized.byteCount
 	}
 	request.Header.Set("Authorization", c.authorization)
-	return c.httpClient.Do(request)
+	response, err := c.httpClient.Do(request)
+	if err == nil && response.Header.Get(api.HeaderFunctionURL) != "" {
+		defer response.Body.Close()
+		return nil, newForeignResponseError(response, "a function URL sent it")
+	}
+	return response, err
 }
 
 // sendIdempotent tries each endpoint at most once, until one responds with anything but a temporary

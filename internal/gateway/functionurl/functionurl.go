@@ -71,6 +71,7 @@ func NewHandler(config Config, next http.Handler) http.Handler {
 
 func (h *handler) serveURL(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Security-Policy", sandboxPolicy)
+	w.Header().Set(api.HeaderFunctionURL, "true")
 	name, path, _ := strings.Cut(strings.TrimPrefix(getRequestPath(r), api.URLPathPrefix), "/")
 	x := &exchange{handler: h, w: w, r: r, function: unescape(name, url.PathUnescape), rawPath: "/" + path}
 	err := x.serve()
