@@ -18,7 +18,7 @@ func printDeployReport(w io.Writer, report *api.DeployReport) {
 	printSection(w, "Output of initialization", report.Output)
 	printSection(w, "Connections that every copy finds closed (reconnect on first use or in an after-restore hook)",
 		strings.Join(report.ClosedConnections, "\n"))
-	printSection(w, "Random values drawn during initialization, which every copy shares (draw unique values in the handler or in an after-restore hook)",
+	printSection(w, "Random values drawn during initialization, which every copy shares unless a line says otherwise (draw unique values in the handler or in an after-restore hook)",
 		strings.Join(report.EntropyCallSites, "\n"))
 	for _, failure := range report.WarmupFailures {
 		printSection(w, fmt.Sprintf("Warm-up event %d failed with %s", failure.EventNumber, failure.ErrorType),
