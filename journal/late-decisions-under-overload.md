@@ -10,7 +10,22 @@ physical ones, so the runs are comparable only roughly.
 | 21284de | 16.0, 8.0, 10.6 | 4, 1, 3 | 2, 109, 17 |
 | a4953e8 | 90.5, 94.5, 48.9 | 78, 54, 11 | 45, 28, 299 |
 
-The gain comes from [the gateway's window](gateway-window.md). No run lost an invocation or gave a wrong answer. The remaining delay has not been traced: the generator's own
-p99 lag was 270 to 1,700 ms in the later runs, so it needs a machine without other tenants.
+The gain comes from [the gateway's window](gateway-window.md). No run lost an invocation or gave a wrong answer. The generator's own
+p99 lag was 270 to 1,700 ms in the later runs. [Performance](../docs/performance.md#on-one-machine) has later runs, whose processors waited under 2 s.
+
+## Where the rest is
+
+In six runs at 6,000 a second, 72 to 525 of 180,000 invocations had a late decision, and all but 9 of the 2,383 were sent in the first 300 ms. Most of the second function's 503s
+were in the first second. The window begins at its maximum, and can only halve every 35 ms.
+
+I first blamed the hosts' restores on the shared cores. With `--host-cores 3` the counts stayed at 423 to 512, so that was wrong.
+
+| Attempt, three alternating runs of 8 s | Late decisions | Verdict |
+| --- | --- | --- |
+| Unchanged | 542, 327, 301 | |
+| The maximum lowered to the floor | 34, 73, 29 | Dropped. Some stay late, one stall of a store then causes refusals at normal load (`TestOneStallRefusesNothing`), and the model's goodput falls from over 190,000 to 137,000. |
+
+A gateway learns that it is overloaded only from late decisions, so a limit that refuses nothing at normal load admits some too many at a step. Holding the limit at its floor
+only while the processors are saturated was not tried.
 
 `TestDecisionsAreOnTimeWhenTheControlNodesAreSaturated` is the expected failure.
