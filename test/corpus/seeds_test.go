@@ -299,3 +299,27 @@ literal = random.Random(7)`).withFile("opcode.py", "").takeSnapshot()
 	require.Equal(t, restore().call("1"), restore().call("1"))
 	require.NotEqual(t, restore().call("0"), restore().call("0"))
 }
+
+func TestCopiesKeepAConstantSeedFromAServer(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("918273645")) }))
+	t.Cleanup(server.Close)
+	f := python.newInlineFunction(t, ".py", `
+import os, random, urllib.request
+generator = random.Random(int(urllib.request.urlopen(os.environ["URL"]).read()))
+def handler(event, context): return generator.random()`).withVariable("URL", server.URL)
+	f.spec.AllowEgress = []string{server.Listener.Addr().String()}
+	restore := f.takeSnapshot()
+	first, second := restore().call("0"), restore().call("0")
+	knownfailure.Expect(t, "a constant seed that the package does not show is renewed", func(t require.TestingT) { require.Equal(t, first, second) })
+}
+
+func TestCopiesRenewASmallVariableSeedOfNativeCode(t *testing.T) {
+	t.Parallel()
+	restore := python.newInlineFunction(t, ".py", `
+import ctypes, os
+libc = ctypes.CDLL(None)
+libc.srand(2 + os.urandom(1)[0] // 2)
+def handler(event, context): return [libc.rand(), libc.rand()]`).takeSnapshot()
+	expectRepeatedDraw(t, "a variable seed below 256 counts as constant", restore)
+}
