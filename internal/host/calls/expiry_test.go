@@ -1,0 +1,114 @@
+package calls
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/knownfailure"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// failingCluster is a fakeCluster whose callee can fail. fakeCluster.mu guards its fields.
+type failingCluster struct {
+	*fakeCluster
+	// shouldFailNext makes the next new ID fail, which failedIDs then holds until it expires.
+	shouldFailNext bool
+	failedIDs      map[string]bool
+}
+
+// runWithFailingCluster runs test in a synctest bubble, where a skip is reported as a pass. Call knownfailure.Expect after it.
+func runWithFailingCluster(t *testing.T, test func(*testing.T, *failingCluster)) {
+	runWithCluster(t, func(t *testing.T, base *fakeCluster) {
+		f := &failingCluster{fakeCluster: base, failedIDs: map[string]bool{}}
+		f.server.invoker = invoker.New(invoker.Config{Router: f, Ledger: f})
+		test(t, f)
+	})
+}
+
+func (f *failingCluster) StartCall(shard uint32, class transport.Class, call *wire.LedgerCall, replies chan<- *wire.InvocationState) (cancel func()) {
+	id, hasFailed := call.Submit.GetInvocationId()+call.Get.GetInvocationId(), false
+	f.update(func() {
+		if _, isKnown := f.acceptedAt[id]; f.shouldFailNext && call.Submit != nil && !isKnown && !f.failedIDs[id] {
+			f.shouldFailNext, f.failedIDs[id] = false, true
+		}
+		hasFailed = f.failedIDs[id]
+	})
+	if !hasFailed {
+		return f.fakeCluster.StartCall(shard, class, call, replies)
+	}
+	replies <- &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_COMPLETED, Result: &wire.Result{Body: []byte(id), FunctionError: "ConnectionError"}}
+	return func() {}
+}
+
+func (f *failingCluster) expireResults() {
+	f.update(func() {
+		clear(f.acceptedAt)
+		clear(f.failedIDs)
+	})
+}
+
+// invokeFailingCallee returns the ID of the call.
+func (f *failingCluster) invokeFailingCallee(t *testing.T, run Caller) string {
+	f.update(func() { f.shouldFailNext = true })
+	response := sendCall(t.Context(), run, "")
+	require.NotEmpty(t, response.Header().Get("X-Amz-Function-Error"))
+	return response.Body.String()
+}
+
+func TestCallWithAnUnseenSuccessKeepsItsIDAfterItsRepeatFails(t *testing.T) {
+	const expectedID = storedIDPrefix + "0-0"
+	var actualID string
+	runWithFailingCluster(t, func(t *testing.T, f *failingCluster) {
+		first := f.startRun(t, 0, nil)
+		ctx, cancel := context.WithTimeout(t.Context(), calleeTime/2)
+		defer cancel()
+		require.NotEqual(t, expectedID, invoke(ctx, first))
+		callIDs := first.Close()
+		time.Sleep(calleeTime) // The callee succeeds after its caller has failed.
+		require.Equal(t, []string{expectedID}, f.listAcceptedIDs())
+		f.expireResults()
+
+		second := f.startRun(t, 1, callIDs)
+		require.Equal(t, expectedID, f.invokeFailingCallee(t, second))
+		f.expireResults()
+
+		actualID = invoke(t.Context(), f.startRun(t, 2, second.Close()))
+		require.Contains(t, actualID, storedIDPrefix)
+	})
+	knownfailure.Expect(t, "A call whose success no run saw gets a second ID if its result expires and its repeat fails", func(t require.TestingT) {
+		require.Equal(t, expectedID, actualID)
+	})
+}
+
+// The handler of order repeats a failed charge itself. Its caller's retry runs order again after all results have expired.
+func TestRepeatOfAnExpiredCalleeKeepsTheIDOfItsSecondTry(t *testing.T) {
+	var expectedID, actualID string
+	runWithFailingCluster(t, func(t *testing.T, f *failingCluster) {
+		startOrder := func() Caller {
+			return f.server.NewCaller(&wire.ReleaseRequest{
+				Run: &wire.RunID{Function: "order", InvocationId: storedIDPrefix + "0-0"}, Attempt: 1,
+				CallDepth: 1, ArrivalUnixNs: time.Now().UnixNano(), RootArrivalUnixNs: 1,
+				Version: &wire.Version{Config: &wire.FunctionConfig{AllowInvoke: []string{"payment"}}},
+			})
+		}
+		first := startOrder()
+		f.invokeFailingCallee(t, first)
+		expectedID = invoke(t.Context(), first)
+		first.Close()
+		require.Equal(t, []string{expectedID}, f.listAcceptedIDs())
+		f.expireResults()
+
+		second := startOrder()
+		defer second.Close()
+		actualID = invoke(t.Context(), second)
+		require.Equal(t, []string{actualID}, f.listAcceptedIDs())
+	})
+	knownfailure.Expect(t, "A call that succeeded on its second try gets a second ID if its caller runs again after expiry", func(t require.TestingT) {
+		require.Equal(t, expectedID, actualID)
+	})
+}
