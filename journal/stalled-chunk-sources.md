@@ -42,3 +42,4 @@ without the fix, and failed.
 
 The tester's own case remains, because there the handler has begun when it misses the page. Not counting that attempt would repeat its effects without a bound. Blocking the version on that chunk would
 stop every invocation that does not read it, and only on hosts that have seen the failure, so six hosts could still use up the attempts. The manual counts such a run as an attempt.
+`TestPageFetchThatFailsInAHandlerDuringAnOutageUsesNoAttempt` is the expected failure. It checks the host's report, with a fake sandbox and a fake outage.
