@@ -22,3 +22,4 @@ other recursive one. So there are two: all recursive functions together have the
 
 `TestTwoRecursiveFunctionsLeaveSlotsToOtherCallers` was the expected failure; it and `TestRunawayRecursionLeavesEveryLevelToAnother` fail without the fix. Neither ran on a cluster.
 A recursive function now gets up to 36 slots fewer in each cell than another caller. Two runaway cycles stop a third. A cycle always has 16 slots, so in cells under about 40 two can still stop other callers.
+`TestTwoRunawayRecursionsLeaveSlotsToAThird` and `TestTwoRunawayRecursionsLeaveSlotsToOtherCallersInASmallCell` are the expected failures.
