@@ -34,3 +34,4 @@ a verdict from their handler time would sustain itself; for them only the slot, 
 
 **Cost.** While calls or retries wait at a cap, each shard asks about its eight oldest holders up to ten times a second. The first one or two refusals after a fault, 100 to 200 ms each, still count
 against the caller. Three optional fields between nodes; no stored format changes.
+`TestFirstWaitAtAStalledCapIsThePlatforms` is the expected failure for those refusals.

@@ -1,0 +1,31 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/knownfailure"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// A refusal with WAIT_CAUSE_SETTINGS counts against the caller's timeout until its next try.
+func TestFirstWaitAtAStalledCapIsThePlatforms(t *testing.T) {
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 1}, 1, time.Minute)
+	w.callDepth = 1
+	require.Equal(t, statusCounts{statusAccepted: 1}, w.submitAndDecide(1, smallEvent))
+	w.hosts[0].isPaused = true
+	w.advanceTime(time.Second)
+	var causes []wire.WaitCause
+	for range 4 {
+		request := w.submitEvents(1, smallEvent)[0]
+		w.advanceTime(3 * decisionLimit)
+		require.Equal(t, statusRefused, request.getLastReply().GetStatus())
+		causes = append(causes, request.getLastReply().WaitCause)
+	}
+	require.Equal(t, wire.WaitCause_WAIT_CAUSE_UNSPECIFIED, causes[len(causes)-1])
+	knownfailure.Expect(t, "The first refusals at a cap that a paused host keeps full count against the caller", func(t require.TestingT) {
+		require.NotContains(t, causes, wire.WaitCause_WAIT_CAUSE_SETTINGS)
+	})
+}
