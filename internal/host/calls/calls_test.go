@@ -347,8 +347,8 @@ func TestCallsOfANestedInvocationFollowFromItsRoot(t *testing.T) {
 
 // order has charged and then failed, so its caller's retry repeats it.
 func TestRepeatOfAFailedCalleeKeepsTheIDsOfItsCalls(t *testing.T) {
+	var chargeIDs []string
 	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
-		var chargeIDs []string
 		for _, orderID := range []string{storedIDPrefix + "0-0", storedIDPrefix + "1-0"} {
 			run := f.server.NewCaller(&wire.ReleaseRequest{
 				Run: &wire.RunID{Function: "order", InvocationId: orderID}, CallDepth: 1, RootArrivalUnixNs: 1,
@@ -358,8 +358,9 @@ func TestRepeatOfAFailedCalleeKeepsTheIDsOfItsCalls(t *testing.T) {
 			run.Close()
 		}
 		require.Contains(t, chargeIDs[0], "call-")
-		knownfailure.Expect(t, "The repeat of a failed callee makes its successful calls again", func(t require.TestingT) {
-			require.Equal(t, chargeIDs[0], chargeIDs[1])
-		})
+	})
+	// A skip inside synctest.Test is reported as a pass.
+	knownfailure.Expect(t, "The repeat of a failed callee makes its successful calls again", func(t require.TestingT) {
+		require.Equal(t, chargeIDs[0], chargeIDs[1])
 	})
 }
