@@ -24,11 +24,11 @@ also counted as attempts, so a function with four of them had no protection in i
 | Hide the pause from the sandbox's clocks | A time namespace's offsets cannot change, and the wall clock has none. Impossible. |
 | Evidence from the relay | Chosen. |
 
-**Fix.** `TCP_INFO` tells when bytes reached the host and when the sandbox closed its socket. A failure is the platform's, on any attempt, if the
+**Fix.** `TCP_INFO` tells when bytes reached the host and when the sandbox closed its socket. A failure is the platform's, [on its first four attempts](own-error-after-a-late-reply.md), if the
 sandbox closed a connection whose bytes had waited 20 ms for the relay, or reset one without reading a reply that had. Bytes that wait for a slow
 receiver do not count, so a healthy host never finds such evidence. Retries no longer count among the four attempts.
 
-**Tests.** `TestErrorAfterADelayedConnectionIsNotSavedOnAnyAttempt` and `TestAsynchronousRetriesDoNotMakeAPauseTheFunctionsError` fail without it, and
+**Tests.** `TestErrorAfterADelayedConnectionIsSavedOnlyIfItRecurs` and `TestAsynchronousRetriesDoNotMakeAPauseTheFunctionsError` fail without it, and
 `TestConnectionThatIsAbandonedWhileTheRelayDelaysItIsReported` checks the evidence. The case above saves 0 of 8 errors.
 
 **Cost.** Two more system calls for each relayed read. A real error runs again if an overloaded host has delayed a reply that the handler left partly unread.

@@ -18,3 +18,5 @@ With a twelfth of a core, one write takes 40 s of its 60 even without a retry, s
 
 **Seen on the way, and left.** A leader writes a large entry before its followers have received it, so its disk can look much slower than theirs, and it hands over. That costs a retry. It showed only
 with writes of seconds.
+
+A second reader found that the longer timeout had also applied without the race detector. There the test has its earlier set-up again.

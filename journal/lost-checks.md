@@ -32,7 +32,7 @@ Independent checkers (models) had listed these while comparing the tests of succ
 - **The simulated cold limits of 150 and 500 ms.** They held for a model that predicted 20 ms where 217 were measured. Today's model gives 210 and 775 ms, and the limits of
   225 and 800 are within 8% of that. The goal of 150 ms is missed; the promise is 300.
 - **The broken host's test retries a 429.** Once that host has taken itself out, four invocations do not fit the other's two slots, so the old expectation was wrong. A host tests
-  itself only after a failed run, so the finding that the test waits for still proves that an accepted invocation reached it.
+  itself only after a failed run, so the finding that the test waits for still proves that an accepted invocation reached it. The first two may get no 429. A 503, which a busy machine causes, is retried for all.
 - **Debian 12's AWS CLI.** It sends no invocation ID, so its retries run a function again, as the manual says. CI does not run it.
 - **Skips** for a kernel without cgroup v2, or before 6.3, depend on the machine. The tests of policy, residency and the cache were not compared line by line.
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"slices"
@@ -27,7 +28,8 @@ func hasFinding(status api.Status, fragments ...string) bool {
 }
 
 func TestBrokenHostTakesItselfOutAndCostsNoAttempt(t *testing.T) {
-	c := startCluster(t, localcluster.Options{Hosts: 2, Slots: 2})
+	const slotCount = 2
+	c := startCluster(t, localcluster.Options{Hosts: 2, Slots: slotCount})
 	c.deployPython(t, "sleep", sleepingHandler)
 	require.NoError(t, c.DropCaches(t.Context()))
 	// The host may add a file while its directory is being removed.
@@ -39,8 +41,8 @@ func TestBrokenHostTakesItselfOutAndCostsNoAttempt(t *testing.T) {
 		var err error
 		require.Eventually(t, func() bool {
 			_, err = c.client.Submit(newContext(t), client.Request{Function: "sleep", ID: fmt.Sprint(index), Event: []byte("2")}, 0)
-			_, isRefused := errors.AsType[*client.RefusedError](err)
-			return !isRefused
+			refused, isRefused := errors.AsType[*client.RefusedError](err)
+			return !isRefused || index < slotCount && refused.Status == http.StatusTooManyRequests
 		}, waitTimeout, pollInterval)
 		require.NoError(t, err)
 	}

@@ -49,8 +49,9 @@ func (s *fakeSandbox) HasAbandonedDelayedBytes(time.Time) bool {
 	return s.fixture.functionError == abandonedConnectionError
 }
 
-func TestErrorAfterADelayedConnectionIsNotSavedOnAnyAttempt(t *testing.T) {
-	for _, attempt := range []uint32{1, 5, 6} {
+// A handler that closes a late reply unread looks the same on every attempt, so its own error is saved in the end.
+func TestErrorAfterADelayedConnectionIsSavedOnlyIfItRecurs(t *testing.T) {
+	for attempt, isSaved := range map[uint32]bool{1: false, 4: false, 5: true, 6: true} {
 		runWithTable(t, func(t *testing.T, f *fixture) {
 			f.functionError = abandonedConnectionError
 			request := newRequest("a")
@@ -58,7 +59,10 @@ func TestErrorAfterADelayedConnectionIsNotSavedOnAnyAttempt(t *testing.T) {
 			f.release(request)
 			go f.Run(t.Context())
 			finishRuns()
-			require.Contains(t, f.outcomes[0].PlatformError, "the host had delayed")
+			require.Equal(t, isSaved, f.outcomes[0].Result != nil, "attempt %d", attempt)
+			if !isSaved {
+				require.Contains(t, f.outcomes[0].PlatformError, "the host had delayed")
+			}
 		})
 	}
 }

@@ -163,9 +163,9 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		}
 	case time.Since(result.DeliveredAt) >= invocation.Timeout && clock.getStall() >= invocation.Timeout/lateErrorStallDivisor:
 		err = fmt.Errorf("the function failed with %s after its deadline, of which the platform had taken %s", failure, clock.getStall())
+	case request.Attempt > maxDoubtedAttempt+request.RetryCount:
 	case sandbox.HasAbandonedDelayedBytes(restoredAt):
 		err = fmt.Errorf("the function failed with %s after it had given up on a connection that the host had delayed", failure)
-	case request.Attempt > maxDoubtedAttempt+request.RetryCount:
 	case time.Since(result.DeliveredAt)+clock.getStall() >= invocation.Timeout && clock.getStall() >= invocation.Timeout/lateErrorStallDivisor:
 		err = fmt.Errorf("the function failed with %s near its deadline, of which the platform had taken %s", failure, clock.getStall())
 	case caller != nil && caller.GetStall().HasStalledOpenCall:
