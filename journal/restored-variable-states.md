@@ -10,3 +10,9 @@ a `Random()` or `default_rng()` that a child process pickled. The deploy succeed
 `burst_numpy.py`, `_record_restored_state` in `burst_draws.py`). `RandomState.set_state` is compiled and is not observed.
 
 **Test.** `TestCopiesRenewVariableStatesThatWereLoaded`, an expected failure for each of six cases.
+
+**Attempt, not kept.** A loaded state counted as constant only if no variable generator had been freed or reseeded and no child
+process had run; otherwise it was renewed and named. That renewed five of the six cases, but not the `RandomState` with
+`set_state`, whose recorded seeding stays `seed(0)`. It also failed `TestCopiesTellNumpySeedsByTheirOrigin`: a state assigned from
+`default_rng(500)` and an unpickled constant generator were renewed, because the same program frees unseeded generators.
+A fix must record the streams of freed generators, and detect a `RandomState` that no longer follows from its seed.
