@@ -8,5 +8,5 @@ Open; no fix was attempted, for lack of time. Found by an independent tester (a 
 **Cause.** An update keeps the package's old bootstrap, which relied on a second initialization to recognize constant seeds.
 A fix would refuse the update and ask for a new deploy.
 
-**Test.** There is no expected failure, because it needs the old bootstrap.
+**Test.** `TestUpdateKeepsTheConstantSeedsOfAnEarlierBootstrap` is the expected failure. It imitates the old bootstrap's request.
 `TestHostRenewsTheGeneratorsOfABootstrapThatSendsDigests` shows the host's present answer to such a bootstrap.
