@@ -13,6 +13,7 @@ Independent testers (models) ran unchanged binaries as separate processes. Each 
 | 18cb0f2 | The core, with histories of 238 faults and 40,396 uses of IDs on 3, 4 and 6 stores: no lost or changed result | 6 |
 | 18cb0f2 | Clients and runtimes; the operator's tools | 6; 4 |
 | e497dbc | The fixes of calls, with an upgrade from 18cb0f2; of seeds and sandboxes | 3; 4, six of the seven in those fixes |
+| e497dbc | The fixes of stores, S3 and the client, with upgrades from 18cb0f2 | 0 |
 
 No tester has seen the commits after e497dbc. Collection ran only with a shorter grace or with aged listings, and the daily scrub of disks not at all.
 
@@ -45,6 +46,7 @@ The same comparison of 18cb0f2 with 7629d4b decides nothing: the processors wait
 - A store with bad sectors was `healthy`, yet lacked chunks after a power cut, on a build with shorter timers. Repaired chunks may be appended behind an unreadable header.
 - A restore onto a live cluster's S3 prefix has no owner until it starts, so the source may collect its chunks. `burst restore` has no deadline.
 - The rerun of an error after the deadline has no bound on attempts, and twice ended in `Platform.AttemptsExhausted` under load. A short client timeout during a wait for space may do the same.
+- A store that was paused while another raised its retention may keep the lower value, which matters if that one then goes down and the third restarts.
 - A host that is excluded after two failures may strand an invocation that no other host has memory for.
 - With cgroup v1, a machine-wide OOM kill may be blamed on a sandbox whose page cache had reached its limit. With v2, the headroom ignores `memory.high`.
 - A stranger may fill one function's share of signed Lambda requests. Unread deploy bodies may fill a shared HTTP/2 window while the catalog is down.
