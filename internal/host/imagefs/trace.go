@@ -1,6 +1,10 @@
 package imagefs
 
-import "github.com/burst-runtime/burst/internal/delivery/manifest"
+import (
+	"slices"
+
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
+)
 
 // pageTrace lists distinct pages in the order of their first use.
 type pageTrace struct {
@@ -14,6 +18,10 @@ func (v *Volume) StartTrace() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.trace = &pageTrace{seen: map[manifest.Page]bool{}}
+	// These fault too once the kernel has reclaimed them.
+	for _, page := range slices.Concat(v.workingSetPages...) {
+		v.trace.seen[page] = true
+	}
 }
 
 // StopTrace returns the recorded pages in the order of their first use.

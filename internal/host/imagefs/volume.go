@@ -76,6 +76,8 @@ type Volume struct {
 	// ranges is keyed by the first page of a chunk-sized range.
 	ranges map[manifest.Page]rangeState
 	trace  *pageTrace
+	// workingSetPages has the pages of each working set.
+	workingSetPages [][]manifest.Page
 	// sample lists chunk-sized ranges in the order of their first fault; see AddSample.
 	sample           []manifest.Page
 	hasForeignSample bool

@@ -104,6 +104,7 @@ func (v *Volume) indexWorkingSets(roots []*manifest.WorkingSetRoot) (packs []blo
 			v.startPages = set.Pages
 			v.pendingPages = make(map[manifest.Page]blockKey, len(set.Pages))
 		}
+		v.workingSetPages = append(v.workingSetPages, set.Pages)
 		for index := range set.PackChunks {
 			pack := blockKey{set, index}
 			packs = append(packs, pack)
