@@ -45,9 +45,7 @@ func (l *Log) appendToSegment(entries []Entry) (count int, err error) {
 		return 0, os.ErrClosed
 	}
 	if l.active == nil || l.active.size > 0 && l.active.size+RecordOverhead+int64(len(entries[0].Stored)) > l.segmentSize {
-		if l.active != nil && l.hasIndexFiles {
-			_, _ = buildIndexFile(l.active.file) // Without it, the next Open scans the segment.
-		}
+		l.sealActiveSegment(os.WriteFile)
 		created, err := l.openSegment(l.lastSegmentID + 1)
 		if err != nil {
 			return 0, err
@@ -75,6 +73,9 @@ func (l *Log) appendToSegment(entries []Entry) (count int, err error) {
 	}
 	if err != nil {
 		return 0, errors.Join(err, target.file.Truncate(target.size))
+	}
+	if l.hasIndexFiles {
+		l.activeHeaders = append(l.activeHeaders, headers...)
 	}
 
 	l.indexMu.Lock()

@@ -9,10 +9,11 @@ import (
 	"strings"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/durable"
 )
 
-// An index file holds a segment's record headers, the segment's size and a CRC-32 of both. It is never
-// synced: one that is missing, damaged or for another size is rebuilt from the segment.
+// An index file holds a segment's record headers, the segment's size and a CRC-32 of both. It is synced only
+// for a damaged segment. One that is missing, damaged or for another size is rebuilt from the segment.
 const (
 	indexSuffix      = ".index"
 	indexTrailerSize = 8 + crc32.Size
@@ -27,6 +28,31 @@ func appendTrailer(headers []byte, segmentSize int64) []byte {
 	return binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
 }
 
+type fileWriter func(path string, content []byte, mode os.FileMode) error
+
+// writeIndexFile ignores errors, because a full disk must not prevent Open. The next Open then scans the segment.
+func writeIndexFile(file segmentFile, headers []byte, segmentSize int64, writeFile fileWriter) {
+	_ = writeFile(getIndexPath(file), appendTrailer(headers, segmentSize), 0o600)
+}
+
+// sealActiveSegment writes the index file from memory, where no header is damaged. It requires writeMu.
+func (l *Log) sealActiveSegment(writeFile fileWriter) {
+	if l.active != nil && l.hasIndexFiles {
+		writeIndexFile(l.active.file, l.activeHeaders, l.active.size, writeFile)
+	}
+	l.active, l.activeHeaders = nil, l.activeHeaders[:0]
+}
+
+// sealDamagedSegment ends the appends to a segment that has failed a read, and syncs its index file. The damage
+// may include a header, and a scan finds no record behind that.
+func (l *Log) sealDamagedSegment(damaged *segment) {
+	l.writeMu.Lock()
+	defer l.writeMu.Unlock()
+	if l.active == damaged {
+		l.sealActiveSegment(durable.WriteFile)
+	}
+}
+
 // buildIndexFile scans a segment and returns its headers. It fails only if the scan does, and then returns the headers before the failure.
 func buildIndexFile(file segmentFile) (headers []byte, err error) {
 	size, err := scanRecords(file, func(hash chunk.Hash, _ int64, length uint32) error {
@@ -34,7 +60,7 @@ func buildIndexFile(file segmentFile) (headers []byte, err error) {
 		return nil
 	})
 	if err == nil {
-		_ = os.WriteFile(getIndexPath(file), appendTrailer(headers, size), 0o600) // A full disk must not prevent Open.
+		writeIndexFile(file, headers, size, os.WriteFile)
 	}
 	return headers, err
 }

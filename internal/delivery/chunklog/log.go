@@ -33,6 +33,7 @@ type Log struct {
 
 	writeMu       sync.Mutex
 	active        *segment // nil when the next append starts a segment
+	activeHeaders []byte   // the content of active's index file, without the trailer
 	lastSegmentID uint64
 	closed        bool
 
@@ -130,7 +131,7 @@ func (l *Log) loadSegment(id uint64) error {
 	return l.indexSegment(loaded, loaded.file)
 }
 
-// indexSegment adds the records of a segment's file to the index, up to the first that cannot be read.
+// indexSegment adds the records of a segment's file to the index. Only an indexed log searches behind a damaged header.
 func (l *Log) indexSegment(loaded *segment, file segmentFile) (err error) {
 	scan := scanRecords
 	if l.hasIndexFiles {
@@ -138,8 +139,10 @@ func (l *Log) indexSegment(loaded *segment, file segmentFile) (err error) {
 		// After a failed write-back, the kernel keeps pages that the disk lacks, and tells only the process of that time.
 		_ = unix.Fadvise(loaded.descriptor, 0, 0, unix.FADV_DONTNEED)
 	}
-	loaded.size, err = scan(file, func(hash chunk.Hash, offset int64, length uint32) error {
+	var last location
+	visit := func(hash chunk.Hash, offset int64, length uint32) error {
 		position := location{segmentID: loaded.id, offset: offset, length: length}
+		last = position
 		if _, isDuplicate := l.index[hash]; isDuplicate {
 			// A copy that a power loss damaged must not supersede its durable original.
 			if _, err := loaded.read(nil, hash, position); err != nil {
@@ -148,7 +151,12 @@ func (l *Log) indexSegment(loaded *segment, file segmentFile) (err error) {
 		}
 		l.insertLocked(hash, position)
 		return nil
-	})
+	}
+	loaded.size, err = scan(file, visit)
+	if l.hasIndexFiles && last.offset+int64(last.length) < loaded.size {
+		// The damage may be in the last record's length, so the search begins with its content.
+		err = errors.Join(err, resyncRecords(file, last.offset, loaded.size, visit))
+	}
 	l.size += loaded.size
 	if isUnreadable(err) {
 		loaded.hasIOError.Store(true)
@@ -187,6 +195,9 @@ func (l *Log) ReadInto(buffer []byte, hash chunk.Hash) ([]byte, error) {
 			return nil, chunk.ErrNotFound
 		}
 		stored, err := source.read(buffer, hash, position)
+		if err != nil && l.hasIndexFiles {
+			l.sealDamagedSegment(source)
+		}
 		if err == nil || l.removeAt(hash, position) {
 			return stored, err
 		}
@@ -292,7 +303,7 @@ func (l *Log) SealSegment(segmentID uint64) {
 	l.writeMu.Lock()
 	defer l.writeMu.Unlock()
 	if l.active != nil && l.active.id == segmentID {
-		l.active = nil
+		l.sealActiveSegment(os.WriteFile)
 	}
 }
 

@@ -12,14 +12,14 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 )
 
-// sectorFile fails every read at or after badOffset.
+// sectorFile fails every read of a byte at or after badOffset.
 type sectorFile struct {
 	*os.File
 	badOffset int64
 }
 
 func (f sectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if offset >= f.badOffset {
+	if offset+int64(len(buffer)) > f.badOffset {
 		return 0, &os.PathError{Op: "read", Path: f.Name(), Err: unix.EIO}
 	}
 	return f.File.ReadAt(buffer, offset)
