@@ -51,6 +51,9 @@ func Restore(ctx context.Context, target Target, input io.Reader) (_ []Access, e
 	defer func() {
 		if frames.importer != nil {
 			err = errors.Join(err, frames.importer.Close())
+			if err != nil {
+				err = errors.Join(err, frames.importer.Abort(ctx))
+			}
 		}
 		if err != nil && frames.isStarted || errors.Is(err, replication.ErrBackupTooLarge) {
 			err = errors.Join(err, removeNewEntries(target.DataDirectory, previousEntries))

@@ -52,7 +52,7 @@ func TestStoreWithoutItsBucketRefusesReadsAtOnceAndIsNamed(t *testing.T) {
 
 func TestImportRepeatsARefusedUpload(t *testing.T) {
 	bucket := origintest.StartMemoryBucket(t)
-	importer, err := origin.NewImporter(origin.Config{URL: bucket.GetURL("prefix")})
+	importer, err := origin.NewImporter(origin.Config{URL: bucket.GetURL("prefix"), DataDirectory: t.TempDir()})
 	require.NoError(t, err)
 	var hasRefused atomic.Bool
 	bucket.Intercept(func(writer http.ResponseWriter, request *http.Request, server http.Handler) {

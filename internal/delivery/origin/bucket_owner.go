@@ -18,7 +18,7 @@ import (
 
 // Each cluster that keeps chunks below a prefix has an owner object there, named by its ID. Only a sole owner collects.
 // A cluster may join other owners only if the prefix holds its versions, as after a restore or an upgrade. Nothing in
-// the bucket shows whether another owner still runs, so only an operator deletes an owner object.
+// the bucket shows whether another owner still runs, so only an operator deletes a cluster's owner object.
 const (
 	// unknownOwner stands for whoever wrote chunks without an owner object, such as a cluster of an earlier release.
 	unknownOwner = "unknown"
@@ -59,7 +59,7 @@ func (b *bucket) listOwners(ctx context.Context) (owners []string, err error) {
 
 // checkNoOtherCluster fails if owners, which does not include this cluster, names one.
 func (b *bucket) checkNoOtherCluster(owners []string) error {
-	index := slices.IndexFunc(owners, func(owner string) bool { return owner != unknownOwner })
+	index := slices.IndexFunc(owners, func(owner string) bool { return owner != unknownOwner && !isRestoreOwner(owner) })
 	if index < 0 {
 		return nil
 	}
@@ -108,6 +108,11 @@ func (b *bucket) claimPrefix(ctx context.Context) (*ownerList, error) {
 			owners, err = b.listOwners(ctx)
 		}
 	}
+	if err == nil && slices.ContainsFunc(owners, isRestoreOwner) {
+		if err = b.removeRestoreOwner(ctx, b.config.DataDirectory); err == nil {
+			owners, err = b.listOwners(ctx)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +142,7 @@ func (b *bucket) prepareRestore(ctx context.Context) error {
 	if hasMarker, err := b.hasObject(ctx, markerKey); err != nil || hasMarker {
 		return err
 	}
-	if owners, err := b.listOwners(ctx); err != nil || len(owners) > 0 {
+	if owners, err := b.listOwners(ctx); err != nil || len(slices.DeleteFunc(owners, isRestoreOwner)) > 0 {
 		return err
 	}
 	return b.putObject(ctx, b.getOwnerPrefix()+unknownOwner, nil)

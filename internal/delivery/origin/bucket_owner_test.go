@@ -183,11 +183,13 @@ func TestRestoreRecordsTheOwnerOfEarlierChunks(t *testing.T) {
 	bucket.SetObject(chunkKeyPrefix+earlier.Hashes[0].String(), earlier.Stored[0])
 	for prefix, expected := range map[string][]string{"prefix": {"prefix/v1/owners/unknown"}, "empty": nil} {
 		for range 3 { // Each store is restored.
-			importer, err := origin.NewImporter(origin.Config{URL: bucket.GetURL(prefix)})
+			importer, err := origin.NewImporter(origin.Config{URL: bucket.GetURL(prefix), DataDirectory: t.TempDir()})
 			require.NoError(t, err)
 			require.NoError(t, importer.Import(t.Context(), &wire.ChunkBatch{Hashes: restored.Hashes[0][:], Stored: restored.Stored}))
 		}
-		require.ElementsMatch(t, expected, bucket.ListKeys(prefix+"/v1/owners/"))
+		restoreOwners := bucket.ListKeys(prefix + "/v1/owners/restore-")
+		require.Len(t, restoreOwners, 3)
+		require.ElementsMatch(t, append(restoreOwners, expected...), bucket.ListKeys(prefix+"/v1/owners/"))
 	}
 }
 
