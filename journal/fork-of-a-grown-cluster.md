@@ -25,9 +25,11 @@ The only fix is to make the two differ outside the data directory. A warning ask
 that lists only itself no longer rejoins until the list is corrected.
 
 **What no rule can cover** is a rollback of the flags together with the disk, as by an image of the whole machine, while all other stores are down. Nodes that list several
-stores still refuse such a store, and both histories are kept.
+stores still refuse such a store, and both histories are kept. The store reads the same disk, flags and packets as a sole store that restarts, and that one must serve.
+A rule could tell them apart only with state outside the machine, which a cluster of one store need not have, or by forbidding growth from one store. Growth by backup and restore
+would not help either: the old image would still serve its own gateway. `TestFirstStoreThatIsRolledBackWithItsFlagsAnswersNothing` is the expected failure.
 
-**Tests.** `TestFirstStoreWithOldDiskAndFlagsAnswersNothing`, with an old and an empty disk, `TestMemberThatListsOnlyItselfDoesNotStart`, and
+**Tests.** `TestFirstStoreWithOldDiskAndCurrentFlagsLeadsNothingAlone`, with an old and an empty disk, `TestMemberThatListsOnlyItselfDoesNotStart`, and
 `TestSimulationOfAFirstStoreThatReturnsAloneWithAnOldDisk`, with 3, 4 and 6 stores. Their operator changes the flags only when the cluster refuses to go on. With both checks
 turned off, all three failed, the simulation with a lost write in 6 of 6 seeds.
 

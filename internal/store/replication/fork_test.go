@@ -24,7 +24,7 @@ func (c *testCluster) followStoreListRefusal() {
 }
 
 // The operator changes the first store's flags only if the cluster does not grow otherwise.
-func TestFirstStoreWithOldDiskAndFlagsAnswersNothing(t *testing.T) {
+func TestFirstStoreWithOldDiskAndCurrentFlagsLeadsNothingAlone(t *testing.T) {
 	t.Parallel()
 	for name, isEmpty := range map[string]bool{"old disk": false, "empty disk": true} {
 		t.Run(name, func(t *testing.T) {
