@@ -32,3 +32,18 @@ have left out new and wiped stores, and trusted rolled-back ones.
 The tester's case was rerun and passes.
 
 **Cost.** A cluster that restarts without one of its stores keeps all results until that one returns or is drained. The report's new field is optional, so the protocol's version stays.
+
+## A paused store passed on an outdated value
+
+**Found by** an independent tester (a model) of the stores, as a lead.
+
+**Symptom.** While the third store was paused, the first was raised from 20 s to 1 h. The first and the second stopped, the second started with `--trust-disk`, and the third resumed. All 60 results expired after 20 s.
+Without that flag the two stores waited for the first, and nothing expired.
+
+**Cause.** The restarted store took the only value that was reported, from the store that had missed the change.
+
+**Fix.** Each store saves the values that it knows. A saved value only raises a reported one, so a wiped or rolled-back disk is no worse than before, and a connection to the store itself still replaces it.
+
+**Test.** `TestRaisedRetentionHoldsAgainstAStoreThatMissedIt` failed before the fix. The case was rerun with 60 of 60 results.
+
+**Cost.** One synced write for each changed value. If every store that knew the higher value is down or has lost its disk, nothing that runs can know it.

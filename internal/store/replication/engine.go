@@ -68,6 +68,8 @@ type engine struct {
 	savedIDTick int
 	// resultRetention and expiryAge are the results of Group.GetResultRetention and Group.GetExpiryAge.
 	resultRetention, expiryAge atomic.Int64
+	// savedRetentions is the value of retentionKey, by store.
+	savedRetentions map[uint64]int64
 	// joiningID is nonzero from a start with an empty disk until the directory lists the store as active.
 	joiningID          uint64
 	hasDamagedDatabase bool
@@ -111,7 +113,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 	e.tasks, e.ctx = errgroup.WithContext(ctx)
 	e.spawn = func(function func()) { e.tasks.Go(func() error { function(); return nil }) }
 	e.config.TrustDisk = n.config.TrustDisk && !wasEmpty
-	e.joiningID = readJoiningID(db)
+	e.joiningID, e.savedRetentions = readJoiningID(db), readSavedRetentions(db)
 	e.updateResultRetention()
 	e.endJoiningIfActive()
 	e.writer = &logWriter{db: db, queue: newMailbox[*logWrite](), metrics: n.metrics, logger: n.config.Logger}

@@ -14,6 +14,7 @@ const (
 	kindJoining   = 'j' // -> a random ID from a start with an empty disk until the store is active, then nothing
 	kindLog       = 'l' // group, index -> term, entry type, data
 	kindShutdown  = 'o' // -> wire.ShutdownRecord
+	kindRetention = 'r' // -> wire.StoreReport with only result_retentions_ns
 	kindRecord    = 's' // group, generation, state machine key -> value
 	kindChain     = 'w' // number of the last synced write -> nothing
 )
@@ -22,6 +23,7 @@ var (
 	directoryKey = []byte{kindDirectory}
 	joiningKey   = []byte{kindJoining}
 	shutdownKey  = []byte{kindShutdown}
+	retentionKey = []byte{kindRetention}
 	formatKey    = []byte{kindFormat}
 )
 

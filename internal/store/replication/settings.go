@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -59,14 +60,36 @@ func (e *engine) exchangeResultRetentions() map[uint64]int64 {
 		for _, other := range e.peers {
 			reported, isKnown := other.report.GetResultRetentionsNs()[id]
 			if isKnown && p.link == nil && (p.resultRetention == nil || *p.resultRetention < time.Duration(reported)) {
-				p.resultRetention = new(time.Duration(reported))
+				p.resultRetention = new(time.Duration(max(reported, e.savedRetentions[id])))
 			}
 		}
 		if p.resultRetention != nil {
 			retentions[id] = int64(*p.resultRetention)
 		}
 	}
+	e.saveRetentions(retentions)
 	return retentions
+}
+
+// saveRetentions keeps the known values across a restart, after which the only report may come from a store that has missed a
+// change. A saved value only raises a reported one, because the disk may have been rolled back.
+func (e *engine) saveRetentions(known map[uint64]int64) {
+	retentions := maps.Clone(known)
+	for id, saved := range e.savedRetentions {
+		if _, isKnown := known[id]; !isKnown && isExpected(findEntry(e.directory, id)) {
+			retentions[id] = saved
+		}
+	}
+	if !maps.Equal(retentions, e.savedRetentions) {
+		e.savedRetentions = retentions
+		e.queueWrite(&logWrite{key: retentionKey, value: mustMarshal(&wire.StoreReport{ResultRetentionsNs: retentions})})
+	}
+}
+
+func readSavedRetentions(db *database) map[uint64]int64 {
+	saved := &wire.StoreReport{}
+	readMessage(db, retentionKey, saved)
+	return saved.ResultRetentionsNs
 }
 
 // listOwnWarnings returns the warnings of this store's report.

@@ -55,3 +55,53 @@ func TestRetentionOfAStoreThatIsDownOutlastsRestartsOfTheOthers(t *testing.T) {
 		runUntilAge(time.Minute, time.Minute)
 	})
 }
+
+func TestRaisedRetentionHoldsAgainstAStoreThatMissedIt(t *testing.T) {
+	runSeeds(t, 2, func(s *simulation, _ uint64) {
+		s.setMembers(slices.Clone(s.stores[:3]))
+		raised, restarted, isolated := s.members[0], s.members[1], s.members[2]
+		restartWithRetention := func(store *simulatedStore, retention time.Duration) {
+			s.stop(store, false)
+			s.start(store)
+			store.node.config.ResultRetention = retention
+		}
+		setIsolated := func(isCut bool) {
+			for _, store := range s.members[:2] {
+				s.isCut[store.index][isolated.index], s.isCut[isolated.index][store.index] = isCut, isCut
+			}
+		}
+		runUntilAge := func(store *simulatedStore, expected time.Duration) {
+			s.runUntil("the expiry age is "+expected.String(), func() bool {
+				return store.engine != nil && store.engine.expiryAge.Load() == int64(expected)
+			})
+			s.run(maxOutageTicks) // The reports arrive.
+		}
+		for _, store := range s.members {
+			restartWithRetention(store, time.Second)
+		}
+		s.settle()
+
+		setIsolated(true)
+		restartWithRetention(raised, time.Hour)
+		runUntilAge(restarted, time.Hour)
+		s.stop(raised, false)
+		restartWithRetention(restarted, time.Second)
+		s.streams = slices.DeleteFunc(s.streams, func(stream *simulatedStream) bool { // The frames in flight are lost.
+			if stream.receiver == isolated {
+				isolated.engine.detachLink(stream.receiverLink)
+			}
+			return true
+		})
+		setIsolated(false)
+		runUntilAge(restarted, time.Hour)
+		runUntilAge(isolated, time.Hour)
+
+		// The saved value does not outlast a later connection with a lower one.
+		restartWithRetention(raised, time.Minute)
+		runUntilAge(restarted, time.Minute)
+		runUntilAge(isolated, time.Minute)
+		s.stop(raised, false)
+		restartWithRetention(restarted, time.Second)
+		runUntilAge(restarted, time.Minute)
+	})
+}
