@@ -22,11 +22,16 @@ generators = {
 def handler(event, context): return {name: generator.random() for name, generator in generators.items()}`).withVariable("SEED", "1122334455")
 	expected, actual := decodeJSON[map[string]float64](t, f.boot().call("0")), decodeJSON[map[string]float64](t, f.takeSnapshot()().call("0"))
 	require.Len(t, expected, 3)
-	for name := range expected {
-		t.Run(name, func(t *testing.T) {
-			knownfailure.Expect(t, "a constant seed that is computed from a lookup or passed as a parameter is renewed", func(t require.TestingT) {
-				require.Equal(t, expected[name], actual[name])
-			})
-		})
-	}
+	require.Equal(t, expected, actual)
+}
+
+func TestPythonCopiesKeepAComputedSeedThatAFunctionReturns(t *testing.T) {
+	t.Parallel()
+	restore := python.newInlineFunction(t, ".py", `
+import random, zlib
+def hash_name(name): return zlib.crc32(name) + 1
+generator = random.Random(hash_name(b"a"))
+def handler(event, context): return generator.random()`).takeSnapshot()
+	first, second := restore().call("0"), restore().call("0")
+	knownfailure.Expect(t, "a computed constant seed that a function returns is renewed", func(t require.TestingT) { require.Equal(t, first, second) })
 }

@@ -165,6 +165,10 @@ func (f *function) takeSnapshot() (restore func() process) {
 	require.NoError(f.t, err)
 	refused := slices.DeleteFunc(info.EntropyCallSites, func(site entropy.CallSite) bool { return site.State == "" })
 	require.Len(f.t, refused, f.falseAlarmCount, "call sites that a deploy would refuse")
+	return f.openSnapshot()
+}
+
+func (f *function) openSnapshot() (restore func() process) {
 	image, err := manager.OpenImage(f.directory, os.DirFS(f.directory))
 	require.NoError(f.t, err)
 	f.t.Cleanup(image.Close)

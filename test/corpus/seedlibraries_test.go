@@ -148,7 +148,11 @@ func TestCopiesTellNumpySeedsByTheirOrigin(t *testing.T) {
 func TestCopiesTellSeedsByTheirOriginInEachPythonVersion(t *testing.T) {
 	t.Parallel()
 	for _, version := range []string{"3.9", "3.12", "3.14"} {
-		t.Run(version, func(t *testing.T) { checkSeedOrigins(t, newPythonVersionSuite(t, version), pythonSeedOrigins) })
+		t.Run(version, func(t *testing.T) {
+			language := newPythonVersionSuite(t, version)
+			checkSeedOrigins(t, language, pythonSeedOrigins)
+			compareGeneratedPrograms(t, language, pythonSeedGrammar)
+		})
 	}
 }
 

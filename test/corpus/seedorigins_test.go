@@ -8,7 +8,7 @@ import (
 )
 
 const pythonSeedOrigins = `
-import argparse, datetime, hashlib, json, os, time, zlib
+import argparse, datetime, functools, hashlib, json, os, time, zlib
 from random import Random, SystemRandom
 import settings
 BASE = 10**6 + 3
@@ -35,7 +35,21 @@ def replace():
 replace()
 digest, unseeded = hashlib.sha256(), Random()
 digest.update(os.urandom(8))
+def create_from_closure():
+    value = BASE + 1
+    def assign():
+        nonlocal value
+        value = time.time_ns() * 3
+    assign()
+    return Random(value)
+def create_from_digest():
+    value = hashlib.sha256()
+    value.update(os.urandom(8))
+    value = value.digest()
+    return Random(value)
+create_with_time = functools.partial(create, time.time_ns() * 3)
 variable = [
+    create(int(time.time()) % 7), create_from_closure(), create_from_digest(), create_with_time(1),
     unseeded, Random(unseeded.randrange(7)), Random(REMAINDER), Random(REMAINDER + BASE), Random(REPLACED), Random(datetime.datetime.now().second),
     Random(os.getpid()), Random(digest.digest()), Random(hash("text")), create(time.time_ns() * 3), Random(SystemRandom().random()),
     Random(time.time_ns() * 3 if BASE else 1), Random(REPLACED or 1),

@@ -15,10 +15,12 @@ import weakref
 from collections.abc import Callable, Sequence
 from importlib.machinery import ModuleSpec
 from types import BuiltinMethodType, FrameType, MethodType, ModuleType
-from typing import Any, NamedTuple, cast
+from typing import Any, cast
 
+import burst_bytecode
 import burst_origins
-from burst_origins import CONSTANT, VARIABLE, Inputs
+import burst_states
+from burst_origins import CONSTANT, VARIABLE, Inputs, Seeding
 
 # Observers get a call's result and then its arguments.
 Observer = Callable[..., object]
@@ -37,20 +39,12 @@ _MAX_ATOMIC_DRAW_BYTES = 256  # getrandom(2) never returns a part of this many
 _VALUE_FUNCTIONS = ("choice", "choices", "getrandbits", "randbytes", "randint", "random", "randrange", "uniform")
 _PLATFORM_PREFIXES = (os.path.dirname(os.__file__), os.path.dirname(__file__), "<frozen ")
 
-
-class Seeding(NamedTuple):
-    """What a generator's seed was computed from, and where."""
-
-    inputs: Inputs
-    call_site: str
-
-
 undo_steps: list[Callable[[], object]] = []
 _draw_counts: dict[str, int] = {}
 _draws: list[tuple[bytes, str]] = []
 _drawn_bytes: dict[str, int] = {}
 _pool_lengths: dict[str, int] = {}
-_saved_seedings: dict[int, Seeding] = {}  # by the hash of a state
+_saved_inputs: dict[int, Inputs] = {}  # by the hash of a state's words
 
 # The random.Random objects and their seedings, by ID: a subclass may be unhashable.
 generators: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
@@ -183,8 +177,7 @@ def claim_variable_seed(seed: object, draw_count: int = _MAX_DRAW_COUNT + _RECEN
     The caller renews the generator, so such a draw leaves the report.
     """
     for data, call_site in reversed(_draws[-draw_count:]):
-        # Unpickling seeds a NumPy generator, and then overwrites its state.
-        if _is_made_from(seed, data) and "numpy/random/_pickle.py" not in call_site:
+        if _is_made_from(seed, data):
             _draw_counts[call_site] = _draw_counts.get(call_site, 0) - 1
             return True
     return seed is None or _is_clock_reading(seed)
@@ -201,7 +194,7 @@ def find_seeding(value: Any) -> Seeding | None:
 
 def get_call() -> burst_origins.Call:
     """Return the call by which the function's code has reached this one."""
-    return burst_origins.Call(list_frames(), lambda value: getattr(find_seeding(value), "inputs", None))
+    return burst_origins.Call(list_frames(), find_seeding)
 
 
 def trace_seeding(seed: object) -> Seeding:
@@ -211,22 +204,35 @@ def trace_seeding(seed: object) -> Seeding:
     return Seeding(burst_origins.resolve_inputs(get_call().trace_arguments(), seed), describe_call_site())
 
 
+def save_state(words: tuple[int, ...], seeding: Seeding) -> None:
+    """Record that the function has read the state of a generator."""
+    _saved_inputs[hash(words)] = _saved_inputs.get(hash(words), CONSTANT) | seeding.inputs
+
+
+def trace_loaded_state(words: tuple[int, ...]) -> Seeding:
+    """Classify a state that a generator has loaded. If this process did not save it, the package must hold it."""
+    inputs = _saved_inputs.get(hash(words))
+    if inputs is None:
+        inputs = frozenset([burst_states.describe_state(words)])
+    return Seeding(inputs, describe_call_site())
+
+
 def _set_seeding(generator: object, seeding: Seeding) -> None:
-    seedings[id(generator)], generators[id(generator)] = seeding, generator
+    seedings[id(generator)] = get_call().replace_seeding(find_seeding(generator), seeding)
+    generators[id(generator)] = generator
 
 
 def _record_seed(_result: None, generator: object, seed: object = None, *_args: object) -> None:
     _set_seeding(generator, trace_seeding(seed))
 
 
-def _record_saved_state(state: Sequence[object], generator: object) -> None:
+def _record_saved_state(state: Sequence[Any], generator: object) -> None:
     if id(generator) in generators:
-        _saved_seedings[hash(state[1])] = seedings[id(generator)]
+        save_state(state[1], seedings[id(generator)])
 
 
-def _record_restored_state(_result: None, generator: object, state: Sequence[object]) -> None:
-    """A state that this process did not save comes from a file or a literal, as it does in every fresh process."""
-    _set_seeding(generator, _saved_seedings.get(hash(state[1]), Seeding(CONSTANT, "")))
+def _record_restored_state(_result: None, generator: object, _state: object) -> None:
+    _set_seeding(generator, trace_loaded_state(sys.modules["_random"].Random.getstate(generator)))
 
 
 def _track_random(random: ModuleType) -> None:
@@ -313,7 +319,8 @@ def stop_tracking() -> None:
     """Remove the wrappers."""
     while undo_steps:
         undo_steps.pop()()
-    burst_origins.clear_cache()
+    burst_bytecode.clear_cache()
+    _saved_inputs.clear()
 
 
 def _describe_state(call_site: str) -> str:

@@ -1,12 +1,14 @@
 """Records how initialization seeds NumPy's generators.
 
-Their compiled classes cannot be wrapped, so this module wraps the Python functions that they call: a constructor
+Their compiled methods cannot be wrapped, so this module wraps the Python functions that they call: a constructor
 creates a lock, which identifies the generator, and RandomState.seed holds that lock while it converts the seed.
+Every way to copy, pickle, jump or restore a generator passes through the attribute state of its bit generator.
 """
 
 from __future__ import annotations
 
 import functools
+import gc
 import operator
 import sys
 import weakref
@@ -16,17 +18,17 @@ from typing import Any
 
 import burst_draws
 import burst_fork
-from burst_draws import Seeding
-from burst_origins import CONSTANT, OPAQUE, VARIABLE, resolve_inputs
+from burst_origins import CONSTANT, OPAQUE, VARIABLE, Seeding, resolve_inputs
 
 _SEED_BYTES = 32
 
 _seedings: weakref.WeakKeyDictionary[Any, Seeding] = weakref.WeakKeyDictionary()  # by lock
 # The locks of the generators whose state does not follow from their own seed sequence.
 _assigned_locks: weakref.WeakSet[Any] = weakref.WeakSet()
-# The seeding of a state that was unpickled or assigned. It is constant unless a renewed generator has the same stream.
-_LOADED = Seeding(CONSTANT, "")
-_saved_seedings: dict[object, Seeding] = {}
+# Whether the entropy of a generator's seed sequence is a draw or the time, by lock.
+_variable_entropies: weakref.WeakKeyDictionary[Any, bool] = weakref.WeakKeyDictionary()
+# The interpreter's inline caches refer to these without owning them.
+_state_properties: list[property] = []
 
 
 def track_generators(numpy_random: ModuleType) -> None:
@@ -52,12 +54,6 @@ def track_generators(numpy_random: ModuleType) -> None:
         _record_reseeding(lambda: burst_draws.trace_seeding(seed))
         return operator.index(seed)
 
-    def record_saved_state(*_args: object) -> None:
-        _saved_seedings[_get_stream(shared._bit_generator)] = _get_seeding(shared._bit_generator)
-
-    def record_restored_state(*_args: object) -> None:
-        _assign_seeding(shared._bit_generator.lock, _saved_seedings.get(_get_stream(shared._bit_generator), _LOADED))
-
     def find_seeding(value: Any) -> Seeding | None:
         if issubclass(type(value), (numpy_random.Generator, numpy_random.RandomState)):
             value = value._bit_generator
@@ -65,11 +61,45 @@ def track_generators(numpy_random: ModuleType) -> None:
 
     burst_draws.observe_calls(base, lock_name, record_construction)
     burst_draws.observe_calls(base, "randbits", record_draw)
-    burst_draws.observe_calls(numpy_random, "get_state", record_saved_state)
-    burst_draws.observe_calls(numpy_random, "set_state", record_restored_state)
+    for generator_class in numpy_random.BitGenerator.__subclasses__():
+        _track_state(generator_class)
     vars(mersenne)["operator"] = SimpleNamespace(**{**vars(operator), "index": convert_seed})
     burst_draws.undo_steps.append(lambda: vars(mersenne).update(operator=operator))
     burst_draws.seeding_lookups.append(find_seeding)
+
+
+def _track_state(generator_class: type) -> None:
+    """Observe the attribute state. setattr refuses a compiled class, so this writes to the class's dictionary."""
+    (attributes,) = gc.get_referents(vars(generator_class))
+    original = attributes["state"]
+
+    def get_state(generator: Any) -> Any:
+        state = original.__get__(generator)
+        if attributes["state"] is not original:
+            burst_draws.save_state(_list_words(state), _get_seeding(generator))
+        return state
+
+    def set_state(generator: Any, state: object) -> None:
+        original.__set__(generator, state)
+        if attributes["state"] is not original:
+            seeding = burst_draws.trace_loaded_state(_list_words(original.__get__(generator)))
+            jump_inputs = burst_draws.get_call().trace_method("jumped") or CONSTANT
+            _seedings[generator.lock] = _get_seeding(generator)
+            _assign_seeding(generator.lock, seeding._replace(inputs=seeding.inputs | jump_inputs))
+
+    def install_descriptor(descriptor: object) -> None:
+        attributes["state"] = descriptor
+        (getattr(sys, "_clear_internal_caches", None) or sys._clear_type_cache)()
+
+    _state_properties.append(property(get_state, set_state, doc=original.__doc__))
+    install_descriptor(_state_properties[-1])
+    burst_draws.undo_steps.append(lambda: install_descriptor(original))
+
+
+def _list_words(state: dict[str, Any]) -> tuple[int, ...]:
+    """The words of an MT19937 are those of a random.Random in the same state."""
+    parts = [part.tolist() if hasattr(part, "tolist") else [part] for part in state["state"].values()]
+    return tuple(word for part in parts for word in part)
 
 
 def _get_caller() -> object:
@@ -77,27 +107,14 @@ def _get_caller() -> object:
 
 
 def _assign_seeding(lock: Any, seeding: Seeding) -> None:
-    _seedings[lock] = seeding
+    _seedings[lock] = burst_draws.get_call().replace_seeding(_seedings.get(lock), seeding)
     _assigned_locks.add(lock)
 
 
 def _record_construction(lock: Any) -> None:
-    call, call_site = burst_draws.get_call(), burst_draws.describe_call_site()
-    if "numpy/random/_pickle.py" in call_site:
-        _assign_seeding(lock, _find_copied_seeding() or _LOADED)
-    elif (inputs := call.trace_receiver("jumped")) is not None:
-        _assign_seeding(lock, Seeding(inputs, call_site))
-    else:
-        inputs = call.trace_receiver("spawn")
-        _seedings[lock] = Seeding(call.trace_arguments() if inputs is None else inputs, call_site)
-
-
-def _find_copied_seeding() -> Seeding | None:
-    """Return the seeding of the generator that the module copy is duplicating, if it is."""
-    frame = sys._getframe().f_back
-    while frame is not None and (frame.f_code.co_name, frame.f_globals.get("__name__")) != ("_reconstruct", "copy"):
-        frame = frame.f_back
-    return burst_draws.find_seeding(frame.f_locals.get("x")) if frame else None
+    call = burst_draws.get_call()
+    inputs = call.trace_method("spawn", includes_receiver=True)
+    _seedings[lock] = Seeding(call.trace_arguments() if inputs is None else inputs, burst_draws.describe_call_site())
 
 
 def _record_reseeding(get_seeding: Callable[[], Seeding]) -> None:
@@ -108,38 +125,14 @@ def _record_reseeding(get_seeding: Callable[[], Seeding]) -> None:
             return
 
 
-def _get_stream(generator: Any) -> object:
-    """Return a part of the state that is equal in a generator and in its copy."""
-    state = generator.state.get("state", {})
-    part: Any = next((state[name] for name in ("inc", "key", "state") if name in state), None)
-    return hash(part.tobytes()) if hasattr(part, "tobytes") else part
-
-
 def _get_seeding(generator: Any) -> Seeding:
-    seeding = _seedings.get(generator.lock, Seeding(OPAQUE, "numpy.random"))
-    if generator.lock in _assigned_locks:
+    lock, entropy = generator.lock, getattr(generator._seed_seq, "entropy", None)
+    if lock not in _variable_entropies:
+        _variable_entropies[lock] = entropy is not None and burst_draws.claim_variable_seed(entropy)
+    seeding = _seedings.get(lock, Seeding(OPAQUE, "numpy.random"))
+    if lock in _assigned_locks:
         return seeding
-    entropy = getattr(generator._seed_seq, "entropy", None)
-    return seeding._replace(inputs=resolve_inputs(seeding.inputs, entropy))
-
-
-def _get_final_seeding(generator: Any) -> Seeding:
-    entropy = getattr(generator._seed_seq, "entropy", None)
-    has_variable_entropy = entropy is not None and burst_draws.claim_variable_seed(entropy)
-    seeding = _get_seeding(generator)
-    if has_variable_entropy and seeding is _LOADED and _has_seeded_stream(generator):
-        return Seeding(VARIABLE, "")  # NumPy 2 pickles the seed sequence too
-    if generator.lock in _assigned_locks:
-        return seeding
-    if entropy is not None and _has_seeded_stream(generator) is False:
-        return _LOADED
-    return Seeding(VARIABLE, "") if has_variable_entropy else seeding
-
-
-def _has_seeded_stream(generator: Any) -> bool | None:
-    """Report whether the stream of a PCG is that of its seed sequence. Return None for another generator."""
-    stream = generator.state.get("state", {}).get("inc")
-    return None if stream is None else bool(stream == type(generator)(generator._seed_seq).state["state"]["inc"])
+    return seeding._replace(inputs=VARIABLE if _variable_entropies[lock] else resolve_inputs(seeding.inputs, entropy))
 
 
 def list_generators(
@@ -154,12 +147,10 @@ def list_generators(
 
     found = burst_fork.find_instances(numpy_random.BitGenerator, numpy_random.RandomState)
     legacy_states = {id(state._bit_generator): state for state in found if isinstance(state, numpy_random.RandomState)}
-    seedings = [(each, _get_final_seeding(each)) for each in found if isinstance(each, numpy_random.BitGenerator)]
-    originals = {_get_stream(generator): seeding for generator, seeding in seedings if seeding is not _LOADED}
     generators: list[tuple[Seeding, Callable[[], object]]] = []
-    for generator, seeding in seedings:
+    for generator in (each for each in found if isinstance(each, numpy_random.BitGenerator)):
         reseed = generator.__init__
         if id(generator) in legacy_states and isinstance(generator, numpy_random.MT19937):
             reseed = functools.partial(reseed_legacy, legacy_states[id(generator)])
-        generators.append((originals.get(_get_stream(generator), seeding) if seeding is _LOADED else seeding, reseed))
+        generators.append((_get_seeding(generator), reseed))
     return generators

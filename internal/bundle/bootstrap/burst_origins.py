@@ -8,20 +8,21 @@ from __future__ import annotations
 
 import builtins
 import contextlib
-import importlib
-from collections.abc import Callable, Iterable
-from types import CodeType, FrameType, FunctionType
-from typing import Any, Optional
+import os
+from collections.abc import Callable
+from types import FrameType, FunctionType, MethodType
+from typing import Any, NamedTuple
+
+from burst_bytecode import ATTRIBUTE_LOADS, ENTRY, LITERAL_LOADS, VARIABLE_LOADS, Arguments, Step, get_bytecode
 
 Inputs = frozenset[object]
-# Returns the inputs of a generator's seed, or None for any other object.
-GeneratorLookup = Callable[[object], Optional[Inputs]]
 
 CONSTANT: Inputs = frozenset()
 VARIABLE: Inputs = frozenset([1])  # the clock, entropy or the process ID
 OPAQUE: Inputs = frozenset([2])  # code that cannot be followed
 
-_MAX_ASSIGNMENT_DEPTH = 8
+_MAX_ASSIGNMENT_COUNT = 64
+_MAX_HISTORY_LENGTH = 8
 _MAX_TEXT_LENGTH = 200
 _VARIABLE_FUNCTIONS = {
     *("time", "time_ns", "monotonic", "monotonic_ns", "perf_counter", "perf_counter_ns", "now", "utcnow", "today"),
@@ -31,77 +32,29 @@ _NUMPY_CONSTRUCTORS = {
     *("default_rng", "Generator", "RandomState", "SeedSequence"),
     *("MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64"),
 }
+_MUTABLE_CONSTRUCTORS = {"blake2b", "blake2s", "md5", "sha1", "sha256", "sha512", *_NUMPY_CONSTRUCTORS}
 _PURE_FUNCTIONS = {
     *("abs", "bytes", "float", "int", "len", "max", "min", "ord", "pow", "round", "str", "sum"),
-    *("adler32", "crc32", "blake2b", "blake2s", "md5", "sha1", "sha256", "sha512", *_NUMPY_CONSTRUCTORS),
+    *("adler32", "crc32", *_MUTABLE_CONSTRUCTORS),
 }
-_LITERAL_LOADS = ("LOAD_CONST", "LOAD_SMALL_INT")
-_VARIABLE_LOADS = ("LOAD_NAME", "LOAD_GLOBAL", "LOAD_DEREF", "LOAD_FAST")
-_VARIABLE_STORES = ("STORE_NAME", "STORE_GLOBAL", "STORE_DEREF", "STORE_FAST")
-_ATTRIBUTE_LOADS = ("LOAD_ATTR", "LOAD_METHOD")
-_PURE_OPERATIONS = ("BINARY_", "UNARY_", "BUILD_", "CALL", "CONVERT_VALUE", "FORMAT_", "LIST_")
-_IGNORED_OPERATIONS = ("EXTENDED_ARG", "KW_NAMES", "NOP", "PRECALL")
+# The order of a set's elements differs between processes, so BUILD_SET is absent.
+_CONTAINER_OPERATIONS = ("BUILD_CONST_KEY_MAP", "BUILD_LIST", "BUILD_MAP", "LIST_")
+_PURE_OPERATIONS = (
+    *("BINARY_", "UNARY_", "BUILD_SLICE", "BUILD_STRING", "BUILD_TUPLE", "CALL", "CONVERT_VALUE", "FORMAT_"),
+    *("INPLACE_", *_CONTAINER_OPERATIONS),
+)
+_SCALAR_TYPES = (int, float, str, bytes)
 _MISSING = object()
 
 
-class _Bytecode:
-    """The instructions of a code object, without those that only prepare the next one."""
+class Seeding(NamedTuple):
+    """What a generator's seed was computed from, and where."""
 
-    def __init__(self, code: CodeType) -> None:
-        self.code = code
-        self.instructions: list[Any] = []
-        self.effects: list[int] = []
-        self.indexes_by_offset: dict[int, int] = {}
-        self.jump_targets: set[int] = set()
-        self.store_indexes: dict[str, list[int]] = {}
-        groups = [value if isinstance(value, (tuple, frozenset)) else [value] for value in code.co_consts]
-        self.literals = {value for group in groups for value in group if type(value) in (int, str, bytes)}
-        dis, effect = importlib.import_module("dis"), 0
-        for instruction in dis.get_instructions(code):
-            index = self.indexes_by_offset[instruction.offset] = len(self.instructions)
-            effect += dis.stack_effect(instruction.opcode, instruction.arg)
-            if instruction.is_jump_target:
-                self.jump_targets.add(index)
-            if instruction.opname.startswith(_VARIABLE_STORES):
-                for name in _list_names(instruction):
-                    self.store_indexes.setdefault(name, []).append(index)
-            if instruction.opname not in _IGNORED_OPERATIONS:
-                self.instructions.append(instruction)
-                self.effects.append(effect)
-                effect = 0
-
-    def get_index(self, offset: int) -> int:
-        """The offset of a running call may be that of its inline cache."""
-        while offset > 0 and offset not in self.indexes_by_offset:
-            offset -= 1
-        return self.indexes_by_offset[offset]
-
-    def find_operands(self, end: int, operand_count: int) -> list[Any] | None:
-        """Return the instructions that push the last operand_count operands of the one at end, or None at a branch."""
-        start = end
-        while operand_count > 0:
-            if start == 0 or start in self.jump_targets:
-                return None
-            start -= 1
-            operand_count -= self.effects[start]
-        return self.instructions[start:end]
-
-
-_bytecodes: dict[int, _Bytecode] = {}  # by ID, because hashing a code object is slow
-
-
-def _get_bytecode(frame: FrameType) -> _Bytecode:
-    if id(frame.f_code) not in _bytecodes:
-        _bytecodes[id(frame.f_code)] = _Bytecode(frame.f_code)
-    return _bytecodes[id(frame.f_code)]
-
-
-def clear_cache() -> None:
-    _bytecodes.clear()
-
-
-def _list_names(instruction: Any) -> Iterable[str]:
-    return instruction.argval if isinstance(instruction.argval, tuple) else [instruction.argval]
+    inputs: Inputs
+    call_site: str
+    # The earlier inputs of the generator, newest first. Each has the offset that every running code object,
+    # by its ID, had reached when they were replaced.
+    history: tuple[tuple[Inputs, dict[int, int]], ...] = ()
 
 
 def describe_value(value: Any) -> Inputs:
@@ -130,111 +83,226 @@ def _get_stored_attribute(owner: object, name: str) -> object:
     return _MISSING
 
 
+def _get_variable(frame: FrameType, name: str) -> Any:
+    return next((scope[name] for scope in (frame.f_locals, frame.f_globals, vars(builtins)) if name in scope), _MISSING)
+
+
+def _get_current_position(frame: FrameType) -> int:
+    return get_bytecode(frame.f_code).get_position(frame.f_lasti)
+
+
+def _find_current_arguments(frame: FrameType) -> Arguments | None:
+    return get_bytecode(frame.f_code).find_arguments(_get_current_position(frame))
+
+
+def _is_reassigned(frame: FrameType, load: Step) -> bool:
+    """Report whether a variable may have another value now than load has pushed."""
+    current, stores = _get_current_position(frame), get_bytecode(frame.f_code).store_positions.get(load.argval, [])
+    return any(load.position < store < current or current < load.position for store in stores)
+
+
+def _creates_mutable_value(step: Step) -> bool:
+    is_name = step.opname.startswith((*VARIABLE_LOADS, *ATTRIBUTE_LOADS))
+    return step.argval in _MUTABLE_CONSTRUCTORS if is_name else step.opname.startswith(_CONTAINER_OPERATIONS)
+
+
+def _get_inputs_at(seeding: Seeding, frame: FrameType, position: int) -> Inputs:
+    """Return the inputs that a generator had when frame was at position."""
+    inputs, bytecode = seeding.inputs, get_bytecode(frame.f_code)
+    for earlier_inputs, offsets in seeding.history:
+        replaced_at = bytecode.get_position(offsets.get(id(frame.f_code), 0))
+        if not (position < replaced_at < _get_current_position(frame) or _get_current_position(frame) < position):
+            return inputs
+        inputs = inputs | earlier_inputs if bytecode.is_in_loop(position) else earlier_inputs
+    return OPAQUE if len(seeding.history) == _MAX_HISTORY_LENGTH else inputs
+
+
+def _get_member(owner: object, name: str) -> object:
+    """Return a stored attribute or a method, without running code of the function."""
+    is_class = issubclass(type(owner), type)
+    if not is_class and (member := _get_stored_attribute(owner, name)) is not _MISSING:
+        return member
+    owner_class: Any = owner if is_class else type(owner)
+    method: Any = next((vars(base)[name] for base in owner_class.__mro__ if name in vars(base)), _MISSING)
+    if type(method.__func__ if type(method) in (classmethod, staticmethod) else method) is not FunctionType:
+        return _MISSING
+    return method.__get__(None if is_class else owner, owner_class)
+
+
+def _count_bound_parameters(caller: FrameType, callee: list[Step], frame: FrameType) -> int | None:
+    """Return 1 if the call supplies self, or None if callee does not pass its arguments directly to frame."""
+    if not callee or not callee[0].opname.startswith(VARIABLE_LOADS):
+        return None
+    function = _get_variable(caller, callee[0].argval)
+    if function is super and callee[-1].argval == frame.f_code.co_name == "__init__":
+        return 1
+    for step in callee[1:]:
+        function = _get_member(function, step.argval) if step.opname in ATTRIBUTE_LOADS else _MISSING
+    bound_count = 0
+    if issubclass(type(function), type):
+        function, bound_count = _get_member(function, "__init__"), 1
+    elif type(function) is MethodType:
+        function, bound_count = function.__func__, 1
+    return bound_count if type(function) is FunctionType and function.__code__ is frame.f_code else None
+
+
+def _parse_lookup(frame: FrameType, container: Any, steps: list[Step]) -> tuple[Step, list[Step], int] | None:
+    """If steps begin with a subscript, get or getenv of container, return its key, its default and its step count."""
+    is_mapping = type(container) is dict or container is os.environ
+    if (is_mapping or type(container) in (list, tuple)) and steps[1:] and steps[1].opname == "BINARY_SUBSCR":
+        return steps[0], [], 2
+    is_get = is_mapping and steps[0].opname in ATTRIBUTE_LOADS and steps[0].argval == "get"
+    for index, step in enumerate(steps if is_get or container is os.getenv else []):
+        arguments = get_bytecode(frame.f_code).find_arguments(step.position)
+        if arguments and arguments.values.get(0) == [steps[is_get]]:
+            return steps[is_get], arguments.values.get(1, arguments.values.get("default", [])), index + 1
+    return None
+
+
+def _get_item(frame: FrameType, container: Any, key_step: Step) -> object:
+    """Return _MISSING if the key is not known, and raise LookupError if container lacks it."""
+    key: Any = key_step.argval if key_step.opname in LITERAL_LOADS else _MISSING
+    if key_step.opname.startswith(VARIABLE_LOADS) and not _is_reassigned(frame, key_step):
+        key = _get_variable(frame, key_step.argval)
+    return (os.environ if container is os.getenv else container)[key] if type(key) in _SCALAR_TYPES else _MISSING
+
+
 class Call:
     """The call that frames[0] is making. frames are those of the function's own code, innermost first."""
 
-    def __init__(self, frames: list[FrameType], get_generator_inputs: GeneratorLookup) -> None:
-        self._frames, self._get_generator_inputs = frames, get_generator_inputs
+    def __init__(self, frames: list[FrameType], find_seeding: Callable[[object], Seeding | None]) -> None:
+        self._frames, self._find_seeding = frames, find_seeding
+        self._assignment_count = 0
+
+    def replace_seeding(self, previous: Seeding | None, seeding: Seeding) -> Seeding:
+        """Return seeding with the history of a generator to which this call gives it."""
+        history = previous.history if previous else ()
+        if previous and previous.inputs != seeding.inputs:
+            history = ((previous.inputs, {id(frame.f_code): frame.f_lasti for frame in self._frames}), *history)
+        return seeding._replace(history=history[:_MAX_HISTORY_LENGTH])
 
     def trace_arguments(self) -> Inputs:
         """Return the inputs of the arguments."""
-        try:
-            bytecode = _get_bytecode(self._frames[0])
-            index = bytecode.get_index(self._frames[0].f_lasti)
-            call = bytecode.instructions[index]
-            if (
-                call.opname not in ("CALL", "CALL_FUNCTION", "CALL_FUNCTION_KW", "CALL_KW", "CALL_METHOD")
-                or not call.arg
-            ):
-                return OPAQUE
-            operands = bytecode.find_operands(index, call.arg + call.opname.endswith("_KW"))
-            return self._trace(self._frames[0], operands, 0)
-        except Exception:  # a module of the function shadows dis or opcode, for example
-            return OPAQUE
+        with contextlib.suppress(Exception):  # a module of the function shadows dis or opcode, for example
+            if (arguments := _find_current_arguments(self._frames[0])) and arguments.values:
+                return CONSTANT.union(*(self._trace(self._frames[0], steps) for steps in arguments.values.values()))
+        return OPAQUE
 
-    def trace_receiver(self, method_name: str) -> Inputs | None:
-        """Return the inputs of the object and the arguments if the call is to method_name, and otherwise None."""
+    def trace_method(self, *names: str, includes_receiver: bool = False) -> Inputs | None:
+        """Return the inputs of the arguments if the call is to a method with one of names, and otherwise None."""
         with contextlib.suppress(Exception):
-            bytecode = _get_bytecode(self._frames[0])
-            index = bytecode.get_index(self._frames[0].f_lasti)
-            operands = bytecode.find_operands(index, 1 - bytecode.effects[index]) or []
-            arguments = bytecode.find_operands(index, bytecode.instructions[index].arg) or []
-            callee = [step for step in operands[: len(operands) - len(arguments)] if step.opname != "PUSH_NULL"][-1]
-            if callee.opname in _ATTRIBUTE_LOADS and callee.argval == method_name:
-                return self._trace(self._frames[0], operands, 0)
+            callee, values = _find_current_arguments(self._frames[0]) or Arguments([], {})
+            if callee and callee[-1].opname in ATTRIBUTE_LOADS and callee[-1].argval in names:
+                operands = [*values.values(), *[callee] * includes_receiver]
+                return CONSTANT.union(*(self._trace(self._frames[0], steps) for steps in operands))
         return None
 
-    def _trace(self, frame: FrameType, instructions: list[Any] | None, depth: int) -> Inputs:
-        if instructions is None or depth > _MAX_ASSIGNMENT_DEPTH:
+    def _trace(self, frame: FrameType, operands: list[Step] | None) -> Inputs:
+        if not operands:
             return OPAQUE
-        inputs, steps = CONSTANT, [step for step in instructions if step.opname != "PUSH_NULL"]
+        inputs, steps = CONSTANT, list(operands)
         while steps:
             step = steps.pop(0)
-            if step.opname in _LITERAL_LOADS:
+            if step.opname in LITERAL_LOADS:
                 inputs |= OPAQUE if step.argval is None else CONSTANT
-            elif step.opname.startswith(_VARIABLE_LOADS):
-                *first_names, last_name = _list_names(step)
-                inputs = inputs.union(*(self._trace_variable(frame, name, [], depth) for name in first_names))
-                inputs |= self._trace_variable(frame, last_name, steps, depth)
-            elif step.opname in _ATTRIBUTE_LOADS:
+            elif step.opname.startswith(VARIABLE_LOADS):
+                inputs |= self._trace_variable(frame, step, steps)
+            elif step.opname in ATTRIBUTE_LOADS:
                 inputs |= VARIABLE if step.argval in _VARIABLE_FUNCTIONS else CONSTANT
             elif not step.opname.startswith(_PURE_OPERATIONS):
                 inputs |= OPAQUE
         return inputs
 
-    def _trace_variable(self, frame: FrameType, name: str, steps: list[Any], depth: int) -> Inputs:
-        """It removes from steps the attributes and the dictionary keys that it follows."""
-        scopes = (frame.f_locals, frame.f_globals, vars(builtins))
-        value, step_count = next((scope[name] for scope in scopes if name in scope), _MISSING), len(steps)
-        while (inputs := self._get_generator_inputs(value)) is None and steps:
-            member, length = _MISSING, 1
-            # The methods of a built-in type, such as int.from_bytes, are as pure as the type.
-            if steps[0].opname in _ATTRIBUTE_LOADS and not (callable(value) and name in _PURE_FUNCTIONS):
-                member = _get_stored_attribute(value, steps[0].argval)
-            if type(value) is dict and steps[0].opname in _LITERAL_LOADS and steps[1:] and _is_subscript(steps[1]):
-                member, length = value.get(steps[0].argval, _MISSING), 2
-            if member is _MISSING:
-                break
-            value, name = member, steps[0].argval
-            del steps[:length]
-        if inputs is not None:
+    def _trace_variable(self, frame: FrameType, load: Step, steps: list[Step]) -> Inputs:
+        """It removes from steps the attributes and the lookups that it follows."""
+        value = _MISSING if _is_reassigned(frame, load) else _get_variable(frame, load.argval)
+        if value is not _MISSING and type(value) not in _SCALAR_TYPES:
+            return self._trace_object(frame, load, value, steps)
+        inputs = self._trace_assignment(frame, load, value)
+        return self._describe_value(value) if inputs >= OPAQUE and not inputs >= VARIABLE else inputs
+
+    def _trace_object(self, frame: FrameType, load: Step, value: Any, steps: list[Step]) -> Inputs:
+        """load has the name or the key by which the code has reached value."""
+        if seeding := self._find_seeding(value):
+            return _get_inputs_at(seeding, frame, load.position)
+        name = load.argval
+        has_attribute = bool(steps) and steps[0].opname in ATTRIBUTE_LOADS
+        # The methods of a built-in type, such as int.from_bytes, are as pure as the type.
+        is_pure = callable(value) and name in _PURE_FUNCTIONS
+        if has_attribute and not is_pure and (member := _get_stored_attribute(value, steps[0].argval)) is not _MISSING:
+            return self._trace_object(frame, steps.pop(0), member, steps)
+        if steps and (inputs := self._trace_lookup(frame, value, steps)) is not None:
             return inputs
         if callable(value):
             if name in _VARIABLE_FUNCTIONS or (name in _NUMPY_CONSTRUCTORS and steps and _has_no_arguments(steps[0])):
                 return VARIABLE
-            return CONSTANT if name in _PURE_FUNCTIONS and not isinstance(value, FunctionType) else OPAQUE
-        if type(value) not in (int, float, str, bytes):
-            return describe_value(value)
-        inputs = self._trace_assignment(frame, name, value, depth) if len(steps) == step_count else OPAQUE
-        if (
-            inputs >= OPAQUE
-            and not inputs >= VARIABLE
-            and any(value in _get_bytecode(caller).literals for caller in self._frames)
-        ):
-            return CONSTANT
-        return resolve_inputs(inputs, value)
+            return CONSTANT if is_pure and not isinstance(value, FunctionType) else OPAQUE
+        # A method of a list, such as pop, may have removed the seed from it.
+        return OPAQUE if has_attribute and isinstance(value, list) else self._describe_value(value)
 
-    def _trace_assignment(self, frame: FrameType, name: str, value: object, depth: int) -> Inputs:
-        """Follow the only assignment to a variable, if its function or module is still running."""
-        if name not in frame.f_locals:
+    def _trace_lookup(self, frame: FrameType, container: Any, steps: list[Step]) -> Inputs | None:
+        if (lookup := _parse_lookup(frame, container, steps)) is None:
+            return None
+        key, default, step_count = lookup
+        try:
+            item = _get_item(frame, container, key)
+        except LookupError:
+            del steps[:step_count]
+            return self._trace(frame, [key]) | self._trace(frame, default)
+        if item is _MISSING:
+            return None
+        del steps[:step_count]
+        return self._trace(frame, [key]) | self._trace_object(frame, key, item, steps)
+
+    def _describe_value(self, value: object) -> Inputs:
+        """Judge a value of unknown origin. A literal of the running code is constant."""
+        if isinstance(value, (list, tuple)) and len(value) <= _MAX_TEXT_LENGTH:
+            return CONSTANT.union(*map(self._describe_value, value))
+        if type(value) in _SCALAR_TYPES and any(value in get_bytecode(each.f_code).literals for each in self._frames):
+            return CONSTANT
+        return describe_value(value)
+
+    def _trace_assignment(self, frame: FrameType, load: Step, value: object) -> Inputs:
+        """Follow the only assignment that reaches load, if its function or module is still running.
+
+        value is _MISSING if the variable no longer holds it.
+        """
+        name, position = load.argval, load.position
+        if name not in frame.f_locals and name not in frame.f_code.co_varnames:
             modules = (caller for caller in self._frames if caller.f_code.co_name == "<module>")
             frame = next((module for module in modules if module.f_globals is frame.f_globals), frame)
-        bytecode, code = _get_bytecode(frame), frame.f_code
-        indexes = bytecode.store_indexes.get(name, [])
-        if len(indexes) != 1 or name in code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]:
+            position = position if value is _MISSING else _get_current_position(frame)
+        bytecode, code = get_bytecode(frame.f_code), frame.f_code
+        is_parameter = name in code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
+        stores = [store for store in bytecode.find_reaching_stores(name, position) if store != ENTRY or is_parameter]
+        self._assignment_count += 1
+        is_shared = name in code.co_freevars or bytecode.is_assigned_by_closure(name)
+        if len(stores) != 1 or is_shared or self._assignment_count > _MAX_ASSIGNMENT_COUNT:
             return OPAQUE
-        operands = bytecode.find_operands(indexes[0], 1)
-        # STORE_GLOBAL in a module shows that a function declares the name global. Another module may assign it too.
-        store = bytecode.instructions[indexes[0]]
-        is_replaced = operands and operands[-1].opname in _LITERAL_LOADS and operands[-1].argval != value
-        if is_replaced or store.opname == "STORE_GLOBAL" or next(iter(_list_names(store))) != name:
-            return OPAQUE
-        return self._trace(frame, operands, depth + 1)
+        if stores[0] == ENTRY:
+            frame, operands = self._find_argument(frame, name)
+        elif bytecode.steps[stores[0]].opname == "STORE_GLOBAL":
+            return OPAQUE  # in a module, it shows that a function declares the name global
+        else:
+            operands = bytecode.find_operands(stores[0], 1) or []
+        if value is _MISSING:
+            return OPAQUE if any(map(_creates_mutable_value, operands)) else self._trace(frame, operands)
+        # Another module may have assigned it.
+        is_replaced = operands and operands[-1].opname in LITERAL_LOADS and operands[-1].argval != value
+        return OPAQUE if is_replaced else self._trace(frame, operands)
+
+    def _find_argument(self, frame: FrameType, name: str) -> tuple[FrameType, list[Step]]:
+        """Return the caller and its steps that compute a parameter of frame. There are none if it is not known."""
+        caller, code = frame.f_back, frame.f_code
+        if caller is None or caller not in self._frames or (arguments := _find_current_arguments(caller)) is None:
+            return frame, []
+        bound_count, index = _count_bound_parameters(caller, arguments.callee, frame), code.co_varnames.index(name)
+        if bound_count is None:
+            return frame, []
+        if index < code.co_argcount and index - bound_count in arguments.values:
+            return caller, arguments.values[index - bound_count]
+        return caller, arguments.values.get(name, []) if index >= code.co_posonlyargcount else []
 
 
-def _is_subscript(instruction: Any) -> bool:
-    return bool(instruction.opname == "BINARY_SUBSCR" or instruction.argrepr == "[]")
-
-
-def _has_no_arguments(instruction: Any) -> bool:
-    return bool(instruction.opname.startswith("CALL") and not instruction.arg)
+def _has_no_arguments(step: Step) -> bool:
+    return step.opname.startswith("CALL") and not step.argval

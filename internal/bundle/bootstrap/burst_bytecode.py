@@ -1,0 +1,163 @@
+"""Finds operands, arguments and assignments in the bytecode of every supported version of Python."""
+
+from __future__ import annotations
+
+import importlib
+from types import CodeType
+from typing import Any, NamedTuple
+
+LITERAL_LOADS = ("LOAD_CONST", "LOAD_SMALL_INT")
+VARIABLE_LOADS = ("LOAD_NAME", "LOAD_GLOBAL", "LOAD_DEREF", "LOAD_FAST")
+ATTRIBUTE_LOADS = ("LOAD_ATTR", "LOAD_METHOD")
+ENTRY = -1  # the position before the first step
+
+_VARIABLE_STORES = ("STORE_NAME", "STORE_GLOBAL", "STORE_DEREF", "STORE_FAST")
+_CALLS = ("CALL", "CALL_FUNCTION", "CALL_FUNCTION_KW", "CALL_KW", "CALL_METHOD")
+# Execution never continues with the next instruction after these.
+_TERMINATORS = (
+    "JUMP_ABSOLUTE",
+    "JUMP_BACKWARD",
+    "JUMP_FORWARD",
+    "RAISE_VARARGS",
+    "RERAISE",
+    "RETURN_CONST",
+    "RETURN_VALUE",
+)
+_IGNORED_OPERATIONS = ("EXTENDED_ARG", "KW_NAMES", "NOP", "PRECALL", "PUSH_NULL")
+
+
+class Step(NamedTuple):
+    """An instruction. position is its index in Bytecode.steps, and effect its change to the depth of the stack."""
+
+    position: int
+    opname: str
+    argval: Any
+    effect: int
+
+
+class Arguments(NamedTuple):
+    """The steps that push each operand of a call. The keys of values are indexes and keywords."""
+
+    callee: list[Step]
+    values: dict[int | str, list[Step]]
+
+
+class Bytecode:
+    """The instructions of a code object, without those that only prepare the next one."""
+
+    def __init__(self, code: CodeType) -> None:
+        self.code = code
+        self.steps: list[Step] = []
+        self.store_positions: dict[str, list[int]] = {}
+        groups = [value if isinstance(value, (tuple, frozenset)) else [value] for value in code.co_consts]
+        self.literals = {value for group in groups for value in group if type(value) in (int, str, bytes)}
+        self._positions_by_offset: dict[int, int] = {}
+        self._jump_sources: dict[int, list[int]] = {}  # by target
+        self._protected_ranges: dict[int, list[range]] = {}  # by exception handler
+        self._reaching_stores: dict[tuple[str, int], set[int]] = {}
+        self._keywords: dict[int, tuple[str, ...]] = {}  # by the position of a call
+        dis, effect = importlib.import_module("dis"), 0
+        instructions = list(dis.get_instructions(code))
+        for instruction in instructions:
+            position = self._positions_by_offset[instruction.offset] = len(self.steps)
+            effect += dis.stack_effect(instruction.opcode, instruction.arg)
+            if instruction.opname == "KW_NAMES":
+                self._keywords[position] = code.co_consts[instruction.arg]
+            if instruction.opname not in _IGNORED_OPERATIONS:
+                self._add_instruction(instruction, effect)
+                effect = 0
+        for jump in (each for each in instructions if each.opcode in dis.hasjrel or each.opcode in dis.hasjabs):
+            source, target = self.get_position(jump.offset), self.get_position(jump.argval)
+            if jump.opname.startswith("SETUP_"):  # before Python 3.11
+                self._protected_ranges.setdefault(target, []).append(range(source, target))
+            else:
+                self._jump_sources.setdefault(target, []).append(source)
+        for entry in getattr(dis.Bytecode(code), "exception_entries", []):
+            protected = range(self.get_position(entry.start), self.get_position(entry.end))
+            self._protected_ranges.setdefault(self.get_position(entry.target), []).append(protected)
+
+    def _add_instruction(self, instruction: Any, effect: int) -> None:
+        opname = instruction.opname
+        if opname.count("_FAST") == 2:  # a pair, such as STORE_FAST_LOAD_FAST
+            last_opname, last_effect = ("STORE_FAST", -1) if opname.endswith("STORE_FAST") else ("LOAD_FAST", 1)
+            self._add_step(opname.partition("_")[0] + "_FAST", instruction.argval[0], effect - last_effect)
+            self._add_step(last_opname, instruction.argval[1], last_effect)
+        else:
+            is_subscript = (opname, instruction.argrepr) == ("BINARY_OP", "[]")
+            self._add_step("BINARY_SUBSCR" if is_subscript else opname, instruction.argval, effect)
+
+    def _add_step(self, opname: str, argval: Any, effect: int) -> None:
+        if opname.startswith(_VARIABLE_STORES):
+            self.store_positions.setdefault(argval, []).append(len(self.steps))
+        self.steps.append(Step(len(self.steps), opname, argval, effect))
+
+    def get_position(self, offset: int) -> int:
+        """The offset of a running call may be that of its inline cache."""
+        while offset > 0 and offset not in self._positions_by_offset:
+            offset -= 1
+        return self._positions_by_offset[offset]
+
+    def is_in_loop(self, position: int) -> bool:
+        return any(target <= position <= max(sources) for target, sources in self._jump_sources.items())
+
+    def find_operands(self, end: int, operand_count: int) -> list[Step] | None:
+        """Return the steps that push the last operand_count operands of the one at end, or None at a branch."""
+        start = end
+        while operand_count > 0:
+            if start == 0 or start in self._jump_sources or start in self._protected_ranges:
+                return None
+            start -= 1
+            operand_count -= self.steps[start].effect
+        return self.steps[start:end]
+
+    def find_arguments(self, position: int) -> Arguments | None:
+        """Return None unless position is a call without a branch in its arguments. A callee with a branch is empty."""
+        call, end, keywords = self.steps[position], position, self._keywords.get(position, ())
+        if call.opname not in _CALLS:
+            return None
+        if call.opname.endswith("_KW"):
+            end -= 1
+            keywords = self.steps[end].argval
+        keys: list[int | str] = [*range(call.argval - len(keywords)), *keywords]
+        values: dict[int | str, list[Step]] = {}
+        for key in reversed(keys):
+            if (operands := self.find_operands(end, 1)) is None:
+                return None
+            values[key], end = operands, operands[0].position
+        operands = self.find_operands(position, 1 - call.effect) or []
+        return Arguments([step for step in operands if step.position < end], values)
+
+    def find_reaching_stores(self, name: str, position: int) -> set[int]:
+        """Return the stores whose value name may have at position. ENTRY stands for the value before any store."""
+        if (name, position) not in self._reaching_stores:
+            stores, visited, pending = {ENTRY, *self.store_positions.get(name, [])}, {position}, [position]
+            reaching = self._reaching_stores[name, position] = set()
+            while pending:
+                current = pending.pop()
+                completed = set(self._jump_sources.get(current, []))
+                if current == 0 or not self.steps[current - 1].opname.startswith(_TERMINATORS):
+                    completed.add(current - 1)
+                reaching |= completed & stores
+                # A step that raises an exception has stored nothing.
+                earlier = (completed - stores).union(*self._protected_ranges.get(current, [])) - visited
+                visited |= earlier
+                pending += earlier
+        return self._reaching_stores[name, position]
+
+    def is_assigned_by_closure(self, name: str) -> bool:
+        inner_codes = (value for value in self.code.co_consts if isinstance(value, CodeType))
+        closures = (get_bytecode(code) for code in inner_codes if name in code.co_freevars)
+        return any(name in closure.store_positions or closure.is_assigned_by_closure(name) for closure in closures)
+
+
+_bytecodes: dict[int, Bytecode] = {}  # by ID, because hashing a code object is slow
+
+
+def get_bytecode(code: CodeType) -> Bytecode:
+    if id(code) not in _bytecodes:
+        _bytecodes[id(code)] = Bytecode(code)
+    return _bytecodes[id(code)]
+
+
+def clear_cache() -> None:
+    _bytecodes.clear()
