@@ -1,12 +1,17 @@
-# An update of a Python version from 18cb0f2 renews its constant seeds
+# An update of a Python version from 18cb0f2 renewed its constant seeds
 
-Open; no fix was attempted, for lack of time. Found by an independent tester (a model) of the sandbox. A regression of b40b702.
+Found by an independent tester (a model) of the sandbox. A regression of b40b702.
 
-**Symptom.** After a settings-only `burst update` of a version that 18cb0f2 deployed, `default_rng(42)` differs in every copy:
-35 of 39 constant seeds changed. The update's report warns. A new deploy avoids it.
+**Symptom.** After a settings-only `burst update` of a version that 18cb0f2 deployed, `default_rng(42)` differed in every copy:
+35 of 39 constant seeds changed. The update's report warned.
 
-**Cause.** An update keeps the package's old bootstrap, which relied on a second initialization to recognize constant seeds.
-A fix would refuse the update and ask for a new deploy.
+**Cause.** An update kept the package's old bootstrap, which relied on a second initialization to recognize constant seeds.
+A bootstrap and a host decide together what a copy renews, so every change to one of them could break old packages in this way.
 
-**Test.** `TestUpdateKeepsTheConstantSeedsOfAnEarlierBootstrap` is the expected failure. It imitates the old bootstrap's request.
-`TestHostRenewsTheGeneratorsOfABootstrapThatSendsDigests` shows the host's present answer to such a bootstrap.
+**Fix.** `bundle.Extract` replaces a bundle's bootstrap with the host's own, for Python and Node.js. The host's answer to the old bootstrap is gone,
+with its test, `TestHostRenewsTheGeneratorsOfABootstrapThatSendsDigests`.
+
+**Tests.** `TestUpdateKeepsTheConstantSeedsOfAnEarlierBootstrap` imitated the old bootstrap's request. It now repacks a bundle with another bootstrap, as an update does,
+and compares its copies with a fresh process. `TestUpdateReplacesAnEarlierNodeBootstrap` covers Node.js.
+
+**Cost.** An update after an upgrade brings the new bootstrap's behavior, including its refusals of shared random state.

@@ -23,7 +23,7 @@ const maxWindowBytes = 16 << 20
 // and reads r to its end. It writes nothing outside rootDirectory and follows no
 // link. Everything that it creates is readable by all users. The package's entries have the
 // current time, and the others a fixed one. A malformed or oversized bundle is an *InvalidError. After
-// an error, the caller removes rootDirectory.
+// an error, the caller removes rootDirectory. The bundle's bootstrap is replaced with that of this release.
 func Extract(ctx context.Context, r io.Reader, rootDirectory string) error {
 	source := &sourceReader{reader: contextReader{ctx, r}}
 	decompressor, err := zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindowBytes))
@@ -74,7 +74,7 @@ func (r *sourceReader) Read(buffer []byte) (int, error) {
 type extractor struct {
 	rootDirectory string
 	// directories were created by this extractor. Every entry's parent must be
-	// one of them and no entry is replaced, so no path leads through a link.
+	// one of them and no directory is replaced, so no path leads through a link.
 	directories map[string]bool
 	quota       quota
 	buffer      []byte
@@ -104,6 +104,9 @@ func (x *extractor) extractAll(stream io.Reader) error {
 	if _, err := io.CopyN(io.Discard, stream, 1); err == nil {
 		return newInvalidError("the bundle has data after its last entry")
 	} else if !errors.Is(err, io.EOF) {
+		return err
+	}
+	if err := x.installBootstrap(); err != nil {
 		return err
 	}
 

@@ -46,12 +46,15 @@ func (b *rootBuilder) addNode(ctx context.Context, program string) error {
 			errs = append(errs, b.addMachineDirectory(directory, nil))
 		}
 	}
-	return errors.Join(append(errs,
-		b.root.addAlias(toolDirectory+"/node", nodeExecutable),
+	return errors.Join(append(errs, b.root.addAlias(toolDirectory+"/node", nodeExecutable), b.addNodeBootstrap())...)
+}
+
+func (b *rootBuilder) addNodeBootstrap() error {
+	return errors.Join(
 		b.root.add(runtimeDirectory+"/reseed_openssl.node", newContentEntry(buildAddon(assembleReseed))),
 		b.root.add(runtimeDirectory+"/fill_heap.node", newContentEntry(buildAddon(assembleHeapFill))),
 		b.addBootstrapFiles(".js"),
 		// Both require and import search the node_modules of TaskRoot's ancestors.
 		b.root.addAlias("/var/node_modules/snapshot-restore/index.js", runtimeDirectory+"/snapshot-restore.js"),
-	)...)
+	)
 }

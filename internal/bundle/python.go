@@ -67,10 +67,16 @@ func (b *rootBuilder) addPython(ctx context.Context, program string) error {
 	return errors.Join(append(errs,
 		b.root.addAlias(languageDirectory+"/bin/python", pythonExecutable),
 		b.root.addAlias(toolDirectory+"/python3", pythonExecutable),
+		b.addPythonBootstrap(libraryName),
+	)...)
+}
+
+func (b *rootBuilder) addPythonBootstrap(libraryName string) error {
+	return errors.Join(
 		b.addBootstrapFiles(".py"),
 		b.root.add(path.Join(libraryName, "site-packages/burst.pth"), newContentEntry([]byte(pythonPreload))),
 		b.root.add(path.Join(libraryName, "dist-packages/burst.pth"), newContentEntry([]byte(pythonPreload))), // Debian's name
-	)...)
+	)
 }
 
 func isExcludedPythonFile(name string) bool {

@@ -90,15 +90,3 @@ variable, constant = random.Random(time.time() * 3), random.Random(2**80)
 def handler(event, context): pass`).listEntropyCallSites())
 	require.Contains(t, golang.newFunction(t, "unknown_seeds").listEntropyCallSites(), "math/rand/v2.NewPCG (1 found)"+unknownSeedNote)
 }
-
-// An update runs the bootstrap that was deployed with the package.
-func TestHostRenewsTheGeneratorsOfABootstrapThatSendsDigests(t *testing.T) {
-	t.Parallel()
-	callSites := python.newInlineFunction(t, ".py", `
-import os, urllib.request
-url = "http://" + os.environ["AWS_LAMBDA_RUNTIME_API"] + "/2018-06-01/runtime/init/generators"
-assert urllib.request.urlopen(url, b'["2a","-1f"]').read() == b'["2a","-1f"]'
-def handler(event, context): pass`).listEntropyCallSites()
-	require.Len(t, callSites, 1)
-	require.Contains(t, callSites[0], unknownSeedNote)
-}

@@ -164,8 +164,6 @@ func (s *Session) route(poll Poll, request *http.Request, body []byte, isTooLarg
 		return s.acceptEntropyCallSites(body)
 	case "POST /init/seeds":
 		return s.selectUnknownSeeds(body)
-	case "POST /init/generators":
-		return s.selectAllGenerators(body)
 	case "POST /restore/hooks":
 		s.ReportHooksStarted()
 		return replyAccepted

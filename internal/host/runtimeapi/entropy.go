@@ -31,20 +31,6 @@ func (s *Session) SetSeedConstants(constants *entropy.Constants) { s.seedConstan
 
 // selectUnknownSeeds takes a JSON array of seeds as text, and replies with those that are not known to be constant.
 func (s *Session) selectUnknownSeeds(body []byte) []byte {
-	constants := s.seedConstants.Load()
-	return s.selectTexts(body, func(seed string) bool { return constants != nil && !constants.ContainsText(seed) })
-}
-
-// selectAllGenerators answers the Python bootstrap of release 18cb0f2, which an update runs. It sends digests
-// of states, which show nothing about their seeds, and renews the generators in the reply.
-func (s *Session) selectAllGenerators(body []byte) []byte {
-	return s.selectTexts(body, func(string) bool {
-		s.hasRenewedAllGenerators.Store(true)
-		return true
-	})
-}
-
-func (s *Session) selectTexts(body []byte, isSelected func(text string) bool) []byte {
 	s.mu.Lock()
 	isInitializing := s.state == stateInitializing
 	s.mu.Unlock()
@@ -55,7 +41,9 @@ func (s *Session) selectTexts(body []byte, isSelected func(text string) bool) []
 	case len(body) > maxEntropyReportBytes || json.Unmarshal(body, &texts) != nil:
 		return replyMalformed
 	}
-	encoded, _ := json.Marshal(slices.DeleteFunc(texts, func(text string) bool { return !isSelected(text) })) // strings always encode
+	constants := s.seedConstants.Load()
+	isConstant := func(seed string) bool { return constants == nil || constants.ContainsText(seed) }
+	encoded, _ := json.Marshal(slices.DeleteFunc(texts, isConstant)) // strings always encode
 	return formatReply(http.StatusOK, encoded)
 }
 
@@ -64,9 +52,6 @@ func (s *Session) HasReportedEntropy() bool { return s.entropyCallSites.Load() !
 
 // EntropyCallSites returns what the process has posted to /init/entropy.
 func (s *Session) EntropyCallSites() (callSites []entropy.CallSite) {
-	if s.hasRenewedAllGenerators.Load() {
-		callSites = append(callSites, entropy.DescribeUnknownSeed("a seeded generator under the bootstrap of an older release (deploy again to keep a constant seed)"))
-	}
 	if posted := s.entropyCallSites.Load(); posted != nil {
 		callSites = append(callSites, *posted...)
 	}

@@ -30,9 +30,8 @@ const (
 type Session struct {
 	log logTail
 	// entropyCallSites is nil until the process has reported them.
-	entropyCallSites        atomic.Pointer[[]entropy.CallSite]
-	seedConstants           atomic.Pointer[entropy.Constants]
-	hasRenewedAllGenerators atomic.Bool
+	entropyCallSites atomic.Pointer[[]entropy.CallSite]
+	seedConstants    atomic.Pointer[entropy.Constants]
 	// largeRequest is held by a requestReader.
 	largeRequest sync.Mutex
 
