@@ -1,0 +1,7 @@
+# An empty event and AWS's Go and Ruby clients
+
+Found by an independent tester (a model) of the clients: an invocation without a body saved an error before the handler ran.
+
+**Cause.** Only the Python and Node.js bootstraps and the Lambda API replaced an empty event with `{}`.
+
+**Open.** `TestEmptyEventArrivesAsAnEmptyObject` is the expected failure.
