@@ -59,6 +59,7 @@ func (p *Pool) Close() error {
 	for _, group := range p.all {
 		group.oomKills.close()
 		group.limitHits.close()
+		group.oomEvents.close()
 	}
 	return p.subtree.remove()
 }
@@ -95,6 +96,7 @@ func (p *Pool) Acquire() (*Group, error) {
 		group.oomKills.close()
 		return nil, err
 	}
+	group.oomEvents = openOOMEvents(group.directory)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.all = append(p.all, group)
@@ -107,6 +109,7 @@ type Group struct {
 	directory           string
 	limitBytes          int64
 	oomKills, limitHits watchedCounter
+	oomEvents           *oomEvents
 }
 
 // SetMemoryLimit bounds the private pages, tmpfs files and kernel memory of all the group's processes together.
@@ -151,8 +154,7 @@ type OOMCause int
 const (
 	// NoOOMKill means that it killed none.
 	NoOOMKill OOMCause = iota
-	// OwnLimit means that the group's own limit refused memory. On v1 a refusal counts even if reclaim
-	// then made room.
+	// OwnLimit means that the group's own limit refused memory.
 	OwnLimit
 	// OuterLimit means that the machine, or a parent's limit, had no memory left.
 	OuterLimit
@@ -162,10 +164,11 @@ const (
 func (g *Group) TakeOOMCause() OOMCause {
 	// A refusal precedes its kill, so it is read second.
 	hasKilled, hasRefused := g.oomKills.hasGrown(), g.limitHits.hasGrown()
+	mayBeOwn := g.oomEvents.mayHaveOwnEvent()
 	switch {
 	case !hasKilled:
 		return NoOOMKill
-	case hasRefused:
+	case hasRefused && mayBeOwn:
 		return OwnLimit
 	}
 	return OuterLimit

@@ -62,6 +62,37 @@ func TestMemoryLimitOfAParentIsNotTheGroups(t *testing.T) {
 	assert.Equal(t, OuterLimit, group.TakeOOMCause())
 }
 
+func TestReclaimedPageCacheDoesNotMakeAParentsKillTheGroups(t *testing.T) {
+	pool := openPool(t)
+	group, err := pool.Acquire()
+	require.NoError(t, err)
+	require.NoError(t, group.SetMemoryLimit(32<<20))
+	// The holes of a sparse file become clean pages, which reclaim can always drop.
+	path := filepath.Join(t.TempDir(), "sparse")
+	require.NoError(t, runInGroup(group, "truncate -s 64M "+path+"; cat "+path+" > /dev/null"))
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, writeValue(pool.subtree.directory, pool.version.memoryLimitFile, strconv.Itoa(16<<20)))
+	require.ErrorContains(t, runInGroup(group, allocate100MB), "killed")
+	assert.Equal(t, OuterLimit, group.TakeOOMCause())
+
+	require.NoError(t, writeValue(pool.subtree.directory, pool.version.memoryLimitFile, pool.version.unlimitedMemory))
+	require.ErrorContains(t, runInGroup(group, allocate100MB), "killed")
+	assert.Equal(t, OwnLimit, group.TakeOOMCause())
+}
+
+func TestHeadroomEndsAtTheLowerOfMemoryHighAndMemoryMax(t *testing.T) {
+	for _, test := range []struct {
+		high, limit   string
+		expectedBytes int64
+	}{{"max", "1000", 900}, {"500", "1000", 400}, {"500", "max", 400}, {"2000", "1000", 900}} {
+		directory := t.TempDir()
+		for name, content := range map[string]string{"memory.high": test.high, "memory.max": test.limit, "memory.current": "100"} {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o644))
+		}
+		assert.Equal(t, test.expectedBytes, Headroom{version2, []string{directory}}.GetAvailableBytes(), "%+v", test)
+	}
+}
+
 func TestOnlyUnlockedSubtreesAreStale(t *testing.T) {
 	parent := t.TempDir()
 	live, err := createSubtree(parent)

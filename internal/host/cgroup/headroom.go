@@ -31,9 +31,14 @@ func FindHeadroom() Headroom {
 func (h Headroom) GetAvailableBytes() int64 {
 	availableBytes := math.MaxInt64
 	for _, directory := range h.directories {
-		// A missing limit reads as zero in version 2, and as nearly the largest integer in version 1.
-		if limit := readCounter(directory, counter{file: h.version.memoryLimitFile}); limit > 0 && limit < math.MaxInt64/2 {
-			availableBytes = min(availableBytes, limit-readUsedBytes(directory, h.version))
+		for _, file := range []string{h.version.memoryLimitFile, h.version.throttleLimitFile} {
+			if file == "" {
+				continue
+			}
+			// A missing limit reads as zero in version 2, and as nearly the largest integer in version 1.
+			if limit := readCounter(directory, counter{file: file}); limit > 0 && limit < math.MaxInt64/2 {
+				availableBytes = min(availableBytes, limit-readUsedBytes(directory, h.version))
+			}
 		}
 	}
 	return int64(max(0, availableBytes))

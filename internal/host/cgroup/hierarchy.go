@@ -18,6 +18,8 @@ type version struct {
 	swapFile, attachFile             string
 	oomKills, limitHits              counter
 	usage, activeFile, inactiveFile  counter
+	// throttleLimitFile holds a limit above which the kernel slows processes and kills none. Version 1 has none.
+	throttleLimitFile string
 }
 
 // counter locates a number in a cgroup's file.
@@ -41,7 +43,7 @@ var (
 		usage: counter{"memory.usage_in_bytes", ""}, activeFile: counter{"memory.stat", "total_active_file "}, inactiveFile: counter{"memory.stat", "total_inactive_file "},
 	}
 	version2 = version{
-		memoryLimitFile: "memory.max", unlimitedMemory: "max", swapFile: "memory.swap.max", attachFile: "cgroup.procs",
+		memoryLimitFile: "memory.max", unlimitedMemory: "max", swapFile: "memory.swap.max", attachFile: "cgroup.procs", throttleLimitFile: "memory.high",
 		oomKills: counter{"memory.events", "oom_kill "}, limitHits: counter{"memory.events", "oom "},
 		usage: counter{"memory.current", ""}, activeFile: counter{"memory.stat", "active_file "}, inactiveFile: counter{"memory.stat", "inactive_file "},
 	}
