@@ -40,6 +40,4 @@ With 503 for 14 objects of a version that no host had cached, an invocation save
 A failed start now also checks the chunk that it failed on, and not only the manifest, so it waits for that chunk without using an attempt. `TestStartThatFailedOnAnUnavailableChunkWaitsForIt` was run
 without the fix, and failed.
 
-The tester's own case remains, because there the handler has begun when it misses the page. Not counting that attempt would repeat its effects without a bound. Blocking the version on that chunk would
-stop every invocation that does not read it, and only on hosts that have seen the failure, so six hosts could still use up the attempts. The manual counts such a run as an attempt.
-`TestPageFetchThatFailsInAHandlerDuringAnOutageUsesNoAttempt` is the expected failure. It checks the host's report, with a fake sandbox and a fake outage.
+In the tester's own case the handler has begun when it misses the page, which has [another fix](page-outage-in-a-handler.md).

@@ -5,12 +5,17 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+// originPollInterval is the pause between two checks of a chunk for which a failed run waits.
+const originPollInterval = 2 * time.Second
 
 // outageTest extends the self-test, so that a start which fails while no store can read the origin costs no attempt.
 // The host stays in service for the versions that it has.
@@ -58,4 +63,15 @@ func (t *outageTest) checkVersion(ctx context.Context, version *wire.Version) er
 	}
 	t.blockedVersions.Delete(hash)
 	return nil
+}
+
+// waitForOrigin returns when the origin answers for the last chunk of version whose fetch has failed, or ctx ends.
+// It does not block the version, whose other invocations may not read that chunk.
+func (t *outageTest) waitForOrigin(ctx context.Context, version *wire.Version) {
+	for {
+		failedChunk, found := t.getLastFailedChunk(chunk.Hash(version.Manifest))
+		if !found || t.checkOrigin(ctx, failedChunk) == nil || !clock.Sleep(ctx, originPollInterval) {
+			return
+		}
+	}
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,4 +59,28 @@ func TestStartThatFailedOnAnUnavailableChunkWaitsForIt(t *testing.T) {
 	outage = nil
 	require.NoError(t, test.checkVersion(t.Context(), version))
 	require.NoError(t, test.Test(t.Context(), version))
+}
+
+func TestWaitForOriginEndsWithTheOutageOrItsContext(t *testing.T) {
+	for _, test := range []struct {
+		hasFailedChunk                bool
+		outage, timeout, expectedWait time.Duration
+	}{{true, time.Minute, time.Hour, time.Minute}, {true, time.Hour, time.Minute, time.Minute}, {true, 0, time.Hour, 0}, {false, time.Minute, time.Hour, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			startedAt := time.Now()
+			waiter := &outageTest{
+				getLastFailedChunk: func(chunk.Hash) (chunk.Hash, bool) { return chunk.Hash{7}, test.hasFailedChunk },
+				checkOrigin: func(context.Context, chunk.Hash) error {
+					if time.Since(startedAt) < test.outage {
+						return errors.New("the bucket answers 503")
+					}
+					return nil
+				},
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
+			defer cancel()
+			waiter.waitForOrigin(ctx, &wire.Version{Manifest: make([]byte, chunk.HashSize)})
+			require.Equal(t, test.expectedWait, time.Since(startedAt), "%+v", test)
+		})
+	}
 }

@@ -151,6 +151,8 @@ func TestErrorOfAHandlerThatMayHaveStoppedWaitingIsDoubted(t *testing.T) {
 		{time.Hour, calls.Stall{Duration: time.Second, HasStalledOpenCall: true}, 5, true},
 		{handlerTime + 5*time.Second, calls.Stall{Duration: 10 * time.Second}, 1, false},
 		{handlerTime + 5*time.Second, calls.Stall{Duration: 10 * time.Second}, 5, true},
+		{handlerTime, calls.Stall{Duration: 10 * time.Second}, 4, false},
+		{handlerTime, calls.Stall{Duration: 10 * time.Second}, 5, true},
 		{handlerTime + 15*time.Second, calls.Stall{Duration: 10 * time.Second}, 1, true},
 		{handlerTime + time.Second, calls.Stall{Duration: 2 * time.Second}, 1, true},
 	} {

@@ -14,7 +14,6 @@ import (
 	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/host/slots"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -27,7 +26,8 @@ type outageSelfTest struct{ runs.SelfTest }
 func (outageSelfTest) Test(context.Context, *wire.Version) error { return errOriginOutage }
 
 // runDuringOutage returns the outcome of a run whose page fetch fails in its handler if hasStarted, and otherwise in its restore.
-func runDuringOutage(t *testing.T, hasStarted bool) *wire.CompleteRequest {
+// isDelayed is set if the host reported it only after the outage.
+func runDuringOutage(t *testing.T, hasStarted bool, attempt, retryCount uint32) (outcome *wire.CompleteRequest, isDelayed bool) {
 	f := &fixture{}
 	synctest.Test(t, func(t *testing.T) {
 		exited, exit := context.WithCancel(t.Context())
@@ -42,32 +42,49 @@ func runDuringOutage(t *testing.T, hasStarted bool) *wire.CompleteRequest {
 			},
 		})
 		defer f.pool.Close()
+		outage, endOutage := context.WithCancel(t.Context())
 		lease := membership.State{Epoch: epoch, Valid: true}
 		f.Table = runs.New(runs.Config[*fakeSandbox]{
 			Name: "host-1", Slots: f.pool, Logger: slog.New(slog.DiscardHandler), SelfTest: outageSelfTest{f},
-			GetLease:     func() membership.State { return lease },
-			CanRun:       func(*wire.Version) bool { return true },
-			NewCaller:    func(*wire.ReleaseRequest) calls.Caller { return nil },
-			StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
+			WaitForOrigin: func(context.Context, *wire.Version) { <-outage.Done() },
+			GetLease:      func() membership.State { return lease },
+			CanRun:        func(*wire.Version) bool { return true },
+			NewCaller:     func(*wire.ReleaseRequest) calls.Caller { return nil },
+			StageSeconds:  prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
 		})
 		defer f.Close()
+		defer endOutage()
 		f.setLease(lease)
 		f.store = f.openStream(1, nil)
-		require.Equal(t, running, f.release(newRequest("a")))
+		request := newRequest("a")
+		request.Attempt, request.RetryCount = attempt, retryCount
+		require.Equal(t, running, f.release(request))
 		exit() // A version with an unfetchable page kills its sandboxes.
+		finishRuns()
+		require.Zero(t, f.pool.GetCounts().Running)
+		isDelayed = len(f.outcomes) == 0
+		endOutage()
 		finishRuns()
 	})
 	require.Equal(t, hasStarted, len(f.invocations) == 1)
 	require.Len(t, f.outcomes, 1)
 	require.NotEmpty(t, f.outcomes[0].PlatformError)
-	return f.outcomes[0]
+	return f.outcomes[0], isDelayed
 }
 
-// A platform error without IsHostFault uses an attempt, and the last attempt saves Platform.AttemptsExhausted.
-func TestPageFetchThatFailsInAHandlerDuringAnOutageUsesNoAttempt(t *testing.T) {
-	require.True(t, runDuringOutage(t, false).IsHostFault)
-	outcome := runDuringOutage(t, true)
-	knownfailure.Expect(t, "A handler whose page fetch fails during an outage of the origin uses an attempt", func(t require.TestingT) {
-		require.True(t, outcome.IsHostFault, outcome.PlatformError)
-	})
+func TestStartThatFailsDuringAnOutageUsesNoAttempt(t *testing.T) {
+	outcome, isDelayed := runDuringOutage(t, false, 2, 0)
+	require.True(t, outcome.IsHostFault)
+	require.False(t, isDelayed)
+}
+
+// Each reported failure of a handler uses an attempt, and the last attempt saves Platform.AttemptsExhausted.
+func TestPageFetchThatFailsInAHandlerWaitsForTheEndOfAnOutage(t *testing.T) {
+	for retryCount := range uint32(3) {
+		for attempt := uint32(1); attempt < 6; attempt++ {
+			outcome, isDelayed := runDuringOutage(t, true, retryCount+attempt, retryCount)
+			require.False(t, outcome.IsHostFault, "the attempt number must count every run of the handler")
+			require.Equal(t, attempt > 1, isDelayed, "attempt %d after %d retries", attempt, retryCount)
+		}
+	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/knownfailure"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 func TestErrorAfterAPauseOfTheHostIsNotSaved(t *testing.T) {
@@ -40,6 +42,23 @@ func TestErrorAfterAPauseOfTheHostIsNotSaved(t *testing.T) {
 			require.Equal(t, test.isSaved, f.outcomes[0].Result != nil, "%+v", test)
 		})
 	}
+}
+
+func TestOwnErrorLongAfterAPauseIsSavedAtOnce(t *testing.T) {
+	var outcome *wire.CompleteRequest
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		f.functionError = "CardDeclined"
+		request := newRequest("a")
+		request.Version.Config.TimeoutMs = uint32(2 * handlerTime.Milliseconds())
+		f.release(request)
+		time.Sleep(time.Second)
+		go f.Run(t.Context())
+		finishRuns()
+		outcome = f.outcomes[0]
+	})
+	knownfailure.Expect(t, "A function's own error runs again after a pause that has not caused it", func(t require.TestingT) {
+		require.NotNil(t, outcome.Result, outcome.PlatformError)
+	})
 }
 
 // abandonedConnectionError is the error of a fakeSandbox that has given up on a delayed connection.

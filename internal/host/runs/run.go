@@ -84,6 +84,11 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 			t.config.Logger.Warn("run failed", "function", request.Run.Function, "invocation", request.Run.InvocationId, "error", err)
 		}
 		outcome.PlatformError = strings.ToValidUTF8(err.Error(), "\uFFFD")
+		// A handler that has begun uses an attempt, so its rerun waits for the end of an outage. The first rerun does not,
+		// because an unfetchable page also kills the version's sandboxes that do not need it.
+		if r.startedUnixNs.Load() != 0 && request.Attempt > request.RetryCount+1 && t.config.WaitForOrigin != nil {
+			t.config.WaitForOrigin(ctx, request.Version)
+		}
 		return outcome
 	}
 	if r.isReused {
@@ -161,13 +166,11 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		if getPageStall() == maxPageStall {
 			err = fmt.Errorf("the function timed out after waiting for pages for %s or more", maxPageStall)
 		}
-	case time.Since(result.DeliveredAt) >= invocation.Timeout && clock.getStall() >= invocation.Timeout/lateErrorStallDivisor:
-		err = fmt.Errorf("the function failed with %s after its deadline, of which the platform had taken %s", failure, clock.getStall())
 	case request.Attempt > maxDoubtedAttempt+request.RetryCount:
 	case sandbox.HasAbandonedDelayedBytes(restoredAt):
 		err = fmt.Errorf("the function failed with %s after it had given up on a connection that the host had delayed", failure)
 	case time.Since(result.DeliveredAt)+clock.getStall() >= invocation.Timeout && clock.getStall() >= invocation.Timeout/lateErrorStallDivisor:
-		err = fmt.Errorf("the function failed with %s near its deadline, of which the platform had taken %s", failure, clock.getStall())
+		err = fmt.Errorf("the function failed with %s near or after its deadline, of which the platform had taken %s", failure, clock.getStall())
 	case caller != nil && caller.GetStall().HasStalledOpenCall:
 		err = fmt.Errorf("the function failed with %s while a call waited for the platform", failure)
 	default:

@@ -62,6 +62,8 @@ type Config[S Sandbox] struct {
 	// CanRun reports whether the version is well formed and suits this host.
 	CanRun   func(*wire.Version) bool
 	SelfTest SelfTest
+	// WaitForOrigin returns once no outage of the origin withholds a chunk that the version has failed to fetch. It may be nil.
+	WaitForOrigin func(context.Context, *wire.Version)
 	// NewCaller returns nil if the run may make no calls.
 	NewCaller func(*wire.ReleaseRequest) calls.Caller
 	Clock     *clock.Clock
