@@ -21,5 +21,4 @@ Two separate cycles that ran away together each stayed within their own limit, a
 other recursive one. So there are two: all recursive functions together have the limit that one had, and each cycle leaves the levels of another chain and three slots within it.
 
 `TestTwoRecursiveFunctionsLeaveSlotsToOtherCallers` was the expected failure; it and `TestRunawayRecursionLeavesEveryLevelToAnother` fail without the fix. Neither ran on a cluster.
-A recursive function now gets up to 36 slots fewer in each cell than another caller. Two runaway cycles stop a third. A cycle always has 16 slots, so in cells under about 40 two can still stop other callers.
-`TestTwoRunawayRecursionsLeaveSlotsToAThird` and `TestTwoRunawayRecursionsLeaveSlotsToOtherCallersInASmallCell` are the expected failures.
+Two runaway cycles still stopped a third, and other callers in cells under about 40 slots. [A later rule](deep-recursion-in-small-cells.md) replaced these two limits.

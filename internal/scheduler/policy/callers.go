@@ -12,8 +12,14 @@ import (
 // have ended.
 //
 // Recursion can reach any depth in any number. So callers of every depth leave a few slots to the other functions, and
-// the recursive functions together have all of their levels below the limit of other callers' arrivals. One cycle
-// in turn has all of its levels below the limit of other recursive functions' arrivals.
+// the recursive functions together have all of their levels below the limit of other callers' arrivals. Within that,
+// each cycle may have the slots of one chain. What the cycles use beyond those has one common limit, which leaves room
+// for the chains of other cycles.
+
+const (
+	// One cycle leaves otherCyclePercent of the slots for recursion, but no more than the chains of maxOtherCycleCount cycles.
+	otherCyclePercent, maxOtherCycleCount = 40, 2
+)
 
 func isCaller(version *wire.Version) bool { return len(version.GetConfig().GetAllowInvoke()) > 0 }
 
@@ -39,16 +45,34 @@ func (s *shares) hasRoomForCallees(depth, keptCount, slots int) bool {
 	return s.callerSlots+keptCount < s.getCallerLimit(depth, slots)
 }
 
+// getRecursionLimits returns the slots that all cycles together may have, how many of those one cycle leaves to the
+// others, and the length of the chains that cannot deadlock within them. One chain of any length always fits.
+func (s *shares) getRecursionLimits(slots int) (totalLimit, otherCycleSlots, chainLength int) {
+	unreservedSlots, arrivalLimit := slots-s.reservedSlots, s.getCallerLimit(0, slots)
+	baseLimit := arrivalLimit - countKeptSlots(unreservedSlots)
+	otherCycleSlots = min(baseLimit*otherCyclePercent/100, maxOtherCycleCount*api.MaxCallChainLength, baseLimit-api.MaxCallChainLength)
+	chainLength = max(s.countLevelSlots(0, unreservedSlots)+1, min(otherCycleSlots, api.MaxCallChainLength))
+	// In a small cell, two chains of one cycle and one of another come before all but one of the slots for other callers.
+	totalLimit = max(baseLimit, min(arrivalLimit-1, max(2*chainLength, api.MaxCallChainLength)+chainLength), api.MaxCallChainLength)
+	return totalLimit, min(max(otherCycleSlots, chainLength), totalLimit-api.MaxCallChainLength), chainLength
+}
+
+// hasRoomForRecursion reports whether cycle[0] may start at depth, and leave a slot for each deeper level of its chain.
 func (s *shares) hasRoomForRecursion(cycle []*function, depth, slots int) bool {
-	usedCount := 0
+	if cycle == nil {
+		return true
+	}
+	totalLimit, otherCycleSlots, chainLength := s.getRecursionLimits(slots)
+	usedCount, cycleLimit, levelSlots := 0, totalLimit-otherCycleSlots, max(0, chainLength-1-depth)
 	for _, f := range cycle {
 		usedCount += max(0, f.busyCount-f.reservedCount)
 	}
-	unreservedSlots := slots - s.reservedSlots
-	keptSlots, levelSlots := countKeptSlots(unreservedSlots), s.countLevelSlots(depth, unreservedSlots)
-	otherCycleSlots := s.countLevelSlots(0, unreservedSlots) + keptSlots
-	cycleLimit := max(s.getCallerLimit(0, slots)-keptSlots-otherCycleSlots, api.MaxCallChainLength)
-	return cycle == nil || usedCount+levelSlots < cycleLimit && s.recursiveSlots+levelSlots < cycleLimit+otherCycleSlots
+	for key, count := range s.cycleSlots {
+		if key != cycle[0].cycleKey {
+			cycleLimit -= max(0, count-chainLength)
+		}
+	}
+	return usedCount+levelSlots < max(cycleLimit, chainLength) && s.recursiveSlots+levelSlots < totalLimit
 }
 
 // hasLostRoomForCallees reports whether the callers are too many for a call to start, even if all other runs end.

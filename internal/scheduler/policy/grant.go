@@ -125,7 +125,7 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 		bytes: GetMemoryCharge(request.Version, f.memoryBytes), cpuFactor: c.shares.getCPUFactor(f, request.Priority, now),
 		cycle: c.listCycle(request.Version), chainCharges: c.listChainCharges(request.Version, minCallLevels-int(request.CallDepth)),
 	}
-	c.shares.updateFunction(f, func() { f.isRecursive = g.cycle != nil })
+	c.shares.setCycle(f, g.cycle)
 	neededCount, v := int(request.NeededCount), c.placement.GetVersion(request.Version)
 	isPreferred := func(h *Host) bool {
 		return !h.health.IsSuspected(now) && !slices.Contains(request.AvoidEpochs, h.Member.Epoch) && !g.isExcluded(h)

@@ -30,9 +30,7 @@ func TestTwoRunawayRecursionsLeaveSlotsToAThird(t *testing.T) {
 	third := newCallerVersion("render", "render")
 	require.Equal(t, 1, submitAfterRecursions(t, slotCount, third, "crawl").acceptedCount)
 	o := submitAfterRecursions(t, slotCount, third, "crawl", "index")
-	knownfailure.Expect(t, "Two runaway recursive functions stop a third recursive one", func(t require.TestingT) {
-		require.Equal(t, 1, o.acceptedCount, o.lastReason)
-	})
+	require.Equal(t, 1, o.acceptedCount, o.lastReason)
 }
 
 func TestTwoRunawayRecursionsLeaveSlotsToOtherCallersInASmallCell(t *testing.T) {
@@ -40,7 +38,12 @@ func TestTwoRunawayRecursionsLeaveSlotsToOtherCallersInASmallCell(t *testing.T) 
 	shop := newCallerVersion("shop", "payment")
 	require.Equal(t, 1, submitAfterRecursions(t, slotCount, shop, "crawl").acceptedCount)
 	o := submitAfterRecursions(t, slotCount, shop, "crawl", "index")
-	knownfailure.Expect(t, "In a small cell, two runaway recursive functions stop other callers", func(t require.TestingT) {
+	require.Equal(t, 1, o.acceptedCount, o.lastReason)
+}
+
+func TestThreeRunawayRecursionsLeaveSlotsToAFourth(t *testing.T) {
+	o := submitAfterRecursions(t, 128, newCallerVersion("render", "render"), "crawl", "index", "mirror")
+	knownfailure.Expect(t, "Three runaway recursive functions stop a fourth recursive one", func(t require.TestingT) {
 		require.Equal(t, 1, o.acceptedCount, o.lastReason)
 	})
 }

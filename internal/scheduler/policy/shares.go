@@ -3,6 +3,8 @@ package policy
 import (
 	"maps"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/burst-runtime/burst/api"
@@ -48,6 +50,8 @@ type shares struct {
 	reservedSlots, callerSlots int
 	// recursiveSlots is the part of callerSlots of recursive functions.
 	recursiveSlots int
+	// cycleSlots splits recursiveSlots by function.cycleKey. It has no zero values.
+	cycleSlots map[string]int
 	// minCallerDepth is the least call depth of a caller in this cell.
 	minCallerDepth int
 	// settledSlots is the size of the cell when it last had room for another caller's arrival.
@@ -62,12 +66,14 @@ type shares struct {
 
 // function is one function's use of a cell, over all of its versions.
 type function struct {
+	name string
 	// busyCount counts runs and unsettled credits.
 	busyCount, reservedCount int
 	// isCaller is set while any of its runs may call other functions.
 	isCaller bool
-	// isRecursive is set if the calls of the version of its last request can lead back to it.
-	isRecursive bool
+	// cycleKey is empty unless the calls of the version of its last request can lead back to it. The functions of one
+	// cycle have the same key.
+	cycleKey string
 	// memoryBytes is the last estimate that a host has reported, or zero.
 	memoryBytes int64
 	granted     decay.Sum
@@ -76,13 +82,13 @@ type function struct {
 }
 
 func newShares() shares {
-	return shares{functions: make(map[string]*function), settledSlots: math.MaxInt}
+	return shares{functions: make(map[string]*function), cycleSlots: make(map[string]int), settledSlots: math.MaxInt}
 }
 
 func (s *shares) getFunction(name string) *function {
 	f := s.functions[name]
 	if f == nil {
-		f = &function{}
+		f = &function{name: name}
 		s.functions[name] = f
 	}
 	return f
@@ -102,9 +108,23 @@ func (s *shares) addToSums(f *function, sign int) {
 	if f.isCaller {
 		s.callerSlots += sign * max(0, f.busyCount-f.reservedCount)
 	}
-	if f.isCaller && f.isRecursive {
-		s.recursiveSlots += sign * max(0, f.busyCount-f.reservedCount)
+	if f.isCaller && f.cycleKey != "" {
+		usedCount := sign * max(0, f.busyCount-f.reservedCount)
+		s.recursiveSlots += usedCount
+		if s.cycleSlots[f.cycleKey] += usedCount; s.cycleSlots[f.cycleKey] == 0 {
+			delete(s.cycleSlots, f.cycleKey)
+		}
 	}
+}
+
+// setCycle records the result of listCycle for a version of f.
+func (s *shares) setCycle(f *function, cycle []*function) {
+	names := make([]string, len(cycle))
+	for index, member := range cycle {
+		names[index] = member.name
+	}
+	slices.Sort(names)
+	s.updateFunction(f, func() { f.cycleKey = strings.Join(names, " ") })
 }
 
 // addBusy counts the runs of unknown versions, for which version is nil, as those of one caller.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -27,7 +26,5 @@ func TestParallelRecursionsThatFitInASmallCellDoNotDeadlock(t *testing.T) {
 	}
 	require.Equal(t, 2, countDeepestRuns(2))
 	deepestRunCount := countDeepestRuns(4)
-	knownfailure.Expect(t, "Deep recursions can stall in a small cell that has free slots", func(t require.TestingT) {
-		require.Positive(t, deepestRunCount, "4 recursions need 44 of 64 slots, and none reached depth %d", maxDepth)
-	})
+	require.Positive(t, deepestRunCount, "4 recursions need 44 of 64 slots, and none reached depth %d", maxDepth)
 }
