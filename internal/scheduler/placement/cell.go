@@ -421,3 +421,13 @@ func countIf(condition bool) int {
 	}
 	return 0
 }
+
+// SumOverRuns adds up getValue for each reported run. Its argument is nil for a version that nobody has named yet.
+func (h *Host) SumOverRuns(getValue func(*wire.Version) int64) (total int64) {
+	for v, held := range h.holdings {
+		if held.busyCount > 0 {
+			total += int64(held.busyCount) * getValue(v.descriptor)
+		}
+	}
+	return total
+}

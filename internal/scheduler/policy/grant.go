@@ -133,7 +133,7 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 	g.addCredits(v, neededCount, isPreferred, nil)
 	// Neither a silent host nor one failure causes a refusal. An exclusion does, unless it leaves no host to wait for.
 	if len(g.answer.Credits) < neededCount {
-		hasOtherHost := slices.ContainsFunc(c.hosts, func(h *Host) bool { return g.isSuitable(h) && !g.isExcluded(h) })
+		hasOtherHost := len(request.ExcludedAddresses) == 0 || g.hasOtherHost()
 		g.addCredits(v, neededCount, func(h *Host) bool { return !hasOtherHost || !g.isExcluded(h) }, nil)
 	}
 	if len(g.answer.Credits) == 0 && isAcceptedCall(request.Priority, request.CallDepth) && c.shares.hasLostRoomForCallees(request, c.total.slots) {
@@ -165,6 +165,27 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 
 func (g *grant) isExcluded(h *Host) bool {
 	return slices.Contains(g.request.ExcludedAddresses, h.Member.Address)
+}
+
+// hasOtherHost reports whether a host that is not excluded is worth waiting for. One with less memory than the run
+// takes it only when empty, which may be never, so it counts only if all hosts are that small.
+func (g *grant) hasOtherHost() bool {
+	getCharge := func(version *wire.Version) int64 {
+		return GetMemoryCharge(version, g.shares.getFunction(version.GetFunction()).memoryBytes)
+	}
+	var hasLargeHost, hasSmallOtherHost bool
+	for _, h := range g.hosts {
+		switch {
+		case !g.isSuitable(h):
+		case int64(h.Load.FreeMemoryBytes)+h.SumOverRuns(getCharge) < g.bytes:
+			hasSmallOtherHost = hasSmallOtherHost || !g.isExcluded(h)
+		case g.isExcluded(h):
+			hasLargeHost = true
+		default:
+			return true
+		}
+	}
+	return hasSmallOtherHost && !hasLargeHost
 }
 
 func (g *grant) isSuitable(h *Host) bool {
