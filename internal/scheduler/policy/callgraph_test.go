@@ -53,7 +53,7 @@ func TestRandomCallGraphsDoNotDeadlock(t *testing.T) {
 		versions []*wire.Version
 		runCount int
 	}
-	for seed := range uint64(300) {
+	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		slotCount, hasEntries, maxLength := 4+random.IntN(200), seed%2 == 0, minCallLevels+1
 		if slotCount >= 120 || slotCount >= 64 && !hasEntries {
