@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -18,6 +20,8 @@ const (
 	minOwnerTimeout = 300 * time.Millisecond
 	maxOwnerTimeout = 5 * time.Second
 	slowOwnerMemory = 30 * time.Second
+	// ownerProbeTimeout bounds the opening of a TCP connection.
+	ownerProbeTimeout = time.Second
 	// timeoutStepCount is several times the number of goroutine hand-offs in a call.
 	timeoutStepCount = 60
 	// silenceLifetime is how long a store counts as silent after a call to it has timed out.
@@ -30,6 +34,7 @@ const (
 // for silent, and every store would then grant a first read of every chunk.
 type arbiter struct {
 	config Config
+	probes singleflight.Group
 
 	mu     sync.Mutex
 	budget *budget
@@ -50,11 +55,13 @@ func newArbiter(config Config) *arbiter {
 // decide returns the verdict on a claim, the holders of a redirect, and a function that undoes a grant.
 func (a *arbiter) decide(ctx context.Context, c claim) (verdict, []string, func()) {
 	request := &wire.ChunkClaim{Hash: c.hash[:], Version: c.version[:], Reader: c.reader, Report: c.report}
-	for rank, store := range tree.RankStores(a.config.Router.Stores(), c.hash) {
+	owners := tree.RankStores(a.config.Router.Stores(), c.hash)
+	for rank, store := range owners {
 		if store.Name == a.config.Endpoint.Name() {
+			owners = owners[:rank]
 			break
 		}
-		// Only the first store is given up quickly, so timeouts can create a second budget but hardly a third.
+		// Only the first store is given up quickly.
 		if reply, found := a.askOwner(ctx, store, request, rank == 0); found {
 			return verdict(reply.Verdict), reply.Holders, func() {
 				request.Report, request.Revoked = nil, reply
@@ -62,11 +69,34 @@ func (a *arbiter) decide(ctx context.Context, c claim) (verdict, []string, func(
 			}
 		}
 	}
+	if a.areTwoRunning(ctx, owners) {
+		return redirectToHolders, nil, nil // Both may have granted a first read, and a third one would reach the bound.
+	}
 	if ctx.Err() != nil {
 		return redirectToHolders, nil, nil // The reader is gone, and no owner has been found to be.
 	}
 	decision, holders := a.decideLocally(c)
 	return decision, holders, func() { a.revokeLocally(c) }
+}
+
+// areTwoRunning reports whether two of stores accept connections, which the kernel does even for a starved process.
+func (a *arbiter) areTwoRunning(ctx context.Context, stores []*wire.Store) bool {
+	if len(stores) < 2 {
+		return false
+	}
+	runningCount := 0
+	for _, store := range stores {
+		_, err, _ := a.probes.Do(store.Address, func() (any, error) {
+			ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+			defer cancel(nil)
+			go cancelAfterScheduledTime(ctx, cancel, ownerProbeTimeout)
+			return nil, a.config.Endpoint.ProbeConnection(ctx, store.Address)
+		})
+		if err == nil {
+			runningCount++
+		}
+	}
+	return runningCount >= 2
 }
 
 func (a *arbiter) decideLocally(c claim) (verdict, []string) {
