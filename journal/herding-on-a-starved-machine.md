@@ -26,3 +26,14 @@ Each ran once or twice on one core of a loaded machine, and all failed, so none 
 | All of them, with two handshakes at once and reviews that cannot overlap | Failed. |
 
 The test is unchanged, and needs two cores of its own with the race detector.
+
+## Starvation and the bound
+
+The failures above are timeouts. Alone on one core the test has since passed once with the detector, in 49 s at 1.00x. Six host processes that ran for 40 ms between pauses of 0.3 to 11 s read 1.11x, and all 60 invocations completed.
+
+Starved stores are the danger. With failed reads repeated, two runs on an overloaded core read 2.10x and 2.46x, with 541 and 607 first reads of 256 chunks: each store had timed out on the others and used its own budget.
+A store now starts no budget while two better-ranked ones accept TCP connections, which the kernel does for a starved process too. `TestThirdStoreGrantsAReadOnlyIfAnotherIsDown` failed before the fix.
+
+The comparison under starvation gave no figure: with eight copies on one core, neither build finished in 200 s. The repeated handshakes are not fixed.
+
+**Cost.** While two stores are paused, the chunks that rank them first and second cannot be read from the origin. That is outside the fault model.

@@ -42,3 +42,11 @@ The rollback test has caches of three times one version. Two home copies of the 
 record headers does not fit into the third, so every rollback reads some of it again, whatever is evicted. Rollbacks among three versions would read half of one at least.
 A better choice of victims only raises the number of rollbacks that it takes. What would hold the bound is refusing a rollback or an invocation, which is worse than a read,
 or resetting the count at a rollback, which weakens the promise.
+
+Pinning all cached chunks of a version before fetching any was tried: 3.2x to 4.4x in five runs of the rollback test, against 3.8x to 4.6x in three without it. It was not kept.
+
+### Verification of a bucket
+
+With S3, the scrub reads each live object after its upload, after each start and daily, and a deploy reads the chunks that it shares. Three restarts of the stores read 3.01x without any host.
+`TestOriginBoundIncludesTheVerificationOfABucket` is the expected failure. Damage under an unchanged ETag shows only in a read, so no bounded number of reads finds it over a version's life.
+Saving the verifications on disk would remove the reads after a start, but not the daily ones. It was not built.
