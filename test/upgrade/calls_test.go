@@ -51,6 +51,10 @@ func (c *testCluster) sendEvent(t *testing.T, function, id, event string) {
 }
 
 func TestInterruptedCallerAndWaitingRetryKeepTheirCalls(t *testing.T) {
+	runForReleases(t, checkCallsKeepTheirIDs, thirdRelease, lastRelease)
+}
+
+func checkCallsKeepTheirIDs(t *testing.T, released build) {
 	t.Parallel()
 	var isUpgraded atomic.Bool
 	var mutex sync.Mutex
@@ -75,10 +79,10 @@ func TestInterruptedCallerAndWaitingRetryKeepTheirCalls(t *testing.T) {
 	}))
 	t.Cleanup(witness.CloseClientConnections)
 
-	c, directory := lastRelease.startCluster(t, t.TempDir(), "--hosts", "2"), t.TempDir()
+	c, directory := released.startCluster(t, t.TempDir(), "--hosts", "2"), t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "app.py"), []byte(checkoutSource), 0o644))
 	for _, function := range []string{"charge", "checkout"} {
-		lastRelease.run(t, c.environment, "deploy", function, directory, "--runtime", api.RuntimePython, "--handler", "app."+function, "--timeout", "5m",
+		released.run(t, c.environment, "deploy", function, directory, "--runtime", api.RuntimePython, "--handler", "app."+function, "--timeout", "5m",
 			"--env", "WITNESS_URL="+witness.URL, "--allow-egress", witness.Listener.Addr().String(), "--allow-invoke", "charge",
 			"--async-retries", "6", "--async-retry-delay", "3s")
 	}

@@ -36,7 +36,7 @@ const (
 type build struct{ binary, exampleDirectory string }
 
 var (
-	firstRelease, secondRelease, lastRelease, current build
+	firstRelease, secondRelease, thirdRelease, lastRelease, current build
 	// releasedExamples has one example for each runtime.
 	releasedExamples = []examples.Example{examples.SeatHold, examples.SeatHoldNode, examples.Payment}
 )
@@ -55,7 +55,7 @@ func TestMain(m *testing.M) {
 		mustRun(directory, "tar", "-xf", archivePath)
 		return mustBuild(commit, filepath.Join(directory, source), directory)
 	}
-	firstRelease, secondRelease, lastRelease = buildRelease("5f5ce0b"), buildRelease("2f3ee6b"), buildRelease("21284de")
+	firstRelease, secondRelease, thirdRelease, lastRelease = buildRelease("5f5ce0b"), buildRelease("2f3ee6b"), buildRelease("21284de"), buildRelease("8b4118d")
 	current = mustBuild("current", checkout, directory)
 	m.Run()
 }

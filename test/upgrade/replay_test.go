@@ -19,21 +19,22 @@ import (
 // A store that lags at the upgrade applies a release's commands with this binary. It must reach the very state that
 // the others reached with the release's.
 func TestCommandsOfAReleaseHaveTheSameEffectHere(t *testing.T) {
-	runForReleases(t, checkCommandsHaveTheSameEffect, firstRelease, secondRelease, lastRelease)
+	runForReleases(t, checkCommandsHaveTheSameEffect, firstRelease, secondRelease, thirdRelease, lastRelease)
 }
 
-// writeScopedChangesAndRetries logs the commands that the last release has added.
-func (c *testCluster) writeScopedChangesAndRetries(t *testing.T, d deployment) {
-	token := decodeJSON[api.Token](t, lastRelease.run(t, c.environment, "token", "create", "--function", d.Function, "--scope", api.ScopeDeploy, "--json"))
+// writeScopedChangesAndRetries logs the commands that the third release added.
+func (c *testCluster) writeScopedChangesAndRetries(t *testing.T, released build, d deployment) {
+	token := decodeJSON[api.Token](t, released.run(t, c.environment, "token", "create", "--function", d.Function, "--scope", api.ScopeDeploy, "--json"))
 	scoped := append(slices.Clone(c.environment), "BURST_TOKEN="+token.Secret)
-	lastRelease.run(t, c.environment, "update", d.Function, "--allow-invoke", "other")
-	lastRelease.run(t, scoped, "update", d.Function, "--async-retries", "1", "--async-retry-delay", "1s")
+	released.run(t, c.environment, "update", d.Function, "--allow-invoke", "other")
+	released.run(t, scoped, "update", d.Function, "--async-retries", "1", "--async-retry-delay", "1s")
 	c.sendEvent(t, d.Function, "retried", "[]")
 	require.Equal(t, 2, c.invoke(t, client.Request{Function: d.Function, ID: "retried", Event: []byte("[]")}).Attempt)
-	lastRelease.run(t, c.environment, "replay", d.Function, "retried")
-	lastRelease.run(t, scoped, "update", d.Function, "--allow-invoke", "")
-	lastRelease.run(t, scoped, "rollback", d.Function) // This binary would refuse it.
-	lastRelease.run(t, c.environment, "token", "revoke", fmt.Sprint(token.ID))
+	released.run(t, c.environment, "replay", d.Function, "retried")
+	released.run(t, scoped, "update", d.Function, "--allow-invoke", "")
+	_, err := released.execute(t.Context(), scoped, "rollback", d.Function)
+	require.Equal(t, released == thirdRelease, err == nil, "only later releases refuse a rollback that restores a callee: %v", err)
+	released.run(t, c.environment, "token", "revoke", fmt.Sprint(token.ID))
 }
 
 func checkCommandsHaveTheSameEffect(t *testing.T, released build) {
@@ -52,8 +53,8 @@ func checkCommandsHaveTheSameEffect(t *testing.T, released build) {
 		require.NoError(t, c.client.SetDraining(newContext(t), "host-1", false))
 		commands = append(commands, []string{"update", d.Function, "--timeout", "1m"}, []string{"token", "create", "--function", d.Function, "--scope", api.ScopeInvoke})
 	}
-	if released == lastRelease {
-		c.writeScopedChangesAndRetries(t, d)
+	if released == thirdRelease || released == lastRelease {
+		c.writeScopedChangesAndRetries(t, released, d)
 	}
 	for _, command := range append(commands, []string{"delete", d.Function}) {
 		released.run(t, c.environment, command...)

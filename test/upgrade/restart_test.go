@@ -25,7 +25,7 @@ import (
 )
 
 // verifyUpgrade runs `burst verify` with upgradeFlag, which replaces the nodes under its own load, witness and deploys,
-// and checks the history. Meanwhile both command lines deploy every runtime, and the earlier snapshots keep answering.
+// and checks the history. Meanwhile old and new command lines deploy every runtime, and the earlier snapshots keep answering.
 // Only a deploy that meets a restart of the whole cluster may fail.
 func (c *testCluster) verifyUpgrade(t *testing.T, first build, upgradeFlag, seed string, expectedFaultCount int) {
 	var deployments []deployment
@@ -45,7 +45,7 @@ func (c *testCluster) verifyUpgrade(t *testing.T, first build, upgradeFlag, seed
 	startTime, failedRound := time.Now(), -1
 	for round := 0; verified.Err() == nil || round == failedRound; {
 		index, callTime := round%len(releasedExamples), time.Since(startTime)
-		d, err := c.tryDeploy(t, []build{current, lastRelease}[round%2], releasedExamples[index].Name, releasedExamples[index], uint64(round)+2, "--no-reuse")
+		d, err := c.tryDeploy(t, []build{current, thirdRelease, current, lastRelease}[round%4], releasedExamples[index].Name, releasedExamples[index], uint64(round)+2, "--no-reuse")
 		if err != nil { // It may have taken effect, so the same function is deployed again.
 			failures = append(failures, history.Deploy{Call: callTime, Return: time.Since(startTime), Error: err.Error()})
 			require.NoError(t, verified.Err(), "a deploy failed after the upgrade: %v; verifier: %v", err, context.Cause(verified))
@@ -120,22 +120,26 @@ func (c *testCluster) keepUnfinished(t *testing.T, d deployment) (check func()) 
 }
 
 func TestUpgradeByRestartUnderLoadLosesNothing(t *testing.T) {
+	runForReleases(t, checkUpgradeByRestart, thirdRelease, lastRelease)
+}
+
+func checkUpgradeByRestart(t *testing.T, released build) {
 	t.Parallel()
 	for name, combinesRoles := range map[string]bool{"separate roles": false, "combined roles": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster, err := localcluster.Up(t.Context(), localcluster.Options{
-				Directory: t.TempDir(), Binary: lastRelease.binary, Hosts: 3, Slots: 16, CombineRoles: combinesRoles,
+				Directory: t.TempDir(), Binary: released.binary, Hosts: 3, Slots: 16, CombineRoles: combinesRoles,
 			})
 			require.NoError(t, err)
 			c := adoptCluster(t, cluster)
 			var checks []func()
 			for _, example := range releasedExamples {
-				d, err := c.tryDeploy(t, lastRelease, "held-"+example.Name, example, 1, "--no-reuse")
+				d, err := c.tryDeploy(t, released, "held-"+example.Name, example, 1, "--no-reuse")
 				require.NoError(t, err)
 				checks = append(checks, c.keepUnfinished(t, d))
 			}
-			c.verifyUpgrade(t, lastRelease, "--upgrade-by-restart", "1", 1)
+			c.verifyUpgrade(t, released, "--upgrade-by-restart", "1", 1)
 			for _, check := range checks {
 				check()
 			}
@@ -146,8 +150,8 @@ func TestUpgradeByRestartUnderLoadLosesNothing(t *testing.T) {
 // An operator who upgrades one node at a time sees why that fails, and loses nothing by it.
 func TestNodesOfDifferentReleasesRefuseEachOther(t *testing.T) {
 	t.Parallel()
-	c := lastRelease.startCluster(t, t.TempDir(), "--hosts", "2")
-	d := c.deployExample(t, lastRelease, examples.SeatHold, 1)
+	c := thirdRelease.startCluster(t, t.TempDir(), "--hosts", "2")
+	d := c.deployExample(t, thirdRelease, examples.SeatHold, 1)
 	results := c.checkCurrent(t, d)
 	for _, name := range []string{"host-0", "scheduler-0", "store-0"} {
 		require.NoError(t, c.Stop(t.Context(), name))

@@ -29,7 +29,7 @@ func TestUpdateOfAVersionWithoutItsPackageNamesTheUpgradeStep(t *testing.T) {
 }
 
 func TestTokensURLsAndPackagesOfAReleaseKeepWorking(t *testing.T) {
-	runForReleases(t, checkTokensURLsAndPackages, secondRelease, lastRelease)
+	runForReleases(t, checkTokensURLsAndPackages, secondRelease, thirdRelease, lastRelease)
 }
 
 func checkTokensURLsAndPackages(t *testing.T, released build) {

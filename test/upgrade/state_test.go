@@ -152,7 +152,7 @@ func (c *testCluster) checkReleasedState(t *testing.T, released build, state rel
 }
 
 func TestReleasedDirectoryAndBackupOpenIntact(t *testing.T) {
-	runForReleases(t, checkDirectoryAndBackup, firstRelease, secondRelease, lastRelease)
+	runForReleases(t, checkDirectoryAndBackup, firstRelease, secondRelease, thirdRelease, lastRelease)
 }
 
 func checkDirectoryAndBackup(t *testing.T, released build) {
