@@ -54,17 +54,22 @@ func (g *Gateway) withChangeID(next problem.HandlerFunc) problem.HandlerFunc {
 			// it after the changes made meanwhile.
 			return errors.New("this gateway holds no lease from the catalog; send the request again")
 		}
-		begun, err := g.resolveChange(r, &wire.Change{Id: id})
-		if err == nil && id == 0 && (wasPaused || time.Since(arrival) > maxUnnoticedDelay) {
-			// The client may have given up and made another change, whose ID is lower. Only this case compares clocks.
-			begun, err = g.resolveChange(r, &wire.Change{ArrivalUnixNs: g.Clock.Now().Add(-time.Since(arrival)).UnixNano()})
-		}
+		var begun *wire.Change
+		source, err := g.spools.readAheadDuring(w, r, func() (err error) {
+			begun, err = g.resolveChange(r, &wire.Change{Id: id})
+			if err == nil && id == 0 && (wasPaused || time.Since(arrival) > maxUnnoticedDelay) {
+				// The client may have given up and made another change, whose ID is lower. Only this case compares clocks.
+				begun, err = g.resolveChange(r, &wire.Change{ArrivalUnixNs: g.Clock.Now().Add(-time.Since(arrival)).UnixNano()})
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}
+		defer source.Close()
 		w.Header().Set(api.HeaderChangeID, strconv.FormatUint(begun.Id, 10))
 		r = r.WithContext(change.WithID(r.Context(), begun.Id)) // a copy, since the server inspects the original's body
-		body := &uploadBody{ReadCloser: r.Body, controller: http.NewResponseController(w), timeout: uploadIdleTimeout}
+		body := &uploadBody{ReadCloser: source, controller: http.NewResponseController(w), timeout: uploadIdleTimeout}
 		r.Body = body
 		switch err = next(w, r); {
 		case err != nil && body.isBroken.Load():
