@@ -224,6 +224,7 @@ func (r *benchRun) selectKillHost() func(context.Context, api.Node) error {
 func newBenchMergeCommand() *cobra.Command {
 	var output reportOutput
 	var crashTime unixTime
+	var isCrashSilent bool
 	command := &cobra.Command{
 		Use: "merge FILE...", Short: "Build one report from the recordings of all parts of a run",
 		RunE: func(_ *cobra.Command, paths []string) error {
@@ -238,13 +239,14 @@ func newBenchMergeCommand() *cobra.Command {
 					return fmt.Errorf("read %s: %w", path, err)
 				}
 				if !time.Time(crashTime).IsZero() {
-					recordings[index].SetOutsideCrash(time.Time(crashTime))
+					recordings[index].SetOutsideCrash(time.Time(crashTime), isCrashSilent)
 				}
 			}
 			return output.write(recordings...)
 		},
 	}
 	command.Flags().Var(&crashTime, "crash-time", "Unix time, in seconds, of a host crash that was caused from outside")
+	command.Flags().BoolVar(&isCrashSilent, "silent-crash", false, "the whole machine was lost at --crash-time, so the rerun goal is 3 s instead of 300 ms")
 	output.addFlags(command.Flags())
 	return command
 }

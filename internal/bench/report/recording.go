@@ -226,9 +226,9 @@ type Recording struct {
 	Evidence []string
 }
 
-// SetOutsideCrash notes the loss of a machine at the given cluster time.
-func (r *Recording) SetOutsideCrash(at time.Time) {
-	r.Observations.Crash = &Crash{Host: "outside fault", IsSilent: true, AtMs: ToMilliseconds(at.Sub(time.Unix(0, r.StartUnixNs)))}
+// SetOutsideCrash notes a host's crash at the given cluster time. isSilent is Crash.IsSilent.
+func (r *Recording) SetOutsideCrash(at time.Time, isSilent bool) {
+	r.Observations.Crash = &Crash{Host: "outside fault", IsSilent: isSilent, AtMs: ToMilliseconds(at.Sub(time.Unix(0, r.StartUnixNs)))}
 }
 
 // Write encodes the recording.
