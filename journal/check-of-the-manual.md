@@ -11,7 +11,7 @@ A model compared the pages, `--help` and `api/openapi.yaml` by reading. It did n
 | A 503 as a refusal | The API texts say unknown. The performance page still calls it a refusal. |
 | Events above 256 KiB | The alert's entry names the exemption. The verifier's rule does not. |
 
-Since 21284de the guarantees have gained no limit that excuses a bug. They exclude the stores' own verification from origin reads, and say that a cold burst was shown only on 100 hosts.
+Since 21284de the guarantees had gained one limit that excused a bug: the stores' own verification did not count as origin reads. It is now a known issue. They also say that a cold burst was shown only on 100 hosts.
 The older limits were not tested again, and none was removed.
 
 ## Weakened checks
