@@ -36,4 +36,4 @@ A continued round also looks past as many unknown IDs as it has skipped failures
 
 The marks add up to 60 kB to a retry's record. A retry gets the saved failure of a call that once succeeded until that expires. A success that no reporting run saw, and
 that has expired, cannot be told from a call that was never accepted, so its ID is still given up if its repeat fails.
-`TestCallWithAnUnseenSuccessKeepsItsIDAfterItsRepeatFails` is the expected failure.
+`TestCallWithAnUnseenSuccessKeepsItsIDAfterItsRepeatFails` showed that, and [one request ID for all tries](charge-of-a-failed-callee.md) fixed it.

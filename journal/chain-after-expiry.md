@@ -15,4 +15,7 @@ calls, and would have changed the IDs of unfinished invocations. A record of an 
 **Cost.** Ten bytes in a nested call's record. A host of an earlier release would derive other IDs from such a record, so the two must not run together.
 
 **Limit.** The second use of `order` starts without the record of the first. If its call had failed once and then succeeded under the next ID, it now begins with the ID that failed.
-Nothing is left that could tell it otherwise; a named call has one ID throughout. `TestRepeatOfAnExpiredCalleeKeepsTheIDOfItsSecondTry` is the expected failure.
+[One request ID for all tries](charge-of-a-failed-callee.md) fixed that: `TestRepeatOfAnExpiredCalleeKeepsTheIDOfItsSecondTry`.
+
+**Open.** An earlier release hashed the nested invocation's own arrival time, which is deleted with its result. After that no binary can derive those IDs. Holding back expiry in all
+shards while any has such a retry might avoid it, and was not tried. `TestNestedInvocationOfAnEarlierReleaseKeepsTheIDsOfItsCallsAfterExpiry` is the expected failure.

@@ -8,5 +8,5 @@ const (
 	// V2 added checksums, results in parts and the listing index.
 	V2 = 2
 	// Latest is the version that this binary writes.
-	Latest = 4
+	Latest = 5
 )

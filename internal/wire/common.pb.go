@@ -715,6 +715,8 @@ type Result struct {
 	HttpError string `protobuf:"bytes,15,opt,name=http_error,json=httpError,proto3" json:"http_error,omitempty"`
 	// Set for a call between functions: the time that has counted against the handler's timeout.
 	HandlerTimeNs int64 `protobuf:"varint,16,opt,name=handler_time_ns,json=handlerTimeNs,proto3" json:"handler_time_ns,omitempty"`
+	// CompleteRequest.call_ids of a failed call between functions, for its repeat. Since cluster version 5.
+	CallIds       []string `protobuf:"bytes,17,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +821,78 @@ func (x *Result) GetHandlerTimeNs() int64 {
 	return 0
 }
 
+func (x *Result) GetCallIds() []string {
+	if x != nil {
+		return x.CallIds
+	}
+	return nil
+}
+
+// CallContext relates an invocation to the other tries of a call between functions. It is empty unless the invocation
+// is an unnamed call. It is absent from a whole chain of calls that began before cluster version 5, and keeps its IDs.
+type CallContext struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the call's first try. The handler gets it in every try, and the IDs of its own calls follow from it.
+	RequestId string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Equal in the reruns of the caller, and different in its retries and repeats.
+	CallerRound uint64 `protobuf:"fixed64,2,opt,name=caller_round,json=callerRound,proto3" json:"caller_round,omitempty"`
+	// Result.call_ids of the previous try.
+	CallIds       []string `protobuf:"bytes,3,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallContext) Reset() {
+	*x = CallContext{}
+	mi := &file_common_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallContext) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallContext) ProtoMessage() {}
+
+func (x *CallContext) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallContext.ProtoReflect.Descriptor instead.
+func (*CallContext) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CallContext) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *CallContext) GetCallerRound() uint64 {
+	if x != nil {
+		return x.CallerRound
+	}
+	return 0
+}
+
+func (x *CallContext) GetCallIds() []string {
+	if x != nil {
+		return x.CallIds
+	}
+	return nil
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -882,7 +956,7 @@ const file_common_proto_rawDesc = "" +
 	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x04 \x01(\rR\n" +
-	"assignment\"\xc4\x02\n" +
+	"assignment\"\xdf\x02\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12%\n" +
 	"\x0efunction_error\x18\x02 \x01(\tR\rfunctionError\x12\x12\n" +
@@ -894,7 +968,13 @@ const file_common_proto_rawDesc = "" +
 	"\blog_tail\x18\b \x01(\fR\alogTail\x12\x1d\n" +
 	"\n" +
 	"http_error\x18\x0f \x01(\tR\thttpError\x12&\n" +
-	"\x0fhandler_time_ns\x18\x10 \x01(\x03R\rhandlerTimeNs*Q\n" +
+	"\x0fhandler_time_ns\x18\x10 \x01(\x03R\rhandlerTimeNs\x12\x19\n" +
+	"\bcall_ids\x18\x11 \x03(\tR\acallIds\"j\n" +
+	"\vCallContext\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12!\n" +
+	"\fcaller_round\x18\x02 \x01(\x06R\vcallerRound\x12\x19\n" +
+	"\bcall_ids\x18\x03 \x03(\tR\acallIds*Q\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tROLE_HOST\x10\x01\x12\x12\n" +
@@ -914,7 +994,7 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_common_proto_goTypes = []any{
 	(Role)(0),              // 0: burst.v1.Role
 	(*Empty)(nil),          // 1: burst.v1.Empty
@@ -925,6 +1005,7 @@ var file_common_proto_goTypes = []any{
 	(*Store)(nil),          // 6: burst.v1.Store
 	(*RunID)(nil),          // 7: burst.v1.RunID
 	(*Result)(nil),         // 8: burst.v1.Result
+	(*CallContext)(nil),    // 9: burst.v1.CallContext
 }
 var file_common_proto_depIdxs = []int32{
 	3, // 0: burst.v1.FunctionConfig.url:type_name -> burst.v1.FunctionURL
@@ -950,7 +1031,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

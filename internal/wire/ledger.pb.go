@@ -454,9 +454,10 @@ type SubmitRequest struct {
 	// The request has a hash and no event. A known ID is answered as usual, and any other is REFUSED.
 	IsLookupOnly bool `protobuf:"varint,24,opt,name=is_lookup_only,json=isLookupOnly,proto3" json:"is_lookup_only,omitempty"`
 	// As in LedgerRecord. A nested call, whose depth is positive, goes ahead of new arrivals.
-	IsAsync           bool   `protobuf:"varint,30,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
-	CallDepth         uint32 `protobuf:"varint,31,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
-	RootArrivalUnixNs int64  `protobuf:"varint,32,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
+	IsAsync           bool         `protobuf:"varint,30,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
+	CallDepth         uint32       `protobuf:"varint,31,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	RootArrivalUnixNs int64        `protobuf:"varint,32,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
+	CallContext       *CallContext `protobuf:"bytes,33,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -615,6 +616,13 @@ func (x *SubmitRequest) GetRootArrivalUnixNs() int64 {
 		return x.RootArrivalUnixNs
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetCallContext() *CallContext {
+	if x != nil {
+		return x.CallContext
+	}
+	return nil
 }
 
 type GetFunctionURLRequest struct {
@@ -1448,7 +1456,9 @@ type InvocationState struct {
 	// Why the invocation is refused, or is accepted and has no slot.
 	WaitCause WaitCause `protobuf:"varint,20,opt,name=wait_cause,json=waitCause,proto3,enum=burst.v1.WaitCause" json:"wait_cause,omitempty"`
 	// The host of an unfinished invocation that has a slot. It is absent from the answer that accepts it.
-	HostAddress   string `protobuf:"bytes,21,opt,name=host_address,json=hostAddress,proto3" json:"host_address,omitempty"`
+	HostAddress string `protobuf:"bytes,21,opt,name=host_address,json=hostAddress,proto3" json:"host_address,omitempty"`
+	// Set with a function error: CallContext.caller_round of the request that was accepted. Since cluster version 5.
+	CallerRound   uint64 `protobuf:"fixed64,22,opt,name=caller_round,json=callerRound,proto3" json:"caller_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1551,6 +1561,13 @@ func (x *InvocationState) GetHostAddress() string {
 		return x.HostAddress
 	}
 	return ""
+}
+
+func (x *InvocationState) GetCallerRound() uint64 {
+	if x != nil {
+		return x.CallerRound
+	}
+	return 0
 }
 
 type SetFunctionRequest struct {
@@ -2222,7 +2239,8 @@ type LedgerRecord struct {
 	// The caller used a public function URL.
 	IsAnonymous bool `protobuf:"varint,30,opt,name=is_anonymous,json=isAnonymous,proto3" json:"is_anonymous,omitempty"`
 	// The arrival time of the first invocation in the chain of calls. It is zero in that one, and in the records of earlier releases.
-	RootArrivalUnixNs int64 `protobuf:"varint,31,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
+	RootArrivalUnixNs int64        `protobuf:"varint,31,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
+	CallContext       *CallContext `protobuf:"bytes,32,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2395,6 +2413,13 @@ func (x *LedgerRecord) GetRootArrivalUnixNs() int64 {
 		return x.RootArrivalUnixNs
 	}
 	return 0
+}
+
+func (x *LedgerRecord) GetCallContext() *CallContext {
+	if x != nil {
+		return x.CallContext
+	}
+	return nil
 }
 
 // FailedEvent is what a replay needs.
@@ -3376,7 +3401,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x15.burst.v1.LedgerReplyR\areplies\"W\n" +
 	"\vLedgerReply\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\x8f\x05\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xc9\x05\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -3398,7 +3423,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\bis_async\x18\x1e \x01(\bR\aisAsync\x12\x1d\n" +
 	"\n" +
 	"call_depth\x18\x1f \x01(\rR\tcallDepth\x12/\n" +
-	"\x14root_arrival_unix_ns\x18  \x01(\x03R\x11rootArrivalUnixNs\"I\n" +
+	"\x14root_arrival_unix_ns\x18  \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
+	"\fcall_context\x18! \x01(\v2\x15.burst.v1.CallContextR\vcallContext\"I\n" +
 	"\x15GetFunctionURLRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\"U\n" +
@@ -3470,7 +3496,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0flast_error_type\x18\x05 \x01(\tR\rlastErrorType\x12-\n" +
 	"\x13last_failure_age_ms\x18\x06 \x01(\rR\x10lastFailureAgeMs\x12.\n" +
 	"\x13slot_success_counts\x18\a \x03(\rR\x11slotSuccessCounts\x12.\n" +
-	"\x13slot_failure_counts\x18\b \x03(\rR\x11slotFailureCounts\"\xb9\x03\n" +
+	"\x13slot_failure_counts\x18\b \x03(\rR\x11slotFailureCounts\"\xdc\x03\n" +
 	"\x0fInvocationState\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.burst.v1.InvocationStatusR\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12(\n" +
@@ -3484,7 +3510,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0ebody_reference\x18\b \x01(\v2\x17.burst.v1.BodyReferenceR\rbodyReference\x122\n" +
 	"\n" +
 	"wait_cause\x18\x14 \x01(\x0e2\x13.burst.v1.WaitCauseR\twaitCause\x12!\n" +
-	"\fhost_address\x18\x15 \x01(\tR\vhostAddress\"q\n" +
+	"\fhost_address\x18\x15 \x01(\tR\vhostAddress\x12!\n" +
+	"\fcaller_round\x18\x16 \x01(\x06R\vcallerRound\"q\n" +
 	"\x12SetFunctionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x18\n" +
@@ -3537,7 +3564,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xcc\x05\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\x86\x06\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -3566,7 +3593,8 @@ const file_ledger_proto_rawDesc = "" +
 	"call_depth\x18\x17 \x01(\rR\tcallDepth\x12\x19\n" +
 	"\bcall_ids\x18\x18 \x03(\tR\acallIds\x12!\n" +
 	"\fis_anonymous\x18\x1e \x01(\bR\visAnonymous\x12/\n" +
-	"\x14root_arrival_unix_ns\x18\x1f \x01(\x03R\x11rootArrivalUnixNs\"\xc3\x01\n" +
+	"\x14root_arrival_unix_ns\x18\x1f \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
+	"\fcall_context\x18  \x01(\v2\x15.burst.v1.CallContextR\vcallContext\"\xc3\x01\n" +
 	"\vFailedEvent\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
 	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +
@@ -3733,11 +3761,12 @@ var file_ledger_proto_goTypes = []any{
 	(*LedgerCommand_SplitResult)(nil), // 43: burst.v1.LedgerCommand.SplitResult
 	(*LedgerCommand_GrantTokens)(nil), // 44: burst.v1.LedgerCommand.GrantTokens
 	(*LedgerCommand_AdvanceTime)(nil), // 45: burst.v1.LedgerCommand.AdvanceTime
-	(*FunctionURL)(nil),               // 46: burst.v1.FunctionURL
-	(*Result)(nil),                    // 47: burst.v1.Result
-	(*Version)(nil),                   // 48: burst.v1.Version
-	(*RunID)(nil),                     // 49: burst.v1.RunID
-	(*Empty)(nil),                     // 50: burst.v1.Empty
+	(*CallContext)(nil),               // 46: burst.v1.CallContext
+	(*FunctionURL)(nil),               // 47: burst.v1.FunctionURL
+	(*Result)(nil),                    // 48: burst.v1.Result
+	(*Version)(nil),                   // 49: burst.v1.Version
+	(*RunID)(nil),                     // 50: burst.v1.RunID
+	(*Empty)(nil),                     // 51: burst.v1.Empty
 }
 var file_ledger_proto_depIdxs = []int32{
 	4,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
@@ -3746,68 +3775,70 @@ var file_ledger_proto_depIdxs = []int32{
 	6,  // 3: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
 	20, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
 	0,  // 5: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	46, // 6: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
-	36, // 7: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
-	17, // 8: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
-	17, // 9: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
-	19, // 10: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
-	1,  // 11: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	47, // 12: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	11, // 13: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	2,  // 14: burst.v1.InvocationState.wait_cause:type_name -> burst.v1.WaitCause
-	48, // 15: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	37, // 16: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	24, // 17: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	48, // 18: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
-	29, // 19: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	20, // 20: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	38, // 21: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	24, // 22: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	39, // 23: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	40, // 24: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	41, // 25: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	21, // 26: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	44, // 27: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	45, // 28: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	43, // 29: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	42, // 30: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
-	27, // 31: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
-	30, // 32: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	0,  // 33: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	49, // 34: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	29, // 35: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	49, // 36: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	47, // 37: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	49, // 38: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
-	25, // 39: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	24, // 40: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	15, // 41: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	12, // 42: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	10, // 43: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	27, // 44: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
-	8,  // 45: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	50, // 46: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	21, // 47: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	22, // 48: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	25, // 49: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	28, // 50: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	25, // 51: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
-	16, // 52: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	13, // 53: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	31, // 54: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	50, // 55: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
-	9,  // 56: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	18, // 57: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	50, // 58: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	23, // 59: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	26, // 60: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	24, // 61: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	50, // 62: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
-	52, // [52:63] is the sub-list for method output_type
-	41, // [41:52] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	46, // 6: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
+	47, // 7: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	36, // 8: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
+	17, // 9: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
+	17, // 10: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
+	19, // 11: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
+	1,  // 12: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
+	48, // 13: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	11, // 14: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
+	2,  // 15: burst.v1.InvocationState.wait_cause:type_name -> burst.v1.WaitCause
+	49, // 16: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	37, // 17: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	24, // 18: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	49, // 19: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	29, // 20: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
+	46, // 21: burst.v1.LedgerRecord.call_context:type_name -> burst.v1.CallContext
+	20, // 22: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	38, // 23: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	24, // 24: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	39, // 25: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	40, // 26: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	41, // 27: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	21, // 28: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	44, // 29: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	45, // 30: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	43, // 31: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	42, // 32: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
+	27, // 33: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
+	30, // 34: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	0,  // 35: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	50, // 36: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	29, // 37: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	50, // 38: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	48, // 39: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	50, // 40: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
+	25, // 41: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	24, // 42: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	15, // 43: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	12, // 44: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	10, // 45: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	27, // 46: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
+	8,  // 47: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	51, // 48: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	21, // 49: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	22, // 50: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	25, // 51: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	28, // 52: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	25, // 53: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
+	16, // 54: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	13, // 55: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	31, // 56: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	51, // 57: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	9,  // 58: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	18, // 59: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	51, // 60: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	23, // 61: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	26, // 62: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	24, // 63: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	51, // 64: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	54, // [54:65] is the sub-list for method output_type
+	43, // [43:54] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

@@ -317,11 +317,12 @@ type ReleaseRequest struct {
 	// The value of Lambda-Runtime-Trace-Id.
 	TraceId string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
 	// From the record. The IDs and the depth of the handler's calls to other functions follow from them.
-	CallDepth         uint32   `protobuf:"varint,20,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
-	RetryCount        uint32   `protobuf:"varint,21,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
-	ArrivalUnixNs     int64    `protobuf:"varint,22,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
-	CallIds           []string `protobuf:"bytes,23,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
-	RootArrivalUnixNs int64    `protobuf:"varint,24,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
+	CallDepth         uint32       `protobuf:"varint,20,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	RetryCount        uint32       `protobuf:"varint,21,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
+	ArrivalUnixNs     int64        `protobuf:"varint,22,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
+	CallIds           []string     `protobuf:"bytes,23,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
+	RootArrivalUnixNs int64        `protobuf:"varint,24,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
+	CallContext       *CallContext `protobuf:"bytes,25,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -468,6 +469,13 @@ func (x *ReleaseRequest) GetRootArrivalUnixNs() int64 {
 	return 0
 }
 
+func (x *ReleaseRequest) GetCallContext() *CallContext {
+	if x != nil {
+		return x.CallContext
+	}
+	return nil
+}
+
 type ReleaseResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status ReleaseStatus          `protobuf:"varint,1,opt,name=status,proto3,enum=burst.v1.ReleaseStatus" json:"status,omitempty"`
@@ -547,8 +555,8 @@ type CompleteRequest struct {
 	WithheldBodyBytes uint32 `protobuf:"varint,7,opt,name=withheld_body_bytes,json=withheldBodyBytes,proto3" json:"withheld_body_bytes,omitempty"`
 	// From the release. It tells apart the runs of two uses of an invocation ID, whose other fields may be equal.
 	ReservationId uint64 `protobuf:"fixed64,20,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
-	// Set with a function error: the IDs of the invocation's calls that may have been accepted and are not known to have
-	// failed. A retry uses them again, even if their results have expired.
+	// Set with a function error: the IDs at which a retry or repeat of the invocation continues its calls, even if
+	// results have expired.
 	CallIds       []string `protobuf:"bytes,21,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -673,7 +681,7 @@ const file_runs_proto_rawDesc = "" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa3\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdd\x04\n" +
 	"\x0eReleaseRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -694,7 +702,8 @@ const file_runs_proto_rawDesc = "" +
 	"retryCount\x12&\n" +
 	"\x0farrival_unix_ns\x18\x16 \x01(\x03R\rarrivalUnixNs\x12\x19\n" +
 	"\bcall_ids\x18\x17 \x03(\tR\acallIds\x12/\n" +
-	"\x14root_arrival_unix_ns\x18\x18 \x01(\x03R\x11rootArrivalUnixNs\"\x83\x01\n" +
+	"\x14root_arrival_unix_ns\x18\x18 \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
+	"\fcall_context\x18\x19 \x01(\v2\x15.burst.v1.CallContextR\vcallContext\"\x83\x01\n" +
 	"\x0fReleaseResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.burst.v1.ReleaseStatusR\x06status\x12&\n" +
 	"\x0fstarted_unix_ns\x18\x02 \x01(\x03R\rstartedUnixNs\x12\x17\n" +
@@ -743,7 +752,8 @@ var file_runs_proto_goTypes = []any{
 	nil,                     // 7: burst.v1.RunProbe.TermsEntry
 	(*RunID)(nil),           // 8: burst.v1.RunID
 	(*Version)(nil),         // 9: burst.v1.Version
-	(*Result)(nil),          // 10: burst.v1.Result
+	(*CallContext)(nil),     // 10: burst.v1.CallContext
+	(*Result)(nil),          // 11: burst.v1.Result
 }
 var file_runs_proto_depIdxs = []int32{
 	3,  // 0: burst.v1.RunCommands.probes:type_name -> burst.v1.RunProbe
@@ -753,14 +763,15 @@ var file_runs_proto_depIdxs = []int32{
 	7,  // 4: burst.v1.RunProbe.terms:type_name -> burst.v1.RunProbe.TermsEntry
 	8,  // 5: burst.v1.ReleaseRequest.run:type_name -> burst.v1.RunID
 	9,  // 6: burst.v1.ReleaseRequest.version:type_name -> burst.v1.Version
-	0,  // 7: burst.v1.ReleaseResponse.status:type_name -> burst.v1.ReleaseStatus
-	8,  // 8: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
-	10, // 9: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 7: burst.v1.ReleaseRequest.call_context:type_name -> burst.v1.CallContext
+	0,  // 8: burst.v1.ReleaseResponse.status:type_name -> burst.v1.ReleaseStatus
+	8,  // 9: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
+	11, // 10: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_runs_proto_init() }

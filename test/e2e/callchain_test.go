@@ -5,14 +5,42 @@ package e2e
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
-// checkout calls order, which calls payment. The first run of checkout fails once both results have expired.
+// startCheckout submits the event order-1 to checkout, which calls order, which calls payment. Each repeats a failed call
+// once, and then reports its request ID to witness.
+func startCheckout(t *testing.T, cluster *testCluster, witness *httptest.Server) {
+	for function, callees := range map[string][]string{"checkout": {"order"}, "order": {"payment"}, "payment": nil} {
+		deployment := newPythonDeployment(t, function, `import os, urllib.request
+def handler(event, context):
+    if callee := os.environ.get("CALLEE"):
+        url = f"{os.environ['AWS_ENDPOINT_URL_LAMBDA']}/2015-03-31/functions/{callee}/invocations"
+        assert any("X-Amz-Function-Error" not in urllib.request.urlopen(url, b"{}").headers for _ in range(2))
+    urllib.request.urlopen(os.environ["WITNESS_URL"] + "?" + context.aws_request_id)`)
+		deployment.Env, deployment.AllowEgress = map[string]string{"WITNESS_URL": witness.URL + "/" + function}, []string{witness.Listener.Addr().String()}
+		deployment.AllowInvoke, deployment.TimeoutMs = callees, 600_000
+		deployment.AsyncRetries, deployment.AsyncRetryDelayMs = new(uint32(1)), 1000
+		for _, callee := range callees {
+			deployment.Env["CALLEE"] = callee
+		}
+		cluster.deploy(t, deployment)
+	}
+	require.Eventually(t, func() bool {
+		header := http.Header{"X-Amz-Invocation-Type": {"Event"}, "X-Amz-Durable-Execution-Name": {"order-1"}}
+		response, _ := cluster.sendRequest(t, http.MethodPost, "/2015-03-31/functions/checkout/invocations", header, "{}")
+		return response.StatusCode == http.StatusAccepted
+	}, waitTimeout, pollInterval)
+}
+
+// The first run of checkout fails once both results have expired.
 func TestRetryAfterExpiryKeepsTheIDsOfAChainOfCalls(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Hosts: 1, NodeFlags: []string{"--result-retention", "2s"}})
 	charges, orders, isExpired := make(chan string, 16), make(chan string, 16), make(chan struct{})
@@ -31,25 +59,7 @@ func TestRetryAfterExpiryKeepsTheIDsOfAChainOfCalls(t *testing.T) {
 		}
 	}))
 	t.Cleanup(witness.CloseClientConnections)
-	for function, callees := range map[string][]string{"checkout": {"order"}, "order": {"payment"}, "payment": nil} {
-		deployment := newPythonDeployment(t, function, `import os, urllib.request
-def handler(event, context):
-    if callee := os.environ.get("CALLEE"):
-        urllib.request.urlopen(f"{os.environ['AWS_ENDPOINT_URL_LAMBDA']}/2015-03-31/functions/{callee}/invocations", b"{}").read()
-    urllib.request.urlopen(os.environ["WITNESS_URL"] + "?" + context.aws_request_id)`)
-		deployment.Env, deployment.AllowEgress = map[string]string{"WITNESS_URL": witness.URL + "/" + function}, []string{witness.Listener.Addr().String()}
-		deployment.AllowInvoke, deployment.TimeoutMs = callees, 600_000
-		deployment.AsyncRetries, deployment.AsyncRetryDelayMs = new(uint32(1)), 1000
-		for _, callee := range callees {
-			deployment.Env["CALLEE"] = callee
-		}
-		cluster.deploy(t, deployment)
-	}
-	require.Eventually(t, func() bool {
-		header := http.Header{"X-Amz-Invocation-Type": {"Event"}, "X-Amz-Durable-Execution-Name": {"order-1"}}
-		response, _ := cluster.sendRequest(t, http.MethodPost, "/2015-03-31/functions/checkout/invocations", header, "{}")
-		return response.StatusCode == http.StatusAccepted
-	}, waitTimeout, pollInterval)
+	startCheckout(t, cluster, witness)
 	receiveID := func(ids chan string) string {
 		require.Eventually(t, func() bool { return len(ids) > 0 }, waitTimeout, pollInterval)
 		return <-ids
@@ -63,4 +73,36 @@ def handler(event, context):
 	}
 	close(isExpired)
 	require.Equal(t, expectedIDs, map[string]string{"payment": receiveID(charges), "order": receiveID(orders)})
+}
+
+// order charges through payment and fails twice. checkout repeats it once itself, and once in its retry.
+func TestRepeatsOfAFailedCalleeChargeOnce(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	var mu sync.Mutex
+	requestIDs := map[string][]string{}
+	witness := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		requestIDs[r.URL.Path] = append(requestIDs[r.URL.Path], r.URL.RawQuery)
+		if r.URL.Path == "/order" && len(requestIDs["/order"]) <= 2 {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+	}))
+	t.Cleanup(witness.Close)
+	startCheckout(t, cluster, witness)
+	readError := func(function, id string) (functionError string) {
+		require.Eventually(t, func() bool {
+			response, _ := cluster.sendRequest(t, http.MethodGet, "/v1/functions/"+function+"/invocations/"+id, nil, "")
+			functionError = response.Header.Get(api.HeaderFunctionError)
+			return response.StatusCode == http.StatusOK
+		}, waitTimeout, pollInterval)
+		return functionError
+	}
+	require.Empty(t, readError("checkout", "order-1"))
+	mu.Lock()
+	defer mu.Unlock()
+	require.Len(t, slices.Compact(requestIDs["/payment"]), 1)
+	require.GreaterOrEqual(t, len(requestIDs["/order"]), 3)
+	require.Len(t, slices.Compact(requestIDs["/order"]), 1)
+	require.NotEmpty(t, readError("order", requestIDs["/order"][0]), "the first result is unchanged")
 }

@@ -54,7 +54,7 @@ func ReadNestedCall(w http.ResponseWriter, r *http.Request, allowedFunctions []s
 }
 
 // Submit makes one try under id, and writes only headers. A state other than an acceptance or a result comes with an error.
-func (c *NestedCall) Submit(ctx context.Context, w http.ResponseWriter, via *invoker.Invoker, id string) (*wire.InvocationState, error) {
+func (c *NestedCall) Submit(ctx context.Context, w http.ResponseWriter, via *invoker.Invoker, id string, callContext *wire.CallContext) (*wire.InvocationState, error) {
 	c.request.id = id
 	w.Header().Set(headerRequestID, id)
 	try := c.source.WithContext(ctx)
@@ -64,7 +64,9 @@ func (c *NestedCall) Submit(ctx context.Context, w http.ResponseWriter, via *inv
 		return nil, err
 	}
 	defer event.Release()
-	outcome, err := via.Submit(ctx, c.request.buildSubmission(event))
+	submission := c.request.buildSubmission(event)
+	submission.CallContext = callContext
+	outcome, err := via.Submit(ctx, submission)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,7 @@
 // Package calls serves Lambda's Invoke API to running handlers, so that a call between functions completes once
 // even if its caller runs again.
 //
-// A call's invocation ID is a function of its caller's invocation and of what it asks for (series.go, rounds.go). A
+// A call's invocation ID is a function of its caller's invocation and of what it asks for (series.go, repeats.go). A
 // rerun that makes the same call therefore joins the first one, or gets its saved result. The host submits the call
 // to the callee's shard as a gateway would, so no gateway's failure concerns it. The time that a call waits for the
 // platform does not count against the caller's timeout (stall.go).
@@ -24,7 +24,6 @@ import (
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
 	"github.com/burst-runtime/burst/internal/gateway/ledgerclient"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -96,7 +95,7 @@ type caller struct {
 	// ctx ends with the run.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// identity is equal in every run of the invocation, and whenever the root of its chain of calls repeats it after its
+	// identity is equal in every run of the invocation, and whenever its caller repeats it after a failure or after its
 	// result has expired. The root's arrival time tells apart other uses of the ID, which the result of a call may have outlasted.
 	identity          string
 	rootArrivalUnixNs int64
@@ -106,8 +105,10 @@ type caller struct {
 	// getMux builds the routes at the first call, off the start path.
 	getMux    func() *http.ServeMux
 	openCount atomic.Int32
-	usedIDs   *usedIDs
 	stalls    stallMeter
+	// repeats is nil in a chain of calls that an earlier release has begun, and usedIDs in every other.
+	repeats *repeats
+	usedIDs *usedIDs
 
 	mu     sync.Mutex
 	series map[fingerprint]*series
@@ -121,11 +122,13 @@ func (s *Server) NewCaller(release *wire.ReleaseRequest) Caller {
 	s.connect()
 	rootArrivalUnixNs := cmp.Or(release.RootArrivalUnixNs, release.ArrivalUnixNs)
 	c := &caller{
-		Server: s, identity: fmt.Sprintf("%s %q %d", release.Run.Function, release.Run.InvocationId, rootArrivalUnixNs), rootArrivalUnixNs: rootArrivalUnixNs,
+		Server: s, identity: fmt.Sprintf("%s %q %d", release.Run.Function, GetRequestID(release), rootArrivalUnixNs), rootArrivalUnixNs: rootArrivalUnixNs,
 		config: release.Version.Config, depth: release.CallDepth, retryCount: release.RetryCount,
-		payloadBytes: semaphore.NewWeighted(maxPayloadBytes), usedIDs: newUsedIDs(release.CallIds), series: map[fingerprint]*series{},
+		payloadBytes: semaphore.NewWeighted(maxPayloadBytes), series: map[fingerprint]*series{},
 	}
-	if release.Attempt > release.RetryCount+1 {
+	if release.CallContext != nil {
+		c.repeats = newRepeats(release)
+	} else if c.usedIDs = newUsedIDs(release.CallIds); release.Attempt > release.RetryCount+1 {
 		c.usedIDs.add(formatLostRunMark(release.RetryCount))
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -143,6 +146,9 @@ func (c *caller) HasOpenCall() bool { return c.openCount.Load() > 0 }
 
 func (c *caller) Close() []string {
 	c.cancel()
+	if c.repeats != nil {
+		return c.repeats.listNextIDs()
+	}
 	return c.usedIDs.list()
 }
 
@@ -169,7 +175,11 @@ func (c *caller) serveCall(w http.ResponseWriter, r *http.Request) error {
 		}
 		return err
 	case call.IsNamed:
-		return c.completeCall(ctx, w, call, call.ID, endCall)
+		named := submission{id: call.ID, onAnswer: endCall}
+		if c.repeats != nil {
+			named.callContext = &wire.CallContext{}
+		}
+		return c.completeCall(ctx, w, call, named)
 	}
 	return c.serveUnnamedCall(ctx, w, call, endCall)
 }
@@ -186,39 +196,49 @@ func (c *caller) serveUnnamedCall(ctx context.Context, w http.ResponseWriter, ca
 	hasReturned := false
 	// An answer that the host aborts after its first part panics, while the client is still there.
 	defer func() { try.end(!hasReturned && ctx.Err() == nil) }()
-	id, err := identical.findID(try.index, c.retryCount, c.usedIDs, func(id string) (outcome, error) { return c.readOutcome(ctx, call, id) })
-	if err == nil {
-		err = c.completeCall(ctx, w, call, id, func() {
-			try.markAnswered()
-			onAnswer()
-		})
+	complete := c.completeRepeatableCall
+	if c.repeats == nil {
+		complete = c.completeLegacyCall
 	}
+	err := complete(ctx, w, call, try, func() {
+		try.markAnswered()
+		onAnswer()
+	})
 	hasReturned = true
 	return err
 }
 
-// completeCall calls onAnswer before the first byte of an answer to a client that still waits. Afterwards the client
-// may have closed its connection, or have sent its next call.
-func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, call *lambdaapi.NestedCall, id string, onAnswer func()) error {
-	wait := c.stalls.beginWait(call.Function, id, call.IsAsync)
+// submission is one invocation that may answer a call.
+type submission struct {
+	id          string
+	callContext *wire.CallContext
+	// checkOutcome, which may be nil, gets the outcome of each submit. The client does not get a result that it skips.
+	checkOutcome func(state *wire.InvocationState, err error) (isSkipped bool)
+	// onAnswer precedes the first byte of an answer to a client that still waits. Afterwards the client may have
+	// closed its connection, or have sent its next call.
+	onAnswer func()
+	// onSubmit, which may be nil, precedes each submit.
+	onSubmit func()
+}
+
+func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, call *lambdaapi.NestedCall, s submission) error {
+	wait := c.stalls.beginWait(call.Function, s.id, call.IsAsync)
 	defer func() { c.endWait(wait, ctx.Err() != nil) }()
 	return repeatUntilFinal(ctx, wait, func() (*wire.InvocationState, error) {
-		isNewID := !call.IsNamed && c.usedIDs.add(id)
-		state, err := call.Submit(ctx, w, c.invoker, id)
-		if isNewID && err != nil && state != nil {
-			c.usedIDs.remove(id)
-		} else if !call.IsNamed && !call.IsAsync && state.GetResult().GetFunctionError() != "" {
-			c.usedIDs.markFailed(id)
-		} else if !call.IsNamed && !call.IsAsync && state.GetResult() != nil {
-			c.usedIDs.markSucceeded(id)
+		if s.onSubmit != nil {
+			s.onSubmit()
 		}
-		if err != nil {
+		state, err := call.Submit(ctx, w, c.invoker, s.id, s.callContext)
+		if s.checkOutcome != nil && s.checkOutcome(state, err) {
+			wait.settle(state.Result)
+			return state, nil
+		} else if err != nil {
 			return state, err
 		}
 		answer := &answerWriter{ResponseWriter: w, caller: c, key: wait.key, onFirstWrite: func() {
 			if ctx.Err() == nil {
 				wait.settle(state.Result)
-				onAnswer()
+				s.onAnswer()
 			}
 		}}
 		defer answer.abandonTransfer()
@@ -237,36 +257,6 @@ func (c *caller) getSeries(call *lambdaapi.NestedCall) *series {
 		c.series[key] = newSeries(key)
 	}
 	return c.series[key]
-}
-
-// readOutcome waits for a call that an earlier round has left running.
-func (c *caller) readOutcome(ctx context.Context, call *lambdaapi.NestedCall, id string) (outcome, error) {
-	timeout := api.MaxWait
-	if call.IsAsync {
-		timeout = 0
-	}
-	wait := c.stalls.beginWait(call.Function, id, call.IsAsync)
-	defer func() { c.endWait(wait, ctx.Err() != nil) }()
-	var state *wire.InvocationState
-	err := repeatUntilFinal(ctx, wait, func() (_ *wire.InvocationState, err error) {
-		state, err = c.invoker.Get(ctx, call.Function, id, timeout)
-		if !call.IsAsync && state.GetStatus() == wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED {
-			err = problem.New(http.StatusServiceUnavailable, "call %s of an earlier run has not finished", id)
-		}
-		return state, err
-	})
-	if err != nil {
-		return 0, err
-	}
-	wait.settle(state.Result)
-	switch {
-	case state.Status == wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION:
-		return outcomeUnknown, nil
-	case !call.IsAsync && state.Result.GetFunctionError() != "": // an asynchronous call has retries of its own
-		return outcomeFailed, nil
-	default:
-		return outcomeSucceeded, nil
-	}
 }
 
 // repeatUntilFinal waits out refusals and failovers. The caller is accepted work, which would fail halfway once

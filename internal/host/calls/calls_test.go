@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -29,6 +28,8 @@ type fakeCluster struct {
 	invoker.ShardRouter
 	server       *Server
 	lostRunCount uint32
+	// callContext is nil in a chain of calls that an earlier release has begun.
+	callContext *wire.CallContext
 
 	mu sync.Mutex
 	// refusal answers new IDs unless it is nil.
@@ -95,17 +96,23 @@ func (f *fakeCluster) getHandlerTime(ctx context.Context, _ string, request *wir
 
 func (f *fakeCluster) startRun(t *testing.T, retryCount uint32, callIDs []string) Caller {
 	run := f.server.NewCaller(&wire.ReleaseRequest{
-		Attempt: retryCount + 1 + f.lostRunCount,
-		Run:     &wire.RunID{Function: "shop", InvocationId: "order-1"}, ArrivalUnixNs: 1_700_000_000_000_000_000, RetryCount: retryCount, CallIds: callIDs,
+		Attempt: retryCount + 1 + f.lostRunCount, CallContext: f.callContext,
+		Run: &wire.RunID{Function: "shop", InvocationId: "order-1"}, ArrivalUnixNs: 1_700_000_000_000_000_000, RetryCount: retryCount, CallIds: callIDs,
 		Version: &wire.Version{Config: &wire.FunctionConfig{AllowInvoke: []string{"payment"}, TimeoutMs: 3000}},
 	})
 	t.Cleanup(func() { run.Close() })
 	return run
 }
 
+// runWithCluster runs test for a chain of calls of an earlier release, and for one of this release.
 func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
+	runWithCallContext(t, nil, test)
+	runWithCallContext(t, &wire.CallContext{}, test)
+}
+
+func runWithCallContext(t *testing.T, callContext *wire.CallContext, test func(*testing.T, *fakeCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fakeCluster{acceptedAt: map[string]time.Time{}}
+		f := &fakeCluster{acceptedAt: map[string]time.Time{}, callContext: callContext}
 		f.server = &Server{invoker: invoker.New(invoker.Config{Router: f, Ledger: f}), getHandlerTime: f.getHandlerTime, connect: func() {}}
 		test(t, f)
 	})
@@ -164,7 +171,7 @@ func TestClientThatClosesAfterItsAnswerGetsANewCall(t *testing.T) {
 }
 
 func TestRetryFindsTheCallsOfAnEarlierRelease(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+	runWithCallContext(t, nil, func(t *testing.T, f *fakeCluster) {
 		for _, suffix := range []string{"0-0", "2-1", "3-2"} { // the last is of an interrupted run
 			f.acceptedAt[storedIDPrefix+suffix] = time.Now().Add(-time.Hour)
 		}
@@ -348,10 +355,12 @@ func TestCallsOfANestedInvocationFollowFromItsRoot(t *testing.T) {
 // order has charged and then failed, so its caller's retry repeats it.
 func TestRepeatOfAFailedCalleeKeepsTheIDsOfItsCalls(t *testing.T) {
 	var chargeIDs []string
-	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
-		for _, orderID := range []string{storedIDPrefix + "0-0", storedIDPrefix + "1-0"} {
+	runWithFailingCluster(t, func(t *testing.T, f *failingCluster) {
+		first := f.startRun(t, 0, nil)
+		failedID := f.invokeFailingCallee(t, first)
+		for _, orderID := range []string{failedID, invoke(t.Context(), f.startRun(t, 1, first.Close()))} {
 			run := f.server.NewCaller(&wire.ReleaseRequest{
-				Run: &wire.RunID{Function: "order", InvocationId: orderID}, CallDepth: 1, RootArrivalUnixNs: 1,
+				Run: &wire.RunID{Function: "order", InvocationId: orderID}, CallDepth: 1, RootArrivalUnixNs: 1, CallContext: f.callContexts[orderID],
 				Version: &wire.Version{Config: &wire.FunctionConfig{AllowInvoke: []string{"payment"}}},
 			})
 			chargeIDs = append(chargeIDs, invoke(t.Context(), run))
@@ -359,8 +368,5 @@ func TestRepeatOfAFailedCalleeKeepsTheIDsOfItsCalls(t *testing.T) {
 		}
 		require.Contains(t, chargeIDs[0], "call-")
 	})
-	// A skip inside synctest.Test is reported as a pass.
-	knownfailure.Expect(t, "The repeat of a failed callee makes its successful calls again", func(t require.TestingT) {
-		require.Equal(t, chargeIDs[0], chargeIDs[1])
-	})
+	require.Equal(t, chargeIDs[0], chargeIDs[1])
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -19,12 +18,13 @@ type failingCluster struct {
 	// shouldFailNext makes the next new ID fail, which failedIDs then holds until it expires.
 	shouldFailNext bool
 	failedIDs      map[string]bool
+	// callContexts has the context with which each ID was last accepted.
+	callContexts map[string]*wire.CallContext
 }
 
-// runWithFailingCluster runs test in a synctest bubble, where a skip is reported as a pass. Call knownfailure.Expect after it.
 func runWithFailingCluster(t *testing.T, test func(*testing.T, *failingCluster)) {
-	runWithCluster(t, func(t *testing.T, base *fakeCluster) {
-		f := &failingCluster{fakeCluster: base, failedIDs: map[string]bool{}}
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, base *fakeCluster) {
+		f := &failingCluster{fakeCluster: base, failedIDs: map[string]bool{}, callContexts: map[string]*wire.CallContext{}}
 		f.server.invoker = invoker.New(invoker.Config{Router: f, Ledger: f})
 		test(t, f)
 	})
@@ -32,17 +32,25 @@ func runWithFailingCluster(t *testing.T, test func(*testing.T, *failingCluster))
 
 func (f *failingCluster) StartCall(shard uint32, class transport.Class, call *wire.LedgerCall, replies chan<- *wire.InvocationState) (cancel func()) {
 	id, hasFailed := call.Submit.GetInvocationId()+call.Get.GetInvocationId(), false
+	var callerRound uint64
 	f.update(func() {
-		if _, isKnown := f.acceptedAt[id]; f.shouldFailNext && call.Submit != nil && !isKnown && !f.failedIDs[id] {
-			f.shouldFailNext, f.failedIDs[id] = false, true
+		if _, isKnown := f.acceptedAt[id]; call.Submit != nil && !isKnown && !f.failedIDs[id] {
+			f.shouldFailNext, f.failedIDs[id], f.callContexts[id] = false, f.shouldFailNext, call.Submit.CallContext
 		}
-		hasFailed = f.failedIDs[id]
+		hasFailed, callerRound = f.failedIDs[id], f.callContexts[id].GetCallerRound()
 	})
 	if !hasFailed {
 		return f.fakeCluster.StartCall(shard, class, call, replies)
 	}
-	replies <- &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_COMPLETED, Result: &wire.Result{Body: []byte(id), FunctionError: "ConnectionError"}}
+	replies <- &wire.InvocationState{
+		Status: wire.InvocationStatus_INVOCATION_STATUS_COMPLETED, Result: &wire.Result{Body: []byte(id), FunctionError: "ConnectionError"}, CallerRound: callerRound,
+	}
 	return func() {}
+}
+
+// getRequestID returns the ID that the handler of an accepted invocation gets.
+func (f *failingCluster) getRequestID(id string) string {
+	return GetRequestID(&wire.ReleaseRequest{Run: &wire.RunID{InvocationId: id}, CallContext: f.callContexts[id]})
 }
 
 func (f *failingCluster) expireResults() {
@@ -77,12 +85,10 @@ func TestCallWithAnUnseenSuccessKeepsItsIDAfterItsRepeatFails(t *testing.T) {
 		require.Equal(t, expectedID, f.invokeFailingCallee(t, second))
 		f.expireResults()
 
-		actualID = invoke(t.Context(), f.startRun(t, 2, second.Close()))
+		actualID = f.getRequestID(invoke(t.Context(), f.startRun(t, 2, second.Close())))
 		require.Contains(t, actualID, storedIDPrefix)
 	})
-	knownfailure.Expect(t, "A call whose success no run saw gets a second ID if its result expires and its repeat fails", func(t require.TestingT) {
-		require.Equal(t, expectedID, actualID)
-	})
+	require.Equal(t, expectedID, actualID)
 }
 
 // The handler of order repeats a failed charge itself. Its caller's retry runs order again after all results have expired.
@@ -92,7 +98,7 @@ func TestRepeatOfAnExpiredCalleeKeepsTheIDOfItsSecondTry(t *testing.T) {
 		startOrder := func() Caller {
 			return f.server.NewCaller(&wire.ReleaseRequest{
 				Run: &wire.RunID{Function: "order", InvocationId: storedIDPrefix + "0-0"}, Attempt: 1,
-				CallDepth: 1, ArrivalUnixNs: time.Now().UnixNano(), RootArrivalUnixNs: 1,
+				CallDepth: 1, ArrivalUnixNs: time.Now().UnixNano(), RootArrivalUnixNs: 1, CallContext: f.callContext,
 				Version: &wire.Version{Config: &wire.FunctionConfig{AllowInvoke: []string{"payment"}}},
 			})
 		}
@@ -107,8 +113,7 @@ func TestRepeatOfAnExpiredCalleeKeepsTheIDOfItsSecondTry(t *testing.T) {
 		defer second.Close()
 		actualID = invoke(t.Context(), second)
 		require.Equal(t, []string{actualID}, f.listAcceptedIDs())
+		expectedID, actualID = f.getRequestID(expectedID), f.getRequestID(actualID)
 	})
-	knownfailure.Expect(t, "A call that succeeded on its second try gets a second ID if its caller runs again after expiry", func(t require.TestingT) {
-		require.Equal(t, expectedID, actualID)
-	})
+	require.Equal(t, expectedID, actualID)
 }

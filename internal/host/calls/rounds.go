@@ -1,14 +1,23 @@
 package calls
 
 import (
+	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
+	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
+// This file derives IDs as the releases before cluster version 5 did, for the chains of calls that they have begun.
+//
 // A round is a retry of an asynchronous caller whose handler has failed. If it got the saved failure of its callee,
 // it could never succeed. So the calls that have not failed in earlier rounds fill the first indexes of a series, and
 // the others have IDs of this round.
@@ -109,6 +118,57 @@ func (u *usedIDs) findIndexes(prefix string) (indexes map[int]bool, maxIndex int
 		}
 	}
 	return indexes, maxIndex
+}
+
+func (c *caller) completeLegacyCall(ctx context.Context, w http.ResponseWriter, call *lambdaapi.NestedCall, try *try, onAnswer func()) error {
+	id, err := try.series.findID(try.index, c.retryCount, c.usedIDs, func(id string) (outcome, error) { return c.readOutcome(ctx, call, id) })
+	if err != nil {
+		return err
+	}
+	isNewID := false
+	return c.completeCall(ctx, w, call, submission{
+		id: id, onAnswer: onAnswer, onSubmit: func() { isNewID = c.usedIDs.add(id) },
+		checkOutcome: func(state *wire.InvocationState, err error) bool {
+			if isNewID && err != nil && state != nil {
+				c.usedIDs.remove(id)
+			} else if !call.IsAsync && state.GetResult().GetFunctionError() != "" {
+				c.usedIDs.markFailed(id)
+			} else if !call.IsAsync && state.GetResult() != nil {
+				c.usedIDs.markSucceeded(id)
+			}
+			return false
+		},
+	})
+}
+
+// readOutcome waits for a call that an earlier round has left running.
+func (c *caller) readOutcome(ctx context.Context, call *lambdaapi.NestedCall, id string) (outcome, error) {
+	timeout := api.MaxWait
+	if call.IsAsync {
+		timeout = 0
+	}
+	wait := c.stalls.beginWait(call.Function, id, call.IsAsync)
+	defer func() { c.endWait(wait, ctx.Err() != nil) }()
+	var state *wire.InvocationState
+	err := repeatUntilFinal(ctx, wait, func() (_ *wire.InvocationState, err error) {
+		state, err = c.invoker.Get(ctx, call.Function, id, timeout)
+		if !call.IsAsync && state.GetStatus() == wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED {
+			err = problem.New(http.StatusServiceUnavailable, "call %s of an earlier run has not finished", id)
+		}
+		return state, err
+	})
+	if err != nil {
+		return 0, err
+	}
+	wait.settle(state.Result)
+	switch {
+	case state.Status == wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION:
+		return outcomeUnknown, nil
+	case !call.IsAsync && state.Result.GetFunctionError() != "": // an asynchronous call has retries of its own
+		return outcomeFailed, nil
+	default:
+		return outcomeSucceeded, nil
+	}
 }
 
 // findID returns the invocation ID of an index.

@@ -25,6 +25,8 @@ type series struct {
 	indexes map[string]int
 	// open is the unanswered call, or nil.
 	open *openCall
+	// steps has an entry for each index that has been submitted, unless plan is used.
+	steps []step
 
 	// earlierMu guards plan, which is nil until the earlier rounds have been read.
 	earlierMu sync.Mutex

@@ -134,7 +134,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	r.clock.Store(clock)
 	timeout := time.Duration(request.Version.GetConfig().GetTimeoutMs()) * time.Millisecond
 	invocation := runtimeapi.Invocation{
-		ID: request.Run.InvocationId, Event: request.Event, ClientContext: request.ClientContext,
+		ID: calls.GetRequestID(request), Event: request.Event, ClientContext: request.ClientContext,
 		TraceID: request.TraceId, OnOutput: onOutput, Calls: caller,
 		MayReturnEarly: caller == nil, // a call needs the run, which ends with its outcome
 		FunctionARN:    runtimeapi.FormatFunctionARN(request.Run.Function),

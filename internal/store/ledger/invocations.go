@@ -106,6 +106,9 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, complete *wire.LedgerCommand
 	}
 	result.State.Status = wire.InvocationStatus_INVOCATION_STATUS_COMPLETED
 	result.State.Result = complete.Result
+	if complete.Result.GetFunctionError() != "" {
+		result.State.CallerRound = record.CallContext.GetCallerRound()
+	}
 	if started := cmp.Or(record.FirstStartedUnixNs, complete.Result.GetStartedUnixNs()); started != 0 {
 		result.State.StartLatencyNs = max(0, started-record.ArrivalUnixNs)
 	}

@@ -120,6 +120,10 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 }
 
 func buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord {
+	callContext := request.CallContext
+	if request.CallDepth == 0 {
+		callContext = &wire.CallContext{}
+	}
 	return &wire.LedgerRecord{
 		Function:          request.Function,
 		InvocationId:      request.InvocationId,
@@ -131,6 +135,7 @@ func buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord 
 		IsAsync:           request.IsAsync,
 		CallDepth:         request.CallDepth,
 		RootArrivalUnixNs: request.RootArrivalUnixNs,
+		CallContext:       callContext,
 		IsAnonymous:       request.CallerKind == wire.CallerKind_CALLER_KIND_ANONYMOUS_URL,
 	}
 }

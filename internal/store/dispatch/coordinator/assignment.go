@@ -82,6 +82,7 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 		ArrivalUnixNs:     record.ArrivalUnixNs,
 		CallIds:           record.CallIds,
 		RootArrivalUnixNs: record.RootArrivalUnixNs,
+		CallContext:       record.CallContext,
 	}
 	c.env.Release(record.Slot.Address, request, int(record.EventBytes)-len(request.Event), func(response *wire.ReleaseResponse) {
 		if inv.record != record || inv.run.isLeaving {
@@ -233,7 +234,7 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 		c.metrics.reruns.WithLabelValues("async_retry").Inc()
 	case request.Result != nil:
 		c.noteResultSize(inv.key.Function, len(request.Result.Body))
-		command = c.buildComplete(inv.record, request.Result)
+		command = c.buildComplete(inv.record, addCallIDs(inv.record, request))
 	case request.IsHostFault:
 		c.noteFailure(inv, "host_fault")
 		command = c.buildMove(inv, nil, false)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -33,6 +35,19 @@ func (c *Coordinator) buildRetry(record *wire.LedgerRecord, report *wire.Complet
 	due := c.env.Now().Add(min(firstDelay<<record.RetryCount, api.MaxAsyncRetryDelay))
 	move := &wire.LedgerCommand_Move{Run: c.buildRunID(record), Rerun: true, RetryUnixNs: due.UnixNano(), StartedUnixNs: result.StartedUnixNs, CallIds: report.CallIds}
 	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Move_{Move: move}}
+}
+
+// maxSavedCallIDCount keeps wire.Result.CallIds near the size of a log tail, because replies carry results in batches.
+const maxSavedCallIDCount = 100
+
+// addCallIDs returns the result to save. That of a failed call has what a retry's record would have, because its caller may repeat it.
+func addCallIDs(record *wire.LedgerRecord, report *wire.CompleteRequest) *wire.Result {
+	if record.IsAsync || record.CallContext.GetRequestId() == "" || len(report.CallIds) == 0 {
+		return report.Result
+	}
+	result := proto.CloneOf(report.Result)
+	result.CallIds = report.CallIds[:min(len(report.CallIds), maxSavedCallIDCount)]
+	return result
 }
 
 // resumeWhenDue continues an invocation whose record needs a token. That of a restored one is due at once.

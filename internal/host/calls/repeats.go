@@ -1,0 +1,190 @@
+package calls
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// A call that follows the failure of an identical one is its repeat, whichever run makes it. A repeat is a new
+// invocation, so no saved result changes, but it has the request ID of the first.
+//
+// Invariants:
+//   - A request ID follows from the caller's identity, the series and the number of successes before it. It depends on
+//     nothing that can expire or be lost with a run.
+//   - A round is a run of an invocation and its reruns. A saved failure answers only the round that submitted it, and
+//     every other goes on to the next repeat.
+//   - What a run reports or looks up only lets it pass failures that have expired. Without it, the callee would run
+//     again under the same request ID.
+
+// repeatSeparator is part of the stored state, like formatID.
+const repeatSeparator = "-r"
+
+// GetRequestID returns the ID that the handler gets, which is equal in all repeats of a call.
+func GetRequestID(release *wire.ReleaseRequest) string {
+	return cmp.Or(release.CallContext.GetRequestId(), release.Run.InvocationId)
+}
+
+func formatRepeatID(requestID string, repeatIndex int) string {
+	if repeatIndex == 0 {
+		return requestID
+	}
+	return formatID(requestID+repeatSeparator, repeatIndex)
+}
+
+// repeats is what one run knows about failed calls. It is safe for concurrent use.
+type repeats struct {
+	// round is the value of wire.CallContext.CallerRound.
+	round uint64
+	// hasEarlierRun is set in a rerun, a retry and a repeat.
+	hasEarlierRun bool
+
+	mu sync.Mutex
+	// nextIndexes has the first repeat that is not known to have failed, by request ID.
+	nextIndexes map[string]int
+}
+
+func newRepeats(release *wire.ReleaseRequest) *repeats {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %d %d", release.Run.InvocationId, release.ArrivalUnixNs, release.RetryCount))
+	r := &repeats{round: binary.BigEndian.Uint64(digest[:]), nextIndexes: map[string]int{}}
+	r.hasEarlierRun = release.Attempt > 1 || GetRequestID(release) != release.Run.InvocationId
+	for _, id := range slices.Concat(release.CallIds, release.CallContext.CallIds) {
+		requestID, suffix, _ := strings.Cut(id, repeatSeparator)
+		r.nextIndexes[requestID], _ = strconv.Atoi(suffix) // listNextIDs has written it
+	}
+	return r
+}
+
+func (r *repeats) getNextIndex(requestID string) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.nextIndexes[requestID]
+}
+
+func (r *repeats) recordFailure(requestID string, repeatIndex int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if nextIndex, isKnown := r.nextIndexes[requestID]; isKnown || len(r.nextIndexes) < maxUsedIDCount {
+		r.nextIndexes[requestID] = max(nextIndex, repeatIndex+1)
+	}
+}
+
+func (r *repeats) listNextIDs() (ids []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for requestID, repeatIndex := range r.nextIndexes {
+		ids = append(ids, formatRepeatID(requestID, repeatIndex))
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// step is the last invocation that has been submitted for an index of a series.
+type step struct {
+	successCount, repeatIndex int
+	hasFailed                 bool
+}
+
+func (s *series) formatRequestID(successCount int) string {
+	return formatID(s.formatPrefix(0), successCount)
+}
+
+// findStep requires that all indexes before index have been answered.
+func (s *series) findStep(index int, known *repeats) step {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if index == len(s.steps) {
+		var next step
+		if index > 0 {
+			if previous := s.steps[index-1]; previous.hasFailed {
+				next = step{successCount: previous.successCount, repeatIndex: previous.repeatIndex + 1}
+			} else {
+				next.successCount = previous.successCount + 1
+			}
+		}
+		next.repeatIndex = max(next.repeatIndex, known.getNextIndex(s.formatRequestID(next.successCount)))
+		s.steps = append(s.steps, next)
+	}
+	return s.steps[index]
+}
+
+// saveStep ignores a step that a parallel try of the same call has passed.
+func (s *series) saveStep(index int, current step) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if current.repeatIndex >= s.steps[index].repeatIndex {
+		s.steps[index] = current
+	}
+}
+
+func (c *caller) completeRepeatableCall(ctx context.Context, w http.ResponseWriter, call *lambdaapi.NestedCall, try *try, onAnswer func()) error {
+	current := try.series.findStep(try.index, c.repeats)
+	requestID := try.series.formatRequestID(current.successCount)
+	for ; ; current.repeatIndex++ {
+		callContext, isSkipped, err := c.prepareRepeat(ctx, call, requestID, current.repeatIndex)
+		if err == nil && !isSkipped {
+			err = c.completeCall(ctx, w, call, submission{
+				id: formatRepeatID(requestID, current.repeatIndex), callContext: callContext, onAnswer: onAnswer,
+				checkOutcome: func(state *wire.InvocationState, err error) bool {
+					if err != nil {
+						return false
+					}
+					// An asynchronous call has retries of its own.
+					if current.hasFailed = !call.IsAsync && state.Result.GetFunctionError() != ""; current.hasFailed {
+						c.repeats.recordFailure(requestID, current.repeatIndex)
+					}
+					try.series.saveStep(try.index, current)
+					isSkipped = current.hasFailed && state.CallerRound != c.repeats.round
+					return isSkipped
+				},
+			})
+		}
+		if err != nil || !isSkipped {
+			return err
+		}
+	}
+}
+
+// prepareRepeat sets isSkipped for a failure that a lost run has repeated and that has expired since, before its repeat.
+func (c *caller) prepareRepeat(ctx context.Context, call *lambdaapi.NestedCall, requestID string, repeatIndex int) (_ *wire.CallContext, isSkipped bool, err error) {
+	readState := func(repeatIndex int) (state *wire.InvocationState) {
+		if err == nil {
+			state, err = c.readState(ctx, call.Function, formatRepeatID(requestID, repeatIndex))
+		}
+		return state
+	}
+	const unknown = wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION
+	if c.repeats.hasEarlierRun && !call.IsAsync && readState(repeatIndex+1).GetStatus() != unknown && readState(repeatIndex).GetStatus() == unknown {
+		c.repeats.recordFailure(requestID, repeatIndex)
+		return nil, true, err
+	}
+	callContext := &wire.CallContext{RequestId: requestID, CallerRound: c.repeats.round}
+	if repeatIndex > 0 {
+		callContext.CallIds = readState(repeatIndex - 1).GetResult().GetCallIds()
+	}
+	return callContext, false, err
+}
+
+// readState does not wait for a result, so all of its time is the platform's.
+func (c *caller) readState(ctx context.Context, function, id string) (state *wire.InvocationState, err error) {
+	wait := c.stalls.beginWait(function+"/state", id, true)
+	defer func() { c.endWait(wait, ctx.Err() != nil) }()
+	err = repeatUntilFinal(ctx, wait, func() (_ *wire.InvocationState, err error) {
+		state, err = c.invoker.Get(ctx, function, id, 0)
+		return state, err
+	})
+	if err == nil {
+		wait.settle(nil)
+	}
+	return state, err
+}

@@ -1,0 +1,76 @@
+package calls
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// failedCallLedger is a fakeCluster that has saved a function error for failedID.
+type failedCallLedger struct {
+	*fakeCluster
+	failedID    string
+	callerRound uint64
+}
+
+func (l failedCallLedger) StartCall(shard uint32, class transport.Class, call *wire.LedgerCall, replies chan<- *wire.InvocationState) (cancel func()) {
+	if call.Submit.GetInvocationId()+call.Get.GetInvocationId() != l.failedID {
+		return l.fakeCluster.StartCall(shard, class, call, replies)
+	}
+	replies <- &wire.InvocationState{
+		Status: wire.InvocationStatus_INVOCATION_STATUS_COMPLETED, Result: &wire.Result{Body: []byte(l.failedID), FunctionError: "Unhandled"}, CallerRound: l.callerRound,
+	}
+	return func() {}
+}
+
+// Round 0 times out during a call that then fails. lostRunCount runs of round 1 are lost before they call.
+func TestRerunOfARetryRepeatsACallThatFailedAfterItsCallerTimedOut(t *testing.T) {
+	const failedID, expectedID = storedIDPrefix + "0-0", storedIDPrefix + "0-0-r1"
+	findRetryID := func(lostRunCount uint32) (id string) {
+		runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+			first := f.startRun(t, 0, nil)
+			ctx, cancel := context.WithTimeout(t.Context(), calleeTime/2)
+			defer cancel()
+			invoke(ctx, first)
+			first.MeasureStall(t.Context())
+			callIDs := first.Close()
+			require.Equal(t, []string{failedID}, f.listAcceptedIDs())
+			time.Sleep(calleeTime)
+			// The retry gets its own Server, because a goroutine of the first run may still read the old one.
+			retryInvoker := invoker.New(invoker.Config{Router: f, Ledger: failedCallLedger{f, failedID, first.(*caller).repeats.round}})
+			f.server = &Server{invoker: retryInvoker, getHandlerTime: f.getHandlerTime, connect: func() {}}
+			f.lostRunCount = lostRunCount
+			id = invoke(t.Context(), f.startRun(t, 1, callIDs))
+		})
+		return id
+	}
+	require.Equal(t, expectedID, findRetryID(0))
+	require.Equal(t, expectedID, findRetryID(1))
+}
+
+// A call fails failureCount times and succeeds. Only the failures expire.
+func TestSuccessIsFoundAfterTheFailuresBeforeItHaveExpired(t *testing.T) {
+	for failureCount, isReported := range map[int]bool{1: false, 3: true} {
+		runWithFailingCluster(t, func(t *testing.T, f *failingCluster) {
+			first := f.startRun(t, 0, nil)
+			for range failureCount {
+				f.invokeFailingCallee(t, first)
+			}
+			expectedID, callIDs := invoke(t.Context(), first), first.Close()
+			f.update(func() { clear(f.failedIDs) })
+			if isReported {
+				require.Equal(t, expectedID, invoke(t.Context(), f.startRun(t, 1, callIDs)), "a retry")
+				f.callContext = &wire.CallContext{CallIds: callIDs}
+			} else {
+				f.lostRunCount++
+			}
+			require.Equal(t, expectedID, invoke(t.Context(), f.startRun(t, 0, nil)))
+		})
+	}
+}
