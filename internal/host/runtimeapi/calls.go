@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 )
 
 const (
@@ -32,29 +31,22 @@ func startsWithCall(reader *bufio.Reader) bool {
 }
 
 // serveCalls gives the rest of a connection to net/http's server, which notices a client that stops waiting.
-// It returns when the connection is closed.
+// It returns when the connection is closed, which is after one call: a client with one pool would otherwise send
+// Runtime API requests to that server.
 func (s *Session) serveCalls(conn net.Conn, reader *bufio.Reader) {
 	buffered, _ := reader.Peek(reader.Buffered()) // cannot fail
 	listener := &connListener{conn: resumedConn{conn, io.MultiReader(bytes.NewReader(buffered), conn)}, closed: make(chan struct{})}
 	server := http.Server{Handler: http.HandlerFunc(s.serveCall), MaxHeaderBytes: maxCallHeaderBytes, ConnState: func(_ net.Conn, state http.ConnState) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.setCallConnectionIdleLocked(conn, state == http.StateIdle); state == http.StateClosed {
+		if state == http.StateClosed {
 			close(listener.closed)
 		}
 	}}
+	server.SetKeepAlivesEnabled(false)
 	_ = server.Serve(listener) // always net.ErrClosed
 }
 
-func (s *Session) setCallConnectionIdleLocked(conn net.Conn, isIdle bool) {
-	s.idleCallConnections = slices.DeleteFunc(s.idleCallConnections, func(other net.Conn) bool { return other == conn })
-	if isIdle {
-		s.idleCallConnections = append(s.idleCallConnections, conn)
-	}
-}
-
-// serveCall looks up the invocation for each request, because an SDK keeps its connections between invocations.
 func (s *Session) serveCall(w http.ResponseWriter, r *http.Request) {
+	s.recordEventReceived()
 	var calls http.Handler
 	s.mu.Lock()
 	if s.run != nil {

@@ -89,6 +89,9 @@ func (s *Session) serveRequest(conn net.Conn, reader *bufio.Reader, limited *req
 		_, _ = conn.Write(replyMalformed)
 		return nil, false
 	}
+	if request.Method == http.MethodPost {
+		s.recordEventReceived()
+	}
 	if strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
 		_, _ = conn.Write(replyContinue)
 	}
@@ -201,6 +204,16 @@ func parseResult(request *http.Request, isError bool, body []byte) Result {
 		return Result{Body: body}
 	}
 	return Result{Body: body, FunctionError: parseErrorObject(errorType, body).Type}
+}
+
+// recordEventReceived disables repeatEvent for the current run. A call or a result, even a refused one, shows that
+// the handler has started.
+func (s *Session) recordEventReceived() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.run != nil {
+		s.run.eventConn = nil
+	}
 }
 
 // repeatEvent answers the poll of a client that has abandoned the one that got the event. A client's timeout is overdue

@@ -31,7 +31,7 @@ type run struct {
 	deliveredAt    time.Time
 
 	result *Result
-	// eventConn carried the event. It is nil once the event has been repeated.
+	// eventConn carried the event. It is nil once the event has been repeated, or the handler is known to have started.
 	eventConn     net.Conn
 	isPollOverdue bool
 }

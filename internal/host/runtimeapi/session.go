@@ -41,12 +41,11 @@ type Session struct {
 	connections []net.Conn
 	// connectionLimit is zero for maxConnections.
 	connectionLimit int
-	// idleCallConnections holds the connections that wait for another call, oldest first.
-	idleCallConnections []net.Conn
-	poll                Poll  // the unanswered poll; the zero value if there is none
-	run                 *run  // the invocation in progress, if any
-	hasHooks            bool  // the function's own after-restore hooks have begun
-	cause               error // why the session ended; nil while it is alive
+
+	poll     Poll  // the unanswered poll; the zero value if there is none
+	run      *run  // the invocation in progress, if any
+	hasHooks bool  // the function's own after-restore hooks have begun
+	cause    error // why the session ended; nil while it is alive
 }
 
 // NewSession returns a session whose process is initializing.
@@ -174,10 +173,6 @@ func (s *Session) notifyLocked() {
 
 func (s *Session) addConnectionLocked(conn net.Conn) bool {
 	limit := max(s.connectionLimit, maxConnections)
-	// A handler that creates a client in each invocation never closes its connections.
-	if len(s.connections) >= limit && len(s.idleCallConnections) > 0 {
-		s.removeConnectionLocked(s.idleCallConnections[0])
-	}
 	if s.cause != nil || len(s.connections) >= limit {
 		conn.Close()
 		return false
@@ -190,12 +185,7 @@ func (s *Session) addConnectionLocked(conn net.Conn) bool {
 func (s *Session) removeConnection(conn net.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.removeConnectionLocked(conn)
-}
-
-func (s *Session) removeConnectionLocked(conn net.Conn) {
 	conn.Close()
-	s.setCallConnectionIdleLocked(conn, false)
 	s.connections = slices.DeleteFunc(s.connections, func(other net.Conn) bool { return other == conn })
 	if s.poll.Conn == conn {
 		s.poll = Poll{}
