@@ -323,6 +323,7 @@ type ReleaseRequest struct {
 	CallIds           []string     `protobuf:"bytes,23,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
 	RootArrivalUnixNs int64        `protobuf:"varint,24,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
 	CallContext       *CallContext `protobuf:"bytes,25,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
+	EventHash         []byte       `protobuf:"bytes,26,opt,name=event_hash,json=eventHash,proto3" json:"event_hash,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -472,6 +473,13 @@ func (x *ReleaseRequest) GetRootArrivalUnixNs() int64 {
 func (x *ReleaseRequest) GetCallContext() *CallContext {
 	if x != nil {
 		return x.CallContext
+	}
+	return nil
+}
+
+func (x *ReleaseRequest) GetEventHash() []byte {
+	if x != nil {
+		return x.EventHash
 	}
 	return nil
 }
@@ -681,7 +689,7 @@ const file_runs_proto_rawDesc = "" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdd\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfc\x04\n" +
 	"\x0eReleaseRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -703,7 +711,9 @@ const file_runs_proto_rawDesc = "" +
 	"\x0farrival_unix_ns\x18\x16 \x01(\x03R\rarrivalUnixNs\x12\x19\n" +
 	"\bcall_ids\x18\x17 \x03(\tR\acallIds\x12/\n" +
 	"\x14root_arrival_unix_ns\x18\x18 \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
-	"\fcall_context\x18\x19 \x01(\v2\x15.burst.v1.CallContextR\vcallContext\"\x83\x01\n" +
+	"\fcall_context\x18\x19 \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x12\x1d\n" +
+	"\n" +
+	"event_hash\x18\x1a \x01(\fR\teventHash\"\x83\x01\n" +
 	"\x0fReleaseResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.burst.v1.ReleaseStatusR\x06status\x12&\n" +
 	"\x0fstarted_unix_ns\x18\x02 \x01(\x03R\rstartedUnixNs\x12\x17\n" +

@@ -96,7 +96,8 @@ type caller struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// identity is equal in every run of the invocation, and whenever its caller repeats it after a failure or after its
-	// result has expired. The root's arrival time tells apart other uses of the ID, which the result of a call may have outlasted.
+	// result has expired. The event's hash tells apart other uses of the ID, which the result of a call may have outlasted.
+	// Earlier releases used the root's arrival time, which a client's retry after a restore changes.
 	identity          string
 	rootArrivalUnixNs int64
 	config            *wire.FunctionConfig
@@ -127,7 +128,7 @@ func (s *Server) NewCaller(release *wire.ReleaseRequest) Caller {
 		payloadBytes: semaphore.NewWeighted(maxPayloadBytes), series: map[fingerprint]*series{},
 	}
 	if release.CallContext != nil {
-		c.repeats = newRepeats(release)
+		c.identity, c.repeats = fmt.Sprintf("%s %q %x", release.Run.Function, GetRequestID(release), release.EventHash), newRepeats(release)
 	} else if c.usedIDs = newUsedIDs(release.CallIds); release.Attempt > release.RetryCount+1 {
 		c.usedIDs.add(formatLostRunMark(release.RetryCount))
 	}
@@ -159,15 +160,12 @@ func (c *caller) serveCall(w http.ResponseWriter, r *http.Request) error {
 	c.openCount.Add(1)
 	endCall := sync.OnceFunc(func() { c.openCount.Add(-1) })
 	defer endCall()
-	byteCount := int64(min(uint64(r.ContentLength), api.MaxEventBytes)) // an unknown length is negative
-	if err := c.payloadBytes.Acquire(ctx, byteCount); err != nil {
+	call, err := c.readCall(ctx, w, r)
+	if err != nil {
 		return err
 	}
-	defer c.payloadBytes.Release(byteCount)
-	call, err := lambdaapi.ReadNestedCall(w, r, c.config.AllowInvoke, c.depth, c.rootArrivalUnixNs)
+	defer c.payloadBytes.Release(int64(len(call.Payload)))
 	switch {
-	case err != nil:
-		return err
 	case call.IsDryRun:
 		timeout := time.Duration(c.config.TimeoutMs) * time.Millisecond
 		if _, err = membership.CallCatalog(ctx, c.router, timeout, wire.CatalogClient.GetVersion, &wire.VersionKey{Function: call.Function}); err == nil {
@@ -182,6 +180,25 @@ func (c *caller) serveCall(w http.ResponseWriter, r *http.Request) error {
 		return c.completeCall(ctx, w, call, named)
 	}
 	return c.serveUnnamedCall(ctx, w, call, endCall)
+}
+
+// readCall leaves the length of the call's payload acquired in c.payloadBytes.
+func (c *caller) readCall(ctx context.Context, w http.ResponseWriter, r *http.Request) (*lambdaapi.NestedCall, error) {
+	// An unknown length is negative, and an empty payload is replaced by an empty object.
+	byteCount := max(int64(min(uint64(r.ContentLength), api.MaxEventBytes)), int64(len("{}")))
+	if !c.payloadBytes.TryAcquire(byteCount) {
+		wait := c.stalls.beginWait("/payload", fmt.Sprintf("%p", r), true)
+		err := c.payloadBytes.Acquire(ctx, byteCount)
+		if wait.settle(nil); err != nil {
+			return nil, err
+		}
+	}
+	call, err := lambdaapi.ReadNestedCall(w, r, c.config.AllowInvoke, c.depth, c.rootArrivalUnixNs)
+	if err == nil {
+		byteCount -= int64(len(call.Payload))
+	}
+	c.payloadBytes.Release(byteCount)
+	return call, err
 }
 
 func (c *caller) serveUnnamedCall(ctx context.Context, w http.ResponseWriter, call *lambdaapi.NestedCall, onAnswer func()) error {

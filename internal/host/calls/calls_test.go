@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -158,12 +159,22 @@ func buildRefusal(cause wire.WaitCause) *wire.InvocationState {
 // storedIDPrefix is what the releases of cluster version 3 derive for the call of invoke.
 const storedIDPrefix = "call-f4f3bbffa0e2eb269c0b8c73e2c33bf4-"
 
+// currentIDPrefix is what releases derive since cluster version 5.
+const currentIDPrefix = "call-a98a6b867116154d84fa12c761e54448-"
+
+func (f *fakeCluster) getIDPrefix() string {
+	if f.callContext == nil {
+		return storedIDPrefix
+	}
+	return currentIDPrefix
+}
+
 func TestClientThatClosesAfterItsAnswerGetsANewCall(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
 		for range 2 { // the second run is a rerun
 			run := f.startRun(t, 0, nil)
 			for index := range 3 {
-				require.Equal(t, storedIDPrefix+"0-"+strconv.Itoa(index), invoke(t.Context(), run))
+				require.Equal(t, f.getIDPrefix()+"0-"+strconv.Itoa(index), invoke(t.Context(), run))
 				require.False(t, run.HasOpenCall())
 			}
 		}
@@ -188,7 +199,7 @@ func TestHandlerThatGivesUpJoinsItsCall(t *testing.T) {
 		synctest.Wait()
 		require.True(t, run.HasOpenCall())
 		time.AfterFunc(calleeTime/2, closeFirst) // the host notices this after the second call has arrived
-		require.Equal(t, storedIDPrefix+"0-0", invoke(t.Context(), run))
+		require.Equal(t, f.getIDPrefix()+"0-0", invoke(t.Context(), run))
 		require.Len(t, f.listAcceptedIDs(), 1)
 	})
 }
@@ -277,7 +288,7 @@ func TestOnlyAWaitForThePlatformIsAStall(t *testing.T) {
 			time.AfterFunc(waitTime, func() { f.update(func() { f.refusal = nil }) })
 			time.Sleep(waitTime / 2)
 			require.GreaterOrEqual(t, run.MeasureStall(t.Context()).Duration, test.expectedStall/2-callOverhead, name)
-			require.Equal(t, storedIDPrefix+"0-0", <-answer, name)
+			require.Equal(t, f.getIDPrefix()+"0-0", <-answer, name)
 			require.InDelta(t, test.expectedStall, run.GetStall().Duration, float64(200*time.Millisecond), name)
 		})
 	}
@@ -369,4 +380,44 @@ func TestRepeatOfAFailedCalleeKeepsTheIDsOfItsCalls(t *testing.T) {
 		require.Contains(t, chargeIDs[0], "call-")
 	})
 	require.Equal(t, chargeIDs[0], chargeIDs[1])
+}
+
+// A client submits an invocation again after its result has expired, or after a restore that lacks it.
+func TestSecondAcceptanceOfARequestKeepsTheIDsOfItsCalls(t *testing.T) {
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		findCallID := func(id, eventHash string, arrivalUnixNs int64) string {
+			run := f.server.NewCaller(&wire.ReleaseRequest{
+				Run: &wire.RunID{Function: "shop", InvocationId: id}, EventHash: []byte(eventHash), ArrivalUnixNs: arrivalUnixNs, CallContext: f.callContext,
+				Version: &wire.Version{Config: &wire.FunctionConfig{AllowInvoke: []string{"payment"}}},
+			})
+			defer run.Close()
+			return invoke(t.Context(), run)
+		}
+		expectedID := findCallID("order-1", "a", 10)
+		require.Equal(t, expectedID, findCallID("order-1", "a", 20))
+		require.NotEqual(t, expectedID, findCallID("order-1", "b", 20))
+		require.NotEqual(t, expectedID, findCallID("order-2", "a", 10))
+	})
+}
+
+func TestWaitForThePayloadBudgetIsNotTheCallersTime(t *testing.T) {
+	const callCount = 2 * maxPayloadBytes / api.MaxEventBytes
+	for paddingBytes, expectedStall := range map[int]time.Duration{0: 0, api.MaxEventBytes - 1: calleeTime} {
+		runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+			run, startedAt := f.startRun(t, 0, nil), time.Now()
+			var group sync.WaitGroup
+			for index := range callCount {
+				group.Go(func() {
+					payload, response := strconv.Itoa(index)+strings.Repeat(" ", paddingBytes), httptest.NewRecorder()
+					request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/2015-03-31/functions/payment/invocations", strings.NewReader(payload))
+					request.ContentLength = -1
+					run.ServeHTTP(response, request)
+				})
+			}
+			group.Wait()
+			require.Len(t, f.listAcceptedIDs(), callCount)
+			require.Equal(t, calleeTime+expectedStall, time.Since(startedAt))
+			require.InDelta(t, expectedStall, run.GetStall().Duration, float64(200*time.Millisecond))
+		})
+	}
 }

@@ -69,7 +69,7 @@ func (f *failingCluster) invokeFailingCallee(t *testing.T, run Caller) string {
 }
 
 func TestCallWithAnUnseenSuccessKeepsItsIDAfterItsRepeatFails(t *testing.T) {
-	const expectedID = storedIDPrefix + "0-0"
+	const expectedID = currentIDPrefix + "0-0"
 	var actualID string
 	runWithFailingCluster(t, func(t *testing.T, f *failingCluster) {
 		first := f.startRun(t, 0, nil)
@@ -86,7 +86,7 @@ func TestCallWithAnUnseenSuccessKeepsItsIDAfterItsRepeatFails(t *testing.T) {
 		f.expireResults()
 
 		actualID = f.getRequestID(invoke(t.Context(), f.startRun(t, 2, second.Close())))
-		require.Contains(t, actualID, storedIDPrefix)
+		require.Contains(t, actualID, currentIDPrefix)
 	})
 	require.Equal(t, expectedID, actualID)
 }
@@ -97,7 +97,7 @@ func TestRepeatOfAnExpiredCalleeKeepsTheIDOfItsSecondTry(t *testing.T) {
 	runWithFailingCluster(t, func(t *testing.T, f *failingCluster) {
 		startOrder := func() Caller {
 			return f.server.NewCaller(&wire.ReleaseRequest{
-				Run: &wire.RunID{Function: "order", InvocationId: storedIDPrefix + "0-0"}, Attempt: 1,
+				Run: &wire.RunID{Function: "order", InvocationId: currentIDPrefix + "0-0"}, Attempt: 1,
 				CallDepth: 1, ArrivalUnixNs: time.Now().UnixNano(), RootArrivalUnixNs: 1, CallContext: f.callContext,
 				Version: &wire.Version{Config: &wire.FunctionConfig{AllowInvoke: []string{"payment"}}},
 			})

@@ -31,7 +31,7 @@ func (l failedCallLedger) StartCall(shard uint32, class transport.Class, call *w
 
 // Round 0 times out during a call that then fails. lostRunCount runs of round 1 are lost before they call.
 func TestRerunOfARetryRepeatsACallThatFailedAfterItsCallerTimedOut(t *testing.T) {
-	const failedID, expectedID = storedIDPrefix + "0-0", storedIDPrefix + "0-0-r1"
+	const failedID, expectedID = currentIDPrefix + "0-0", currentIDPrefix + "0-0-r1"
 	findRetryID := func(lostRunCount uint32) (id string) {
 		runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
 			first := f.startRun(t, 0, nil)

@@ -83,6 +83,7 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 		CallIds:           record.CallIds,
 		RootArrivalUnixNs: record.RootArrivalUnixNs,
 		CallContext:       record.CallContext,
+		EventHash:         record.EventHash,
 	}
 	c.env.Release(record.Slot.Address, request, int(record.EventBytes)-len(request.Event), func(response *wire.ReleaseResponse) {
 		if inv.record != record || inv.run.isLeaving {

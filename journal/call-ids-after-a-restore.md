@@ -1,0 +1,13 @@
+# A client's retry after a restore charged under a second key
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** A backup lacked 5 orders that had charged. After the restore the client sent them again under their IDs, and each call reached the payment service under another key.
+
+**Cause.** A call's ID included the arrival time of the root of its chain, which a second acceptance changes.
+
+**Fix.** The hash of the caller's event replaces that time. Chains of calls that an earlier release began keep their IDs, and so this bug.
+
+**Test.** `TestSecondAcceptanceOfARequestKeepsTheIDsOfItsCalls` failed without the fix.
+
+**Cost.** 35 bytes in each message that starts a run. An expired ID that is used again with the same event gets the results of its calls that are still kept, and those calls do not run again.
