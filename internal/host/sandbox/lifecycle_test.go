@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 )
 
@@ -209,6 +210,26 @@ func TestDelayedRestoreDoesNotCountAgainstTheTimeout(t *testing.T) {
 	require.NoError(t, syscall.Kill(s.process.PID, syscall.SIGSTOP))
 	s.start(image.entry, mounts)
 	defer time.AfterFunc(timeout+time.Second, func() { _ = syscall.Kill(s.process.PID, syscall.SIGCONT) }).Stop()
+	result, err := s.Invoke(t.Context(), runtimeapi.Invocation{ID: "id", Event: []byte(`""`), Timeout: timeout})
+	require.NoError(t, err)
+	require.Empty(t, result.FunctionError)
+}
+
+func TestWaitForTheTracerThreadDoesNotCountAgainstTheTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout = 2 * time.Second
+	image := golang.openImage(t)
+	mounts, err := image.getMounts(t.Context())
+	require.NoError(t, err)
+	s, err := sharedManager.newSandbox(t.Context(), image, image.metadata.MemoryMB, image.allowlist)
+	require.NoError(t, err)
+	defer killAndWait(s)
+	// A timer delays the callback, because other tests share the tracer thread.
+	s.supervisor = tracee.NewSupervisor(s.process.PID, s.process.HostUserID, !image.process.KeepsProcessID(), tracee.Observer{
+		OnAttached:      func(err error) { time.AfterFunc(timeout+time.Second, func() { s.resumeCopy(err) }) },
+		OnOutsideSignal: s.handleOutsideSignal, OnKilled: s.handleKilledThread, OnExited: s.reapProcess,
+	})
+	s.start(image.entry, mounts)
 	result, err := s.Invoke(t.Context(), runtimeapi.Invocation{ID: "id", Event: []byte(`""`), Timeout: timeout})
 	require.NoError(t, err)
 	require.Empty(t, result.FunctionError)

@@ -100,11 +100,6 @@ func (s *Sandbox) supervise(entry *launcher.Entry) {
 	if err := s.process.WaitStarted(entry); err != nil {
 		s.reportStart(err)
 	} else if s.image != nil {
-		// An event that was sent earlier would lose the wait for a CPU and the mount lock from its timeout.
-		settings := &s.image.metadata
-		s.session.Resume(runtimeapi.Poll{
-			Endpoint: settings.Endpoint, Conn: s.process.RuntimeAPI, ClosesConnection: settings.ClosesConnection, IsFromGoClient: settings.IsFromGoClient,
-		})
 		s.supervisor.Run()
 	}
 	s.waitAndRelease(entry)
@@ -124,7 +119,12 @@ func (s *Sandbox) resumeCopy(attachErr error) {
 		s.reportStart(cmp.Or(s.process.GetLateFailure(s.image.entry), attachErr))
 		return
 	}
-	if s.image.metadata.ResumesInHooks {
+	// An event that was sent earlier would lose the waits for the mount lock and the tracer thread from its timeout.
+	settings := &s.image.metadata
+	s.session.Resume(runtimeapi.Poll{
+		Endpoint: settings.Endpoint, Conn: s.process.RuntimeAPI, ClosesConnection: settings.ClosesConnection, IsFromGoClient: settings.IsFromGoClient,
+	})
+	if settings.ResumesInHooks {
 		s.session.ReportHooksStarted()
 	}
 	s.process.Resume()
