@@ -21,13 +21,13 @@ import (
 //   - A retry uses up none of the attempts that failures of the platform are allowed.
 
 // buildRetry returns nil if the report's result is to be saved. The settings are the function's current ones, so that an
-// operator can end the retries of accepted invocations.
+// operator can end the retries of accepted invocations. After its deletion they are the record's own.
 func (c *Coordinator) buildRetry(record *wire.LedgerRecord, report *wire.CompleteRequest) *wire.LedgerCommand {
 	result := report.Result
 	if !record.IsAsync || result.GetFunctionError() == "" {
 		return nil
 	}
-	config := c.config.Ledger.GetVersion(record.Function).GetConfig()
+	config := cmp.Or(c.config.Ledger.GetVersion(record.Function), record.Version).GetConfig()
 	if config == nil || record.RetryCount >= *cmp.Or(config.AsyncRetries, new(uint32(api.DefaultAsyncRetries))) {
 		return nil
 	}

@@ -66,3 +66,18 @@ func (c *checker) checkRetriesUsed(past *history, result *wire.Result) {
 		c.world.failf("%v gave up at attempt %d, after %d retries", past.record, result.Attempt, past.retryCount)
 	}
 }
+
+func TestEventOfADeletedFunctionKeepsItsRetries(t *testing.T) {
+	c := &Coordinator{config: Config{Ledger: new(ledger.Ledger)}, env: fixedTimeEnvironment{}}
+	version := buildVersion(testFunction, 1, 0)
+	version.Config.AsyncRetries = new(uint32(1))
+	record := &wire.LedgerRecord{Function: testFunction, Version: version, IsAsync: true}
+	report := &wire.CompleteRequest{Result: &wire.Result{FunctionError: simHandlerError}}
+	require.NotNil(t, c.buildRetry(record, report))
+	record.RetryCount = 1
+	require.Nil(t, c.buildRetry(record, report))
+}
+
+type fixedTimeEnvironment struct{ Environment }
+
+func (fixedTimeEnvironment) Now() time.Time { return time.Unix(0, 0) }
