@@ -78,7 +78,8 @@ func (g *Gateway) readState(w http.ResponseWriter, r *http.Request) (*wire.Invoc
 	if err != nil {
 		return nil, err
 	}
-	state, err := g.invoker.Get(r.Context(), r.PathValue("function"), id, wait)
+	// A gateway without a lease may be cut off, so its client must try another.
+	state, err := g.invoker.GetWhile(r.Context(), r.PathValue("function"), id, wait, func() bool { return g.Lease.State().Valid })
 	return state, invoker.DescribeUnconfirmed(w, id, err)
 }
 

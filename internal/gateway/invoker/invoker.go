@@ -94,6 +94,11 @@ func (e *UnconfirmedError) Error() string {
 // Get returns an invocation's state, after waiting up to wait for its result. The error is always
 // an *UnconfirmedError.
 func (i *Invoker) Get(ctx context.Context, function, id string, wait time.Duration) (*wire.InvocationState, error) {
+	return i.GetWhile(ctx, function, id, wait, func() bool { return true })
+}
+
+// GetWhile is Get, but waits for a shard without a reachable leader only while expectsLeader returns true.
+func (i *Invoker) GetWhile(ctx context.Context, function, id string, wait time.Duration, expectsLeader func() bool) (*wire.InvocationState, error) {
 	if i.config.Router.ShardCount() == 0 {
 		return nil, newUnconfirmedError(errNoStore)
 	}
@@ -104,6 +109,9 @@ func (i *Invoker) Get(ctx context.Context, function, id string, wait time.Durati
 	for isFirst := true; isFirst || caller.backOff(deadline); isFirst = false {
 		request := &wire.GetRequest{Shard: caller.shard, Function: function, InvocationId: id, WaitMs: uint32(max(time.Until(waitEnd).Milliseconds(), 0))}
 		if !caller.startCall(transport.ClassControl, &wire.LedgerCall{Get: request}) {
+			if !expectsLeader() {
+				break
+			}
 			continue
 		}
 		state := caller.receive(deadline)
