@@ -21,6 +21,10 @@ const (
 	minRetryDelay      = 10 * time.Millisecond
 	maxMoveDelay       = 2 * time.Second
 	maxReleaseDelay    = 320 * time.Millisecond
+	// exclusionTimeout is how long after a failed attempt an invocation waits for a host that is not excluded.
+	// Its last reservedAttemptCount attempts wait without a limit.
+	exclusionTimeout     = 10 * time.Second
+	reservedAttemptCount = 2
 )
 
 // runState is what the leader knows about an accepted invocation beyond its record.
@@ -34,6 +38,7 @@ type runState struct {
 	// failedAddresses lists the hosts that have cost the invocation an attempt, and excludedAddresses those
 	// that have cost it two. An address outlasts the epochs of a host that keeps crashing.
 	failedAddresses, excludedAddresses []string
+	lastFailedAttemptTime              time.Time
 	// startedUnixNs is the first delivery to a handler that a host has reported.
 	startedUnixNs int64
 	// isStartUnobserved is set from an acceptance in this term until the start latency is recorded.
@@ -149,7 +154,7 @@ func (c *Coordinator) handleEpochEnd(inv *invocation) {
 		return
 	}
 	c.noteFailure(inv, "epoch_ended")
-	inv.run.recordFailedAttempt(inv.record.Slot.Address)
+	inv.run.recordFailedAttempt(inv.record.Slot.Address, c.env.Now())
 	inv.run.mayHaveRun = true
 	c.leaveAssignment(inv)
 }
@@ -164,11 +169,23 @@ func (c *Coordinator) noteFailure(inv *invocation, cause string) {
 
 // recordFailedAttempt excludes a host at its second failure, so that one which fails invocations but passes
 // its self-test cannot take every attempt while the others are merely full.
-func (r *runState) recordFailedAttempt(address string) {
-	if slices.Contains(r.failedAddresses, address) {
+func (r *runState) recordFailedAttempt(address string, now time.Time) {
+	if slices.Contains(r.failedAddresses, address) && !slices.Contains(r.excludedAddresses, address) {
 		r.excludedAddresses = append(r.excludedAddresses, address)
 	}
-	r.failedAddresses = append(r.failedAddresses, address)
+	r.failedAddresses, r.lastFailedAttemptTime = append(r.failedAddresses, address), now
+}
+
+// listExcludedAddresses returns nil after exclusionTimeout, because an excluded host may have recovered.
+func (c *Coordinator) listExcludedAddresses(inv *invocation) []string {
+	nextAttempt := inv.record.Attempt - inv.record.RetryCount
+	if inv.run.mayHaveRun {
+		nextAttempt++
+	}
+	if nextAttempt+reservedAttemptCount <= c.config.MaxAttempts && c.env.Now().Sub(inv.run.lastFailedAttemptTime) >= exclusionTimeout {
+		return nil
+	}
+	return inv.run.excludedAddresses
 }
 
 // leaveAssignment starts the search for another slot.
@@ -211,7 +228,7 @@ func (c *Coordinator) findSlot(inv *invocation) {
 		inv.awaitPlacement(done)
 		return
 	}
-	request := &wire.PlaceRequest{Version: record.Version, Accepted: true, CallDepth: record.CallDepth, ExcludedAddresses: inv.run.excludedAddresses}
+	request := &wire.PlaceRequest{Version: record.Version, Accepted: true, CallDepth: record.CallDepth, ExcludedAddresses: c.listExcludedAddresses(inv)}
 	if inv.run.avoidEpoch != 0 {
 		request.AvoidEpochs = []uint64{inv.run.avoidEpoch}
 	}
@@ -244,7 +261,7 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 	default:
 		// The host forgets the run after done, so the failure must commit before a slot is found.
 		c.noteFailure(inv, "platform_error")
-		inv.run.recordFailedAttempt(inv.record.Slot.Address)
+		inv.run.recordFailedAttempt(inv.record.Slot.Address, c.env.Now())
 		command = c.buildMove(inv, nil, true)
 	}
 	c.env.Propose(command, func(outcome ledger.Outcome) {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -19,7 +20,7 @@ const (
 
 // newQuietWorld returns a world without faults in which testFunction is deployed and runs for runTime.
 func newQuietWorld(t *testing.T, config worldConfig, maxConcurrency uint32, runTime time.Duration) *world {
-	config.maxAttempts = 3
+	config.maxAttempts = cmp.Or(config.maxAttempts, 3)
 	w := newWorld(t, config, NewMetrics(nil))
 	w.drawRunTime = func() time.Duration { return runTime }
 	w.deployVersion(buildVersion(testFunction, 1, maxConcurrency))
