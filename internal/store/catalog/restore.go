@@ -30,6 +30,9 @@ func AmendRestored(restored kv.Reader, store kv.ReadWriter, filter AccessFilter)
 		withURL := slices.DeleteFunc(listRollbackTargets(function), func(version *wire.Version) bool { return version.GetConfig().GetUrl() == nil })
 		if len(withURL) > 0 && !filter.KeepsURL(withURL[0]) {
 			for _, version := range withURL {
+				if url := version.Config.Url; len(url.CorsOrigins) > 0 || url.CorsCredentials {
+					version.Config.DisabledUrl = &wire.FunctionURL{CorsOrigins: url.CorsOrigins, CorsCredentials: url.CorsCredentials}
+				}
 				version.Config.Url = nil
 			}
 		}

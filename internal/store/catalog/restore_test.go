@@ -20,3 +20,17 @@ func TestRestoreEndsEveryEpoch(t *testing.T) {
 	require.Empty(t, m.listMembers())
 	require.Len(t, m.nodes.rows["host"].LastMembers, 1)
 }
+
+func TestRestoreKeepsTheCORSSettingsOfAClosedURL(t *testing.T) {
+	m := newMachine()
+	origins := []string{"https://shop.example"}
+	url := &wire.FunctionURL{IsPublic: true, CorsOrigins: origins, CorsCredentials: true}
+	require.NoError(t, m.commitConfig(m.issueID(), "", 1, &wire.FunctionConfig{Url: url}).err)
+	require.NoError(t, AmendRestored(m.store, m.store, urlFilter(false)))
+	require.NoError(t, m.Load(m.store))
+	config := m.getFunction(functionName).Versions[0].Config
+	require.Nil(t, config.Url)
+	require.Equal(t, origins, config.DisabledUrl.GetCorsOrigins())
+	require.True(t, config.DisabledUrl.CorsCredentials)
+	require.False(t, config.DisabledUrl.IsPublic)
+}
