@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"slices"
 
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -21,6 +22,8 @@ type table struct {
 	stores     []*wire.Store
 	shardCount uint32
 	routes     map[uint32]*Route
+	// removedStores is the union over the announcements, because each store lists only its own peers.
+	removedStores []*wire.Store
 	// replaced is closed when a newer table is published.
 	replaced chan struct{}
 }
@@ -43,6 +46,14 @@ func (t *table) merge(announcements map[string]*wire.LeaderAnnouncement) *table 
 		for groupID, term := range announcement.Terms {
 			if best := next.routes[groupID]; best == nil || term > best.Term {
 				next.routes[groupID] = &Route{Address: address, Term: term}
+			}
+		}
+	}
+	for _, announcement := range announcements {
+		for _, store := range announcement.RemovedStores {
+			hasSameAddress := func(other *wire.Store) bool { return other.Address == store.Address }
+			if !slices.ContainsFunc(next.stores, hasSameAddress) && !slices.ContainsFunc(next.removedStores, hasSameAddress) {
+				next.removedStores = append(next.removedStores, store)
 			}
 		}
 	}

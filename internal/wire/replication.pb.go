@@ -136,7 +136,9 @@ type LeaderAnnouncement struct {
 	// that it has returned.
 	ConnectionCounts map[string]uint32 `protobuf:"bytes,5,rep,name=connection_counts,json=connectionCounts,proto3" json:"connection_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Zero until an upgraded cluster has committed one.
-	ClusterId     uint64 `protobuf:"fixed64,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId uint64 `protobuf:"fixed64,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The removed stores that are connected to the announcing one, or were within the last seconds.
+	RemovedStores []*Store `protobuf:"bytes,7,rep,name=removed_stores,json=removedStores,proto3" json:"removed_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *LeaderAnnouncement) GetClusterId() uint64 {
 		return x.ClusterId
 	}
 	return 0
+}
+
+func (x *LeaderAnnouncement) GetRemovedStores() []*Store {
+	if x != nil {
+		return x.RemovedStores
+	}
+	return nil
 }
 
 // StoreDirectory lists the stores and the intended placement of every group.
@@ -2302,7 +2311,7 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x11replication.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\fledger.proto\":\n" +
 	"\x13WatchLeadersRequest\x12#\n" +
-	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\"\xc9\x03\n" +
+	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\"\x81\x04\n" +
 	"\x12LeaderAnnouncement\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12'\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0f.burst.v1.StoreR\x06stores\x12\x1f\n" +
@@ -2311,7 +2320,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x05terms\x18\x04 \x03(\v2'.burst.v1.LeaderAnnouncement.TermsEntryR\x05terms\x12_\n" +
 	"\x11connection_counts\x18\x05 \x03(\v22.burst.v1.LeaderAnnouncement.ConnectionCountsEntryR\x10connectionCounts\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\x06R\tclusterId\x1a8\n" +
+	"cluster_id\x18\x06 \x01(\x06R\tclusterId\x126\n" +
+	"\x0eremoved_stores\x18\a \x03(\v2\x0f.burst.v1.StoreR\rremovedStores\x1a8\n" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -2593,59 +2603,60 @@ var file_replication_proto_depIdxs = []int32{
 	37, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
 	30, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
 	31, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	5,  // 3: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
-	6,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
-	32, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
-	33, // 6: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
-	0,  // 7: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
-	8,  // 8: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
-	11, // 9: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
-	10, // 10: burst.v1.AppliedState.term_starts:type_name -> burst.v1.LogPosition
-	34, // 11: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
-	14, // 12: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
-	3,  // 13: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
-	20, // 14: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
-	16, // 15: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
-	37, // 16: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
-	3,  // 17: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
-	35, // 18: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
-	18, // 19: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
-	17, // 20: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
-	19, // 21: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	38, // 22: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
-	38, // 23: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
-	37, // 24: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
-	36, // 25: burst.v1.StoreReport.result_retentions_ns:type_name -> burst.v1.StoreReport.ResultRetentionsNsEntry
-	12, // 26: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
-	21, // 27: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	21, // 28: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	8,  // 29: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	10, // 30: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
-	23, // 31: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	9,  // 32: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	14, // 33: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
-	28, // 34: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	29, // 35: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	6,  // 36: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	7,  // 37: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	4,  // 38: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	1,  // 39: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	39, // 40: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	39, // 41: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	39, // 42: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	26, // 43: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	25, // 44: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 45: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	39, // 46: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	3,  // 47: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	27, // 48: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	39, // 49: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	22, // 50: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	45, // [45:51] is the sub-list for method output_type
-	39, // [39:45] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	37, // 3: burst.v1.LeaderAnnouncement.removed_stores:type_name -> burst.v1.Store
+	5,  // 4: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
+	6,  // 5: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
+	32, // 6: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
+	33, // 7: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
+	0,  // 8: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
+	8,  // 9: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
+	11, // 10: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
+	10, // 11: burst.v1.AppliedState.term_starts:type_name -> burst.v1.LogPosition
+	34, // 12: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
+	14, // 13: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
+	3,  // 14: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
+	20, // 15: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	16, // 16: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
+	37, // 17: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	3,  // 18: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
+	35, // 19: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
+	18, // 20: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
+	17, // 21: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
+	19, // 22: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	38, // 23: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
+	38, // 24: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
+	37, // 25: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
+	36, // 26: burst.v1.StoreReport.result_retentions_ns:type_name -> burst.v1.StoreReport.ResultRetentionsNsEntry
+	12, // 27: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
+	21, // 28: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	21, // 29: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	8,  // 30: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	10, // 31: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
+	23, // 32: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	9,  // 33: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	14, // 34: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
+	28, // 35: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	29, // 36: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	6,  // 37: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	7,  // 38: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	4,  // 39: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	1,  // 40: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	39, // 41: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	39, // 42: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	39, // 43: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	26, // 44: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	25, // 45: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 46: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	39, // 47: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	3,  // 48: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	27, // 49: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	39, // 50: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	22, // 51: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	46, // [46:52] is the sub-list for method output_type
+	40, // [40:46] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }

@@ -61,7 +61,7 @@ func (s *ReplicaSource) Get(ctx context.Context, hash chunk.Hash) ([]byte, error
 
 func (s *ReplicaSource) orderStores(hash chunk.Hash) []*wire.Store {
 	var answering, failed []*wire.Store
-	for _, store := range tree.RankStores(s.router.Stores(), hash) {
+	for _, store := range slices.Concat(tree.RankStores(s.router.Stores(), hash), tree.RankStores(ListRemovedStores(s.router), hash)) {
 		if failureTime, found := s.failureTimes.Load(store.Name); found && time.Since(failureTime.(time.Time)) < failureMemory {
 			failed = append(failed, store)
 		} else {

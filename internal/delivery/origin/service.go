@@ -34,6 +34,15 @@ type StoreLister interface {
 	Stores() []*wire.Store
 }
 
+// ListRemovedStores returns the removed stores that still run, if lister knows them. A drain removes a store before its
+// chunks are copied, so overlapping drains can leave a chunk on these stores only. Readers ask them after all others.
+func ListRemovedStores(lister StoreLister) []*wire.Store {
+	if removed, isSupported := lister.(interface{ ListRemovedStores() []*wire.Store }); isSupported {
+		return removed.ListRemovedStores()
+	}
+	return nil
+}
+
 // Router names the stores and reaches the catalog. *router.Router implements it.
 type Router interface {
 	StoreLister

@@ -28,12 +28,13 @@ const (
 // Methods named Locked need the mutex of the fetch's shard, which is taken before the locks of the cache and
 // the exchange. Nothing blocks while it is held. The requests made under it are sent by flush.
 type fetcher struct {
-	self          string
-	cache         *cache.Cache
-	listStores    func() []*wire.Store
-	hosts, stores *exchange.Client
-	congestion    exchange.Congestion
-	metrics       *metrics
+	self              string
+	cache             *cache.Cache
+	listStores        func() []*wire.Store
+	listRemovedStores func() []*wire.Store
+	hosts, stores     *exchange.Client
+	congestion        exchange.Congestion
+	metrics           *metrics
 
 	topology                    atomic.Pointer[topology]
 	shards                      [shardCount]fetchShard

@@ -26,6 +26,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
@@ -86,6 +87,7 @@ func New(config Config) (*Node, error) {
 	n.lastFailedChunks, _ = lru.New[chunk.Hash, chunk.Hash](maxFailedVersionCount) // fails only for a size below one
 	n.fetcher = &fetcher{
 		self: config.Endpoint.Address(), cache: chunkCache, listStores: config.Router.Stores, metrics: n.metrics,
+		listRemovedStores: func() []*wire.Store { return origin.ListRemovedStores(config.Router) },
 	}
 	n.fetcher.topology.Store(&topology{})
 	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Listener: n.fetcher, Congestion: &n.fetcher.congestion, HashFailures: hashFailures}

@@ -92,12 +92,15 @@ func (f *fetcher) advanceOriginLocked(current *fetch, now time.Time) {
 		f.scheduleRetryLocked(current, phase.notBefore.Sub(now))
 		return
 	}
-	stores := f.listStores()
+	stores := tree.RankStores(f.listStores(), current.hash)
+	if len(phase.missedStores) > 0 {
+		stores = slices.Concat(stores, tree.RankStores(f.listRemovedStores(), current.hash))
+	}
 	if len(stores) > 0 && !slices.ContainsFunc(stores, func(store *wire.Store) bool { return !slices.Contains(phase.missedStores, store.Address) }) {
 		f.finishLocked(current, nil, chunk.ErrNotFound)
 		return
 	}
-	if !f.askStoreLocked(current, tree.RankStores(stores, current.hash), now) {
+	if !f.askStoreLocked(current, stores, now) {
 		// A store that has missed the chunk may be repaired while another one is down.
 		phase.failedStores, phase.missedStores = nil, nil
 		// Thousands of fetches that retry at a fixed rate would prolong the overload that silenced the stores.

@@ -88,8 +88,9 @@ func (n *Node) followMembers(ctx context.Context) {
 	for {
 		select {
 		case <-storeTicker.C:
+			stores := slices.Concat(n.fetcher.listStores(), n.fetcher.listRemovedStores())
 			n.fetcher.stores.RemovePeersExcept(func(address string) bool {
-				return slices.ContainsFunc(n.config.Router.Stores(), func(store *wire.Store) bool { return store.Address == address })
+				return slices.ContainsFunc(stores, func(store *wire.Store) bool { return store.Address == address })
 			})
 		case <-changed:
 			changed = n.updateTopology()

@@ -86,6 +86,8 @@ func (e *engine) makeAnnouncement() *wire.LeaderAnnouncement {
 	for _, entry := range e.directory.Entries {
 		if isMember(entry) {
 			announcement.Stores = append(announcement.Stores, &wire.Store{Name: entry.Name, Address: entry.Address})
+		} else if p := e.peers[getStoreID(entry.Name)]; p != nil && !isExpected(entry) {
+			announcement.RemovedStores = append(announcement.RemovedStores, p.describe())
 		}
 	}
 	for _, r := range e.orderedReplicas {

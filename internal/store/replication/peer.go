@@ -171,6 +171,7 @@ func (p *peer) tick(report *wire.StoreReport) {
 	if p.getSilentTicks() > forgetPeerTicks && p.link == nil && !isExpected(findEntry(e.directory, p.id)) {
 		p.stopDialing()
 		delete(e.peers, p.id)
+		e.needsAnnouncement = true
 		return
 	}
 	if p.link == nil || p.detector.GetSilence(e.getTickTime()) > maxPeerTimeout {

@@ -56,3 +56,12 @@ func TestStoreThatStartsEmptyWhileDrainingJoinsAgain(t *testing.T) {
 	c.waitForState(0, wire.StoreState_STORE_STATE_ACTIVE)
 	c.requireAll(1, savedValue)
 }
+
+func TestRemovedStoreIsAnnouncedUntilItStops(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{StoreCount: 4}, nil)
+	require.NoError(t, replication.RemoveStore(t.Context(), c.routes, "store-0"))
+	require.Eventually(t, func() bool { return len(c.routes.ListRemovedStores()) == 1 }, time.Minute, 10*time.Millisecond)
+	c.Kill(0)
+	require.Eventually(t, func() bool { return len(c.routes.ListRemovedStores()) == 0 }, 2*time.Minute, 10*time.Millisecond)
+}
