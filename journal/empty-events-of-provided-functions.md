@@ -4,4 +4,4 @@ Found by an independent tester (a model) of the clients: an invocation without a
 
 **Cause.** Only the Python and Node.js bootstraps and the Lambda API replaced an empty event with `{}`.
 
-**Open.** `TestEmptyEventArrivesAsAnEmptyObject` is the expected failure.
+**Fix.** `Session.Invoke` replaces it for every runtime. `TestEmptyEventArrivesAsAnEmptyObject` fails without that.

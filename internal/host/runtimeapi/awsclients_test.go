@@ -27,5 +27,5 @@ func TestRequestIDCanStandInAURLUnescaped(t *testing.T) {
 
 func TestEmptyEventArrivesAsAnEmptyObject(t *testing.T) {
 	_, event := deliverEmptyEvent(t, "id")
-	knownfailure.Expect(t, "a provided function gets an empty event as zero bytes", func(t require.TestingT) { require.Equal(t, "{}", event) })
+	require.Equal(t, "{}", event)
 }

@@ -44,6 +44,9 @@ type run struct {
 // and that the invocation should run elsewhere. After an error, or a result that
 // is not Reusable, the caller must kill the process.
 func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, error) {
+	if len(invocation.Event) == 0 {
+		invocation.Event = []byte("{}")
+	}
 	s.log.attach(invocation.OnOutput)
 	current, poll, err := s.beginRun(ctx, invocation)
 	if err != nil {
