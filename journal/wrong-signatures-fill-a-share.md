@@ -1,10 +1,22 @@
-# Uploads with a wrong signature fill a function's share (open)
+# Uploads with a wrong signature filled a function's share
 
 **Found** as a lead by an independent tester (a model). On a real gateway with 1,024 descriptors, 400 connections uploaded 340 kB/s each to one function with a wrong signature.
 Of 101 further signed requests for it, 94 got 500 before their signature was checked. None did for another function, or without the uploads.
 
-**Cause.** A signature covers the body, so `httplimit` charges an unverified request to the function that it names, and aborts only stalled ones.
+**Cause.** A signature covers the body, so `httplimit` charges an unverified request to the function that it names, and aborted only stalled ones.
 
-**No fix has been tried.** A new request could displace the oldest unverified upload, but that must not abort honest uploads under overload. Bearer tokens have their own class.
+**Fix.** A signed request that does not fit displaces an upload whose body is incomplete, of an account that holds at least as much. The older half of the uploads is exempt,
+so honest ones finish under any overload. Of the others the oldest goes first, so a new request has until half of them have been replaced.
 
-**Test.** `TestUnverifiedRequestsLeaveRoomForASignedOneOfTheirFunction`, an expected failure.
+| Rejected, on paper | Why |
+| --- | --- |
+| Displace the oldest upload | Under honest overload no upload finishes. |
+| Abort uploads above half of the share in the periodic sweep | Senders that reconnect at once fill the share between two sweeps. |
+| Return a displaced request's charge at once | A client that does not read its answers then holds handlers without a bound. |
+
+**Tests.** `TestUnverifiedRequestsLeaveRoomForASignedOneOfTheirFunction` fails without the fix, for one function name and for many. It replaces an expected failure whose
+requests had no handler, and so could not be told from verified ones. Two tests beside it guard the exemptions and the bound. On separate processes, the case above
+had 63 of 72 signed requests refused before the fix, and 0 of 105 after it; one missed its decision deadline.
+
+**Cost.** While a share is full, an honest upload may get its retryable 500 midway and not at its start, and each new signed request scans the uploads.
+Displaced requests may exceed the share by a sixteenth of the memory for requests until their handlers return. A slow signed upload can still lose to a flood of new ones.

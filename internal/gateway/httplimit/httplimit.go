@@ -4,6 +4,7 @@
 //
 //   - A request is charged from its headers until its handler returns. A class of requests and an account within it together
 //     hold at most twice what remains free, so one account gets half of the memory and one class two thirds.
+//   - A signed request that does not fit displaces uploads whose signature cannot be checked yet.
 //   - Requests that wait for their client share a smaller limit. Above it, those that have waited longest are aborted.
 //   - At the limit of connections, those that have had no request for longest are closed.
 //   - At the limit of buffers, the connections with the largest are closed.
@@ -12,6 +13,7 @@
 package httplimit
 
 import (
+	"container/list"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -55,6 +57,8 @@ type Limiter struct {
 	heldBytes      int64
 	bytesByClass   [classCount]int64
 	bytesByAccount map[Account]int64
+	// uploads has the *Lease of each ClassSigned request that is reading its body, oldest first.
+	uploads list.List
 	// hasRefused is set if a request did not fit since the last sweep.
 	hasRefused bool
 

@@ -1,6 +1,7 @@
 package httplimit
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"net/http"
@@ -60,6 +61,9 @@ type Lease struct {
 	writer atomic.Pointer[trackedWriter]
 	reads  transfer
 	writes transfer
+	// upload is the element in Limiter.uploads, or nil.
+	upload      *list.Element
+	isDisplaced atomic.Bool
 }
 
 // GetFieldBytes returns the memory of a header field.
@@ -76,16 +80,23 @@ func (l *Limiter) Admit(account Account, conn *Conn, headerBytes int64) *Lease {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !lease.tryGrowLocked(byteCount) {
-		return nil
+		if account.Class != ClassSigned || !l.hasRoomLocked(account, byteCount-l.limits.RequestBytes/overdraftDivisor) || !l.displaceUploadsLocked(account, byteCount) {
+			return nil
+		}
+		lease.addLocked(byteCount)
 	}
 	l.leases[lease] = struct{}{}
 	conn.beginRequest(account.Class.hasToken())
 	return lease
 }
 
+func (l *Limiter) hasRoomLocked(account Account, byteCount int64) bool {
+	return l.bytesByClass[account.Class]+l.bytesByAccount[account]+2*byteCount <= 2*(l.limits.RequestBytes-l.heldBytes)
+}
+
 func (e *Lease) tryGrowLocked(byteCount int64) bool {
 	l := e.limiter
-	if l.bytesByClass[e.account.Class]+l.bytesByAccount[e.account]+2*byteCount > 2*(l.limits.RequestBytes-l.heldBytes) {
+	if !l.hasRoomLocked(e.account, byteCount) {
 		l.hasRefused = true
 		return false
 	}
@@ -112,6 +123,7 @@ func (e *Lease) Release() {
 	defer e.limiter.mu.Unlock()
 	e.addLocked(-e.byteCount)
 	delete(e.limiter.leases, e)
+	e.endUploadLocked()
 	e.conn.endRequest()
 }
 
@@ -124,6 +136,9 @@ func (e *Lease) Serve(handler http.Handler, w http.ResponseWriter, r *http.Reque
 	r = r.WithContext(context.WithValue(r.Context(), leaseKey{}, e))
 	if r.Body != http.NoBody {
 		r.Body = &trackedBody{ReadCloser: r.Body, transfer: &e.reads}
+		if e.account.Class == ClassSigned {
+			r.Body = &unverifiedBody{ReadCloser: r.Body, lease: e, remainingBytes: r.ContentLength}
+		}
 	}
 	handler.ServeHTTP(writer, r)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/admission"
+	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -79,7 +80,7 @@ func (i *Invoker) classifyReadError(err error) error {
 	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
 	case isTooLarge:
 		return err
-	case errors.Is(err, errUploadEvicted):
+	case errors.Is(err, errUploadEvicted), errors.Is(err, httplimit.ErrNoMemory):
 		i.metrics.recordDecision(nil, 0)
 		return newUnconfirmedError(err)
 	case errors.Is(err, os.ErrDeadlineExceeded):

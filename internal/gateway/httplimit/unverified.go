@@ -1,0 +1,81 @@
+package httplimit
+
+import (
+	"io"
+	"net/http"
+	"time"
+)
+
+// overdraftDivisor bounds the displaced requests whose handlers have not returned yet, as a share of Limits.RequestBytes.
+const overdraftDivisor = 16
+
+// unverifiedBody is the body of a ClassSigned request. From its first read to its last, the request is in Limiter.uploads.
+type unverifiedBody struct {
+	io.ReadCloser
+	lease *Lease
+	// remainingBytes is negative if the length is unknown.
+	remainingBytes int64
+	isStarted      bool
+}
+
+// Read returns ErrNoMemory once the request is displaced. A request that has read its whole body cannot be displaced.
+func (b *unverifiedBody) Read(buffer []byte) (int, error) {
+	e, l := b.lease, b.lease.limiter
+	if e.isDisplaced.Load() {
+		return 0, ErrNoMemory
+	}
+	if !b.isStarted {
+		b.isStarted = true
+		l.mu.Lock()
+		e.upload = l.uploads.PushBack(e)
+		l.mu.Unlock()
+	}
+	byteCount, err := b.ReadCloser.Read(buffer)
+	if b.remainingBytes -= int64(byteCount); err != nil || b.remainingBytes == 0 {
+		l.mu.Lock()
+		e.endUploadLocked()
+		l.mu.Unlock()
+	}
+	if e.isDisplaced.Load() {
+		return 0, ErrNoMemory
+	}
+	return byteCount, err
+}
+
+func (e *Lease) endUploadLocked() {
+	if e.upload != nil {
+		e.limiter.uploads.Remove(e.upload)
+		e.upload = nil
+	}
+}
+
+// displaceUploadsLocked aborts unverified uploads that hold byteCount bytes, and reports whether there were such. They stay charged
+// until their handlers return.
+//
+// It skips accounts that hold less than account. It also skips the older half of the uploads, so that those finish under any
+// overload. The others go oldest first, which gives each new request the most time to prove its signature.
+func (l *Limiter) displaceUploadsLocked(account Account, byteCount int64) bool {
+	var candidates []*Lease
+	var candidateBytes int64
+	accountBytes := l.bytesByAccount[account]
+	for element := l.uploads.Front(); element != nil; element = element.Next() {
+		if e := element.Value.(*Lease); l.bytesByAccount[e.account] >= accountBytes {
+			candidates, candidateBytes = append(candidates, e), candidateBytes+e.byteCount
+		}
+	}
+	var skippedBytes, displacedBytes int64
+	for len(candidates) > 0 && 2*skippedBytes < candidateBytes {
+		candidates, skippedBytes = candidates[1:], skippedBytes+candidates[0].byteCount
+	}
+	if candidateBytes-skippedBytes < byteCount {
+		return false
+	}
+	for ; displacedBytes < byteCount; candidates = candidates[1:] {
+		e := candidates[0]
+		displacedBytes += e.byteCount
+		e.endUploadLocked()
+		e.isDisplaced.Store(true)
+		_ = http.NewResponseController(e.writer.Load()).SetReadDeadline(time.Unix(1, 0)) // fails only on a closed connection
+	}
+	return true
+}
