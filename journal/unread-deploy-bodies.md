@@ -9,3 +9,6 @@ Each such request holds 1 MiB of its connection's 4 MiB window, so four stop a p
 the window early would make the limit on buffers close the proxy's connection. **Cost:** those bytes are on disk twice until the deploy ends.
 
 **Test.** `TestDeployBodyIsReadWhileTheCatalogIsDown`.
+
+The fix interrupts its reader with an expired deadline. That ends a body for good in net/http's HTTP/2 server, but not in `httpserver`, which serves all of a node's HTTP/2.
+`TestBodyStaysReadableAfterAnExpiredReadDeadline` keeps it so.

@@ -40,7 +40,7 @@ func (d *spoolDirectory) readAheadDuring(w http.ResponseWriter, r *http.Request,
 	if timer.Stop() {
 		return io.NopCloser(r.Body), err
 	}
-	// An HTTP/2 stream accepts every deadline, and stays readable after one has expired.
+	// A stream of httpserver, unlike one of net/http, accepts every deadline and stays readable after one has expired.
 	controller := http.NewResponseController(w)
 	source.isStopped.Store(true)
 	_ = controller.SetReadDeadline(time.Unix(1, 0))

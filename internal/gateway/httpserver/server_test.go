@@ -190,3 +190,22 @@ func TestDeadlinesInterruptABlockedHandler(t *testing.T) {
 	require.ErrorIs(t, <-errs, os.ErrDeadlineExceeded)
 	require.Equal(t, "RST_STREAM 1 INTERNAL_ERROR", client.readVerdict())
 }
+
+// The gateway interrupts its read-ahead of a deploy's body with a deadline, and then reads the rest.
+func TestBodyStaysReadableAfterAnExpiredReadDeadline(t *testing.T) {
+	errs, bodies := make(chan error, 1), make(chan string, 1)
+	server := startServer(t, false, func(w http.ResponseWriter, r *http.Request) {
+		controller := http.NewResponseController(w)
+		_ = controller.SetReadDeadline(time.Unix(1, 0))
+		_, err := r.Body.Read(make([]byte, 1))
+		_ = controller.SetReadDeadline(time.Time{})
+		errs <- err
+		body, _ := io.ReadAll(r.Body)
+		bodies <- string(body)
+	})
+	client := dialRaw(t, server)
+	client.sendHeaders(1, false)
+	require.ErrorIs(t, <-errs, os.ErrDeadlineExceeded)
+	require.NoError(t, client.WriteData(1, true, []byte("rest")))
+	require.Equal(t, "rest", <-bodies)
+}
