@@ -3,15 +3,18 @@
 package e2e
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -82,27 +85,41 @@ func TestRepeatsOfAFailedCalleeChargeOnce(t *testing.T) {
 	requestIDs := map[string][]string{}
 	witness := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		mu.Lock()
-		defer mu.Unlock()
 		requestIDs[r.URL.Path] = append(requestIDs[r.URL.Path], r.URL.RawQuery)
-		if r.URL.Path == "/order" && len(requestIDs["/order"]) <= 2 {
-			w.WriteHeader(http.StatusInternalServerError)
+		mu.Unlock()
+		if r.URL.Path != "/order" {
+			return
+		}
+		// A count of requests would include the reruns that follow a pause of the host.
+		for {
+			repeat, err := cluster.client.Get(r.Context(), "order", r.URL.RawQuery+"-r1", 0)
+			if _, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
+				continue
+			}
+			if err != nil || !repeat.Completed {
+				w.WriteHeader(http.StatusInternalServerError)
+			}
+			return
 		}
 	}))
 	t.Cleanup(witness.Close)
 	startCheckout(t, cluster, witness)
-	readError := func(function, id string) (functionError string) {
+	readHeader := func(function, id string) (header http.Header) {
 		require.Eventually(t, func() bool {
 			response, _ := cluster.sendRequest(t, http.MethodGet, "/v1/functions/"+function+"/invocations/"+id, nil, "")
-			functionError = response.Header.Get(api.HeaderFunctionError)
+			header = response.Header
 			return response.StatusCode == http.StatusOK
 		}, waitTimeout, pollInterval)
-		return functionError
+		return header
 	}
-	require.Empty(t, readError("checkout", "order-1"))
+	require.Empty(t, readHeader("checkout", "order-1").Get(api.HeaderFunctionError))
 	mu.Lock()
 	defer mu.Unlock()
+	attemptCount, err := strconv.Atoi(readHeader("payment", requestIDs["/payment"][0]).Get(api.HeaderAttempt))
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(requestIDs["/payment"]), attemptCount, "only a rerun may run payment again")
 	require.Len(t, slices.Compact(requestIDs["/payment"]), 1)
 	require.GreaterOrEqual(t, len(requestIDs["/order"]), 3)
 	require.Len(t, slices.Compact(requestIDs["/order"]), 1)
-	require.NotEmpty(t, readError("order", requestIDs["/order"][0]), "the first result is unchanged")
+	require.NotEmpty(t, readHeader("order", requestIDs["/order"][0]).Get(api.HeaderFunctionError), "the first result is unchanged")
 }

@@ -28,12 +28,18 @@ func (c *testCluster) writeScopedChangesAndRetries(t *testing.T, released build,
 	scoped := append(slices.Clone(c.environment), "BURST_TOKEN="+token.Secret)
 	released.run(t, c.environment, "update", d.Function, "--allow-invoke", "other")
 	released.run(t, scoped, "update", d.Function, "--async-retries", "1", "--async-retry-delay", "1s")
+	sentAt := time.Now()
 	c.sendEvent(t, d.Function, "retried", "[]")
-	require.Equal(t, 2, c.invoke(t, client.Request{Function: d.Function, ID: "retried", Event: []byte("[]")}).Attempt)
+	// A pause of the host adds an attempt too, but only a retry waits for its delay.
+	require.GreaterOrEqual(t, c.invoke(t, client.Request{Function: d.Function, ID: "retried", Event: []byte("[]")}).Attempt, 2)
+	require.GreaterOrEqual(t, time.Since(sentAt), time.Second)
 	released.run(t, c.environment, "replay", d.Function, "retried")
 	released.run(t, scoped, "update", d.Function, "--allow-invoke", "")
-	_, err := released.execute(t.Context(), scoped, "rollback", d.Function)
-	require.Equal(t, released == thirdRelease, err == nil, "only later releases refuse a rollback that restores a callee: %v", err)
+	if _, err := released.execute(t.Context(), scoped, "rollback", d.Function); released == thirdRelease {
+		require.NoError(t, err)
+	} else { // Later releases refuse a rollback that restores a callee.
+		require.ErrorContains(t, err, "cannot allow calls to it")
+	}
 	released.run(t, c.environment, "token", "revoke", fmt.Sprint(token.ID))
 }
 

@@ -149,9 +149,13 @@ func checkUpgradeByRestart(t *testing.T, released build) {
 
 // An operator who upgrades one node at a time sees why that fails, and loses nothing by it.
 func TestNodesOfDifferentReleasesRefuseEachOther(t *testing.T) {
+	runForReleases(t, checkNodesRefuseEachOther, thirdRelease, lastRelease)
+}
+
+func checkNodesRefuseEachOther(t *testing.T, released build) {
 	t.Parallel()
-	c := thirdRelease.startCluster(t, t.TempDir(), "--hosts", "2")
-	d := c.deployExample(t, thirdRelease, examples.SeatHold, 1)
+	c := released.startCluster(t, t.TempDir(), "--hosts", "2")
+	d := c.deployExample(t, released, examples.SeatHold, 1)
 	results := c.checkCurrent(t, d)
 	for _, name := range []string{"host-0", "scheduler-0", "store-0"} {
 		require.NoError(t, c.Stop(t.Context(), name))

@@ -68,27 +68,29 @@ func (f *failingCluster) invokeFailingCallee(t *testing.T, run Caller) string {
 	return response.Body.String()
 }
 
+// retryAfterUnseenSuccess returns the request ID of a call in the second retry. The call has succeeded as firstID after
+// its caller failed, and has failed in the first retry. Both results have expired.
+func (f *failingCluster) retryAfterUnseenSuccess(t *testing.T, firstID string) string {
+	first := f.startRun(t, 0, nil)
+	ctx, cancel := context.WithTimeout(t.Context(), calleeTime/2)
+	defer cancel()
+	require.NotEqual(t, firstID, invoke(ctx, first))
+	callIDs := first.Close()
+	time.Sleep(calleeTime) // The callee succeeds after its caller has failed.
+	require.Equal(t, []string{firstID}, f.listAcceptedIDs())
+	f.expireResults()
+
+	second := f.startRun(t, 1, callIDs)
+	require.Equal(t, firstID, f.invokeFailingCallee(t, second))
+	f.expireResults()
+	return f.getRequestID(invoke(t.Context(), f.startRun(t, 2, second.Close())))
+}
+
 func TestCallWithAnUnseenSuccessKeepsItsIDAfterItsRepeatFails(t *testing.T) {
 	const expectedID = currentIDPrefix + "0-0"
-	var actualID string
 	runWithFailingCluster(t, func(t *testing.T, f *failingCluster) {
-		first := f.startRun(t, 0, nil)
-		ctx, cancel := context.WithTimeout(t.Context(), calleeTime/2)
-		defer cancel()
-		require.NotEqual(t, expectedID, invoke(ctx, first))
-		callIDs := first.Close()
-		time.Sleep(calleeTime) // The callee succeeds after its caller has failed.
-		require.Equal(t, []string{expectedID}, f.listAcceptedIDs())
-		f.expireResults()
-
-		second := f.startRun(t, 1, callIDs)
-		require.Equal(t, expectedID, f.invokeFailingCallee(t, second))
-		f.expireResults()
-
-		actualID = f.getRequestID(invoke(t.Context(), f.startRun(t, 2, second.Close())))
-		require.Contains(t, actualID, currentIDPrefix)
+		require.Equal(t, expectedID, f.retryAfterUnseenSuccess(t, expectedID))
 	})
-	require.Equal(t, expectedID, actualID)
 }
 
 // The handler of order repeats a failed charge itself. Its caller's retry runs order again after all results have expired.

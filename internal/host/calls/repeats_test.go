@@ -29,29 +29,31 @@ func (l failedCallLedger) StartCall(shard uint32, class transport.Class, call *w
 	return func() {}
 }
 
-// Round 0 times out during a call that then fails. lostRunCount runs of round 1 are lost before they call.
+// retryAfterUnseenFailure returns the ID of a call in round 1. The run first times out during that call, which then fails in
+// ledger. lostRunCount runs of round 1 are lost before they call.
+func (f *fakeCluster) retryAfterUnseenFailure(t *testing.T, first Caller, ledger failedCallLedger, lostRunCount uint32) string {
+	ctx, cancel := context.WithTimeout(t.Context(), calleeTime/2)
+	defer cancel()
+	invoke(ctx, first)
+	first.MeasureStall(t.Context())
+	callIDs := first.Close()
+	require.Equal(t, []string{ledger.failedID}, f.listAcceptedIDs())
+	time.Sleep(calleeTime)
+	// The retry gets its own Server, because a goroutine of the first run may still read the old one.
+	f.server = &Server{invoker: invoker.New(invoker.Config{Router: f, Ledger: ledger}), getHandlerTime: f.getHandlerTime, connect: func() {}}
+	f.lostRunCount = lostRunCount
+	return invoke(t.Context(), f.startRun(t, 1, callIDs))
+}
+
 func TestRerunOfARetryRepeatsACallThatFailedAfterItsCallerTimedOut(t *testing.T) {
 	const failedID, expectedID = currentIDPrefix + "0-0", currentIDPrefix + "0-0-r1"
-	findRetryID := func(lostRunCount uint32) (id string) {
+	for lostRunCount := range uint32(2) {
 		runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
 			first := f.startRun(t, 0, nil)
-			ctx, cancel := context.WithTimeout(t.Context(), calleeTime/2)
-			defer cancel()
-			invoke(ctx, first)
-			first.MeasureStall(t.Context())
-			callIDs := first.Close()
-			require.Equal(t, []string{failedID}, f.listAcceptedIDs())
-			time.Sleep(calleeTime)
-			// The retry gets its own Server, because a goroutine of the first run may still read the old one.
-			retryInvoker := invoker.New(invoker.Config{Router: f, Ledger: failedCallLedger{f, failedID, first.(*caller).repeats.round}})
-			f.server = &Server{invoker: retryInvoker, getHandlerTime: f.getHandlerTime, connect: func() {}}
-			f.lostRunCount = lostRunCount
-			id = invoke(t.Context(), f.startRun(t, 1, callIDs))
+			ledger := failedCallLedger{f, failedID, first.(*caller).repeats.round}
+			require.Equal(t, expectedID, f.retryAfterUnseenFailure(t, first, ledger, lostRunCount))
 		})
-		return id
 	}
-	require.Equal(t, expectedID, findRetryID(0))
-	require.Equal(t, expectedID, findRetryID(1))
 }
 
 // A call fails failureCount times and succeeds. Only the failures expire.
