@@ -14,19 +14,19 @@ import (
 )
 
 // restoreAnHourLater returns a copy that sees an hour since its checkpoint.
-func (f *function) restoreAnHourLater() process {
+func (f *function) restoreAnHourLater() process { return f.takeAgedSnapshot(time.Hour)() }
+
+// takeAgedSnapshot returns a function that restores a copy which sees age since its checkpoint.
+func (f *function) takeAgedSnapshot(age time.Duration) (restore func() process) {
 	_, err := manager.Snapshot(f.t.Context(), f.directory, f.spec)
 	require.NoError(f.t, err)
 	description, err := checkpoint.Load(os.DirFS(f.directory))
 	require.NoError(f.t, err)
-	description.CapturedAt = description.CapturedAt.Add(-time.Hour)
+	description.CapturedAt = description.CapturedAt.Add(-age)
 	encoded, err := json.Marshal(description)
 	require.NoError(f.t, err)
 	require.NoError(f.t, os.WriteFile(filepath.Join(f.directory, checkpoint.DescriptionFile), encoded, 0o644))
-	image, err := manager.OpenImage(f.directory, os.DirFS(f.directory))
-	require.NoError(f.t, err)
-	f.t.Cleanup(image.Close)
-	return f.adopt(image.Restore(f.t.Context()))
+	return f.openSnapshot()
 }
 
 // Each of these has a heap of 150 MB or more, a token and a periodic timer of 10 minutes. It returns

@@ -2,6 +2,7 @@ package builder
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -125,7 +126,11 @@ func appendNewPages(pages, further []manifest.Page) []manifest.Page {
 func (b *build) useCopies(ctx context.Context, image *sandbox.Image, volume *imagefs.Volume, use func(*sandbox.Sandbox) error) error {
 	startedAt := time.Now()
 	for range maxCopyCount {
-		if err := b.useCopy(ctx, image, volume, use); err != nil {
+		err := b.useCopy(ctx, image, volume, use)
+		for errors.Is(err, runtimeapi.ErrRestorePollTimeout) { // at most twice for an image
+			err = b.useCopy(ctx, image, volume, use)
+		}
+		if err != nil {
 			return err
 		}
 		if b.spec.GetConfig().GetRuntime() != bundle.RuntimeProvided || time.Since(startedAt) > repeatBudget {

@@ -33,6 +33,8 @@ type Target struct {
 	// RuntimeAPIClient is the process's address on the connection that holds
 	// its unanswered request.
 	RuntimeAPIClient *net.TCPAddr
+	// HasDotnetClient is set if AWS's .NET runtime client has sent that request.
+	HasDotnetClient bool
 	// LogInode identifies the pipe that carries the process's output.
 	LogInode uint64
 	// InitialLimits are those that the host gave the process.
@@ -114,6 +116,7 @@ func (c *capture) captureAll() (err error) {
 		{"memory layout", c.captureLayout},
 		{"Go runtime state", c.runIfGo(c.prepareGoRuntime)},
 		{"Ruby runtime state", c.findRubyOwnerFields},
+		{"the .NET client", c.postponeDotnetPollTimeout},
 		{"loaded libraries", c.findLinkerFileIDs},
 		{"SQLite connections", c.findSQLiteFileIDs},
 		{"memory", c.captureMemory},

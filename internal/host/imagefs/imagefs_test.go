@@ -183,6 +183,17 @@ func TestVolumeMatchesDirectory(t *testing.T) {
 	require.True(t, bytes.Equal(f.memory, actual))
 	_, err = volume.Open("root/absent")
 	require.ErrorIs(t, err, fs.ErrNotExist)
+
+	listTypes := func(files fs.FS) map[string]fs.FileMode {
+		types := map[string]fs.FileMode{}
+		require.NoError(t, fs.WalkDir(files, "root", func(name string, entry fs.DirEntry, err error) error {
+			require.NoError(t, err)
+			types[name] = entry.Type()
+			return nil
+		}))
+		return types
+	}
+	require.Equal(t, listTypes(os.DirFS(f.directory)), listTypes(volume))
 }
 
 func TestWarmAccessSendsNoRequest(t *testing.T) {

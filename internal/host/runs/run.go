@@ -3,6 +3,7 @@ package runs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -65,7 +66,9 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 		output.Close(result.FunctionError, err)
 	}
 	// The slot stays taken during the self-test, so a host whose starts fail attracts no more work than it has slots.
-	isHostFault := err != nil && r.startedUnixNs.Load() == 0 && t.config.SelfTest.Test(ctx, request.Version) != nil
+	// Each host can have its own timeouts of a restore poll before its copies work, so those must use no attempt either.
+	isHostFault := err != nil && r.startedUnixNs.Load() == 0 &&
+		(errors.Is(err, runtimeapi.ErrRestorePollTimeout) || t.config.SelfTest.Test(ctx, request.Version) != nil)
 	isReusable := err == nil && result.Reusable && !request.Version.GetConfig().GetNoReuse()
 	if result.BecameIdle == nil {
 		slot.Free(isReusable)

@@ -50,6 +50,9 @@ func (s *fakeSandbox) StallTime() (stall time.Duration) {
 }
 
 func (s *fakeSandbox) Invoke(_ context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
+	if s.fixture.startErr != nil {
+		return runtimeapi.Result{}, s.fixture.startErr
+	}
 	s.fixture.update(func() { s.fixture.invocations = append(s.fixture.invocations, invocation) })
 	deliveredAt := time.Now()
 	invocation.OnDelivered(deliveredAt)
@@ -72,6 +75,7 @@ type fixture struct {
 	isLedgerDown  bool
 	pageStall     time.Duration
 	functionError string
+	startErr      error
 	becameIdle    <-chan bool
 	invocations   []runtimeapi.Invocation
 	outcomes      []*wire.CompleteRequest
@@ -352,6 +356,18 @@ func TestFailureThatAStallMayHaveCausedIsAPlatformError(t *testing.T) {
 			f.update(func() { f.pageStall = test.pageStall })
 			finishRuns()
 			require.Equal(t, test.isSaved, f.outcomes[0].Result != nil, "%+v", test)
+		})
+	}
+}
+
+func TestTimeoutOfARestorePollUsesNoAttempt(t *testing.T) {
+	for startErr, usesAttempt := range map[error]bool{runtimeapi.ErrRestorePollTimeout: false, errors.New("sandbox failed"): true} {
+		runWithTable(t, func(t *testing.T, f *fixture) {
+			f.startErr = startErr
+			f.release(newRequest("a"))
+			finishRuns()
+			require.NotEmpty(t, f.outcomes[0].PlatformError)
+			require.Equal(t, usesAttempt, !f.outcomes[0].IsHostFault)
 		})
 	}
 }

@@ -104,7 +104,11 @@ func (s *Session) serveRequest(conn net.Conn, reader *bufio.Reader, limited *req
 		return nil, false
 	}
 
-	poll := Poll{Conn: conn, ClosesConnection: request.Close, IsFromGoClient: strings.HasPrefix(request.UserAgent(), "aws-lambda-go/"), heldReply: heldReply}
+	poll := Poll{
+		Conn: conn, ClosesConnection: request.Close, heldReply: heldReply,
+		IsFromGoClient:     strings.HasPrefix(request.UserAgent(), "aws-lambda-go/"),
+		IsFromDotnetClient: strings.HasPrefix(request.UserAgent(), "aws-lambda-dotnet/"),
+	}
 	reply := s.route(poll, request, body, isTooLarge)
 	if reply == nil {
 		return nil, true
@@ -152,7 +156,7 @@ func readBody(request *http.Request) ([]byte, error) {
 // route returns the reply, or nil if the request is now pending as poll.
 func (s *Session) route(poll Poll, request *http.Request, body []byte, isTooLarge bool) []byte {
 	// Clients put the request ID, which may contain slashes, in the path.
-	path, ok := strings.CutPrefix(request.URL.Path, pathPrefix)
+	path, ok := strings.CutPrefix(s.restoreResultPath(request.URL.Path), pathPrefix)
 	if !ok {
 		return replyNotFound
 	}
@@ -171,7 +175,7 @@ func (s *Session) route(poll Poll, request *http.Request, body []byte, isTooLarg
 		s.ReportHooksStarted()
 		return replyAccepted
 	case "POST /init/error", "POST /restore/error":
-		return s.acceptStartError(parseErrorObject(request.Header.Get(errorTypeHeader), body))
+		return s.acceptStartError(request.Header.Get(errorTypeHeader), body)
 	}
 
 	path, ok = strings.CutPrefix(path, "/invocation/")
@@ -249,12 +253,19 @@ func (s *Session) acceptPoll(poll Poll) []byte {
 	return nil
 }
 
-func (s *Session) acceptStartError(object errorObject) []byte {
+func (s *Session) acceptStartError(headerType string, body []byte) []byte {
 	s.mu.Lock()
 	isStarting := s.state == stateInitializing || s.state == stateRestoring
+	onRestorePollTimeout := s.onRestorePollTimeout
 	s.mu.Unlock()
 	if !isStarting {
 		return replyInvalidState
+	}
+	object := parseErrorObject(headerType, body)
+	if onRestorePollTimeout != nil && headerType == errorTypeBeforeSnapshot {
+		onRestorePollTimeout()
+		s.end(fmt.Errorf("%w: %s: %s", ErrRestorePollTimeout, object.Type, object.Message))
+		return nil
 	}
 	// Ending the session closes the connection instead of replying. The process
 	// exits only after that, so its own error, not its exit status, is the cause.

@@ -200,6 +200,9 @@ func formatEventHeader(invocation Invocation, now time.Time) []byte {
 	header = strconv.AppendInt(header, int64(len(invocation.Event)), 10)
 	header = append(header, "\r\nLambda-Runtime-Deadline-Ms: "...)
 	header = strconv.AppendInt(header, now.Add(invocation.Timeout).UnixMilli(), 10)
+	if invocation.EscapesID {
+		invocation.ID = escapeRequestID(invocation.ID)
+	}
 	header = appendHeader(header, "Lambda-Runtime-Aws-Request-Id", invocation.ID)
 	header = appendHeader(header, "Lambda-Runtime-Invoked-Function-Arn", invocation.FunctionARN)
 	header = appendHeader(header, "Lambda-Runtime-Client-Context", invocation.ClientContext)

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func connectSocketClient(t *testing.T, attach func(net.Conn)) *runtimeClient {
@@ -52,6 +54,23 @@ func TestEventIsRepeatedOnceForAnAbandonedPoll(t *testing.T) {
 	result, err := wait()
 	require.NoError(t, err)
 	require.Equal(t, "answer", string(result.Body))
+}
+
+// The host sees the same bytes as from a client whose timeout discards the event that it has read.
+func TestEventIsNotRepeatedForAClientThatHandledItWithoutAResult(t *testing.T) {
+	session := newSession(t)
+	first := connectSocketClient(t, func(conn net.Conn) { session.Resume(Poll{Endpoint: InvocationNext, Conn: conn}) })
+	startInvoke(t.Context(), session, Invocation{ID: "id", Event: []byte("event"), Timeout: testTimeout})
+	first.receive(http.StatusOK)
+	require.NoError(t, first.conn.Close())
+	second := connectSocketClient(t, session.Serve)
+	second.poll(InvocationNext)
+	reply, err := http.ReadResponse(second.reader, nil)
+	require.NoError(t, err)
+	defer reply.Body.Close()
+	knownfailure.Expect(t, "a client that posts no result and polls on a new connection gets its event again", func(t require.TestingT) {
+		require.Equal(t, http.StatusForbidden, reply.StatusCode)
+	})
 }
 
 func TestResultDoesNotWaitForALatePoll(t *testing.T) {

@@ -2,6 +2,7 @@ package runtimeapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -18,6 +19,21 @@ const (
 )
 
 var errRestoreTimeout = fmt.Errorf("the process did not ask for an event within %v", restoreTimeout)
+
+// ErrRestorePollTimeout means that a copy's client gave up its poll of /restore/next, so none of the function's code has run.
+var ErrRestorePollTimeout = errors.New("the snapshot's age expired the runtime client's request of /restore/next")
+
+// errorTypeBeforeSnapshot is what AWS's clients report if a before-snapshot hook or the poll of /restore/next fails.
+// In a copy it can only be the poll.
+const errorTypeBeforeSnapshot = "Runtime.BeforeSnapshotError"
+
+// HandleRestorePollTimeout makes a failed poll of /restore/next the platform's failure: the session calls onTimeout,
+// and then ends with ErrRestorePollTimeout. onTimeout must make a later copy less likely to fail. Call it before Resume.
+func (s *Session) HandleRestorePollTimeout(onTimeout func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.onRestorePollTimeout = onTimeout
+}
 
 // Resume attaches a restored copy. poll.Conn replaces the connection on which the
 // checkpointed process had sent the poll. The copy need not be

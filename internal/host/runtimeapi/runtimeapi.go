@@ -49,6 +49,9 @@ type Invocation struct {
 	ClientContext string // decoded JSON
 	TraceID       string // the caller's X-Amzn-Trace-Id
 
+	// EscapesID percent-encodes the characters of ID that are invalid in a URL's path, for a client that rejects them.
+	EscapesID bool
+
 	// Calls, if set, serves the handler's requests to Lambda's Invoke API.
 	Calls http.Handler
 
@@ -112,6 +115,8 @@ type Poll struct {
 	ClosesConnection bool
 	// IsFromGoClient reports that the request has the User-Agent of aws-lambda-go.
 	IsFromGoClient bool
+	// IsFromDotnetClient reports that it has that of Amazon.Lambda.RuntimeSupport.
+	IsFromDotnetClient bool
 
 	// heldReply answers the previous request on Conn, and precedes the poll's answer.
 	heldReply []byte

@@ -46,6 +46,8 @@ type Session struct {
 	run      *run  // the invocation in progress, if any
 	hasHooks bool  // the function's own after-restore hooks have begun
 	cause    error // why the session ended; nil while it is alive
+
+	onRestorePollTimeout func() // see HandleRestorePollTimeout
 }
 
 // NewSession returns a session whose process is initializing.

@@ -105,12 +105,14 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 		target := checkpoint.Target{
 			PID: s.process.PID, RuntimeAPIClient: poll.Conn.RemoteAddr().(*net.TCPAddr), LogInode: logInfo.Sys().(*syscall.Stat_t).Ino, InitialLimits: limits,
 			SeedConstants: constants, HasBootstrap: spec.Runtime != bundle.RuntimeProvided || s.session.HasReportedEntropy(),
+			HasDotnetClient: poll.IsFromDotnetClient,
 		}
 		process, err = s.capture(ctx, mask, target, directory, metadata{
 			Endpoint: poll.Endpoint, MemoryMB: spec.MemoryMB, AllowEgress: spec.AllowEgress, CPUFeatures: info.RequiredCPUFeatures,
-			ClosesConnection: poll.ClosesConnection,
-			IsFromGoClient:   poll.IsFromGoClient,
-			ResumesInHooks:   spec.Runtime == bundle.RuntimeProvided && poll.Endpoint == runtimeapi.RestoreNext,
+			ClosesConnection:   poll.ClosesConnection,
+			IsFromGoClient:     poll.IsFromGoClient,
+			IsFromDotnetClient: poll.IsFromDotnetClient,
+			ResumesInHooks:     spec.Runtime == bundle.RuntimeProvided && poll.Endpoint == runtimeapi.RestoreNext,
 		})
 		return err
 	})

@@ -60,6 +60,9 @@ func (s *Sandbox) freezeWhenIdle(ctx context.Context) {
 	if ctx.Err() == nil {
 		s.freezer.hasBacklog = s.freezer.hasBacklog || hasSockets
 		s.supervisor.SetFrozen(tracee.Idle, true)
+		if s.image != nil && s.image.maxIdleTime > 0 {
+			go s.killAfterMaxIdleTime(ctx)
+		}
 	}
 }
 

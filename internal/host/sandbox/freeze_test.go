@@ -237,6 +237,21 @@ func TestConnectionsThatClosedWhileACopyDidNotRunAreNotReused(t *testing.T) {
 	}
 }
 
+func TestCopyThatIsFrozenForItsMaxIdleTimeIsKilled(t *testing.T) {
+	t.Parallel()
+	image := python.openImage(t)
+	image.maxIdleTime = time.Millisecond
+	s := restore(t, image)
+	s.Freeze()
+	select {
+	case <-s.Done():
+	case <-time.After(testTimeout):
+		require.Fail(t, "the copy is still alive")
+	}
+	_, err := tryInvoke(t.Context(), s, "")
+	require.ErrorIs(t, err, errKilled)
+}
+
 func TestBufferedNodeOutputBelongsToItsInvocation(t *testing.T) {
 	t.Parallel()
 	s := restore(t, node.openImage(t))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,12 +20,13 @@ import (
 
 // metadata is what a snapshot records beside the state of its process.
 type metadata struct {
-	Endpoint         runtimeapi.Endpoint
-	ClosesConnection bool // see runtimeapi.Poll
-	IsFromGoClient   bool `json:",omitempty"` // see runtimeapi.Poll
-	MemoryMB         int
-	AllowEgress      []string
-	CPUFeatures      cpufeature.Set
+	Endpoint           runtimeapi.Endpoint
+	ClosesConnection   bool // see runtimeapi.Poll
+	IsFromGoClient     bool `json:",omitempty"` // see runtimeapi.Poll
+	IsFromDotnetClient bool `json:",omitempty"` // see runtimeapi.Poll
+	MemoryMB           int
+	AllowEgress        []string
+	CPUFeatures        cpufeature.Set
 	// ResumesInHooks is set if a copy runs the function's code from its first instruction, as a
 	// provided runtime does.
 	ResumesInHooks bool `json:",omitempty"`
@@ -41,6 +43,12 @@ type Image struct {
 	writableBytes uint64
 	// hasBacklog is set if a copy can read its first event before it has seen its connections close. See freezer.
 	hasBacklog bool
+	// hasRubyClient is set if a copy's runtime client rejects a URL that RFC 3986 does not allow.
+	hasRubyClient bool
+	// maxIdleTime is how long a copy may be frozen; 0 means no limit.
+	maxIdleTime time.Duration
+	// elapsedLimitIndex selects one of elapsedLimits.
+	elapsedLimitIndex atomic.Int32
 
 	mountsEntry *launcher.Entry
 	mountsLock  chan struct{} // a mutex whose wait can be cancelled
@@ -97,6 +105,12 @@ func (m *Manager) openImage(directory string, files fs.FS, edit func(*checkpoint
 	}
 	image := &Image{manager: m, metadata: settings, entry: launcher.NewRestoreEntry(directory, process), process: process}
 	image.hasBacklog = process.HasClosedConnections() && (settings.Endpoint == runtimeapi.InvocationNext || settings.ResumesInHooks)
+	if settings.IsFromDotnetClient {
+		image.maxIdleTime = maxDotnetPollTime
+	}
+	if image.hasRubyClient, err = hasRubyClient(process, files); err != nil {
+		return nil, err
+	}
 	var largeFileDirectory string
 	if checkpoint.HasLargeFiles(process.TemporaryFiles) {
 		largeFileDirectory = filepath.Join(directory, checkpoint.LargeFileDirectory)
@@ -130,7 +144,7 @@ func (i *Image) Restore(ctx context.Context) (*Sandbox, error) {
 	if err != nil {
 		return nil, fmt.Errorf("restore: %w", err)
 	}
-	s.start(i.entry, mounts)
+	s.start(i.prepareEntry(s), mounts)
 	return s, nil
 }
 

@@ -190,6 +190,7 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 	s.forgetOwnOOMKill()
 	s.thaw()
 	s.processBacklog(ctx)
+	invocation.EscapesID = s.image != nil && s.image.hasRubyClient
 	result, err := s.session.Invoke(ctx, invocation)
 	switch {
 	case err != nil:
@@ -220,7 +221,7 @@ func (s *Sandbox) CheckStart(ctx context.Context) error {
 	const hookTimeout = 100 * time.Millisecond // reaching the hooks is enough
 	err := s.WaitIdle(ctx, hookTimeout, nil)
 	_, hasFailedItself := errors.AsType[*InitError](err)
-	if hasFailedItself || errors.Is(err, context.DeadlineExceeded) && s.hasResumed.Load() && !threadstate.Read(s.ListThreadIDs()).IsBlocked {
+	if hasFailedItself || errors.Is(err, runtimeapi.ErrRestorePollTimeout) || errors.Is(err, context.DeadlineExceeded) && s.hasResumed.Load() && !threadstate.Read(s.ListThreadIDs()).IsBlocked {
 		return nil
 	}
 	return err

@@ -3,6 +3,7 @@ package launcher
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,6 +22,8 @@ type Entry struct {
 	program  *stub.Program
 	executes bool                // ends in execve
 	process  *checkpoint.Process // nil unless the entry restores one
+	// maxElapsed limits the time that the restored process sees since its checkpoint.
+	maxElapsed time.Duration
 
 	// Addresses of the values that differ between processes, in ascending order.
 	mountsPath   uint64
@@ -51,7 +54,7 @@ func NewBootEntry(workingDirectory string, argv, env []string) *Entry {
 // in dataDirectory.
 func NewRestoreEntry(dataDirectory string, process *checkpoint.Process) *Entry {
 	p := stub.NewProgram(stub.ProgramAddress)
-	entry := &Entry{program: p, process: process}
+	entry := &Entry{program: p, process: process, maxElapsed: math.MaxInt64}
 	for index := range process.DataFileCount {
 		p.Open(filepath.Join(dataDirectory, checkpoint.DataFileName(index+1)), unix.O_RDONLY)
 		p.MoveDescriptor(0, uint64(fdFirstFile+index))
@@ -66,6 +69,13 @@ func NewRestoreEntry(dataDirectory string, process *checkpoint.Process) *Entry {
 	return entry
 }
 
+// WithMaxElapsed returns an entry whose process sees at most maxElapsed since its checkpoint, except on the wall clock.
+func (e *Entry) WithMaxElapsed(maxElapsed time.Duration) *Entry {
+	limited := *e
+	limited.maxElapsed = maxElapsed
+	return &limited
+}
+
 // Size returns the length of the program, which must not exceed MaxProgramBytes.
 func (e *Entry) Size() int { return len(e.program.Bytes()) }
 
@@ -75,7 +85,7 @@ func (e *Entry) instantiate(hostUserID uint32, mounts *Mounts) [][]byte {
 	offsets := getHostClockOffsets()
 	var elapsed time.Duration
 	if e.process != nil {
-		elapsed = e.process.GetElapsed()
+		elapsed = min(e.process.GetElapsed(), e.maxElapsed)
 		now := checkpoint.ReadClocks()
 		offsets.Monotonic += e.process.Clocks.Monotonic + elapsed - now.Monotonic
 		offsets.BootTime += e.process.Clocks.BootTime + elapsed - now.BootTime

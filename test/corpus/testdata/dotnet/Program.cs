@@ -5,6 +5,7 @@ using System.Diagnostics;
 using System.Security.Cryptography;
 using System.Text.Json;
 
+var id = "";
 Func<int, object> handler = Environment.GetEnvironmentVariable("_HANDLER") switch
 {
     "garbage_collection" => NewGarbageCollection(),
@@ -15,21 +16,55 @@ Func<int, object> handler = Environment.GetEnvironmentVariable("_HANDLER") switc
     "constant_seeds" => NewConstantSeeds(),
     "large_objects" => AllocateLargeObjects,
     "heap_limit" => _ => GC.GetGCMemoryInfo().TotalAvailableMemoryBytes,
+    "request_id" => _ => id,
+    "timers" => NewTimers(),
     var name => throw new ArgumentException($"unknown _HANDLER {name}"),
 };
 handler(9);
 
-using var client = new HttpClient
+// The requests, their timeout and the handling of errors are as in AWS's client, Amazon.Lambda.RuntimeSupport.
+var baseUrl = $"http://{Environment.GetEnvironmentVariable("AWS_LAMBDA_RUNTIME_API")}/2018-06-01/runtime";
+using var client = new HttpClient { Timeout = TimeSpan.Parse(Environment.GetEnvironmentVariable("POLL_TIMEOUT") ?? "12:00:00") };
+client.DefaultRequestHeaders.Add("User-Agent", Environment.GetEnvironmentVariable("USER_AGENT") ?? "aws-lambda-dotnet/10");
+if (Environment.GetEnvironmentVariable("AWS_LAMBDA_INITIALIZATION_TYPE") == "snap-start")
 {
-    BaseAddress = new Uri($"http://{Environment.GetEnvironmentVariable("AWS_LAMBDA_RUNTIME_API")}/2018-06-01/runtime/invocation/"),
-    Timeout = Timeout.InfiniteTimeSpan,
-};
+    try
+    {
+        using var restored = await client.GetAsync($"{baseUrl}/restore/next");
+    }
+    catch (Exception error)
+    {
+        var report = new StringContent(JsonSerializer.Serialize(new { errorType = error.GetType().Name, errorMessage = error.Message }));
+        report.Headers.Add("Lambda-Runtime-Function-Error-Type", "Runtime.BeforeSnapshotError");
+        using var reply = await client.PostAsync($"{baseUrl}/init/error", report);
+        return;
+    }
+}
 while (true)
 {
-    using var invocation = await client.GetAsync("next");
-    var id = invocation.Headers.GetValues("Lambda-Runtime-Aws-Request-Id").Single();
+    using var invocation = await client.GetAsync($"{baseUrl}/invocation/next");
+    id = invocation.Headers.GetValues("Lambda-Runtime-Aws-Request-Id").Single();
     var result = handler(int.Parse(await invocation.Content.ReadAsStringAsync()));
-    using var reply = await client.PostAsync($"{id}/response", new StringContent(JsonSerializer.Serialize(result)));
+    using var reply = await client.PostAsync($"{baseUrl}/invocation/{id}/response", new StringContent(JsonSerializer.Serialize(result)));
+    reply.EnsureSuccessStatusCode();
+}
+
+// The handler returns the hours since initialization. With step 1 it first waits for timers as long as the client's timeout.
+static Func<int, object> NewTimers()
+{
+    var stopwatch = Stopwatch.StartNew();
+    var source = new CancellationTokenSource(TimeSpan.FromHours(12));
+    var delay = Task.Delay(TimeSpan.FromHours(12));
+    Thread.Sleep(50); // several ticks of the timers' clock
+    return step =>
+    {
+        if (step == 1)
+        {
+            source.Token.WaitHandle.WaitOne();
+            delay.Wait();
+        }
+        return (int)stopwatch.Elapsed.TotalHours;
+    };
 }
 
 // A collection suspends the other threads with membarrier.

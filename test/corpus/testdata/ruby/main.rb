@@ -8,6 +8,7 @@ require "securerandom"
 
 # Each program initializes its state and returns its handler.
 PROGRAMS = {
+  "request_id" => -> { ->(_step) { $request_id } },
   "garbage_collection" => lambda do
     rows = Array.new(100_000) { |index| "row #{index}" }
     lambda do |step|
@@ -62,7 +63,8 @@ handler = PROGRAMS.fetch(ENV.fetch("_HANDLER")).call
 Net::HTTP.start(*ENV.fetch("AWS_LAMBDA_RUNTIME_API").split(":"), read_timeout: nil) do |http|
   loop do
     event = http.get("/2018-06-01/runtime/invocation/next")
-    path = "/2018-06-01/runtime/invocation/#{event["Lambda-Runtime-Aws-Request-Id"]}/response"
+    $request_id = event["Lambda-Runtime-Aws-Request-Id"]
+    path = "/2018-06-01/runtime/invocation/#{$request_id}/response"
     http.post(path, JSON.generate(handler.call(Integer(event.body))), "Content-Type" => "application/json")
   end
 end
