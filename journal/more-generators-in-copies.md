@@ -19,7 +19,7 @@ Go, a worker's pool and a short seed. **Cause:** no tracker knew these generator
 | The value that `nextGaussian` has cached | Dropped in each renewed `Random` and each `SecureRandom` | `TestJavaCopiesDropACachedGaussian` |
 | A used `NewPCG` elsewhere | Renewed if running it backward reaches a constant in one word, which shows that the memory still holds the generator | `TestGoCopiesRenewAUsedPCGOutsideAPackageVariable` |
 | A native draw after 1,024 of Python's own | Found: during initialization, `os.urandom` makes the system call itself, so it no longer uses up the breakpoint's hits. | `TestDeployFindsANativeGeneratorAfterManyDraws` |
-| A native draw after 1,024 by native code | Open. Without the limit, 100,000 draws took 24.7 s in place of 1.4 s on a loaded machine, and refusing at it would hit any program that makes many keys. | `TestDeployFindsANativeGeneratorAfterManyDrawsByNativeCode` |
+| A native draw after 1,024 by native code | [Found](generators-after-many-draws.md) | `TestDeployFindsANativeGeneratorAfterManyDrawsByNativeCode` |
 
 The rows from .NET's seeded `Random` to Python's own draws were expected failures at first, and their tests fail without the fix. Those for Java and .NET also pass on Java 25 and .NET 8.
 .NET's state needs 31 random bits in each element, and a copy can only fill whole bytes. Filling three would leave `Next(100)` equal for the first 55 draws. With four, a step still

@@ -139,9 +139,41 @@ for _ in range(2000): library.getrandom(ctypes.create_string_buffer(8), 8, 0)
 for _ in range(20_000): os.getppid()
 library.getrandom(ctypes.create_string_buffer(32), 32, 0)
 def handler(event, context): pass`).listEntropyCallSites()
-	knownfailure.Expect(t, "native draws after the first thousand are not seen", func(t require.TestingT) {
+	require.Contains(t, strings.Join(callSites, "\n"), "the seed of a generator")
+}
+
+func TestCopiesRenewAClockSeedAfterManyCallsOfSrand(t *testing.T) {
+	t.Parallel()
+	requireUniqueDrawsFrom(t, python.newInlineFunction(t, ".py", `
+import ctypes, time
+libc = ctypes.CDLL(None)
+for _ in range(2000): libc.srand(7)
+libc.srand(int(time.time()))
+def handler(event, context): return {"rand": [libc.rand(), libc.rand()]}`), fewCopyCount)
+}
+
+func TestDeployFindsADirectDrawAfterManySystemCalls(t *testing.T) {
+	t.Parallel()
+	callSites := python.newInlineFunction(t, ".py", `
+import ctypes, os
+SYS_GETRANDOM, library = 318, ctypes.CDLL(None)
+for _ in range(20_000): os.getppid()
+library.syscall(SYS_GETRANDOM, ctypes.create_string_buffer(32), 32, 0)
+def handler(event, context): pass`).listEntropyCallSites()
+	knownfailure.Expect(t, "direct draws after 10,000 system calls are not seen", func(t require.TestingT) {
 		require.Contains(t, strings.Join(callSites, "\n"), "the seed of a generator")
 	})
+}
+
+func TestGoCopiesRenewASourceAfterManyOthers(t *testing.T) {
+	t.Parallel()
+	requireUniqueDrawsFrom(t, golang.newFunction(t, "late_source"), fewCopyCount)
+}
+
+func TestGoDeployRefusesMoreSourcesThanACopyCanRenew(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, []string{"math/rand.NewSource: over 25000 generators without a constant seed, unreachable ones included"},
+		golang.newFunction(t, "many_sources").listEntropyCallSites())
 }
 
 func TestDeployFindsANativeGeneratorAfterManyDraws(t *testing.T) {

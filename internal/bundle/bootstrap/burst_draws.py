@@ -288,7 +288,7 @@ class _ImportObserver:
 
 
 def _track_urandom_by_syscall() -> None:
-    """Bypass the C library's getrandom, of which the host observes only the first thousand calls."""
+    """Bypass the C library's getrandom, at each call of which the host stops the process."""
     urandom, getrandom = os.urandom, os.getrandom
 
     def draw(size: int, /) -> bytes:

@@ -27,6 +27,8 @@ var programs = map[string]func() handler{
 	"random":             newRandom,
 	"variable_seeds":     newVariableSeeds,
 	"constant_seeds":     newConstantSeeds,
+	"late_source":        newLateSource,
+	"many_sources":       newManySources,
 	"unknown_seeds":      newUnknownSeeds,
 	"used_pcg":           newUsedPCG,
 	"false_pcgs":         newFalsePCGs,

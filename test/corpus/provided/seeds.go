@@ -117,6 +117,25 @@ func newUnknownSeeds() handler {
 	}
 }
 
+// newLateSource keeps a source that it has created after many temporary ones.
+func newLateSource() handler {
+	discarded := make(chan rand.Source, 1) // keeps the sources off the stack
+	for range 2000 {
+		discarded <- rand.NewSource(time.Now().UnixNano())
+		<-discarded
+	}
+	source := rand.NewSource(time.Now().UnixNano())
+	return func(int) any { return map[string]int64{"source": source.Int63()} }
+}
+
+func newManySources() handler {
+	sources := make([]rand.Source, 25_001)
+	for index := range sources {
+		sources[index] = rand.NewSource(time.Now().UnixNano())
+	}
+	return func(index int) any { return sources[index].Int63() }
+}
+
 func newUnusedPCG() handler {
 	keptGenerators = append(keptGenerators, randv2.New(randv2.NewPCG(uint64(time.Now().UnixNano()), 0)))
 	return func(int) any { return keptGenerators[0].Uint64() }

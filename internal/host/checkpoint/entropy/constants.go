@@ -189,7 +189,11 @@ func describeUnknownSeeds(name string, generatorCount int) []CallSite {
 // limitUnknownSeeds returns the states to renew with their entry, or only a refusal if there are too many.
 func limitUnknownSeeds(name string, states []Span) ([]Span, []CallSite) {
 	if len(states) > maxGeneratorCount {
-		return nil, []CallSite{{name, "over " + strconv.Itoa(maxGeneratorCount) + " generators without a constant seed, unreachable ones included"}}
+		return nil, []CallSite{describeTooManyGenerators(name)}
 	}
 	return states, describeUnknownSeeds(name, len(states))
+}
+
+func describeTooManyGenerators(name string) CallSite {
+	return CallSite{name, "over " + strconv.Itoa(maxGeneratorCount) + " generators without a constant seed, unreachable ones included"}
 }

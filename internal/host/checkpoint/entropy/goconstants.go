@@ -48,7 +48,7 @@ func (l *goLiterals) isConstant(seed uint64, frames []frame) bool {
 
 // areConstant reports whether each of seeds is constant, or follows such a seed as in base + index.
 func (l *goLiterals) areConstant(seeds []int64, frames []frame) bool {
-	seeds = slices.Sorted(slices.Values(seeds))
+	seeds = slices.Compact(slices.Sorted(slices.Values(seeds)))
 	for index, seed := range seeds {
 		if (index == 0 || seed != seeds[index-1]+1) && !l.isConstant(uint64(seed), frames) {
 			return false

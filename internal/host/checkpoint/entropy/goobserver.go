@@ -64,7 +64,10 @@ func newGoObserver(pid int, program *GoProgram) *goObserver {
 func (o *goObserver) getBreakpoints() breakpoints { return o.breakpoints }
 
 func (o *goObserver) getHitLimit(index int) int {
-	if index == bytesBreakpoint {
+	switch index {
+	case seedBreakpoint:
+		return maxObservedCallCount
+	case bytesBreakpoint:
 		return 16 * defaultHitLimit // one RSA key takes about a thousand draws
 	}
 	return defaultHitLimit
@@ -112,23 +115,34 @@ func (o *goObserver) handleHit(thread *tracee.Thread, index int, registers unix.
 
 func (o *goObserver) finish(process StoppedProcess) (renewed []Span, callSites []CallSite) {
 	memory, renewedSources := process.Memory, map[uint64]bool{}
-	literals, unknownSites := newGoLiterals(o.program, process), map[string]bool{}
-	for _, found := range o.variables {
-		renewed = append(renewed, found.locate(memory)...)
-	}
+	literals, unknownSites, isSiteConstant := newGoLiterals(o.program, process), map[string]bool{}, map[string]bool{}
 	for address, seeded := range o.sources {
-		spans := o.markRenewed(seeded.locate(memory, address), seeded.drawIndexes)
-		if len(spans) == 0 || seeded.mayBeConstant && literals.areConstant(o.siteSeeds[encodeStack(seeded.frames)], seeded.frames) {
+		spans := o.markRenewed(seeded.locate(memory, address, min(maxReplayCount, maxTotalReplayCount/len(o.sources))), seeded.drawIndexes)
+		if len(spans) == 0 {
 			continue
 		} else if seeded.mayBeConstant {
+			site := encodeStack(seeded.frames)
+			if _, isJudged := isSiteConstant[site]; !isJudged {
+				isSiteConstant[site] = literals.areConstant(o.siteSeeds[site], seeded.frames)
+			}
+			if isSiteConstant[site] {
+				continue
+			}
 			unknownSites[o.program.describeCallSite(seeded.frames[0], seeded.frames[len(seeded.frames)-1])] = true
 		}
 		renewed, renewedSources[address] = append(renewed, spans...), true
 	}
+	if len(renewedSources) > maxGeneratorCount {
+		renewed, callSites = nil, []CallSite{describeTooManyGenerators("math/rand.NewSource")}
+	}
+	for _, found := range o.variables {
+		renewed = append(renewed, found.locate(memory)...)
+	}
 	for address, filled := range o.pools {
 		renewed = append(renewed, o.markRenewed(filled.locate(memory, address), filled.drawIndexes)...)
 	}
-	pcgStates, callSites := o.findPCGs(process, literals)
+	pcgStates, pcgSites := o.findPCGs(process, literals)
+	callSites = append(callSites, pcgSites...)
 	for _, site := range slices.Sorted(maps.Keys(unknownSites))[:min(len(unknownSites), maxCallSiteCount)] {
 		callSites = append(callSites, DescribeUnknownSeed(site))
 	}

@@ -14,8 +14,8 @@ import (
 const (
 	// math/rand.rngSource is two indexes and then a ring of its last outputs.
 	ringOffset, ringLength, tapDistance = 16, 607, 273
-	// maxReplayCount bounds the outputs that are computed to recognize a source.
-	maxReplayCount = 1 << 24
+	// These bound the outputs that are computed to recognize one source, and all sources of a process.
+	maxReplayCount, maxTotalReplayCount = 1 << 24, 1 << 34
 
 	// maxArgumentDistance is the length of the code that allocates a source and calls Seed, in bytes.
 	maxArgumentDistance = 96
@@ -52,9 +52,7 @@ func (o *goObserver) recordSeed(address uint64, seed int64, frames []frame) {
 	} else if !isClockReading(seed) {
 		site := encodeStack(frames)
 		o.sources[address] = source{seed: seed, isULID: seeded.isULID, mayBeConstant: true, frames: frames}
-		if !slices.Contains(o.siteSeeds[site], seed) {
-			o.siteSeeds[site] = append(o.siteSeeds[site], seed)
-		}
+		o.siteSeeds[site] = append(o.siteSeeds[site], seed)
 		return
 	}
 	o.sources[address] = seeded
@@ -86,7 +84,7 @@ func isClockReading(seed int64) bool {
 }
 
 // locate returns nothing unless address still holds the source, which the collector may have freed.
-func (s source) locate(memory io.ReaderAt, address uint64) []Span {
+func (s source) locate(memory io.ReaderAt, address uint64, replayLimit int) []Span {
 	var state struct {
 		Tap, Feed uint64
 		Ring      [ringLength]uint64
@@ -104,7 +102,7 @@ func (s source) locate(memory io.ReaderAt, address uint64) []Span {
 	}
 	reference := rand.New(rand.NewSource(s.seed))
 	for outputCount := 0; reference.Uint64() != next[0]; outputCount++ {
-		if outputCount == maxReplayCount {
+		if outputCount == replayLimit {
 			return nil
 		}
 	}

@@ -25,9 +25,9 @@ func TestSourceIsLocatedOnlyWhileItsStateIsIntact(t *testing.T) {
 		pinner.Pin(generator)
 		defer pinner.Unpin()
 		state := readBytes(tracee.Memory(os.Getpid()), uint64(reflect.ValueOf(generator).Pointer()), ringOffset+8*ringLength)
-		require.Equal(t, []Span{{ringOffset, 8 * ringLength}}, seeded.locate(bytes.NewReader(state), 0))
+		require.Equal(t, []Span{{ringOffset, 8 * ringLength}}, seeded.locate(bytes.NewReader(state), 0, maxReplayCount))
 
 		state[rapid.IntRange(0, len(state)-1).Draw(t, "offset")] ^= rapid.ByteMin(1).Draw(t, "mask")
-		require.Empty(t, seeded.locate(bytes.NewReader(state), 0))
+		require.Empty(t, seeded.locate(bytes.NewReader(state), 0, maxReplayCount))
 	})
 }

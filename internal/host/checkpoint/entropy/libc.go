@@ -61,7 +61,16 @@ type libcObserver struct {
 
 func (o *libcObserver) getBreakpoints() breakpoints { return o.breakpoints }
 
-func (o *libcObserver) getHitLimit(int) int { return defaultHitLimit }
+func (o *libcObserver) getHitLimit(index int) int {
+	if o.isPathBreakpoint(index) {
+		return defaultHitLimit
+	}
+	return maxObservedCallCount
+}
+
+func (o *libcObserver) isPathBreakpoint(index int) bool {
+	return o.isInterpreter && (index == openBreakpoint || index == dlopenBreakpoint)
+}
 
 func (o *libcObserver) handleHit(thread *tracee.Thread, index int, registers unix.PtraceRegs) error {
 	if !o.hasEntered {
@@ -69,7 +78,7 @@ func (o *libcObserver) handleHit(thread *tracee.Thread, index int, registers uni
 		o.findFunctions()
 		return nil
 	}
-	if o.isInterpreter && (index == openBreakpoint || index == dlopenBreakpoint) {
+	if o.isPathBreakpoint(index) {
 		if tracedPath.Match(readBytes(tracee.Memory(thread.ID), registers.Rdi, maxPathBytes)) {
 			o.hasOpenedTracedPath, thread.StopsAtSyscalls = true, true
 		}

@@ -27,6 +27,8 @@ const (
 	rubyDigitsOffset = 16 // in a Bignum
 	maxRubyZeroCount = 64 // a state has 10 zero bytes on average
 	heapBlockBytes   = 1 << 20
+	// maxRubySeedCount bounds the chance that a constant Bignum matches a supplied seed.
+	maxRubySeedCount = 1024
 )
 
 // IsRubyInterpreter reports whether file is Ruby's executable or shared library.
@@ -45,7 +47,11 @@ func (r *rubySeeds) isSeedRequest(returnAddress uint64, registers unix.PtraceReg
 	return registers.Rsi == rubySeedBytes && slices.ContainsFunc(r.code, func(mapping *procfs.ProcMap) bool { return contains(mapping, returnAddress) })
 }
 
+// supplySeed lets the function run once secondWords is full. Such a seed has an unknown origin, and is renewed too.
 func (r *rubySeeds) supplySeed(thread *tracee.Thread, result uint64, registers unix.PtraceRegs) error {
+	if len(r.secondWords) == maxRubySeedCount {
+		return nil
+	}
 	registers.Rax = result
 	seed, err := supplyBytes(thread, registers.Rdi, rubySeedBytes, registers)
 	if seed != nil {

@@ -22,8 +22,11 @@ import (
 )
 
 const (
-	defaultHitLimit  = 1024
-	maxCallSiteCount = 256
+	defaultHitLimit = 1024
+	// maxObservedCallCount is the hit limit of the functions that seed generators. That many hits take under half of
+	// the initialization timeout on a busy machine. A process that reaches it fails the deploy.
+	maxObservedCallCount = 200_000
+	maxCallSiteCount     = 256
 	// maxTableBytes bounds the symbol tables that a function's files can make the host read.
 	maxTableBytes = 128 << 20
 )
@@ -137,6 +140,9 @@ func (t *Tracker) Finish(process StoppedProcess) (renewed []Span, callSites []Ca
 	renewed = append(renewed, findSQLiteGenerators(process, t.pid)...)
 	if len(t.deviceReads) > 0 {
 		callSites = append(callSites, CallSite{"a read of /dev/urandom", t.describeDeviceBuffer()})
+	}
+	if slices.Max(t.hitCounts[:]) >= maxObservedCallCount {
+		callSites = append(callSites, CallSite{"initialization", fmt.Sprintf("generators that were not observed, after %d calls of getrandom, getentropy, srand or NewSource", maxObservedCallCount)})
 	}
 	return renewed, callSites
 }
