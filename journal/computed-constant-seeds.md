@@ -20,5 +20,29 @@ A generator now keeps its last eight seedings with the code positions at which t
 programs that copies agree exactly if fresh processes do; the same programs run on Python 3.9, 3.12 and 3.14. It showed that a first version, which followed assignments only
 within a basic block, renewed a constant seed after any `if`.
 
-**Left.** A computed seed that passes through a `return` or an attribute (`TestPythonCopiesKeepAComputedSeedThatAFunctionReturns`), and the derived seeds of Go and Java, are renewed and
-named. No fix was attempted: the frame that computed the value is gone by then.
+A developer (a model) later ran these tests with the product of the commit before. Both fail there, as does `TestPythonCopiesTellSeedsByTheirOrigin`.
+
+## A function's result
+
+`Random(hash_name(b"a"))` was renewed, because the frame that computed the value is gone when the generator is seeded.
+
+**Fix.** The frame is not needed. A result can depend only on the arguments, the defaults and what the body reads, so the trace takes the union of those, in any order of execution.
+A closure, a generator, an import, a reassigned global and a method such as `pop` make the function unknown, as every function was before. So does a variable input, which may not reach the
+result: `return 42 if is_fixed else time.time_ns()`. For the same reason a result still counts as constant if its value does. An open bound of a slice, as in `digest()[:4]`, no longer counts as `None`.
+
+**Another bug**, which the test showed. After `seed, started_at = 42, time.time()`, the seed had the inputs of both values, so it was renewed, and the deploy did not name it. A store now gets only its own operand.
+
+**Tests.** `TestPythonCopiesKeepAComputedSeedThatAFunctionReturns` is now an ordinary test, with twelve variable results that must still be renewed. It and
+`TestPythonCopiesTellTheSeedsOfATupleAssignmentApart` fail without the fix, and both also run on Python 3.9, 3.12 and 3.14. The generated programs have two more constructors, so they are other programs than before.
+
+**Cost.** A variable value below 256 whose origin the code does not show now counts as constant behind such a function too, as it did in inline arithmetic.
+
+## Left
+
+A computed seed that has passed through an attribute (`TestPythonCopiesKeepAComputedSeedInAnAttribute`), a method or a closure, and the derived seeds of Go and Java, are renewed and named.
+No fix was attempted. Any code may have stored the attribute, and `options.value = zlib.crc32(b"a")` leaves the same object as `options.value = time.time_ns() % 2**32`, so it takes
+a trace of every store during initialization.
+
+**No fix is possible for a seed from a server** (`TestCopiesKeepAConstantSeedFromAServer`). Take one server that always answers 918273645, and one that draws each answer and has drawn that number.
+The deploy sees the same code, bytes and memory with both, and its copies must agree for the first and differ for the second. Only a second request tells them apart, which
+[repeats initialization's side effects](initialization-ran-twice.md). Renewal is the safer error, and the deploy names it.

@@ -25,6 +25,7 @@ through the attribute `state` of a bit generator, so initialization runs with a 
 
 **Tests.** `TestCopiesRenewVariableStatesThatWereLoaded` is now an ordinary test. `TestCopiesOfGeneratedNumpyProgramsAgreeIfFreshProcessesDo` compares generated programs
 with fresh processes on NumPy 1 and 2. `TestCopiesKeepStatesFromThePackageAndDeployNamesOthers` checks the opposite failure.
+A developer (a model) later ran the three with the product of the commit before, and each fails there.
 
 **Cost.** A constant state from a child process or a server, or one in an encoding such as Base64, is now renewed and named. A deploy that keeps a generator with a state
 that it did not save searches the package, up to 4 GiB summed over the states. Nothing was timed.

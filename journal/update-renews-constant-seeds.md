@@ -13,5 +13,6 @@ with its test, `TestHostRenewsTheGeneratorsOfABootstrapThatSendsDigests`.
 
 **Tests.** `TestUpdateKeepsTheConstantSeedsOfAnEarlierBootstrap` imitated the old bootstrap's request. It now repacks a bundle with another bootstrap, as an update does,
 and compares its copies with a fresh process. `TestUpdateReplacesAnEarlierNodeBootstrap` covers Node.js.
+A developer (a model) later ran both with the product of the commit before, and each fails there.
 
 **Cost.** An update after an upgrade brings the new bootstrap's behavior, including its refusals of shared random state.

@@ -119,6 +119,7 @@ from numpy.random import MT19937, PCG64, Generator, RandomState, SeedSequence, d
 BASE = 10**6 + 3
 numpy.random.seed(BASE * 2)
 numpy.random.random(2000)
+def derive_value(index): return BASE * 7 + index
 parent, bits, reseeded, assigned = default_rng(BASE), MT19937(BASE), RandomState(), default_rng()
 reseeded.seed(BASE + 1)
 assigned.bit_generator.state = default_rng(500).bit_generator.state
@@ -126,13 +127,14 @@ constant = [
     numpy.random, parent, reseeded, assigned, default_rng(seed=zlib.crc32(b"name")), default_rng([BASE, 2]), RandomState([1, BASE]), Generator(bits.jumped()),
     RandomState(numpy.random.randint(2**31)), default_rng(parent.integers(2**60)), *map(default_rng, SeedSequence(12345).spawn(2)),
     copy.deepcopy(RandomState(BASE + 2)), pickle.loads(pickle.dumps(default_rng(BASE + 3))), Generator(PCG64(int(os.environ["VALUE"]))),
+    default_rng(derive_value(1)), RandomState(derive_value(int(os.environ["VALUE"]))),
 ]
 unseeded, cleared = default_rng(), RandomState(1)
 cleared.seed()
 variable = [
     unseeded, cleared, default_rng(None), RandomState(os.getpid()), default_rng(int(time.time()) % 7), default_rng(unseeded.integers(7)),
     *map(default_rng, SeedSequence().spawn(2)), Generator(MT19937().jumped()), copy.deepcopy(RandomState()), pickle.loads(pickle.dumps(unseeded)),
-    default_rng(abs(hash("text"))),
+    default_rng(abs(hash("text"))), default_rng(derive_value(time.time_ns() * 3)),
 ]
 if hasattr(parent, "spawn"):
     constant += parent.spawn(2)
@@ -151,6 +153,8 @@ func TestCopiesTellSeedsByTheirOriginInEachPythonVersion(t *testing.T) {
 		t.Run(version, func(t *testing.T) {
 			language := newPythonVersionSuite(t, version)
 			checkSeedOrigins(t, language, pythonSeedOrigins)
+			checkSeedOrigins(t, language, pythonReturnedSeeds)
+			checkSeedOrigins(t, language, pythonTupleAssignments)
 			compareGeneratedPrograms(t, language, pythonSeedGrammar)
 		})
 	}

@@ -25,6 +25,7 @@ from random import Random
 CONFIGURATION = {"seed": 87654321, "started_at": time.time_ns() * 3, "nested": {"seeds": [11223344, 55667788]}}
 def create(first, second=0): return Random(first)
 def forward(*, keyword): return create(keyword + 1, time.time())
+def derive(argument): return argument * 31 + zlib.crc32(b"name")
 class Holder:
     def __init__(self, argument): self.generator = Random(argument)
     def create(self, argument): return Random(argument)
@@ -59,6 +60,7 @@ def run_in_child(function):
 		`generator = Random(value)`, `generator = create(value)`, `generator = create(second=time.time(), first=value)`, `generator = forward(keyword=value)`,
 		`generator = Holder(value).generator`, `generator = Derived(time.time(), value).generator`, `generator = holder.create(value)`,
 		`generator = Holder.create(holder, value)`, `generator = holder.create_static(value)`, "generator = Random()\ngenerator.seed(value)",
+		`generator = Random(derive(value))`, "derived = derive(value)\ngenerator = create(derived + 1)",
 	},
 	moves: []string{
 		`generator = copy.deepcopy(generator)`, `generator = pickle.loads(pickle.dumps(generator))`, `generator.getrandbits(50_000)`,

@@ -23,6 +23,8 @@ _TERMINATORS = (
     "RETURN_CONST",
     "RETURN_VALUE",
 )
+_ROTATION_LENGTHS = {"ROT_TWO": 2, "ROT_THREE": 3}
+_DUPLICATING_OPERATIONS = ("COPY", "DUP_TOP", "UNPACK_")  # each pushes values that come from one operand
 _IGNORED_OPERATIONS = ("EXTENDED_ARG", "KW_NAMES", "NOP", "PRECALL", "PUSH_NULL")
 
 
@@ -109,6 +111,33 @@ class Bytecode:
             start -= 1
             operand_count -= self.steps[start].effect
         return self.steps[start:end]
+
+    def find_assigned_operand(self, store: int) -> list[Step] | None:
+        """Return the steps that push the value of store, without the other values of a tuple assignment."""
+        end, depth = store, 0  # of the value on the stack before the step at end
+        while end > 1 and end not in self._jump_sources and end not in self._protected_ranges:
+            step = self.steps[end - 1]
+            if step.opname.startswith(_VARIABLE_STORES):
+                depth += 1
+            elif step.opname == "SWAP":
+                depth = {0: step.argval - 1, step.argval - 1: 0}.get(depth, depth)
+            elif length := _ROTATION_LENGTHS.get(step.opname):
+                depth = (depth + 1) % length if depth < length else depth
+            elif step.opname == "UNPACK_SEQUENCE" and self._builds_tuple(end - 2, step.argval) and depth < step.argval:
+                end, depth = end - 1, step.argval - 1 - depth
+            else:
+                break
+            end -= 1
+        for _ in range(depth + 1):
+            operands = self.find_operands(end, 1)
+            if not operands or any(step.opname.startswith(_DUPLICATING_OPERATIONS) for step in operands):
+                return self.find_operands(store, 1)
+            end = operands[0].position
+        return operands
+
+    def _builds_tuple(self, position: int, length: int) -> bool:
+        step = self.steps[position]
+        return (step.opname, step.argval) == ("BUILD_TUPLE", length) and position + 1 not in self._jump_sources
 
     def find_arguments(self, position: int) -> Arguments | None:
         """Return None unless position is a call without a branch in its arguments. A callee with a branch is empty."""

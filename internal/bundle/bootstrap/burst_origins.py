@@ -11,7 +11,7 @@ import contextlib
 import os
 from collections.abc import Callable
 from types import FrameType, FunctionType, MethodType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 from burst_bytecode import ATTRIBUTE_LOADS, ENTRY, LITERAL_LOADS, VARIABLE_LOADS, Arguments, Step, get_bytecode
 
@@ -20,8 +20,10 @@ Inputs = frozenset[object]
 CONSTANT: Inputs = frozenset()
 VARIABLE: Inputs = frozenset([1])  # the clock, entropy or the process ID
 OPAQUE: Inputs = frozenset([2])  # code that cannot be followed
+_RETURNED: Inputs = frozenset([3])  # a function's result, which need not depend on each of its inputs
 
 _MAX_ASSIGNMENT_COUNT = 64
+_MAX_FUNCTION_COUNT = 16
 _MAX_HISTORY_LENGTH = 8
 _MAX_TEXT_LENGTH = 200
 _VARIABLE_FUNCTIONS = {
@@ -43,7 +45,18 @@ _PURE_OPERATIONS = (
     *("BINARY_", "UNARY_", "BUILD_SLICE", "BUILD_STRING", "BUILD_TUPLE", "CALL", "CONVERT_VALUE", "FORMAT_"),
     *("INPLACE_", *_CONTAINER_OPERATIONS),
 )
+# These bring no input into a function's body.
+_LOCAL_OPERATIONS = (
+    *("LOAD_FAST", "STORE_FAST", "COPY", "DUP_TOP", "POP_TOP", "ROT_", "SWAP", "UNPACK_SEQUENCE"),
+    *("COMPARE_OP", "CONTAINS_OP", "TO_BOOL", "JUMP_", "NOT_TAKEN", "POP_JUMP_", "RESUME", "RETURN_VALUE"),
+    *("END_FOR", "FOR_ITER", "GET_ITER", "POP_ITER"),
+)
 _SCALAR_TYPES = (int, float, str, bytes)
+# These can neither remove an input from their receiver nor add one that is not an argument.
+_PURE_METHODS = {
+    *(name for scalar_type in _SCALAR_TYPES for name in dir(scalar_type) if not name.startswith("_")),
+    *("digest", "hexdigest", "update"),
+}
 _MISSING = object()
 
 
@@ -55,6 +68,39 @@ class Seeding(NamedTuple):
     # The earlier inputs of the generator, newest first. Each has the offset that every running code object,
     # by its ID, had reached when they were replaced.
     history: tuple[tuple[Inputs, dict[int, int]], ...] = ()
+
+
+class _Alternatives(NamedTuple):
+    """An input that is constant if either of its sets of inputs is."""
+
+    traced: Inputs
+    described: Inputs
+
+
+class _ReturnedFrame:
+    """Stands for the frame of a call that has returned. The values of its variables are not known."""
+
+    def __init__(self, function: FunctionType) -> None:
+        self.f_code, self.f_globals, self.f_lasti = (
+            function.__code__,
+            function.__globals__,
+            len(function.__code__.co_code),
+        )
+        self.f_locals = dict.fromkeys(self.f_code.co_varnames, _MISSING)
+
+
+def list_evidence(inputs: Inputs) -> set[object]:
+    """Return the inputs whose verdicts is_constant needs."""
+    groups = (list_evidence(each.traced | each.described) if type(each) is _Alternatives else {each} for each in inputs)
+    return set().union(*groups)
+
+
+def is_constant(inputs: Inputs, constants: set[object]) -> bool:
+    """constants has the elements of list_evidence that are constant."""
+    return all(
+        any(is_constant(option, constants) for option in each) if type(each) is _Alternatives else each in constants
+        for each in inputs
+    )
 
 
 def describe_value(value: Any) -> Inputs:
@@ -71,9 +117,15 @@ def describe_value(value: Any) -> Inputs:
 
 def resolve_inputs(inputs: Inputs, value: object) -> Inputs:
     """Judge value by itself if the code that computed it could not be followed."""
-    if inputs >= VARIABLE:
-        return VARIABLE
-    return describe_value(value) if inputs >= OPAQUE else inputs
+    return VARIABLE if inputs >= VARIABLE else _add_description(inputs, lambda: describe_value(value))
+
+
+def _add_description(inputs: Inputs, describe: Callable[[], Inputs]) -> Inputs:
+    if inputs >= VARIABLE or inputs.isdisjoint(OPAQUE | _RETURNED):
+        return inputs
+    if inputs >= OPAQUE:
+        return describe()
+    return CONSTANT if inputs == _RETURNED else frozenset([_Alternatives(inputs - _RETURNED, describe())])
 
 
 def _get_stored_attribute(owner: object, name: str) -> object:
@@ -173,6 +225,7 @@ class Call:
     def __init__(self, frames: list[FrameType], find_seeding: Callable[[object], Seeding | None]) -> None:
         self._frames, self._find_seeding = frames, find_seeding
         self._assignment_count = 0
+        self._function_inputs: dict[FunctionType, Inputs] = {}
 
     def replace_seeding(self, previous: Seeding | None, seeding: Seeding) -> Seeding:
         """Return seeding with the history of a generator to which this call gives it."""
@@ -200,15 +253,19 @@ class Call:
     def _trace(self, frame: FrameType, operands: list[Step] | None) -> Inputs:
         if not operands:
             return OPAQUE
-        inputs, steps = CONSTANT, list(operands)
-        while steps:
+        has_returned = isinstance(frame, _ReturnedFrame)
+        inputs, steps = _RETURNED if has_returned else CONSTANT, list(operands)
+        while steps and not (has_returned and inputs >= OPAQUE):
             step = steps.pop(0)
-            if step.opname in LITERAL_LOADS:
-                inputs |= OPAQUE if step.argval is None else CONSTANT
+            if has_returned and step.opname.startswith(_LOCAL_OPERATIONS):
+                continue
+            if step.opname in (*LITERAL_LOADS, "RETURN_CONST"):
+                inputs |= OPAQUE if step.argval is None and not _is_slice_bound(steps) else CONSTANT
             elif step.opname.startswith(VARIABLE_LOADS):
                 inputs |= self._trace_variable(frame, step, steps)
             elif step.opname in ATTRIBUTE_LOADS:
                 inputs |= VARIABLE if step.argval in _VARIABLE_FUNCTIONS else CONSTANT
+                inputs |= OPAQUE if inputs >= _RETURNED and step.argval not in _PURE_METHODS else CONSTANT
             elif not step.opname.startswith(_PURE_OPERATIONS):
                 inputs |= OPAQUE
         return inputs
@@ -219,12 +276,14 @@ class Call:
         if value is not _MISSING and type(value) not in _SCALAR_TYPES:
             return self._trace_object(frame, load, value, steps)
         inputs = self._trace_assignment(frame, load, value)
-        return self._describe_value(value) if inputs >= OPAQUE and not inputs >= VARIABLE else inputs
+        if value is _MISSING and inputs >= _RETURNED:
+            inputs |= OPAQUE  # the result may have been mutable
+        return _add_description(inputs, lambda: self._describe_value(value))
 
     def _trace_object(self, frame: FrameType, load: Step, value: Any, steps: list[Step]) -> Inputs:
         """load has the name or the key by which the code has reached value."""
         if seeding := self._find_seeding(value):
-            return _get_inputs_at(seeding, frame, load.position)
+            return OPAQUE if isinstance(frame, _ReturnedFrame) else _get_inputs_at(seeding, frame, load.position)
         name = load.argval
         has_attribute = bool(steps) and steps[0].opname in ATTRIBUTE_LOADS
         # The methods of a built-in type, such as int.from_bytes, are as pure as the type.
@@ -236,9 +295,36 @@ class Call:
         if callable(value):
             if name in _VARIABLE_FUNCTIONS or (name in _NUMPY_CONSTRUCTORS and steps and _has_no_arguments(steps[0])):
                 return VARIABLE
-            return CONSTANT if is_pure and not isinstance(value, FunctionType) else OPAQUE
+            if isinstance(value, FunctionType):
+                return self._trace_function(value)
+            return CONSTANT if is_pure else OPAQUE
         # A method of a list, such as pop, may have removed the seed from it.
         return OPAQUE if has_attribute and isinstance(value, list) else self._describe_value(value)
+
+    def _trace_function(self, function: FunctionType) -> Inputs:
+        """Return everything that function reads besides its arguments. A variable input may not reach its result."""
+        if function not in self._function_inputs and len(self._function_inputs) < _MAX_FUNCTION_COUNT:
+            self._function_inputs[function] = OPAQUE  # for a recursive call
+            assignment_count, frame = self._assignment_count, cast(FrameType, _ReturnedFrame(function))
+            defaults = [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
+            inputs = self._describe_value(defaults) | self._trace(frame, self._list_body(frame))
+            self._assignment_count = assignment_count
+            self._function_inputs[function] = inputs if inputs.isdisjoint(OPAQUE | VARIABLE) else OPAQUE
+        return self._function_inputs.get(function, OPAQUE)
+
+    def _list_body(self, frame: FrameType) -> list[Step] | None:
+        """Return None if the steps and the present values of their globals may not determine what frame has read."""
+        if frame.f_code.co_freevars or frame.f_code.co_cellvars:
+            return None
+        steps, stores = get_bytecode(frame.f_code).steps, get_bytecode(self._find_module(frame).f_code).store_positions
+        is_reassigned = any(step.opname == "LOAD_GLOBAL" and len(stores.get(step.argval, [])) > 1 for step in steps)
+        has_set = any(type(step.argval) is frozenset for step in steps)
+        return None if is_reassigned or has_set or _NUMPY_CONSTRUCTORS.intersection(frame.f_code.co_names) else steps
+
+    def _find_module(self, frame: FrameType) -> FrameType:
+        """Return the frame of frame's module if that is still running, and otherwise frame."""
+        modules = (caller for caller in self._frames if caller.f_code.co_name == "<module>")
+        return next((module for module in modules if module.f_globals is frame.f_globals), frame)
 
     def _trace_lookup(self, frame: FrameType, container: Any, steps: list[Step]) -> Inputs | None:
         if (lookup := _parse_lookup(frame, container, steps)) is None:
@@ -269,8 +355,7 @@ class Call:
         """
         name, position = load.argval, load.position
         if name not in frame.f_locals and name not in frame.f_code.co_varnames:
-            modules = (caller for caller in self._frames if caller.f_code.co_name == "<module>")
-            frame = next((module for module in modules if module.f_globals is frame.f_globals), frame)
+            frame = self._find_module(frame)
             position = position if value is _MISSING else _get_current_position(frame)
         bytecode, code = get_bytecode(frame.f_code), frame.f_code
         is_parameter = name in code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
@@ -284,7 +369,7 @@ class Call:
         elif bytecode.steps[stores[0]].opname == "STORE_GLOBAL":
             return OPAQUE  # in a module, it shows that a function declares the name global
         else:
-            operands = bytecode.find_operands(stores[0], 1) or []
+            operands = bytecode.find_assigned_operand(stores[0]) or []
         if value is _MISSING:
             return OPAQUE if any(map(_creates_mutable_value, operands)) else self._trace(frame, operands)
         # Another module may have assigned it.
@@ -302,6 +387,12 @@ class Call:
         if index < code.co_argcount and index - bound_count in arguments.values:
             return caller, arguments.values[index - bound_count]
         return caller, arguments.values.get(name, []) if index >= code.co_posonlyargcount else []
+
+
+def _is_slice_bound(next_steps: list[Step]) -> bool:
+    """Report whether the step before next_steps has pushed a bound of a slice."""
+    is_start = bool(next_steps) and next_steps[0].opname.startswith((*LITERAL_LOADS, *VARIABLE_LOADS))
+    return any(step.opname.endswith("_SLICE") for step in next_steps[: 1 + is_start])
 
 
 def _has_no_arguments(step: Step) -> bool:

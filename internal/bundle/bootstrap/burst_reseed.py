@@ -13,7 +13,7 @@ import burst_draws
 import burst_fork
 import burst_numpy
 from burst_client import Client, format_post
-from burst_origins import VARIABLE, Seeding
+from burst_origins import VARIABLE, Seeding, is_constant, list_evidence
 from burst_states import LoadedState, select_packaged_states
 
 Reseeder = Callable[[], object]
@@ -78,10 +78,10 @@ def _find_reseeders(client: Client) -> tuple[list[Reseeder], list[str]]:
         # libuuid keeps its node and clock sequence. Without it, uuid1 draws a clock sequence for each call.
         vars(uuid)["_generate_time_safe"] = None
         reseeders.append(functools.partial(_renew_uuid_node, uuid))
-    inputs = {each for seeding, _ in generators for each in seeding.inputs}
+    inputs = {each for seeding, _ in generators for each in list_evidence(seeding.inputs)}
     constants = _select_constant(client, [text for text in inputs if isinstance(text, str)])
     constants |= select_packaged_states({state for state in inputs if isinstance(state, LoadedState)})
-    renewed = [(seeding, reseed) for seeding, reseed in generators if not seeding.inputs <= constants]
+    renewed = [(seeding, reseed) for seeding, reseed in generators if not is_constant(seeding.inputs, constants)]
     unknown_seed_sites = {seeding.call_site for seeding, _ in renewed if not seeding.inputs >= VARIABLE}
     return reseeders + [reseed for _, reseed in renewed], sorted(unknown_seed_sites - {""})
 
