@@ -32,6 +32,27 @@ a verdict from their handler time would sustain itself; for them only the slot, 
 **Tests.** `TestWaitAtACapThatAFaultKeepsFullIsThePlatforms`, `TestWaitAtACapIsTheCallersOnlyWhileItsHoldersRun` and, with a paused process,
 `TestCallerTimesOutAtACapOnlyWhileItsHolderRuns`. All three were run without the fix, and failed.
 
-**Cost.** While calls or retries wait at a cap, each shard asks about its eight oldest holders up to ten times a second. The first one or two refusals after a fault, 100 to 200 ms each, still count
-against the caller. Three optional fields between nodes; no stored format changes.
-`TestFirstWaitAtAStalledCapIsThePlatforms` is the expected failure for those refusals.
+**Cost.** While calls or retries wait at a cap, each shard asks about its eight oldest holders up to ten times a second. Three optional fields between nodes; no stored format changes.
+
+## The first refusals after a fault
+
+**Found by** the developer of that fix (a model). On separate processes, a caller with 0.2 s of its timeout left called a function whose only token was on a paused host.
+It saved `Sandbox.Timeout` in 2 of 5 runs.
+
+**Cause.** A shard needs up to four refusals to see that a holder has stalled, and the caller's host counted each earlier one for good.
+
+| Option | Verdict |
+| --- | --- |
+| Count a wait only once a later refusal confirms it | On paper: short waits at a healthy cap become stalls, so a handler that gives up on one runs six times. |
+| Check the holders before any call waits | On paper: it costs messages for every capped function, and the last refusal before a fault still counts. |
+| **Correct the account afterwards** | Built. |
+
+**Fix.** The refusal at a stalled cap has its own cause, at which the host takes back the last 0.9 s at that cap. A timeout that is due during such a wait is held for that long,
+until the refusals have shown whose wait it was. The case above now fails 0 of 5 runs, and without the pause it still times out.
+
+**Tests.** `TestFirstWaitAtAStalledCapIsThePlatforms` and `TestTimeoutWaitsForTheVerdictOnACap` each fail without their half of the fix.
+
+**Cost.** A timeout at a healthy cap comes 0.9 s late, and a call that is accepted in that time can still succeed. A stall can excuse up to 0.9 s that was the caller's own. One new enum value between nodes.
+
+**Left.** A handler that gives up on the call by its own timer within those first refusals keeps its error, since no later refusal reaches it
+(`TestFirstRefusalAtAStalledCapNamesTheStall`, an expected failure). A pause that ends before any check has noticed it counts as well.

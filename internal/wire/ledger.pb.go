@@ -158,6 +158,8 @@ const (
 	WaitCause_WAIT_CAUSE_SETTINGS WaitCause = 1
 	// A store has no room for results.
 	WaitCause_WAIT_CAUSE_SPACE WaitCause = 2
+	// An invocation that fills the function's cap waits for the platform, and may have done so during the last refusals.
+	WaitCause_WAIT_CAUSE_STALLED_CAP WaitCause = 3
 )
 
 // Enum value maps for WaitCause.
@@ -166,11 +168,13 @@ var (
 		0: "WAIT_CAUSE_UNSPECIFIED",
 		1: "WAIT_CAUSE_SETTINGS",
 		2: "WAIT_CAUSE_SPACE",
+		3: "WAIT_CAUSE_STALLED_CAP",
 	}
 	WaitCause_value = map[string]int32{
 		"WAIT_CAUSE_UNSPECIFIED": 0,
 		"WAIT_CAUSE_SETTINGS":    1,
 		"WAIT_CAUSE_SPACE":       2,
+		"WAIT_CAUSE_STALLED_CAP": 3,
 	}
 )
 
@@ -3682,11 +3686,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1cINVOCATION_STATUS_NOT_LEADER\x10\b\x12 \n" +
 	"\x1cINVOCATION_STATUS_TERM_ENDED\x10\t\x12\x1a\n" +
 	"\x16INVOCATION_STATUS_SHED\x10\n" +
-	"*V\n" +
+	"*r\n" +
 	"\tWaitCause\x12\x1a\n" +
 	"\x16WAIT_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13WAIT_CAUSE_SETTINGS\x10\x01\x12\x14\n" +
-	"\x10WAIT_CAUSE_SPACE\x10\x022\xf8\x05\n" +
+	"\x10WAIT_CAUSE_SPACE\x10\x02\x12\x1a\n" +
+	"\x16WAIT_CAUSE_STALLED_CAP\x10\x032\xf8\x05\n" +
 	"\x06Ledger\x12M\n" +
 	"\x0fListInvocations\x12 .burst.v1.ListInvocationsRequest\x1a\x18.burst.v1.InvocationList\x12G\n" +
 	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12>\n" +

@@ -31,6 +31,10 @@ const (
 	maxWaitCount = 4096
 )
 
+// CapVerdictDelay bounds the time from the stall of an invocation that fills a cap to the first refusal that names it. That is
+// at most the fourth, and refusals are up to 220 ms apart.
+const CapVerdictDelay = 900 * time.Millisecond
+
 // Stall is the time that the calls of a run have waited for the platform. Parallel waits count once.
 type Stall struct {
 	Duration time.Duration
@@ -40,6 +44,8 @@ type Stall struct {
 	HasAbandonedCall bool
 	// HasStalledOpenCall is set if the wait of an open call is mostly a stall. The handler may have stopped waiting for it.
 	HasStalledOpenCall bool
+	// HasCallAtCap is set while a call is being refused at a cap. Up to CapVerdictDelay of its wait may yet become a stall.
+	HasCallAtCap bool
 }
 
 // stallMeter is the account of one run. The zero value is ready.
@@ -68,6 +74,8 @@ type wait struct {
 	refusedUntil time.Time
 	// excludedTime is that at the callee's cap and between the client's tries. calleeTime is the last measured one.
 	excludedTime, calleeTime time.Duration
+	// unconfirmedTime is the latest part of excludedTime at a cap, during which a stall may have gone unnoticed.
+	unconfirmedTime time.Duration
 	// initialStall is the run's stall at startedAt, and stall the last measured one of this wait.
 	initialStall, stall time.Duration
 	// isFinal is set once an abandoned wait has been measured. The callee's later time is no part of it.
@@ -134,9 +142,12 @@ func (w *wait) recordRefusal(cause wire.WaitCause, start, end time.Time) {
 	m := w.meter
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if w.refusedUntil = end; cause == wire.WaitCause_WAIT_CAUSE_SETTINGS {
-		w.excludedTime += end.Sub(start)
-	} else if cause == wire.WaitCause_WAIT_CAUSE_SPACE && end.After(m.spaceUntil) {
+	switch w.refusedUntil = end; {
+	case cause == wire.WaitCause_WAIT_CAUSE_SETTINGS:
+		w.excludedTime, w.unconfirmedTime = w.excludedTime+end.Sub(start), min(w.unconfirmedTime+end.Sub(start), CapVerdictDelay)
+	case cause == wire.WaitCause_WAIT_CAUSE_STALLED_CAP:
+		w.excludedTime, w.unconfirmedTime = w.excludedTime-w.unconfirmedTime, 0
+	case cause == wire.WaitCause_WAIT_CAUSE_SPACE && end.After(m.spaceUntil):
 		m.spaceTime, m.spaceUntil = m.spaceTime+min(end.Sub(start), end.Sub(m.spaceUntil)), end
 	}
 }
@@ -159,6 +170,8 @@ func (c *caller) GetStall() (stall Stall) {
 	total, limit := m.settled, maxStall+m.spaceTime
 	for _, w := range m.waits {
 		total = max(total, w.initialStall+w.stall)
+		// A try that is not refused within minOpenCallStall has been accepted.
+		stall.HasCallAtCap = stall.HasCallAtCap || w.tryCount > 0 && w.unconfirmedTime > 0 && time.Since(w.refusedUntil) < minOpenCallStall
 		if 2*w.stall > w.getDurationLocked(time.Now()) {
 			stall.HasAbandonedCall = stall.HasAbandonedCall || w.tryCount == 0
 			stall.HasStalledOpenCall = stall.HasStalledOpenCall || w.tryCount > 0 && w.stall >= minOpenCallStall

@@ -6,10 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+const capPollInterval = 20 * time.Millisecond
 
 // handlerClock measures the time that counts against one run's timeout.
 type handlerClock struct {
@@ -36,11 +39,18 @@ func (c *handlerClock) getHandlerTime() time.Duration {
 	return max(time.Since(c.startedAt)-c.getStall(), time.Nanosecond)
 }
 
-// measureStall asks about the unanswered calls of a handler whose timeout is due.
+// measureStall asks about the unanswered calls of a handler whose timeout is due. For a call at a cap, it first waits for
+// the refusals that show whose wait that has been.
 func (c *handlerClock) measureStall(ctx context.Context) {
-	if c.caller != nil {
-		c.hasAbandonedCall.Store(c.caller.MeasureStall(ctx).HasAbandonedCall)
+	if c.caller == nil {
+		return
 	}
+	for end := time.Now().Add(calls.CapVerdictDelay); c.caller.GetStall().HasCallAtCap && time.Now().Before(end); {
+		if !clock.Sleep(ctx, capPollInterval) {
+			return
+		}
+	}
+	c.hasAbandonedCall.Store(c.caller.MeasureStall(ctx).HasAbandonedCall)
 }
 
 // findCallFault returns an error if the platform has caused functionError by delaying the handler's calls.

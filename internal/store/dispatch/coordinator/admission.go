@@ -35,6 +35,7 @@ var (
 // waitCauses tells a caller's host how to count the wait after a refusal.
 var waitCauses = map[refusalCause]wire.WaitCause{
 	causeConcurrency: wire.WaitCause_WAIT_CAUSE_SETTINGS,
+	causeStalledCap:  wire.WaitCause_WAIT_CAUSE_STALLED_CAP,
 	causeSpace:       wire.WaitCause_WAIT_CAUSE_SPACE,
 }
 

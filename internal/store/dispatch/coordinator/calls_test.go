@@ -74,9 +74,9 @@ func TestWaitAtACapIsTheCallersOnlyWhileItsHoldersRun(t *testing.T) {
 		allowInvoke   []string
 		expectedCause wire.WaitCause
 	}{
-		"paused host":                        {pause, nil, wire.WaitCause_WAIT_CAUSE_UNSPECIFIED},
-		"stalled call of the holder":         {stall, []string{"audit"}, wire.WaitCause_WAIT_CAUSE_UNSPECIFIED},
-		"paused host of a recursive holder":  {pause, []string{testFunction}, wire.WaitCause_WAIT_CAUSE_UNSPECIFIED},
+		"paused host":                        {pause, nil, wire.WaitCause_WAIT_CAUSE_STALLED_CAP},
+		"stalled call of the holder":         {stall, []string{"audit"}, wire.WaitCause_WAIT_CAUSE_STALLED_CAP},
+		"paused host of a recursive holder":  {pause, []string{testFunction}, wire.WaitCause_WAIT_CAUSE_STALLED_CAP},
 		"stalled call of a recursive holder": {stall, []string{testFunction}, wire.WaitCause_WAIT_CAUSE_SETTINGS},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// A refusal with WAIT_CAUSE_SETTINGS counts against the caller's timeout until its next try.
-func TestFirstWaitAtAStalledCapIsThePlatforms(t *testing.T) {
+// The caller's host corrects its account at the first WAIT_CAUSE_STALLED_CAP, which a handler that gives up earlier never gets.
+func TestFirstRefusalAtAStalledCapNamesTheStall(t *testing.T) {
 	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 1}, 1, time.Minute)
 	w.callDepth = 1
 	require.Equal(t, statusCounts{statusAccepted: 1}, w.submitAndDecide(1, smallEvent))
@@ -24,8 +24,8 @@ func TestFirstWaitAtAStalledCapIsThePlatforms(t *testing.T) {
 		require.Equal(t, statusRefused, request.getLastReply().GetStatus())
 		causes = append(causes, request.getLastReply().WaitCause)
 	}
-	require.Equal(t, wire.WaitCause_WAIT_CAUSE_UNSPECIFIED, causes[len(causes)-1])
-	knownfailure.Expect(t, "The first refusals at a cap that a paused host keeps full count against the caller", func(t require.TestingT) {
+	require.Equal(t, wire.WaitCause_WAIT_CAUSE_STALLED_CAP, causes[len(causes)-1])
+	knownfailure.Expect(t, "A handler that gives up on a call after its first refusals at a stalled cap keeps its error", func(t require.TestingT) {
 		require.NotContains(t, causes, wire.WaitCause_WAIT_CAUSE_SETTINGS)
 	})
 }
