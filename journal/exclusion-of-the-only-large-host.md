@@ -10,5 +10,12 @@
 
 **Cost.** A failing host that alone is large enough can use all attempts.
 
-**Left.** Stores choose cells from summaries that lack the sizes of hosts, so the wait remains if every host of the large host's cell is excluded.
-`TestExcludedCellIsUsedIfNoOtherHasALargeEnoughHost` is the expected failure. Adding the largest size to the summary has not been tried.
+## Across cells
+
+The wait remained if every host of the large host's cell was excluded, because stores choose cells from summaries that lack the sizes of hosts. The expiry of
+exclusions ends it after 10 s, but not for the last two attempts.
+
+**Fix.** A cell's refusal says that all its hosts are too small, and the store then chooses as if that cell did not exist. The largest size in the summary would not do,
+since only schedulers know what a run uses. `TestExcludedCellIsUsedIfNoOtherHasALargeEnoughHost` and `TestRerunPassesOverMoreSmallCellsThanItHasRounds` fail without it.
+
+**Cost.** Such a rerun waits 250 ms in each small cell. If every host is too small, an empty excluded one may take it. One optional field between nodes.

@@ -485,9 +485,11 @@ type CreditGrant struct {
 	RefusalReason string `protobuf:"bytes,3,opt,name=refusal_reason,json=refusalReason,proto3" json:"refusal_reason,omitempty"`
 	RetryAfterMs  uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// The request waits for a slot. Another grant follows.
-	IsQueued      bool `protobuf:"varint,5,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsQueued bool `protobuf:"varint,5,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
+	// Set with the refusal of a request that excludes hosts, if no host of the cell has the memory of one run in total.
+	HasOnlySmallHosts bool `protobuf:"varint,6,opt,name=has_only_small_hosts,json=hasOnlySmallHosts,proto3" json:"has_only_small_hosts,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CreditGrant) Reset() {
@@ -551,6 +553,13 @@ func (x *CreditGrant) GetRetryAfterMs() uint32 {
 func (x *CreditGrant) GetIsQueued() bool {
 	if x != nil {
 		return x.IsQueued
+	}
+	return false
+}
+
+func (x *CreditGrant) GetHasOnlySmallHosts() bool {
+	if x != nil {
+		return x.HasOnlySmallHosts
 	}
 	return false
 }
@@ -1575,14 +1584,15 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x12excluded_addresses\x18\t \x03(\tR\x11excludedAddresses\x12\x1d\n" +
 	"\n" +
 	"call_depth\x18\n" +
-	" \x01(\rR\tcallDepth\"\xc5\x01\n" +
+	" \x01(\rR\tcallDepth\"\xf6\x01\n" +
 	"\vCreditGrant\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
 	"\acredits\x18\x02 \x03(\v2\x13.burst.v1.PlacementR\acredits\x12%\n" +
 	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1b\n" +
-	"\tis_queued\x18\x05 \x01(\bR\bisQueued\"2\n" +
+	"\tis_queued\x18\x05 \x01(\bR\bisQueued\x12/\n" +
+	"\x14has_only_small_hosts\x18\x06 \x01(\bR\x11hasOnlySmallHosts\"2\n" +
 	"\fCreditReturn\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"v\n" +

@@ -70,7 +70,7 @@ func (f *Fleet) chooseCell(p *pool, mayBeFull bool, now time.Time) *cellEstimate
 	if p.isRestoring(now) { // One idle sandbox must not attract a burst.
 		maxWarmth = wire.Warmth_WARMTH_USED
 	}
-	routes := f.listPermittedCells(p.latest)
+	routes := f.listPermittedCells(p)
 	f.candidates = f.candidates[:0]
 	for _, cell := range routes {
 		if cell.getFreeSlots() > 0 && cell.canRun(version) && !slices.Contains(p.refusedCells, cell.name) {
@@ -106,8 +106,9 @@ func (f *Fleet) chooseCell(p *pool, mayBeFull bool, now time.Time) *cellEstimate
 }
 
 // listPermittedCells leaves out the cells that have only excluded hosts, and would therefore use those, unless no
-// other cell can run the version.
-func (f *Fleet) listPermittedCells(request *wire.PlaceRequest) []*cellEstimate {
+// other cell can run the version. A cell whose hosts are too small counts only if that is true of all.
+func (f *Fleet) listPermittedCells(p *pool) []*cellEstimate {
+	request := p.latest
 	if len(request.ExcludedAddresses) == 0 {
 		return f.routes
 	}
@@ -117,13 +118,17 @@ func (f *Fleet) listPermittedCells(request *wire.PlaceRequest) []*cellEstimate {
 			excludedSlots[host.Cell] += host.Slots
 		}
 	}
-	permitted := slices.DeleteFunc(slices.Clone(f.routes), func(cell *cellEstimate) bool {
-		return cell.summary.Slots <= excludedSlots[cell.name] || !cell.canRun(request.Version)
-	})
-	if len(permitted) == 0 {
-		return f.routes
+	cells := preferCells(f.routes, func(cell *cellEstimate) bool { return cell.canRun(request.Version) })
+	cells = preferCells(cells, func(cell *cellEstimate) bool { return !slices.Contains(p.smallCells, cell.name) })
+	return preferCells(cells, func(cell *cellEstimate) bool { return cell.summary.Slots > excludedSlots[cell.name] })
+}
+
+// preferCells returns the cells for which isPreferred is true, or all if there are none.
+func preferCells(cells []*cellEstimate, isPreferred func(*cellEstimate) bool) []*cellEstimate {
+	if !slices.ContainsFunc(cells, isPreferred) {
+		return cells
 	}
-	return permitted
+	return slices.DeleteFunc(slices.Clone(cells), func(cell *cellEstimate) bool { return !isPreferred(cell) })
 }
 
 // sampleCandidate draws one of at least minWarmth by weight, or returns the zero value if there is none.

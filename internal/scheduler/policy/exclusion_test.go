@@ -1,12 +1,12 @@
 package policy
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -32,8 +32,25 @@ func TestExcludedHostIsUsedIfNoOtherIsLargeEnough(t *testing.T) {
 }
 
 func TestExcludedCellIsUsedIfNoOtherHasALargeEnoughHost(t *testing.T) {
-	o := submitLargeRerun(t, 2, 512)
-	knownfailure.Expect(t, "A rerun that excludes every host of a cell waits for smaller hosts of other cells", func(t require.TestingT) {
-		require.Equal(t, 1, o.acceptedCount, o.lastReason)
-	})
+	require.Equal(t, map[uint64]int{1: 1}, submitLargeRerun(t, 2, 512).hostCounts)
+	require.Zero(t, submitLargeRerun(t, 2, 1024).acceptedCount)
+}
+
+func TestRerunPassesOverMoreSmallCellsThanItHasRounds(t *testing.T) {
+	const cellCount = 2*maxRoundCount + 1
+	w := newWorld(t, cellCount, 1, 8)
+	var addresses []string
+	for _, h := range w.hosts {
+		h.memoryBytes, h.usedBytes["small"], h.usedBytes["large"] = 512<<20, 400<<20, 800<<20
+		addresses = append(addresses, h.member.Address)
+	}
+	w.hosts[0].memoryBytes = 4 << 30
+	w.reportAll()
+	for index := 1; index < cellCount; index++ {
+		others := slices.Delete(slices.Clone(addresses), index, index+1)
+		require.Equal(t, 1, w.submitAll(&wire.PlaceRequest{Version: newTestVersion("small"), Accepted: true, ExcludedAddresses: others}, 1).acceptedCount)
+	}
+	o := w.submitAll(&wire.PlaceRequest{Version: newTestVersion("large"), Accepted: true, ExcludedAddresses: addresses[:1]}, 1)
+	w.advanceTime(cellCount * 2 * QueueTimeout)
+	require.Equal(t, map[uint64]int{1: 1}, o.hostCounts, o.lastReason)
 }

@@ -142,6 +142,8 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 	}
 	if len(g.answer.Credits) < neededCount {
 		g.answer.RefusalReason, g.answer.RetryAfterMs = g.explainRefusal(), uint32(c.estimateRetryAfter(now).Milliseconds())
+		g.answer.HasOnlySmallHosts = len(request.ExcludedAddresses) > 0 &&
+			!slices.ContainsFunc(c.hosts, func(h *Host) bool { return g.isSuitable(h) && g.isLargeEnough(h) })
 		if c.total.freeSlots == 0 && 4*f.busyCount < c.total.slots {
 			c.shares.starvedUntil = now.Add(contentionWindow)
 		}
@@ -170,14 +172,11 @@ func (g *grant) isExcluded(h *Host) bool {
 // hasOtherHost reports whether a host that is not excluded is worth waiting for. One with less memory than the run
 // takes it only when empty, which may be never, so it counts only if all hosts are that small.
 func (g *grant) hasOtherHost() bool {
-	getCharge := func(version *wire.Version) int64 {
-		return GetMemoryCharge(version, g.shares.getFunction(version.GetFunction()).memoryBytes)
-	}
 	var hasLargeHost, hasSmallOtherHost bool
 	for _, h := range g.hosts {
 		switch {
 		case !g.isSuitable(h):
-		case int64(h.Load.FreeMemoryBytes)+h.SumOverRuns(getCharge) < g.bytes:
+		case !g.isLargeEnough(h):
 			hasSmallOtherHost = hasSmallOtherHost || !g.isExcluded(h)
 		case g.isExcluded(h):
 			hasLargeHost = true
@@ -186,6 +185,12 @@ func (g *grant) hasOtherHost() bool {
 		}
 	}
 	return hasSmallOtherHost && !hasLargeHost
+}
+
+func (g *grant) isLargeEnough(h *Host) bool {
+	return int64(h.Load.FreeMemoryBytes)+h.SumOverRuns(func(version *wire.Version) int64 {
+		return GetMemoryCharge(version, g.shares.getFunction(version.GetFunction()).memoryBytes)
+	}) >= g.bytes
 }
 
 func (g *grant) isSuitable(h *Host) bool {

@@ -52,6 +52,8 @@ type pool struct {
 	// refusedCells and refusal are the cells and the last answer that gave too few credits to the present waiters.
 	refusedCells []string
 	refusal      *wire.CreditGrant
+	// smallCells have answered the present waiters with CreditGrant.HasOnlySmallHosts.
+	smallCells []string
 }
 
 func (p *pool) isRestoring(now time.Time) bool {
@@ -206,7 +208,11 @@ func (f *Fleet) applyAnswer(r *request, answer *wire.CreditGrant, now time.Time)
 	p.refillTime += (now.Sub(r.sentAt) - p.refillTime) / 4
 	// Accepted invocations that got any credit return to the cell's queue.
 	if answer.RefusalReason != "" && (!p.latest.Accepted || len(answer.Credits) == 0) {
-		p.refusedCells, p.refusal = append(p.refusedCells, r.cell.name), answer
+		if answer.HasOnlySmallHosts && !slices.Contains(p.smallCells, r.cell.name) { // This costs the waiters no round.
+			p.smallCells = append(p.smallCells, r.cell.name)
+		} else {
+			p.refusedCells, p.refusal = append(p.refusedCells, r.cell.name), answer
+		}
 	}
 	f.endRequest(p, now)
 }
@@ -230,6 +236,8 @@ func (f *Fleet) endRequest(p *pool, now time.Time) {
 	}
 	if len(p.waiters) > 0 {
 		f.startRound(p, now)
+	} else {
+		p.smallCells = nil
 	}
 }
 
