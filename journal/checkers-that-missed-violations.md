@@ -42,7 +42,7 @@ The tester's seven cases all pass. A run of all 76 kinds on six stores (66,191 I
 broke no rule but that of 50 ms, for 76 and 9 IDs, on a 32-core machine with a load average of up to 250. No run had an idle machine.
 
 Recordings of `burst bench` have format 4, and a store sends all its read counts once to each store that starts.
-Still missing from the local schedule: power loss, a full disk, an S3 origin, expiry and several cells.
+Still missing from the local schedule: an S3 origin, expiry and several cells.
 
 ## The wait for a paused gateway
 
@@ -55,9 +55,3 @@ generator can hide a wait but not invent one. The reference loosens by 500 ppm f
 
 `TestDecisionIncludesTheWaitForAPausedGateway` and `TestProbeMeasuresTheWaitForAPausedGateway` were run without the fix, and failed. `TestMeasuredWaitIsNeverTooLong` checks for false violations.
 Cost: one header on each submit's response. A queue in the network between the generator and a gateway now counts, as it already did for a 503.
-
-## Still open
-
-`burst verify` has no local fault for a power loss or a full disk (`TestFaultKindsCoverTheFaultModel`, an expected failure). Neither was built. A power loss needs a file system under every
-node that forgets unsynced writes, and a full disk needs a mount for each node, while the verifier runs on any directory. A file size limit would give EFBIG and not ENOSPC, and
-leave the free space that the stores act on unchanged. `TestWholeClusterRestartsAfterPowerLoss` and the tests on small disks cover both without the verifier's load.

@@ -45,6 +45,21 @@ or resetting the count at a rollback, which weakens the promise.
 
 Pinning all cached chunks of a version before fetching any was tried: 3.2x to 4.4x in five runs of the rollback test, against 3.8x to 4.6x in three without it. It was not kept.
 
+A second attempt made a chunk's owner keep it when its version was unpinned, so that the hosts would not all evict the same chunks. It was not kept either.
+These are the origin reads of one version, in three runs of the rollback test with other parameters:
+
+| Versions | Both caches, in versions | Rollbacks | Unchanged | Owners keep their chunks |
+| --- | --- | --- | --- | --- |
+| 2 | 3 | 18 | 3.6x to 4.5x | 4.8x |
+| 2 | 3 | 60 | 8.0x to 11.7x | 6.8x to 7.8x |
+| 2 | 3.3 | 60 | 1.0x | 1.0x |
+| 3 | 3 | 18 | 6.0x | 5.0x to 5.1x |
+| 5 | 3 | 20 | 4.0x | 4.0x |
+
+So the choice of victims is not the cause: a tenth more space already ends the reads between two versions. No policy can work in general. If the versions that are run in turn have
+`S` distinct bytes and all caches hold `C`, at least `S - C` bytes are in no cache when a round begins, and the round needs them. After `n` rounds the origin has
+sent `n(S - C)`, which passes `3S` for any `S > C`. Five versions are retained, so that also holds at the documented size, and without a second home copy.
+
 ### Verification of a bucket
 
 With S3, the scrub reads each live object after its upload, after each start and daily, and a deploy reads the chunks that it shares. Three restarts of the stores read 3.01x without any host.

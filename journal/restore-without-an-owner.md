@@ -2,7 +2,8 @@
 
 **Found by** an independent tester (a model) of the stores, as a lead.
 
-**Symptom.** After `burst restore` onto a running cluster's prefix, that cluster was still the sole owner. With a short grace, it collected the restored chunks of versions that it no longer had.
+**Symptom.** After `burst restore` onto a running cluster's prefix, that cluster was still the sole owner: the restore had no owner object. Only that was observed.
+That the cluster would then collect the restored chunks of versions that it no longer had was read from the code.
 A restore to a bucket that stopped answering also ran on without a message.
 
 **Cause.** A restored cluster gets its ID, and wrote its owner object, only at its first start. Each of a chunk's 25 tries could wait for a minute.

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
@@ -66,6 +67,8 @@ type Cluster struct {
 	detach bool
 	// initial is the description when the handle was created. Only process IDs change later.
 	initial Description
+	// volumes maps the name of a node to its *volume.
+	volumes sync.Map
 }
 
 // Open returns a handle to the cluster in directory. Nodes that it restarts outlive this process.

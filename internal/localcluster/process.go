@@ -57,6 +57,9 @@ func (c *Cluster) startProcess(node *Node) error {
 	if node.CPUs != "" {
 		arguments = append([]string{"taskset", "--cpu-list", node.CPUs}, arguments...)
 	}
+	if v := c.findVolume(node.Name); v != nil {
+		arguments = v.wrapCommand(c.directory, arguments)
+	}
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir = c.directory
 	command.Stdout, command.Stderr = logFile, logFile

@@ -39,11 +39,11 @@ func ListFaultKinds() []string {
 			kinds = append(kinds, role+":"+action)
 		}
 	}
-	appendKinds(history.RoleAll, history.ActionKill, actionRollbackUngrown)
+	appendKinds(history.RoleAll, history.ActionKill, history.ActionPowerLoss, actionRollbackUngrown)
 	for _, role := range []string{api.RoleGateway, api.RoleScheduler, api.RoleStore, api.RoleHost} {
 		appendKinds(role, history.ActionKill, history.ActionPause, history.ActionIsolate, history.ActionIsolateIncoming, history.ActionIsolateOutgoing)
 		if role == api.RoleStore || role == api.RoleHost {
-			appendKinds(role, history.ActionWipe, history.ActionCorrupt, history.ActionRollback)
+			appendKinds(role, history.ActionWipe, history.ActionCorrupt, history.ActionRollback, history.ActionPowerLoss, history.ActionFillDisk)
 		}
 	}
 	appendKinds(api.RoleHost, history.ActionStop)
@@ -76,6 +76,11 @@ type plannedFault struct {
 	duration time.Duration
 	// random makes the choices within the fault.
 	random *rand.Rand
+}
+
+func (f *plannedFault) waitForDuration(ctx context.Context, _ string) error {
+	probe.Sleep(ctx, f.duration)
+	return ctx.Err()
 }
 
 // planFaults draws faultCount faults. Every kind occurs once before any occurs again.
@@ -153,6 +158,9 @@ func (s *runState) injectFault(ctx context.Context, fault *plannedFault) error {
 			nodes = append(nodes, node.Name)
 		}
 	}
+	if fault.Action == history.ActionPowerLoss || fault.Action == history.ActionFillDisk {
+		return s.injectVolumeFault(ctx, fault, nodes)
+	}
 	return runSteps(ctx, nodes, s.listSteps(fault)...)
 }
 
@@ -171,11 +179,7 @@ func runSteps(ctx context.Context, nodes []string, steps ...step) error {
 }
 
 func (s *runState) listSteps(fault *plannedFault) []step {
-	cluster := s.options.Cluster
-	wait := func(ctx context.Context, _ string) error {
-		probe.Sleep(ctx, fault.duration)
-		return ctx.Err()
-	}
+	cluster, wait := s.options.Cluster, fault.waitForDuration
 	listRollbackSteps := func(stop step) []step {
 		return []step{stop, s.saveDisk, cluster.Restart, s.waitForNodeRecovery, wait, stop, s.restoreDisk, cluster.Restart}
 	}
@@ -189,9 +193,9 @@ func (s *runState) listSteps(fault *plannedFault) []step {
 	case history.ActionIsolate:
 		return []step{cluster.Isolate, wait, cluster.Heal}
 	case history.ActionIsolateIncoming:
-		return s.listOneWaySteps(fault, cluster.IsolateIncoming, wait)
+		return s.listServiceCheckSteps(fault, cluster.IsolateIncoming, wait, cluster.Heal)
 	case history.ActionIsolateOutgoing:
-		return s.listOneWaySteps(fault, cluster.IsolateOutgoing, wait)
+		return s.listServiceCheckSteps(fault, cluster.IsolateOutgoing, wait, cluster.Heal)
 	case history.ActionWipe:
 		return []step{cluster.Kill, cluster.Wipe, wait, cluster.Restart}
 	case history.ActionCorrupt:

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -34,7 +33,5 @@ func TestSelectFaultKinds(t *testing.T) {
 }
 
 func TestFaultKindsCoverTheFaultModel(t *testing.T) {
-	knownfailure.Expect(t, "burst verify has no local fault for a power loss or a full disk", func(t require.TestingT) {
-		require.Subset(t, ListFaultKinds(), []string{"all:power-loss", "store:power-loss", "store:fill-disk", "host:fill-disk"})
-	})
+	require.Subset(t, ListFaultKinds(), []string{"all:power-loss", "store:power-loss", "store:fill-disk", "host:fill-disk"})
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// runningCount invocations of runningHold each are under way when the isolation begins.
+	// runningCount invocations of runningHold each are under way when the fault begins.
 	runningCount = 8
 	runningHold  = time.Second
 	// serviceCheckCount new invocations reach every one of 12 shards with a probability of 99%.
@@ -21,9 +21,9 @@ const (
 	serviceTimeout    = time.Minute
 )
 
-// listOneWaySteps keeps a node isolated until the others have finished invocations from before and after the isolation
-// began. Such a node still renews its lease or wins elections, and an outage that it causes would end with the fault.
-func (s *runState) listOneWaySteps(fault *plannedFault, isolate, wait step) []step {
+// listServiceCheckSteps keeps up a fault until the cluster has finished invocations from before and after it began. A node that is
+// cut off in one direction or has a full disk still renews its lease or wins elections, and an outage that it causes would end with the fault.
+func (s *runState) listServiceCheckSteps(fault *plannedFault, begin, wait, end step) []step {
 	c := s.faultCaller
 	firstIndex := len(c.invocations)
 	startInvocations := func(ctx context.Context, _ string) error {
@@ -44,7 +44,7 @@ func (s *runState) listOneWaySteps(fault *plannedFault, isolate, wait step) []st
 		}
 		return ctx.Err()
 	}
-	return []step{startInvocations, isolate, wait, checkService, s.options.Cluster.Heal}
+	return []step{startInvocations, begin, wait, checkService, end}
 }
 
 // submitUntilFinished retries through the gateways in turn, and returns the number of invocations without a result after

@@ -117,6 +117,9 @@ const (
 	// ActionCleanRollback returns to a copy of the disk that was taken after an orderly stop.
 	ActionCleanRollback = "clean-rollback"
 	ActionUpgrade       = "upgrade"
+	// ActionPowerLoss is a kill that also drops every write that was not synced.
+	ActionPowerLoss = "power-loss"
+	ActionFillDisk  = "fill-disk"
 	// These isolate the connections that other nodes open, or those that the node opens.
 	ActionIsolateIncoming = "isolate-incoming"
 	ActionIsolateOutgoing = "isolate-outgoing"

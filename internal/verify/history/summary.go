@@ -76,10 +76,11 @@ type Summary struct {
 
 func newSummary(history *History) *Summary {
 	s := &Summary{Seed: history.Seed, DurationSeconds: history.Duration.Seconds(), FaultCount: len(history.Faults), DeployCount: len(history.Deploys)}
-	hasChanges, hasOneWayFault := false, false
+	hasChanges, hasServiceCheck := false, false
 	for _, fault := range history.Faults {
 		hasChanges = hasChanges || fault.Change != nil
-		hasOneWayFault = hasOneWayFault || fault.Action == ActionIsolateIncoming || fault.Action == ActionIsolateOutgoing
+		hasServiceCheck = hasServiceCheck || fault.Action == ActionIsolateIncoming || fault.Action == ActionIsolateOutgoing ||
+			fault.Action == ActionFillDisk && !fault.IsSkipped
 		if fault.IsSkipped {
 			s.SkippedFaults = append(s.SkippedFaults, fault.Describe())
 		}
@@ -87,7 +88,7 @@ func newSummary(history *History) *Summary {
 	for _, rule := range allRules {
 		isUnchecked := history.HasOutsideFaults && slices.Contains(rulesThatNeedFaults, rule) ||
 			!history.HasWitness && slices.Contains(rulesThatNeedWitness, rule) ||
-			!hasChanges && slices.Contains(rulesThatNeedChanges, rule) || !hasOneWayFault && rule == RuleServes
+			!hasChanges && slices.Contains(rulesThatNeedChanges, rule) || !hasServiceCheck && rule == RuleServes
 		s.Verdicts = append(s.Verdicts, Verdict{Rule: rule, Unchecked: isUnchecked})
 	}
 	for _, deploy := range history.Deploys {
