@@ -35,3 +35,18 @@ receiver do not count, so a healthy host never finds such evidence. Retries no l
 
 **Left.** A timer that expires without such a close leaves no trace: UDP, a connection that stays open or is still being made, and a request
 that a TLS client follows with its closing alert. The rule of 250 ms and four attempts still applies there (`TestTimeoutThatAShortPauseCausesIsNotSaved`).
+
+## An attempt with a lower threshold
+
+A developer (a model) lowered the threshold to 50 ms and ran real clusters on 4 shared cores. The second case is a handler that sleeps for 0.5 s and raises its own error, on a host that is stopped for 150 ms after each second.
+
+| Threshold | UDP timeouts that were saved, of 5 | Own errors that ran again, of 40, in three runs |
+| --- | --- | --- |
+| 250 ms | 5 | 0, 0, 0 |
+| 50 ms | 0 | 36, 36, 36 |
+
+It was not kept: it repeats the side effects of every failing handler, with or without a network, and a pause of 40 ms with a timeout of 30 ms would still be saved.
+
+**No rule is exact.** One handler sends a metric over UDP, works for 100 ms and raises its own error. Another sends a query, waits 100 ms for the reply and raises the same error. If the host is paused meanwhile, it finds
+one unsent datagram and one error from each. Running both again fails `TestOwnErrorLongAfterAPauseIsSavedAtOnce`'s requirement, and saving both fails this one's. A delayed UDP reply is better evidence than a
+delayed request, and a rule for it alone would narrow the issue without closing it. That was not built.
