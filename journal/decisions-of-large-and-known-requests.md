@@ -18,3 +18,9 @@ looks an ID up before it sheds.
 At its deadline a gateway cannot tell a known ID from a new one, so it must either answer 503 or wait for every ID, which would
 break the promise of a decision in 50 ms. It keeps that promise. A `GET` of the ID has a second more, and a retry gets the result.
 `TestCompletedIDGetsItsResultFromASaturatedStore` is expected to fail.
+
+| Attempt | Result |
+| --- | --- |
+| Wait up to a second for every ID that the caller has chosen | Built, and undone. In three alternating runs each, 503s of completed IDs fell from 12 of 706 to 0 of 642, but answers to new IDs after 50 ms rose from 3 of 706 to 18 of 642. With a paused store, every such submit would be late. |
+| Give lookups priority in the store | Nothing to gain: a completed ID is answered on the stream's goroutine, before the loop and its shedding. It waits only for the CPU and the confirmation of its leader. |
+| Cache results in the gateway | On paper: another gateway lacks the result, and only the leader knows whether the ID has expired and been used again. |

@@ -23,3 +23,4 @@ and 20 of depth 15 finish at their first attempt.
 
 **Left.** Three runaway cycles stop a fourth (`TestThreeRunawayRecursionsLeaveSlotsToAFourth`), and fewer do in smaller cells. Nothing is preempted and each admitted cycle needs a chain's slots,
 so some number of cycles whose runs never end always stops the next.
+A larger `maxOtherCycleCount` would only move that number, and take concurrency from every recursive function.
