@@ -21,5 +21,7 @@ only in the namespace of a process that exits with the verifier, and the node jo
 **Tests.** `TestFaultKindsCoverTheFaultModel` was an expected failure. `TestVolumeDropsOnlyUnsyncedWrites` and `TestFullVolumeRefusesWritesAndTakesNoSpace` show that the faults are real,
 and `TestPromisesHoldOverPowerLossesAndFullDisks` runs each.
 
+An interrupt between the shutdown and the next mount first crashed the verifier, and left the data in the image. That step now always finishes (`TestDataIsMovedBackAfterAnInterruptedPowerLoss`).
+
 **Cost.** Each such fault restarts its nodes twice more and copies their data. Writes that reached the loop device without a flush survive, unlike those in a disk's cache.
 The 50 ms rule aside, ten of these faults broke no rule on four stores, or on six with combined roles. That rule failed on four cores of a machine with a load average near 100.

@@ -118,15 +118,16 @@ func (v *volume) callOnRoot(call func(fd int) error) error {
 	return errors.Join(call(int(root.Fd())), root.Close())
 }
 
-// dropUnsyncedWrites leaves the volume as after a power loss and the replay of its journal.
+// dropUnsyncedWrites leaves the volume as after a power loss and the replay of its journal. It finishes although ctx
+// ends, because the data is unreadable in between.
 func (v *volume) dropUnsyncedWrites(ctx context.Context) error {
 	if err := v.callOnRoot(func(fd int) error { return unix.IoctlSetPointerInt(fd, shutdownRequest, shutdownWithoutFlush) }); err != nil {
 		return fmt.Errorf("shut down %s: %w", v.getImagePath(), err)
 	}
-	// Exiting sandboxes may keep the old mount alive, and mount(8) would reuse its loop device for the same inode.
+	// A host's exit reporter may keep the old mount alive, and mount(8) would reuse its loop device for the same inode.
 	copyPath := v.getImagePath() + ".copy"
-	if err := errors.Join(v.unmount(), CopyDirectory(ctx, v.getImagePath(), copyPath)); err != nil {
-		return err
+	if err := errors.Join(v.unmount(), CopyDirectory(context.WithoutCancel(ctx), v.getImagePath(), copyPath)); err != nil {
+		return errors.Join(err, os.RemoveAll(copyPath))
 	}
 	if err := os.Rename(copyPath, v.getImagePath()); err != nil {
 		return err
@@ -157,6 +158,21 @@ func (v *volume) removeFiller() error {
 	return os.RemoveAll(filepath.Join(v.getRootPath(), fillerName))
 }
 
+// moveDataBack replaces directory with the volume's content, and removes the volume.
+func (v *volume) moveDataBack(ctx context.Context) error {
+	if v.holder == nil {
+		return errors.New("the volume could not be mounted after its power loss")
+	}
+	copyPath := v.directory + ".copy"
+	if err := errors.Join(v.removeFiller(), os.RemoveAll(copyPath), CopyDirectory(ctx, v.getRootPath(), copyPath), v.unmount()); err != nil {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(v.directory), os.Rename(copyPath, v.directory)); err != nil {
+		return err
+	}
+	return v.remove()
+}
+
 // AttachVolume gives a stopped node a file system of its own, with a copy of its data. Its restarts through this
 // handle use that until DetachVolume. Meanwhile DataDirectory keeps the data from before.
 func (c *Cluster) AttachVolume(ctx context.Context, name string) error {
@@ -184,14 +200,10 @@ func (c *Cluster) DetachVolume(ctx context.Context, name string) error {
 		return err
 	}
 	c.volumes.Delete(name)
-	copyPath := v.directory + ".copy"
-	if err := errors.Join(v.removeFiller(), os.RemoveAll(copyPath), CopyDirectory(ctx, v.getRootPath(), copyPath), v.unmount()); err != nil {
+	if err := v.moveDataBack(ctx); err != nil {
 		return fmt.Errorf("the data of %s is still in %s: %w", name, v.getImagePath(), err)
 	}
-	if err := errors.Join(os.RemoveAll(v.directory), os.Rename(copyPath, v.directory)); err != nil {
-		return err
-	}
-	return v.remove()
+	return nil
 }
 
 // DropUnsyncedWrites does to a killed node's volume what a power loss does.

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"context"
 	"errors"
 	"os"
 	"os/exec"
@@ -57,4 +58,20 @@ func TestFullVolumeRefusesWritesAndTakesNoSpace(t *testing.T) {
 
 	require.NoError(t, v.removeFiller())
 	require.NoError(t, writeFile())
+}
+
+func TestDataIsMovedBackAfterAnInterruptedPowerLoss(t *testing.T) {
+	v := createTestVolume(t)
+	require.NoError(t, errors.Join(os.WriteFile(filepath.Join(v.getRootPath(), "synced"), []byte("new"), 0o600), v.callOnRoot(unix.Syncfs)))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NoError(t, v.dropUnsyncedWrites(ctx))
+
+	require.NoError(t, v.moveDataBack(t.Context()))
+	actual, err := os.ReadFile(filepath.Join(v.directory, "synced"))
+	require.NoError(t, err)
+	require.Equal(t, "new", string(actual))
+	entries, err := os.ReadDir(filepath.Dir(v.directory))
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
 }

@@ -26,8 +26,12 @@ func (s *runState) injectVolumeFault(ctx context.Context, fault *plannedFault, n
 			err = s.cutPower(ctx, fault, nodes)
 		}
 	}
-	// An interrupted run must move the data back too.
-	if err := errors.Join(err, runSteps(context.WithoutCancel(ctx), nodes, cluster.Kill, cluster.DetachVolume)); err != nil {
+	// An interrupted run must move the data back too, and it prints no summary that would show an error.
+	detachErr := runSteps(context.WithoutCancel(ctx), nodes, cluster.Kill, cluster.DetachVolume)
+	if detachErr != nil {
+		fmt.Fprintln(s.options.Progress, detachErr)
+	}
+	if err := errors.Join(err, detachErr); err != nil {
 		return err
 	}
 	return runSteps(ctx, nodes, cluster.Restart)
