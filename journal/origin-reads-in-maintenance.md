@@ -64,4 +64,10 @@ sent `n(S - C)`, which passes `3S` for any `S > C`. Five versions are retained, 
 
 With S3, the scrub reads each live object after its upload, after each start and daily, and a deploy reads the chunks that it shares. Three restarts of the stores read 3.01x without any host.
 `TestOriginBoundIncludesTheVerificationOfABucket` is the expected failure. Damage under an unchanged ETag shows only in a read, so no bounded number of reads finds it over a version's life.
-Saving the verifications on disk would remove the reads after a start, but not the daily ones. It was not built.
+
+| Option | Result |
+| --- | --- |
+| Save each verification with its ETag, and after a start read one byte of an unchanged object, which shows a refusal | Built. Five restarts of the stores read 1.02x. The daily reads still pass 3x within three days, and a start no longer finds damage under an unchanged ETag. Not kept. |
+| Double the interval after each read | The count still has no bound, and neither has the time for which damage is unknown. |
+| Ask for the object's checksum | The server answers from its metadata, as for the ETag. |
+| Have the server hash a copy of the object | Not tried. It takes a write request for each chunk and day, and proves nothing on a server that copies by reference. |
