@@ -64,7 +64,7 @@ func (r *repairer) addUnchecked(hashes []chunk.Hash) {
 
 func (r *repairer) getStatus() *wire.OriginReplicationStatus {
 	// The scrub changes the generation, so it must be seen to have ended before the generation is read.
-	status := &wire.OriginReplicationStatus{Scrubbed: r.disk.replica.isScrubbed.Load(), Location: diskLocation, SynchronizedGenerations: map[string]uint64{}}
+	status := &wire.OriginReplicationStatus{Scrubbed: r.disk.replica.isScrubbed(), Location: diskLocation, SynchronizedGenerations: map[string]uint64{}}
 	status.Generation = r.disk.replica.generation.Load()
 	stores := listNames(r.disk.config.Router.Stores())
 	r.peersMu.Lock()

@@ -33,8 +33,10 @@ type replica struct {
 	openTime time.Time
 	// generation changes whenever the replica may have lost chunks.
 	generation atomic.Uint64
-	// isScrubbed is set once every chunk has been verified since the replica was opened.
-	isScrubbed atomic.Bool
+	// scrubRequestCount counts the opening and each corrupt read. servedRequestCount is the value that it had when the
+	// last complete scrub began. scrubRequests wakes the scrubber.
+	scrubRequestCount, servedRequestCount atomic.Uint64
+	scrubRequests                         chan struct{}
 	// sweepMu keeps a sweep from deleting a chunk while an upload counts on it, and from moving one
 	// during a listing.
 	sweepMu sync.RWMutex
@@ -55,6 +57,8 @@ func openReplica(directory string, metrics *metrics) (*replica, error) {
 	r := &replica{log: log, metrics: metrics, openTime: time.Now(), retains: semaphore.NewWeighted(maxConcurrentRetains)}
 	r.checkSpace = func(int64, bool) error { return nil }
 	r.generation.Store(rand.Uint64())
+	r.scrubRequests = make(chan struct{}, 1)
+	r.scrubRequestCount.Store(1)
 	return r, nil
 }
 
@@ -68,7 +72,7 @@ func (r *replica) read(hash chunk.Hash) ([]byte, error) { return r.readInto(nil,
 func (r *replica) readInto(buffer []byte, hash chunk.Hash) ([]byte, error) {
 	stored, err := r.log.ReadInto(buffer, hash)
 	if errors.Is(err, chunk.ErrCorrupt) {
-		r.metrics.hashFailures.Inc()
+		r.recordCorruption()
 		r.generation.Add(1)
 	}
 	if err != nil {
@@ -222,7 +226,7 @@ func (r *replica) rewriteSegment(segmentID uint64) error {
 	defer r.sweepMu.Unlock()
 	err := r.log.RewriteSegment(segmentID)
 	if errors.Is(err, chunk.ErrCorrupt) {
-		r.metrics.hashFailures.Inc()
+		r.recordCorruption()
 	}
 	if err != nil { // A failed read or sync removes chunks.
 		r.generation.Add(1)
