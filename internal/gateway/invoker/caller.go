@@ -82,6 +82,16 @@ func (c *caller) receive(deadline time.Time) *wire.InvocationState {
 	return state
 }
 
+// receiveWhile is receive, but calls canWait after each readTimeout, and returns nil if that returns false.
+func (c *caller) receiveWhile(deadline time.Time, canWait func() bool) *wire.InvocationState {
+	for time.Until(deadline) > readTimeout {
+		if state := c.receive(time.Now().Add(readTimeout)); state != nil || c.ctx.Err() != nil || !canWait() {
+			return state
+		}
+	}
+	return c.receive(deadline)
+}
+
 // backOff waits before the next try. It returns false if that would start after deadline.
 func (c *caller) backOff(deadline time.Time) bool {
 	if c.backoff == nil {

@@ -97,16 +97,19 @@ func (i *Invoker) Get(ctx context.Context, function, id string, wait time.Durati
 	return i.GetWhile(ctx, function, id, wait, func() bool { return true })
 }
 
-// GetWhile is Get, but waits for a shard without a reachable leader only while expectsLeader returns true.
+// GetWhile is Get, but waits for a shard without a reachable leader only while expectsLeader returns true. A call that
+// was sent has readTimeout in any case, because only the lack of a reply shows that its packets are dropped.
 func (i *Invoker) GetWhile(ctx context.Context, function, id string, wait time.Duration, expectsLeader func() bool) (*wire.InvocationState, error) {
 	if i.config.Router.ShardCount() == 0 {
 		return nil, newUnconfirmedError(errNoStore)
 	}
 	caller := i.newCaller(ctx, function, id)
 	defer caller.endCall()
-	waitEnd := time.Now().Add(wait)
+	start := time.Now()
+	waitEnd := start.Add(wait)
 	deadline := waitEnd.Add(readTimeout)
-	for isFirst := true; isFirst || caller.backOff(deadline); isFirst = false {
+	canWait := func() bool { return time.Since(start) < readTimeout || expectsLeader() }
+	for isFirst := true; isFirst || canWait() && caller.backOff(deadline); isFirst = false {
 		request := &wire.GetRequest{Shard: caller.shard, Function: function, InvocationId: id, WaitMs: uint32(max(time.Until(waitEnd).Milliseconds(), 0))}
 		if !caller.startCall(transport.ClassControl, &wire.LedgerCall{Get: request}) {
 			if !expectsLeader() {
@@ -114,7 +117,7 @@ func (i *Invoker) GetWhile(ctx context.Context, function, id string, wait time.D
 			}
 			continue
 		}
-		state := caller.receive(deadline)
+		state := caller.receiveWhile(deadline, canWait)
 		if state.GetStatus() == statusAccepted && request.WaitMs > 0 {
 			state = cmp.Or(caller.receive(waitEnd), state)
 		}

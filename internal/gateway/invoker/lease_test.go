@@ -34,3 +34,36 @@ func TestReadWaitsForALeaderOnlyWithALease(t *testing.T) {
 		})
 	}
 }
+
+func TestUnansweredReadEndsWithinASecondOfTheLease(t *testing.T) {
+	for name, test := range map[string]struct {
+		script              string
+		lease, expectedTime time.Duration
+	}{
+		"dropped packets without a lease": {"", 0, readTimeout},
+		"lease expires during the read":   {"", 2500 * time.Millisecond, 3 * readTimeout},
+		"dropped packets with a lease":    {"", time.Hour, time.Minute + readTimeout},
+		"only followers without a lease":  {strings.Repeat("NOT_LEADER ", 10000), 0, readTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				i, _ := newScriptedInvoker(test.script)
+				start := time.Now()
+				_, err := i.GetWhile(t.Context(), "f", "id", time.Minute, func() bool { return time.Since(start) < test.lease })
+				require.ErrorAs(t, err, new(*UnconfirmedError))
+				require.InDelta(t, test.expectedTime, time.Since(start), float64(2*meanRetryAfter))
+			})
+		})
+	}
+}
+
+func TestAnsweredReadWaitsForTheResultWithoutALease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		i, _ := newScriptedInvoker("NOT_LEADER ACCEPTED")
+		start := time.Now()
+		state, err := i.GetWhile(t.Context(), "f", "id", time.Minute, func() bool { return false })
+		require.NoError(t, err)
+		require.Equal(t, statusAccepted, state.Status)
+		require.Equal(t, time.Minute, time.Since(start))
+	})
+}
