@@ -33,7 +33,8 @@ type Target struct {
 }
 
 // Restore fills the data directory of a store that has never run, and returns the backup's tokens and function URLs.
-// A failure leaves the directory as it was. After a crash, it may be repeated.
+// A failure leaves the directory as it was, except for the name of an owner object that could not be deleted, which a
+// repeat reuses. After a crash, it may be repeated too.
 func Restore(ctx context.Context, target Target, input io.Reader) (_ []Access, err error) {
 	frames := &reader{ctx: ctx, target: target}
 	if frames.input, err = backupfile.NewReader(input); err != nil {
@@ -80,7 +81,7 @@ func Restore(ctx context.Context, target Target, input io.Reader) (_ []Access, e
 func removeNewEntries(directory string, previousEntries []os.DirEntry) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		if !slices.ContainsFunc(previousEntries, func(previous os.DirEntry) bool { return previous.Name() == entry.Name() }) {
+		if entry.Name() != origin.RestoreOwnerFile && !slices.ContainsFunc(previousEntries, func(previous os.DirEntry) bool { return previous.Name() == entry.Name() }) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
 		}
 	}

@@ -19,15 +19,15 @@ import (
 // so that no other cluster collects its chunks.
 const (
 	restoreOwnerPrefix = "restore-"
-	// restoreOwnerFile, in the data directory, holds the name of that object.
-	restoreOwnerFile = "restore-owner"
+	// RestoreOwnerFile, in the data directory, holds the name of that object for as long as the object may exist.
+	RestoreOwnerFile = "restore-owner"
 )
 
 func isRestoreOwner(owner string) bool { return strings.HasPrefix(owner, restoreOwnerPrefix) }
 
 // readRestoreOwner returns an empty string if dataDirectory names no owner.
 func readRestoreOwner(dataDirectory string) (string, error) {
-	content, err := os.ReadFile(filepath.Join(dataDirectory, restoreOwnerFile))
+	content, err := os.ReadFile(filepath.Join(dataDirectory, RestoreOwnerFile))
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !isRestoreOwner(string(content)) {
 		return "", nil
 	}
@@ -39,7 +39,7 @@ func (b *bucket) addRestoreOwner(ctx context.Context, dataDirectory string) erro
 	owner, err := readRestoreOwner(dataDirectory)
 	if err == nil && owner == "" {
 		owner = restoreOwnerPrefix + rand.Text()
-		err = durable.WriteFile(filepath.Join(dataDirectory, restoreOwnerFile), []byte(owner), 0o600)
+		err = durable.WriteFile(filepath.Join(dataDirectory, RestoreOwnerFile), []byte(owner), 0o600)
 	}
 	if err != nil {
 		return err
@@ -56,5 +56,5 @@ func (b *bucket) removeRestoreOwner(ctx context.Context, dataDirectory string) e
 	if err := b.client.RemoveObject(ctx, b.name, b.getOwnerPrefix()+owner, minio.RemoveObjectOptions{}); err != nil {
 		return fmt.Errorf("delete %s, which prevents collection: %w", b.formatOwnerURL(owner), err)
 	}
-	return os.RemoveAll(filepath.Join(dataDirectory, restoreOwnerFile))
+	return os.RemoveAll(filepath.Join(dataDirectory, RestoreOwnerFile))
 }
