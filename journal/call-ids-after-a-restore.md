@@ -8,6 +8,6 @@
 
 **Fix.** The hash of the caller's event replaces that time. Chains of calls that an earlier release began keep their IDs, and so this bug.
 
-**Test.** `TestSecondAcceptanceOfARequestKeepsTheIDsOfItsCalls` failed without the fix.
+**Test.** `TestSecondAcceptanceKeepsTheIDsOfItsCallsOnlyInTheSameChain` failed without the fix.
 
-**Cost.** 35 bytes in each message that starts a run. An expired ID that is used again with the same event gets the results of its calls that are still kept, and those calls do not run again.
+**Cost.** 35 bytes in each message that starts a run. The hash alone made [the second use of an expired ID skip its calls](calls-of-a-reused-id.md). The fix of that keeps the IDs across most restores, but not all.

@@ -828,8 +828,8 @@ func (x *Result) GetCallIds() []string {
 	return nil
 }
 
-// CallContext relates an invocation to the other tries of a call between functions. It is empty unless the invocation
-// is an unnamed call. It is absent from a whole chain of calls that began before cluster version 5, and keeps its IDs.
+// CallContext relates an invocation to the other tries of a call between functions. Only chain_id is set unless the
+// invocation is an unnamed call. It is absent from a whole chain of calls that began before cluster version 5, and keeps its IDs.
 type CallContext struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of the call's first try. The handler gets it in every try, and the IDs of its own calls follow from it.
@@ -837,7 +837,9 @@ type CallContext struct {
 	// Equal in the reruns of the caller, and different in its retries and repeats.
 	CallerRound uint64 `protobuf:"fixed64,2,opt,name=caller_round,json=callerRound,proto3" json:"caller_round,omitempty"`
 	// Result.call_ids of the previous try.
-	CallIds       []string `protobuf:"bytes,3,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
+	CallIds []string `protobuf:"bytes,3,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
+	// Identifies one use of the ID of the chain's first invocation. It is empty if that may make no calls.
+	ChainId       []byte `protobuf:"bytes,4,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +891,13 @@ func (x *CallContext) GetCallerRound() uint64 {
 func (x *CallContext) GetCallIds() []string {
 	if x != nil {
 		return x.CallIds
+	}
+	return nil
+}
+
+func (x *CallContext) GetChainId() []byte {
+	if x != nil {
+		return x.ChainId
 	}
 	return nil
 }
@@ -969,12 +978,13 @@ const file_common_proto_rawDesc = "" +
 	"\n" +
 	"http_error\x18\x0f \x01(\tR\thttpError\x12&\n" +
 	"\x0fhandler_time_ns\x18\x10 \x01(\x03R\rhandlerTimeNs\x12\x19\n" +
-	"\bcall_ids\x18\x11 \x03(\tR\acallIds\"j\n" +
+	"\bcall_ids\x18\x11 \x03(\tR\acallIds\"\x85\x01\n" +
 	"\vCallContext\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12!\n" +
 	"\fcaller_round\x18\x02 \x01(\x06R\vcallerRound\x12\x19\n" +
-	"\bcall_ids\x18\x03 \x03(\tR\acallIds*Q\n" +
+	"\bcall_ids\x18\x03 \x03(\tR\acallIds\x12\x19\n" +
+	"\bchain_id\x18\x04 \x01(\fR\achainId*Q\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tROLE_HOST\x10\x01\x12\x12\n" +

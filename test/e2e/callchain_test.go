@@ -36,6 +36,10 @@ def handler(event, context):
 		}
 		cluster.deploy(t, deployment)
 	}
+	submitCheckout(t, cluster)
+}
+
+func submitCheckout(t *testing.T, cluster *testCluster) {
 	require.Eventually(t, func() bool {
 		header := http.Header{"X-Amz-Invocation-Type": {"Event"}, "X-Amz-Durable-Execution-Name": {"order-1"}}
 		response, _ := cluster.sendRequest(t, http.MethodPost, "/2015-03-31/functions/checkout/invocations", header, "{}")
@@ -122,4 +126,30 @@ func TestRepeatsOfAFailedCalleeChargeOnce(t *testing.T) {
 	require.GreaterOrEqual(t, len(requestIDs["/order"]), 3)
 	require.Len(t, slices.Compact(requestIDs["/order"]), 1)
 	require.NotEmpty(t, readHeader("order", requestIDs["/order"][0]).Get(api.HeaderFunctionError), "the first result is unchanged")
+}
+
+func TestSecondUseOfAnExpiredIDMakesItsCallsUnderNewIDs(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1, NodeFlags: []string{"--result-retention", "2s"}})
+	var chargeIDs sync.Map
+	witness := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/payment" {
+			chargeIDs.Store(r.URL.RawQuery, nil)
+		}
+	}))
+	t.Cleanup(witness.Close)
+	waitForCharges := func(expectedCount int) {
+		require.Eventually(t, func() bool {
+			response, _ := cluster.sendRequest(t, http.MethodGet, "/v1/functions/checkout/invocations/order-1", nil, "")
+			return response.StatusCode == http.StatusNotFound
+		}, waitTimeout, pollInterval)
+		count := 0
+		for range chargeIDs.Range {
+			count++
+		}
+		require.GreaterOrEqual(t, count, expectedCount) // A repeated submit may arrive after the expiry too.
+	}
+	startCheckout(t, cluster, witness)
+	waitForCharges(1)
+	submitCheckout(t, cluster)
+	waitForCharges(2)
 }

@@ -96,9 +96,10 @@ type caller struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// identity is equal in every run of the invocation, and whenever its caller repeats it after a failure or after its
-	// result has expired. The event's hash tells apart other uses of the ID, which the result of a call may have outlasted.
+	// result has expired. chainID tells apart other uses of the ID, which the result of a call may have outlasted.
 	// Earlier releases used the root's arrival time, which a client's retry after a restore changes.
 	identity          string
+	chainID           []byte
 	rootArrivalUnixNs int64
 	config            *wire.FunctionConfig
 	depth, retryCount uint32
@@ -128,7 +129,8 @@ func (s *Server) NewCaller(release *wire.ReleaseRequest) Caller {
 		payloadBytes: semaphore.NewWeighted(maxPayloadBytes), series: map[fingerprint]*series{},
 	}
 	if release.CallContext != nil {
-		c.identity, c.repeats = fmt.Sprintf("%s %q %x", release.Run.Function, GetRequestID(release), release.EventHash), newRepeats(release)
+		c.chainID, c.repeats = release.CallContext.ChainId, newRepeats(release)
+		c.identity = fmt.Sprintf("%s %q %x%x", release.Run.Function, GetRequestID(release), c.chainID, release.EventHash)
 	} else if c.usedIDs = newUsedIDs(release.CallIds); release.Attempt > release.RetryCount+1 {
 		c.usedIDs.add(formatLostRunMark(release.RetryCount))
 	}
@@ -175,7 +177,7 @@ func (c *caller) serveCall(w http.ResponseWriter, r *http.Request) error {
 	case call.IsNamed:
 		named := submission{id: call.ID, onAnswer: endCall}
 		if c.repeats != nil {
-			named.callContext = &wire.CallContext{}
+			named.callContext = &wire.CallContext{ChainId: c.chainID}
 		}
 		return c.completeCall(ctx, w, call, named)
 	}

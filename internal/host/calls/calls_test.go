@@ -382,8 +382,8 @@ func TestRepeatOfAFailedCalleeKeepsTheIDsOfItsCalls(t *testing.T) {
 	require.Equal(t, chargeIDs[0], chargeIDs[1])
 }
 
-// A client submits an invocation again after its result has expired, or after a restore that lacks it.
-func TestSecondAcceptanceOfARequestKeepsTheIDsOfItsCalls(t *testing.T) {
+// A retry after a restore has a new arrival time, and a use of an expired ID has a new chain ID too.
+func TestSecondAcceptanceKeepsTheIDsOfItsCallsOnlyInTheSameChain(t *testing.T) {
 	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
 		findCallID := func(id, eventHash string, arrivalUnixNs int64) string {
 			run := f.server.NewCaller(&wire.ReleaseRequest{
@@ -397,6 +397,8 @@ func TestSecondAcceptanceOfARequestKeepsTheIDsOfItsCalls(t *testing.T) {
 		require.Equal(t, expectedID, findCallID("order-1", "a", 20))
 		require.NotEqual(t, expectedID, findCallID("order-1", "b", 20))
 		require.NotEqual(t, expectedID, findCallID("order-2", "a", 10))
+		f.callContext = &wire.CallContext{ChainId: []byte("second use")}
+		require.NotEqual(t, expectedID, findCallID("order-1", "a", 20))
 	})
 }
 

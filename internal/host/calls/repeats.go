@@ -168,7 +168,7 @@ func (c *caller) prepareRepeat(ctx context.Context, call *lambdaapi.NestedCall, 
 		c.repeats.recordFailure(requestID, repeatIndex)
 		return nil, true, err
 	}
-	callContext := &wire.CallContext{RequestId: requestID, CallerRound: c.repeats.round}
+	callContext := &wire.CallContext{RequestId: requestID, CallerRound: c.repeats.round, ChainId: c.chainID}
 	if repeatIndex > 0 {
 		callContext.CallIds = readState(repeatIndex - 1).GetResult().GetCallIds()
 	}

@@ -26,7 +26,7 @@ func (s *server) ReadFailedEvent(ctx context.Context, request *wire.GetRequest) 
 		return nil, errTermEnded
 	case err != nil:
 		return nil, err
-	case event == nil || event.IsReplayed == nil && config.Clock.Now().Sub(time.Unix(0, event.ArrivalUnixNs)) > l.getResultRetention():
+	case event == nil || event.IsReplayed == nil && config.Clock.Now().Sub(time.Unix(0, event.ArrivalUnixNs)) > l.GetResultRetention():
 		return nil, status.Errorf(codes.NotFound, "function %q has no event for invocation %q; an event is kept if its invocation has failed, for as long as the result",
 			key.Function, key.InvocationID)
 	}

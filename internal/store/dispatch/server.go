@@ -53,7 +53,7 @@ func (s *server) GetShardStatus(ctx context.Context, request *wire.ShardStatusRe
 		return nil, err
 	}
 	shardStatus := l.describeBacklog()
-	shardStatus.ResultRetentionMs = l.getResultRetention().Milliseconds()
+	shardStatus.ResultRetentionMs = l.GetResultRetention().Milliseconds()
 	shardStatus.SpaceShortage = l.describeShortages()
 	return askLeader(ctx, l, func(reply func(*wire.ShardStatus)) {
 		l.coordinator.CopyTotals(shardStatus)

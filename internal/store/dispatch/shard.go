@@ -60,8 +60,8 @@ func (s *shard) Lead(ctx context.Context, group *replication.Group, term uint64)
 	})
 }
 
-// getResultRetention returns the longest retention of any store.
-func (l *leader) getResultRetention() time.Duration {
+// GetResultRetention returns the longest retention of any store.
+func (l *leader) GetResultRetention() time.Duration {
 	return max(l.service.config.ResultRetention, l.group.GetResultRetention())
 }
 
@@ -69,7 +69,7 @@ func (l *leader) getResultRetention() time.Duration {
 // the previous command was applied, so a bucket is never credited with time before it was closed.
 func (l *leader) advanceTime() {
 	for {
-		interval := min(l.getResultRetention()/ticksPerRetention, maxTickInterval)
+		interval := min(l.GetResultRetention()/ticksPerRetention, maxTickInterval)
 		if !clock.Sleep(l.ctx, interval) {
 			return
 		}

@@ -231,6 +231,7 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 		c.metrics.unplacedAcceptances.Inc()
 	}
 	accept := &wire.LedgerCommand_Accept{Record: state.draft, Event: inv.event, MaxConcurrency: state.maxConcurrency, CallerKind: state.callerKind}
+	accept.ArrivalPeriod = state.draft.ArrivalUnixNs / int64(c.env.GetResultRetention())
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Accept_{Accept: accept}}, func(outcome ledger.Outcome) {
 		state.endReservation()
 		c.cancelUnusedSlot(call, outcome)

@@ -201,6 +201,8 @@ func (l *simLeader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
 
 func (*simLeader) GetSpaceShortage(string, bool) string { return "" }
 
+func (*simLeader) GetResultRetention() time.Duration { return 24 * time.Hour }
+
 func (*simLeader) GetAnonymousShortage(string, int) string { return "" }
 
 func (l *simLeader) ReserveBytes(function string, eventBytes int, isNested bool) func(bool) {

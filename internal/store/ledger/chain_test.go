@@ -1,0 +1,91 @@
+package ledger_test
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/knownfailure"
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// callerShard has one function, which may make calls.
+type callerShard struct {
+	ledger *ledger.Ledger
+	state  ledgertest.State
+}
+
+func newCallerShard() callerShard {
+	s := callerShard{ledger.New(), ledgertest.State{}}
+	setFunction(s.ledger, s.state, &wire.SetFunctionRequest{Version: &wire.Version{Function: "renew", Config: &wire.FunctionConfig{AllowInvoke: []string{"payment"}}}})
+	return s
+}
+
+// copyThroughBackup returns the shard that a restore of the current state gives.
+func (s callerShard) copyThroughBackup(t *testing.T) callerShard {
+	restored := callerShard{ledger.New(), maps.Clone(s.state)}
+	require.NoError(t, restored.ledger.Load(restored.state))
+	return restored
+}
+
+// runInvocation accepts and completes an invocation, and returns the CallContext of its record.
+func (s callerShard) runInvocation(t *testing.T, callContext *wire.CallContext, arrivalPeriod int64) *wire.CallContext {
+	accept := &wire.LedgerCommand_Accept{Record: &wire.LedgerRecord{Function: "renew", InvocationId: "renew-42", CallContext: callContext}, ArrivalPeriod: arrivalPeriod}
+	record := s.ledger.Apply(s.state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_Accept_{Accept: accept}}).Record
+	require.NotNil(t, record, "the ID is new")
+	complete := &wire.LedgerCommand_Complete{Run: &wire.RunID{Function: "renew", InvocationId: "renew-42", Assignment: 1}, Result: &wire.Result{}}
+	s.ledger.Apply(s.state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_Complete_{Complete: complete}})
+	return record.CallContext
+}
+
+func (s callerShard) findChainID(t *testing.T, arrivalPeriod int64) []byte {
+	return s.runInvocation(t, &wire.CallContext{}, arrivalPeriod).ChainId
+}
+
+func (s callerShard) advanceTime(elapsed time.Duration) {
+	for range elapsed / time.Hour {
+		advance := &wire.LedgerCommand_AdvanceTime{ElapsedNs: int64(time.Hour), RetentionNs: int64(retention)}
+		s.ledger.Apply(s.state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_AdvanceTime_{AdvanceTime: advance}})
+	}
+}
+
+func TestEachUseOfAnExpiredIDHasANewChainID(t *testing.T) {
+	shard := newCallerShard()
+	restored := shard.copyThroughBackup(t)
+	var chainIDs [][]byte
+	for range 4 { // The period stays, as it would if the clock were set back.
+		chainID := shard.findChainID(t, 1)
+		require.NotContains(t, chainIDs, chainID)
+		chainIDs = append(chainIDs, chainID)
+		shard.advanceTime(retention * 3 / 2)
+	}
+	require.NotContains(t, chainIDs, restored.findChainID(t, 2), "the backup is older than the retention time")
+}
+
+func TestOnlyTheFirstInvocationOfANewChainGetsAChainID(t *testing.T) {
+	require.Nil(t, newCallerShard().runInvocation(t, nil, 0), "the log of an earlier release must give the same bytes")
+	require.Equal(t, "caller", string(newCallerShard().runInvocation(t, &wire.CallContext{ChainId: []byte("caller")}, 1).ChainId))
+}
+
+func TestRetryAfterARestoreKeepsItsChainID(t *testing.T) {
+	shard := newCallerShard()
+	shard.advanceTime(2 * retention)
+	restored := shard.copyThroughBackup(t)
+	restored.advanceTime(time.Hour)
+	require.Equal(t, shard.findChainID(t, 1), restored.findChainID(t, 1))
+}
+
+func TestRetryAfterARestoreKeepsItsChainIDAcrossAnExpiry(t *testing.T) {
+	shard := newCallerShard()
+	shard.advanceTime(2*retention - time.Hour)
+	restored := shard.copyThroughBackup(t)
+	restored.advanceTime(time.Hour)
+	expected, actual := shard.findChainID(t, 1), restored.findChainID(t, 1)
+	knownfailure.Expect(t, "A retry after a restore can make its calls under new IDs", func(t require.TestingT) {
+		require.Equal(t, expected, actual)
+	})
+}
