@@ -13,7 +13,10 @@ const uniquenessCopyCount = 200
 func requireUniqueDraws(t *testing.T, f *function) { requireUniqueDrawsFrom(t, f, uniquenessCopyCount) }
 
 func requireUniqueDrawsFrom(t *testing.T, f *function, copyCount int) {
-	restore := f.takeSnapshot()
+	requireUniqueDrawsOfCopies(t, f.takeSnapshot(), copyCount)
+}
+
+func requireUniqueDrawsOfCopies(t *testing.T, restore func() process, copyCount int) {
 	draws := map[string]map[string]bool{}
 	for range copyCount {
 		restored := restore()

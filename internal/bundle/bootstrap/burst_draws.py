@@ -15,7 +15,7 @@ import weakref
 from collections.abc import Callable, Sequence
 from importlib.machinery import ModuleSpec
 from types import BuiltinMethodType, FrameType, MethodType, ModuleType
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 import burst_bytecode
 import burst_origins
@@ -53,6 +53,16 @@ seedings: dict[int, Seeding] = {}
 seeding_lookups: list[Callable[[Any], Seeding | None]] = [
     lambda value: seedings[id(value)] if id(value) in generators else None
 ]
+
+
+class TrackedGenerator(NamedTuple):
+    """A generator at the snapshot."""
+
+    seeding: Seeding
+    state_hash: int  # equal for generators that must get the same seed
+    reseed: Callable[[bytes], object]
+    # The address and the length of the part of its state that any bytes can replace.
+    state_span: tuple[int, int] | None = None
 
 
 class _Forwarder(functools.partial):  # type: ignore[type-arg]
@@ -222,8 +232,14 @@ def _set_seeding(generator: object, seeding: Seeding) -> None:
     generators[id(generator)] = generator
 
 
-def _record_seed(_result: None, generator: object, seed: object = None, *_args: object) -> None:
-    _set_seeding(generator, trace_seeding(seed))
+def _track_seeds(generator_class: Any) -> None:
+    original = generator_class.seed
+
+    def seed(self: object, a: object = None, version: int = 2) -> None:
+        original(self, a, version)
+        _set_seeding(self, trace_seeding(a))
+
+    replace_attribute(generator_class, "seed", seed)
 
 
 def _record_saved_state(state: Sequence[Any], generator: object) -> None:
@@ -238,13 +254,10 @@ def _record_restored_state(_result: None, generator: object, _state: object) -> 
 def _track_random(random: ModuleType) -> None:
     shared = random._inst
     _set_seeding(shared, Seeding(VARIABLE, ""))
-    observers: dict[str, Observer] = {
-        "seed": _record_seed,
-        "getstate": _record_saved_state,
-        "setstate": _record_restored_state,
-    }
-    for name, observer in observers.items():
-        observe_calls(random.Random, name, observer)
+    _track_seeds(random.Random)
+    observe_calls(random.Random, "getstate", _record_saved_state)
+    observe_calls(random.Random, "setstate", _record_restored_state)
+    for name in ("seed", "getstate", "setstate"):
         replace_attribute(random, name, getattr(shared, name))
     for name in _VALUE_FUNCTIONS:
         _track_values(random, name)

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import functools
 import gc
+import numbers
 import operator
 import sys
 import weakref
@@ -18,15 +19,20 @@ from typing import Any
 
 import burst_draws
 import burst_fork
-from burst_origins import CONSTANT, OPAQUE, VARIABLE, Seeding, resolve_inputs
+from burst_draws import TrackedGenerator
+from burst_origins import CONSTANT, OPAQUE, VARIABLE, Inputs, Seeding, resolve_inputs
 
-_SEED_BYTES = 32
+_GENERATOR_CLASSES = ("MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64")
+_MAX_ENTROPY_PART_COUNT = 8
+_MAX_CHILD_INDEX = 1 << 20  # a larger element of a spawn key does not come from spawn
 
 _seedings: weakref.WeakKeyDictionary[Any, Seeding] = weakref.WeakKeyDictionary()  # by lock
 # The locks of the generators whose state does not follow from their own seed sequence.
 _assigned_locks: weakref.WeakSet[Any] = weakref.WeakSet()
 # Whether the entropy of a generator's seed sequence is a draw or the time, by lock.
 _variable_entropies: weakref.WeakKeyDictionary[Any, bool] = weakref.WeakKeyDictionary()
+# The inputs of the call that has put each element above _MAX_CHILD_INDEX in a spawn key.
+_spawn_key_inputs: dict[int, Inputs] = {}
 # The interpreter's inline caches refer to these without owning them.
 _state_properties: list[property] = []
 
@@ -61,6 +67,8 @@ def track_generators(numpy_random: ModuleType) -> None:
 
     burst_draws.observe_calls(base, lock_name, record_construction)
     burst_draws.observe_calls(base, "randbits", record_draw)
+    if hasattr(base, "_coerce_to_uint32_array"):
+        burst_draws.observe_calls(base, "_coerce_to_uint32_array", _record_spawn_key)
     for generator_class in numpy_random.BitGenerator.__subclasses__():
         _track_state(generator_class)
     vars(mersenne)["operator"] = SimpleNamespace(**{**vars(operator), "index": convert_seed})
@@ -117,6 +125,22 @@ def _record_construction(lock: Any) -> None:
     _seedings[lock] = Seeding(call.trace_arguments() if inputs is None else inputs, burst_draws.describe_call_site())
 
 
+def _list_chosen_elements(spawn_key: tuple[object, ...]) -> list[int]:
+    return [int(each) for each in spawn_key if isinstance(each, numbers.Integral) and int(each) > _MAX_CHILD_INDEX]
+
+
+def _record_spawn_key(_words: object, value: object) -> None:
+    """A seed sequence converts its spawn key, which is a tuple, when it is created."""
+    for element in _list_chosen_elements(value) if type(value) is tuple else []:
+        if element not in _spawn_key_inputs:
+            _spawn_key_inputs[element] = resolve_inputs(burst_draws.get_call().trace_arguments(), element)
+
+
+def _get_spawn_key_inputs(sequence: object) -> Inputs:
+    elements = _list_chosen_elements(getattr(sequence, "spawn_key", ()))
+    return CONSTANT.union(*(_spawn_key_inputs.get(element, CONSTANT) for element in elements))
+
+
 def _record_reseeding(get_seeding: Callable[[], Seeding]) -> None:
     for reference in reversed(_seedings.keyrefs()):
         lock = reference()
@@ -132,25 +156,67 @@ def _get_seeding(generator: Any) -> Seeding:
     seeding = _seedings.get(lock, Seeding(OPAQUE, "numpy.random"))
     if lock in _assigned_locks:
         return seeding
-    return seeding._replace(inputs=VARIABLE if _variable_entropies[lock] else resolve_inputs(seeding.inputs, entropy))
+    inputs = VARIABLE if _variable_entropies[lock] else resolve_inputs(seeding.inputs, entropy)
+    return seeding._replace(inputs=inputs | _get_spawn_key_inputs(generator._seed_seq))
 
 
-def list_generators(
-    numpy_random: ModuleType, get_random_bytes: Callable[[int], bytes]
-) -> list[tuple[Seeding, Callable[[], object]]]:
-    """Return the seeding of each generator, with the function that renews it."""
+def list_generators(numpy_random: ModuleType) -> list[TrackedGenerator]:
+    """Return the bit generators, and the seed sequences from which a handler could derive others."""
+    found = burst_fork.find_instances(numpy_random.BitGenerator, numpy_random.RandomState, numpy_random.SeedSequence)
+    legacy_states: dict[int, list[Any]] = {}  # by the ID of their bit generator
+    for state in (each for each in found if isinstance(each, numpy_random.RandomState)):
+        legacy_states.setdefault(id(state._bit_generator), []).append(state)
+    bit_generators = [each for each in found if isinstance(each, numpy_random.BitGenerator)]
+    generators = [_describe_generator(numpy_random, each, legacy_states.get(id(each), [])) for each in bit_generators]
+    verdicts = {id(each._seed_seq): _variable_entropies[each.lock] for each in bit_generators}
+    unused_sequence = numpy_random.mtrand._rand._bit_generator._seed_seq  # reseeding the shared generator drops it
+    sequences = [each for each in found if type(each) is numpy_random.SeedSequence and each is not unused_sequence]
+    return generators + [_describe_sequence(each, verdicts.get(id(each), False)) for each in sequences]
+
+
+def _describe_generator(numpy_random: ModuleType, generator: Any, legacy_states: list[Any]) -> TrackedGenerator:
+    generator_class: type = type(generator)
+    seeding = _get_seeding(generator)
+    is_legacy = bool(legacy_states) and isinstance(generator, numpy_random.MT19937)
+    is_known_class = any(generator_class is getattr(numpy_random, name, None) for name in _GENERATOR_CLASSES)
     from_buffer = sys.modules["numpy"].frombuffer
 
-    def reseed_legacy(state: Any) -> None:
+    def reseed_legacy(seed: bytes) -> None:
         # An integer seed has only 32 bits, and no seed is ten times slower. This also drops a cached normal deviate.
-        state.seed(from_buffer(get_random_bytes(_SEED_BYTES), "uint32"))
+        for state in legacy_states:
+            state.seed(from_buffer(seed, "uint32"))
 
-    found = burst_fork.find_instances(numpy_random.BitGenerator, numpy_random.RandomState)
-    legacy_states = {id(state._bit_generator): state for state in found if isinstance(state, numpy_random.RandomState)}
-    generators: list[tuple[Seeding, Callable[[], object]]] = []
-    for generator in (each for each in found if isinstance(each, numpy_random.BitGenerator)):
-        reseed = generator.__init__
-        if id(generator) in legacy_states and isinstance(generator, numpy_random.MT19937):
-            reseed = functools.partial(reseed_legacy, legacy_states[id(generator)])
-        generators.append((_get_seeding(generator), reseed))
-    return generators
+    def reinitialize(seed: bytes) -> None:
+        generator.__init__(*[int.from_bytes(seed, "little")] * is_known_class)  # another class may take no seed
+        for state in legacy_states:
+            state.set_state({**state.get_state(legacy=False), "has_gauss": 0})
+
+    reseed = reseed_legacy if is_legacy else reinitialize
+    if not is_known_class:
+        return TrackedGenerator(seeding, id(generator), reseed)
+    state_hash = hash((generator_class, _list_words(generator.state)))
+    offset, length = _locate_state(generator_class)
+    return TrackedGenerator(seeding, state_hash, reseed, (id(generator) + offset, length) if offset > 0 else None)
+
+
+@functools.cache
+def _locate_state(generator_class: type) -> tuple[int, int]:
+    """Return the offset, or -1, and the length of the key or the state in an object of generator_class."""
+    sample = generator_class(0)
+    fields, ctypes = sample.state["state"], sys.modules.get("ctypes")  # NumPy imports it if it exists
+    value = fields.get("key", fields.get("state"))
+    state = value.to_bytes(16, "little") if isinstance(value, int) else value.tobytes()
+    return ctypes.string_at(id(sample), generator_class.__basicsize__).find(state) if ctypes else -1, len(state)
+
+
+def _describe_sequence(sequence: Any, has_variable_entropy: bool) -> TrackedGenerator:
+    """Its construction is not traced, so its entropy is variable only if it is a draw or the time."""
+    parts = sequence.entropy if isinstance(sequence.entropy, (list, tuple)) else [sequence.entropy]
+    is_variable = has_variable_entropy or any(map(burst_draws.claim_variable_seed, parts[:_MAX_ENTROPY_PART_COUNT]))
+
+    def reseed(seed: bytes) -> None:
+        settings = {name: getattr(sequence, name) for name in ("spawn_key", "pool_size", "n_children_spawned")}
+        sequence.__init__(int.from_bytes(seed, "little"), **settings)
+
+    inputs = VARIABLE if is_variable else _get_spawn_key_inputs(sequence)
+    return TrackedGenerator(Seeding(inputs, "numpy.random.SeedSequence"), hash(tuple(sequence.pool.tolist())), reseed)

@@ -14,14 +14,40 @@ const RESTORE_COUNT_KEY = "burst.restoreCount";
 
 const { randomFillSync, randomInt, randomUUID, randomUUIDv7 } = crypto;
 // All threads share the count. Each generator compares it with the count at its last seeding.
+// The count is odd from just before the snapshot until a copy has reseeded. No seed outlasts a draw then,
+// because any draw may be the first one of a copy, whose overdue timers fire at once.
 // The second element is 1 once initialization has ended.
 const restoreCount = workerThreads.getEnvironmentData(RESTORE_COUNT_KEY) ?? new Int32Array(new SharedArrayBuffer(8));
 const state = new Int32Array(4);
 let stateRestoreCount = -1;
-let cacheRestoreCount = restoreCount[0];
+let cacheRestoreCount = 0;
 
 /** onDraw, if set, is called for each number from Math.random. watchWorker, if set, must call its argument and return the Worker. */
 const observer = { onDraw: undefined, watchWorker: undefined };
+
+/** Prepares OpenSSL for drawing a seed, and returns the count at which that seed is valid, or -1 for one draw. */
+function beginSeeding() {
+  const count = restoreCount[0];
+  if ((count & 1) === 0) {
+    return count;
+  }
+  try {
+    require("./reseed_openssl.node")();
+  } catch {
+    // In a worker with --no-addons, OpenSSL reseeds itself at the new process ID.
+  }
+  return -1;
+}
+
+/** Makes a function that draws from OpenSSL reseed it while a restore is pending. */
+function reseedBeforeCalls(owner, name) {
+  owner[name] = new Proxy(owner[name], {
+    apply(original, receiver, args) {
+      beginSeeding();
+      return Reflect.apply(original, receiver, args);
+    },
+  });
+}
 
 /** Returns the next output of xoshiro128**. */
 function generateInt32() {
@@ -40,7 +66,7 @@ function generateInt32() {
 // V8's own generator cannot be reseeded, so this one replaces it.
 Math.random = function random() {
   if (stateRestoreCount !== restoreCount[0]) {
-    stateRestoreCount = restoreCount[0];
+    stateRestoreCount = beginSeeding();
     randomFillSync(state);
   }
   observer.onDraw?.();
@@ -79,7 +105,7 @@ if (randomUUIDv7 !== undefined) {
 
 crypto.randomInt = (...args) => {
   if (cacheRestoreCount !== restoreCount[0]) {
-    cacheRestoreCount = restoreCount[0];
+    cacheRestoreCount = beginSeeding();
     for (let index = 0; index < RANDOM_INT_CACHE_SIZE; index++) {
       randomInt(2);
     }
@@ -87,8 +113,15 @@ crypto.randomInt = (...args) => {
   return randomInt(...args);
 };
 
-// A worker that starts before the snapshot loads this file too.
 const isInitializing = () => restoreCount[1] === 0;
+
+// OpenSSL notices a new process ID by itself, but two copies may get the same one.
+if (!workerThreads.isMainThread && isInitializing()) {
+  ["randomBytes", "randomFill", "randomFillSync", "randomUUID"].forEach((name) => reseedBeforeCalls(crypto, name));
+  ["getRandomValues", "randomUUID"].forEach((name) => reseedBeforeCalls(Object.getPrototypeOf(crypto.webcrypto), name));
+}
+
+// A worker that starts before the snapshot loads this file too.
 workerThreads.setEnvironmentData(RESTORE_COUNT_KEY, restoreCount);
 workerThreads.Worker = new Proxy(workerThreads.Worker, {
   construct(Worker, [path, options], newTarget) {
@@ -102,9 +135,14 @@ workerThreads.Worker = new Proxy(workerThreads.Worker, {
 });
 syncBuiltinESMExports();
 
-/** Makes the generators of every thread draw a new seed at their next use. */
-function expireSeeds() {
-  restoreCount[0]++;
+/** Makes the generators of every thread draw a new seed at each use, until endPendingRestore. */
+function beginPendingRestore() {
+  restoreCount[0] |= 1;
+}
+
+/** Makes the generators of every thread draw a new seed at their next use. OpenSSL must have been reseeded. */
+function endPendingRestore() {
+  restoreCount[0] = (restoreCount[0] | 1) + 1;
 }
 
 function endInitialization() {
@@ -112,4 +150,4 @@ function endInitialization() {
   observer.onDraw = undefined;
 }
 
-module.exports = { endInitialization, expireSeeds, isInitializing, observer };
+module.exports = { beginPendingRestore, endInitialization, endPendingRestore, isInitializing, observer };

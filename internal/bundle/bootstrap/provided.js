@@ -1,6 +1,7 @@
 // Renews the generators of a provided script, which has no bootstrap, around its first poll.
 "use strict";
 
+const { createHook } = require("node:async_hooks");
 const { once } = require("node:events");
 const net = require("node:net");
 
@@ -24,8 +25,11 @@ async function postDraws() {
 async function prepareForPoll(socket) {
   await postDraws();
   prepareSnapshot();
+  // A copy runs its overdue timers before it reads the reply.
+  const hook = createHook({ before: () => reseed(false) }).enable();
   socket.push = (...args) => {
     delete socket.push;
+    hook.disable();
     reseed();
     return socket.push(...args);
   };

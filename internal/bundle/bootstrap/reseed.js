@@ -5,7 +5,7 @@
 const { readlinkSync } = require("node:fs");
 
 const { startTracking, stopTracking } = require("./draws.js");
-const { endInitialization, expireSeeds } = require("./generators.js");
+const { beginPendingRestore, endInitialization, endPendingRestore } = require("./generators.js");
 const { listRenewals } = require("./pools.js");
 const reseedOpenSSL = require("./reseed_openssl.node");
 
@@ -29,6 +29,7 @@ function reportDraws() {
 /** Chooses what a copy renews. It follows the last garbage collection, which drops unused pools. */
 function prepareSnapshot() {
   renewals = listRenewals();
+  beginPendingRestore();
   // Node.js reads the process ID once, at its start.
   Reflect.defineProperty(process, "pid", {
     get: () => (processId ??= Number(readlinkSync("/proc/self"))),
@@ -36,10 +37,12 @@ function prepareSnapshot() {
   });
 }
 
-/** Reseeds OpenSSL and the pools now, and the generators at their next use. */
-function reseed() {
+/** Reseeds OpenSSL and the pools now, and the generators at their next use. isInCopy is false if that is not known. */
+function reseed(isInCopy = true) {
   reseedOpenSSL();
-  expireSeeds();
+  if (isInCopy) {
+    endPendingRestore();
+  }
   processId = undefined;
   for (let index = 0; index < renewals.length; index++) {
     renewals[index]();

@@ -26,6 +26,8 @@ type Target struct {
 	// SeedConstants and HasBootstrap are as in an entropy.StoppedProcess.
 	SeedConstants *entropy.Constants
 	HasBootstrap  bool
+	// GeneratorStates is memory that the process has asked each copy to fill with random bytes.
+	GeneratorStates []entropy.Span
 
 	// PID is a child of this process that leads its process group. It is alone
 	// in its PID namespace, apart from that namespace's init.
@@ -151,7 +153,7 @@ func (c *capture) prepareNativeGenerators() (err error) {
 	spans, c.process.EntropyCallSites = c.mask.Entropy.Finish(entropy.StoppedProcess{
 		Memory: c.memory, ScanWords: scanWords, Constants: c.target.SeedConstants, HasBootstrap: c.target.HasBootstrap,
 	})
-	for _, span := range spans {
+	for _, span := range append(spans, c.target.GeneratorStates...) {
 		c.process.RandomSeeds = append(c.process.RandomSeeds, Range{span.Address, span.Address + span.Length})
 	}
 	return err

@@ -169,6 +169,8 @@ func (s *Session) route(poll Poll, request *http.Request, body []byte, isTooLarg
 		return s.acceptPoll(poll)
 	case "POST /init/entropy":
 		return s.acceptEntropyCallSites(body)
+	case "POST /init/generators":
+		return s.acceptGeneratorStates(body)
 	case "POST /init/seeds":
 		return s.selectUnknownSeeds(body)
 	case "POST /restore/hooks":

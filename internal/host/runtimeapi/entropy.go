@@ -26,6 +26,38 @@ func (s *Session) acceptEntropyCallSites(body []byte) []byte {
 	return replyAccepted
 }
 
+// acceptGeneratorStates takes a JSON array of [address, length]. Each copy fills that memory with random bytes
+// before any of its threads resumes.
+func (s *Session) acceptGeneratorStates(body []byte) []byte {
+	const maxStateCount, maxStateBytes = 25_000, 4096
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var pairs [][2]uint64
+	switch {
+	case s.state != stateInitializing:
+		return replyInvalidState
+	case len(body) > maxEntropyReportBytes || json.Unmarshal(body, &pairs) != nil || len(pairs) > maxStateCount:
+		return replyMalformed
+	}
+	var states []entropy.Span
+	for _, pair := range pairs {
+		if pair[1] > maxStateBytes {
+			return replyMalformed
+		}
+		states = append(states, entropy.Span{Address: pair[0], Length: pair[1]})
+	}
+	s.generatorStates.Store(&states)
+	return replyAccepted
+}
+
+// GetGeneratorStates returns what the process has posted to /init/generators.
+func (s *Session) GetGeneratorStates() []entropy.Span {
+	if posted := s.generatorStates.Load(); posted != nil {
+		return *posted
+	}
+	return nil
+}
+
 // SetSeedConstants sets what answers POST /init/seeds. Without it, every seed counts as constant.
 func (s *Session) SetSeedConstants(constants *entropy.Constants) { s.seedConstants.Store(constants) }
 

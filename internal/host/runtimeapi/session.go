@@ -31,6 +31,7 @@ type Session struct {
 	log logTail
 	// entropyCallSites is nil until the process has reported them.
 	entropyCallSites atomic.Pointer[[]entropy.CallSite]
+	generatorStates  atomic.Pointer[[]entropy.Span]
 	seedConstants    atomic.Pointer[entropy.Constants]
 	// largeRequest is held by a requestReader.
 	largeRequest sync.Mutex

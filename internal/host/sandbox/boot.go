@@ -105,7 +105,7 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 		target := checkpoint.Target{
 			PID: s.process.PID, RuntimeAPIClient: poll.Conn.RemoteAddr().(*net.TCPAddr), LogInode: logInfo.Sys().(*syscall.Stat_t).Ino, InitialLimits: limits,
 			SeedConstants: constants, HasBootstrap: spec.Runtime != bundle.RuntimeProvided || s.session.HasReportedEntropy(),
-			HasDotnetClient: poll.IsFromDotnetClient,
+			HasDotnetClient: poll.IsFromDotnetClient, GeneratorStates: s.session.GetGeneratorStates(),
 		}
 		process, err = s.capture(ctx, mask, target, directory, metadata{
 			Endpoint: poll.Endpoint, MemoryMB: spec.MemoryMB, AllowEgress: spec.AllowEgress, CPUFeatures: info.RequiredCPUFeatures,

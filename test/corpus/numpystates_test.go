@@ -1,0 +1,64 @@
+//go:build thirdparty
+
+package corpus
+
+import "testing"
+
+func runWithEachNumpy(t *testing.T, check func(language *suite)) {
+	check(pythonLibraries)
+	check(newPythonVersionSuite(t, "3.12", "numpy")) // NumPy 2
+}
+
+func TestThreadsDrawUniqueValuesInEachPythonVersionAndFromNumpy(t *testing.T) {
+	t.Parallel()
+	for _, version := range []string{"3.9", "3.14"} {
+		requireUniqueDrawsFrom(t, newPythonVersionSuite(t, version).newInlineFunction(t, ".py", pythonStandardGenerators+pythonEarlyDraws), fewCopyCount)
+	}
+	runWithEachNumpy(t, func(language *suite) {
+		requireUniqueDrawsFrom(t, language.newInlineFunction(t, ".py", `
+from numpy import random
+generators = {name: random.Generator(getattr(random, name)()) for name in ("MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64")}
+generators.update(shared=random, legacy=random.RandomState())`+pythonEarlyDraws), fewCopyCount)
+	})
+}
+
+func TestNumpyGeneratorsInEqualStatesStayEqualInACopy(t *testing.T) {
+	t.Parallel()
+	runWithEachNumpy(t, func(language *suite) {
+		requireUniqueDrawsFrom(t, language.newInlineFunction(t, ".py", `
+import time
+from numpy import random
+seed = int(time.time())
+pairs = {create.__name__: (create(seed), create(seed), create(seed + 1)) for create in (random.default_rng, random.RandomState)}
+def handler(event, context):
+    draws = {name: [generator.random() for generator in generators] for name, generators in pairs.items()}
+    assert all(first == second != other for first, second, other in draws.values())
+    return draws`), fewCopyCount)
+	})
+}
+
+func TestCopiesRenewNumpySeedSequencesAndCachedDeviates(t *testing.T) {
+	t.Parallel()
+	runWithEachNumpy(t, func(language *suite) {
+		checkSeedOrigins(t, language, `
+import secrets, time, zlib
+from types import SimpleNamespace
+from numpy.random import PCG64, RandomState, SeedSequence, default_rng
+def spawn_in_handler(sequence): return SimpleNamespace(random=lambda: default_rng(sequence.spawn(1)[0]).random())
+used, legacy, constant_legacy = SeedSequence(), RandomState(PCG64()), RandomState(PCG64(12345))
+legacy.normal(), constant_legacy.normal()
+clock_key = SeedSequence(12345, spawn_key=(time.time_ns(),))
+drawn_key = SeedSequence(12345, spawn_key=(2**40 + secrets.randbits(30),))
+name_key = SeedSequence(12345, spawn_key=(zlib.crc32(b"name"),))
+computed = SeedSequence(zlib.crc32(b"name") + 1)
+constant = [
+    default_rng(name_key), *map(default_rng, SeedSequence(12345).spawn(300)), SimpleNamespace(random=constant_legacy.normal),
+    *map(spawn_in_handler, [SeedSequence(12345), name_key, computed]),
+]
+variable = [
+    default_rng(clock_key), default_rng(drawn_key), *map(default_rng, clock_key.spawn(2)), default_rng(used), SimpleNamespace(random=legacy.normal),
+    *map(spawn_in_handler, [SeedSequence(), used, used.spawn(1)[0], SeedSequence([1, time.time_ns()]), clock_key]),
+]
+`)
+	})
+}
