@@ -109,12 +109,13 @@ func planFaults(seed uint64, faultCount int, kinds []string, nodes []localcluste
 // injectFaults runs the plan, one fault at a time, and stops at the first that the cluster does not recover from.
 func (s *runState) injectFaults(ctx context.Context, plan []plannedFault) []history.Fault {
 	var faults []history.Fault
+	var interruptions interruptionLimiter
 	for index, fault := range plan {
 		interval := faultInterval
 		if fault.Role == api.RoleStore && index%2 == 1 {
 			interval = leaderReturnInterval
 		}
-		if !probe.Sleep(ctx, interval) {
+		if !probe.Sleep(ctx, max(interval, interruptions.getEarliestStart(fault.Fault)-s.getElapsed())) {
 			break
 		}
 		fault.Began = s.getElapsed()
@@ -130,6 +131,7 @@ func (s *runState) injectFaults(ctx context.Context, plan []plannedFault) []hist
 			err = s.waitForRecovery(ctx)
 		}
 		fault.Recovered = s.getElapsed()
+		interruptions.addFault(fault.Fault)
 		if err != nil {
 			fault.Error = err.Error()
 			return append(faults, fault.Fault)
