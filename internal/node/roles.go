@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -69,10 +70,12 @@ func (n *node) addStore() error {
 	if err != nil {
 		return err
 	}
+	var originService *origin.Service
 	replicationNode, err = replication.New(replication.Config{
 		Endpoint: n.endpoint, DataDirectory: n.config.DataDirectory, Stores: n.stores, ShardCount: n.config.ShardCount,
 		FailureTimeout: n.config.FailureTimeout, TrustDisk: n.config.TrustDisk, Logger: n.logger, Metrics: n.metrics,
-		ResultRetention: cmp.Or(n.config.ResultRetention, dispatch.DefaultResultRetention),
+		ResultRetention:  cmp.Or(n.config.ResultRetention, dispatch.DefaultResultRetention),
+		IsOriginComplete: func(ctx context.Context, members []*wire.Store) bool { return originService.IsCompleteOn(ctx, members) },
 		NewStateMachine: func(groupID uint32) replication.StateMachine {
 			if groupID == router.CatalogGroup {
 				return catalogService.NewStateMachine(groupID)
@@ -83,7 +86,7 @@ func (n *node) addStore() error {
 	if err != nil {
 		return err
 	}
-	originService, err := origin.New(origin.Config{
+	originService, err = origin.New(origin.Config{
 		Endpoint: n.endpoint, Router: n.router, DataDirectory: n.config.DataDirectory, URL: n.config.Origin, Logger: n.logger, Metrics: n.metrics,
 		MeasureUtilization: new(cpuload.Monitor).GetProcessUtilization, IsNewCluster: isNewCluster,
 		// New invocations are refused one margin above the reserve, and deploys one margin before that. Recovery comes before both.

@@ -106,7 +106,8 @@ func (r *Router) ShardCount() int { return int(r.table.Load().shardCount) }
 // Stores returns the current stores sorted by name, reachable or not. The caller must not modify them.
 func (r *Router) Stores() []*wire.Store { return r.table.Load().stores }
 
-// ListRemovedStores returns the removed stores that still run. The caller must not modify them.
+// ListRemovedStores returns the stores that have left Stores and may hold chunks that those lack, reachable or not.
+// The caller must not modify them.
 func (r *Router) ListRemovedStores() []*wire.Store { return r.table.Load().removedStores }
 
 // GetRoute returns the announced leader of a group, if there is one.

@@ -22,7 +22,7 @@ type table struct {
 	stores     []*wire.Store
 	shardCount uint32
 	routes     map[uint32]*Route
-	// removedStores is the union over the announcements, because each store lists only its own peers.
+	// removedStores is the union over the announcements, because a store also lists the removed ones that are its own peers.
 	removedStores []*wire.Store
 	// replaced is closed when a newer table is published.
 	replaced chan struct{}

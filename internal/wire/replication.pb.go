@@ -137,7 +137,7 @@ type LeaderAnnouncement struct {
 	ConnectionCounts map[string]uint32 `protobuf:"bytes,5,rep,name=connection_counts,json=connectionCounts,proto3" json:"connection_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Zero until an upgraded cluster has committed one.
 	ClusterId uint64 `protobuf:"fixed64,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// The removed stores that are connected to the announcing one, or were within the last seconds.
+	// The stores that are no members and may hold chunks that the members lack, reachable or not.
 	RemovedStores []*Store `protobuf:"bytes,7,rep,name=removed_stores,json=removedStores,proto3" json:"removed_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -472,7 +472,9 @@ type StoreEntry struct {
 	// An operator has drained the store while it was down, and it has not returned since.
 	IsLost bool `protobuf:"varint,4,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// The joining_id with which a removed store stays removed.
-	JoiningId     uint64 `protobuf:"fixed64,5,opt,name=joining_id,json=joiningId,proto3" json:"joining_id,omitempty"`
+	JoiningId uint64 `protobuf:"fixed64,5,opt,name=joining_id,json=joiningId,proto3" json:"joining_id,omitempty"`
+	// The store is dead or removed, and the members have since been found to have every chunk of every version.
+	IsEvacuated   bool `protobuf:"varint,6,opt,name=is_evacuated,json=isEvacuated,proto3" json:"is_evacuated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +542,13 @@ func (x *StoreEntry) GetJoiningId() uint64 {
 		return x.JoiningId
 	}
 	return 0
+}
+
+func (x *StoreEntry) GetIsEvacuated() bool {
+	if x != nil {
+		return x.IsEvacuated
+	}
+	return false
 }
 
 type GroupPlacement struct {
@@ -2356,7 +2365,7 @@ const file_replication_proto_rawDesc = "" +
 	"\tbackup_id\x18\x03 \x01(\x06R\bbackupId\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12$\n" +
 	"\x0esole_start_ids\x18\x05 \x03(\x06R\fsoleStartIds\x12*\n" +
-	"\x11restored_disk_ids\x18\x06 \x03(\x06R\x0frestoredDiskIds\"\x9e\x01\n" +
+	"\x11restored_disk_ids\x18\x06 \x03(\x06R\x0frestoredDiskIds\"\xc1\x01\n" +
 	"\n" +
 	"StoreEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2364,7 +2373,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\x0e2\x14.burst.v1.StoreStateR\x05state\x12\x17\n" +
 	"\ais_lost\x18\x04 \x01(\bR\x06isLost\x12\x1d\n" +
 	"\n" +
-	"joining_id\x18\x05 \x01(\x06R\tjoiningId\"-\n" +
+	"joining_id\x18\x05 \x01(\x06R\tjoiningId\x12!\n" +
+	"\fis_evacuated\x18\x06 \x01(\bR\visEvacuated\"-\n" +
 	"\x0eGroupPlacement\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\"V\n" +
 	"\n" +

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -43,7 +45,7 @@ func RunWhileReachable(ctx context.Context, endpoint *transport.Endpoint, router
 
 // checkReachable returns nil as soon as any store answers. The call does not queue behind reads or uploads.
 func checkReachable(ctx context.Context, endpoint *transport.Endpoint, router StoreLister) error {
-	if err := askUntilAnswered(ctx, router, statusTimeout, func(ctx context.Context, store *wire.Store) error {
+	if err := askUntilAnswered(ctx, router.Stores(), statusTimeout, func(ctx context.Context, store *wire.Store) error {
 		_, err := newControlClient(endpoint, store).GetReplicationStatus(ctx, &wire.Empty{}, grpc.WaitForReady(true))
 		return err
 	}); err != nil {
@@ -53,10 +55,9 @@ func checkReachable(ctx context.Context, endpoint *transport.Endpoint, router St
 }
 
 // askUntilAnswered asks all stores at once, and returns nil after the first success or else the last error.
-func askUntilAnswered(ctx context.Context, router StoreLister, timeout time.Duration, ask func(context.Context, *wire.Store) error) error {
+func askUntilAnswered(ctx context.Context, stores []*wire.Store, timeout time.Duration, ask func(context.Context, *wire.Store) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	stores := router.Stores()
 	results := make(chan error, len(stores))
 	for _, store := range stores {
 		go func() { results <- ask(ctx, store) }()
@@ -83,12 +84,14 @@ func waitUntilUnreachable(ctx context.Context, endpoint *transport.Endpoint, rou
 	return ctx.Err()
 }
 
-// CheckReadable returns nil as soon as a store returns a chunk, or reports that it does not exist. Otherwise the origin
-// has an outage, which says nothing about the chunk.
+// CheckReadable returns nil as soon as a store returns a chunk, or every store that may hold it has reported that it does
+// not. Otherwise the origin has an outage, which says nothing about the chunk.
 func CheckReadable(ctx context.Context, endpoint *transport.Endpoint, router StoreLister, hash chunk.Hash) error {
-	return askUntilAnswered(ctx, router, bucketTimeout+statusTimeout, func(ctx context.Context, store *wire.Store) error {
+	stores := slices.Concat(router.Stores(), ListRemovedStores(router))
+	var missCount atomic.Int64
+	return askUntilAnswered(ctx, stores, bucketTimeout+statusTimeout, func(ctx context.Context, store *wire.Store) error {
 		_, err := newControlClient(endpoint, store).ReadReplica(ctx, &wire.HashList{Hashes: hash[:]})
-		if status.Code(err) == codes.NotFound {
+		if status.Code(err) == codes.NotFound && missCount.Add(1) == int64(len(stores)) {
 			return nil
 		}
 		return err

@@ -2,12 +2,15 @@ package origin_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 func TestWorkStartsOnlyIfAStoreAnswers(t *testing.T) {
@@ -47,4 +50,30 @@ func TestWorkIsCancelledWhenAllStoresStopAnswering(t *testing.T) {
 	})
 	require.ErrorIs(t, err, origin.ErrUnreachable)
 	require.NoError(t, ctx.Err())
+}
+
+type listerWithRemovedStores struct {
+	storeList
+	removedStores []*wire.Store
+}
+
+func (l listerWithRemovedStores) ListRemovedStores() []*wire.Store { return l.removedStores }
+
+func TestMissEndsAnOutageOnlyIfEveryStoreReportsIt(t *testing.T) {
+	t.Parallel()
+	holders, others := origintest.StartCluster(t, origintest.Config{}), origintest.StartCluster(t, origintest.Config{})
+	chunks, absentHash := chunktest.GenerateSet(1, 1, 100), chunktest.GenerateSet(2, 1, 100).Hashes[0]
+	holders.Upload(chunks)
+	holders.WaitFullyReplicated()
+	listers := []origin.StoreLister{storeList(slices.Concat(others.Stores(), holders.Stores())), listerWithRemovedStores{others.Stores(), holders.Stores()}}
+	for _, lister := range listers {
+		require.NoError(t, origin.CheckReadable(t.Context(), holders.Client, lister, absentHash))
+	}
+	for index, node := range holders.Nodes {
+		node.Stop()
+		for _, lister := range listers {
+			err := origin.CheckReadable(t.Context(), holders.Client, lister, chunks.Hashes[0])
+			require.Equal(t, index == len(holders.Nodes)-1, err != nil, "with %d stopped holders: %v", index+1, err)
+		}
+	}
 }

@@ -34,8 +34,8 @@ type StoreLister interface {
 	Stores() []*wire.Store
 }
 
-// ListRemovedStores returns the removed stores that still run, if lister knows them. A drain removes a store before its
-// chunks are copied, so overlapping drains can leave a chunk on these stores only. Readers ask them after all others.
+// ListRemovedStores returns the unlisted stores that may hold the only copies of a chunk, if lister knows them. A store
+// leaves the list before its chunks are copied. Readers ask these after all others, and a miss is final only with their answers.
 func ListRemovedStores(lister StoreLister) []*wire.Store {
 	if removed, isSupported := lister.(interface{ ListRemovedStores() []*wire.Store }); isSupported {
 		return removed.ListRemovedStores()

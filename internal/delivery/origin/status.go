@@ -65,6 +65,11 @@ func GetReplication(ctx context.Context, endpoint *transport.Endpoint, router St
 	return checkReplication(ctx, endpoint, router.Stores())
 }
 
+// IsCompleteOn reports whether stores need no chunk of any other store. With a bucket, no store keeps chunks.
+func (s *Service) IsCompleteOn(ctx context.Context, stores []*wire.Store) bool {
+	return s.config.URL != "" || checkReplication(ctx, s.config.Endpoint, stores).IsReplicated
+}
+
 func checkReplication(ctx context.Context, endpoint *transport.Endpoint, stores []*wire.Store) Replication {
 	statuses, err := askStores(stores, func(store *wire.Store) (*wire.OriginReplicationStatus, error) {
 		return getReplicationStatus(ctx, endpoint, store)

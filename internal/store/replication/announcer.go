@@ -79,15 +79,17 @@ func (e *engine) makeAnnouncement() *wire.LeaderAnnouncement {
 		ShardCount:       e.directory.Identity.ShardCount,
 		Terms:            map[uint32]uint64{},
 		ConnectionCounts: map[string]uint32{},
+		Stores:           listMembers(e.directory),
 	}
 	for _, p := range e.peers {
 		announcement.ConnectionCounts[p.address] = p.connectionCount
 	}
 	for _, entry := range e.directory.Entries {
-		if isMember(entry) {
-			announcement.Stores = append(announcement.Stores, &wire.Store{Name: entry.Name, Address: entry.Address})
-		} else if p := e.peers[getStoreID(entry.Name)]; p != nil && !isExpected(entry) {
+		if p := e.peers[getStoreID(entry.Name)]; p != nil && (needsEvacuation(entry) || !isExpected(entry)) {
+			// While a removed store runs, it also copies the chunks of deploys that were unfinished at its evacuation.
 			announcement.RemovedStores = append(announcement.RemovedStores, p.describe())
+		} else if needsEvacuation(entry) {
+			announcement.RemovedStores = append(announcement.RemovedStores, &wire.Store{Name: entry.Name, Address: entry.Address})
 		}
 	}
 	for _, r := range e.orderedReplicas {

@@ -51,8 +51,11 @@ type Config struct {
 	// NewStateMachine is called by Run, once for each group from 0 to the shard count, whether or not
 	// this store holds a replica of it.
 	NewStateMachine func(groupID uint32) StateMachine
-	Logger          *slog.Logger
-	Metrics         prometheus.Registerer
+	// IsOriginComplete reports whether members, sorted by name, need no chunk of another store. It may block.
+	// Nil means that the stores keep no chunks.
+	IsOriginComplete func(ctx context.Context, members []*wire.Store) bool
+	Logger           *slog.Logger
+	Metrics          prometheus.Registerer
 
 	// FailureTimeout is the shortest silence after which a leader is replaced. The default is 140 ms.
 	FailureTimeout time.Duration

@@ -56,6 +56,15 @@ func listActiveIDs(directory *wire.StoreDirectory) []uint64 {
 	return ids
 }
 
+func listMembers(directory *wire.StoreDirectory) (members []*wire.Store) {
+	for _, entry := range directory.Entries {
+		if isMember(entry) {
+			members = append(members, &wire.Store{Name: entry.Name, Address: entry.Address})
+		}
+	}
+	return members
+}
+
 // makeNextDirectory returns the successor of directory in which entries are added or replaced.
 func makeNextDirectory(directory *wire.StoreDirectory, entries ...*wire.StoreEntry) *wire.StoreDirectory {
 	next := &wire.StoreDirectory{Version: directory.Version + 1, Identity: directory.Identity, Entries: slices.Concat(entries, directory.Entries)}
@@ -174,6 +183,8 @@ func (e *engine) reconcileDirectory() {
 		l.group.Submit(mustMarshal(makeNextDirectory(e.directory, changed)))
 	} else if e.needsMoreReplicas(router.DirectoryGroup) {
 		l.group.Submit(mustMarshal(makeNextDirectory(e.directory)))
+	} else if evacuated := e.reviewEvacuations(); len(evacuated) > 0 {
+		l.group.Submit(mustMarshal(makeNextDirectory(e.directory, evacuated...)))
 	}
 }
 
@@ -257,7 +268,7 @@ func (e *engine) submitRemoval(name string, changeID uint64, isLost bool) (*Prop
 	}
 	next := &wire.StoreEntry{Name: name, Address: entry.Address, State: wire.StoreState_STORE_STATE_DRAINING, IsLost: isLost || entry.IsLost, JoiningId: entry.JoiningId}
 	if !isMember(entry) {
-		next.State = wire.StoreState_STORE_STATE_REMOVED
+		next.State, next.IsEvacuated = wire.StoreState_STORE_STATE_REMOVED, entry.IsEvacuated
 	}
 	directory := makeNextDirectory(e.directory, next)
 	if changeID != 0 {

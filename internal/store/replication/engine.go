@@ -56,12 +56,13 @@ type engine struct {
 	// publishedSpace is the last measurement of the disk, for any goroutine.
 	publishedSpace atomic.Pointer[wire.StoreSpace]
 
-	directory *wire.StoreDirectory
-	peers     map[uint64]*peer
-	report    *wire.StoreReport
-	space     *wire.StoreSpace
-	disk      diskSpace
-	rounds    roundPacer
+	directory   *wire.StoreDirectory
+	peers       map[uint64]*peer
+	report      *wire.StoreReport
+	space       *wire.StoreSpace
+	disk        diskSpace
+	rounds      roundPacer
+	originCheck originCheck
 	// foreignCallerTicks holds, by name, the tick of the last call from a store of another cluster.
 	foreignCallerTicks map[string]int
 	// savedIDTick is the tick from which every store of an upgraded cluster has its ID on disk.

@@ -11,14 +11,33 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// startDrains settles a cluster of all stores, and drains the first count stores of shard 1 with one change.
-func (s *simulation) startDrains(count int) (drained []*simulatedStore) {
-	s.setMembers(slices.Clone(s.stores))
+// startCluster settles a cluster of the first storeCount stores.
+func (s *simulation) startCluster(storeCount int) {
+	s.setMembers(slices.Clone(s.stores[:storeCount]))
 	for _, member := range s.members {
 		s.start(member)
 	}
 	s.settle()
 	s.run(2 * stableTicks)
+}
+
+// requestRemoval repeats the request to drain removed until a leader of the directory group has committed it.
+func (s *simulation) requestRemoval(removed *simulatedStore, isLost bool) {
+	s.runUntil("the drain has begun", func() bool {
+		for _, store := range s.members {
+			if e := store.engine; e != nil && !isActive(findEntry(e.directory, getStoreID(removed.endpoint.Name()))) {
+				return true
+			} else if e != nil && s.tickCount%10 == 0 {
+				_, _ = e.submitRemoval(removed.endpoint.Name(), 0, isLost)
+			}
+		}
+		return false
+	})
+}
+
+// startDrains settles a cluster of all stores, and drains the first count stores of shard 1 with one change.
+func (s *simulation) startDrains(count int) (drained []*simulatedStore) {
+	s.startCluster(len(s.stores))
 	directory := s.stores[0].engine.directory
 	var entries []*wire.StoreEntry
 	for _, store := range s.stores {

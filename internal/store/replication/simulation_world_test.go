@@ -44,6 +44,8 @@ type world struct {
 	isDialBlocked [simulatedStoreCount][simulatedStoreCount]bool
 	// hasProbes makes the stores probe each other.
 	hasProbes bool
+	// isOriginComplete is Config.IsOriginComplete.
+	isOriginComplete func(context.Context, []*wire.Store) bool
 }
 
 type simulatedStore struct {
@@ -128,7 +130,7 @@ func (w *world) start(s *simulatedStore) {
 	}
 	config, err := completeConfig(Config{
 		Endpoint: s.endpoint, DataDirectory: "/data", FileSystem: s.disk, Stores: s.listedStores, ShardCount: simulatedShardCount,
-		MaxLogBytes: 1 << 10, DeadStoreTimeout: simulatedDeadTicks * tickInterval,
+		MaxLogBytes: 1 << 10, DeadStoreTimeout: simulatedDeadTicks * tickInterval, IsOriginComplete: w.isOriginComplete,
 		NewStateMachine: func(groupID uint32) StateMachine { return setMachine{&s.groups[groupID]} },
 		Logger:          slog.New(slog.NewTextHandler(w.t.Output(), &slog.HandlerOptions{ReplaceAttr: replaceTime})).With("self", s.endpoint.Name()),
 	})
