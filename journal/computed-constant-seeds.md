@@ -37,11 +37,20 @@ result: `return 42 if is_fixed else time.time_ns()`. For the same reason a resul
 
 **Cost.** A variable value below 256 whose origin the code does not show now counts as constant behind such a function too, as it did in inline arithmetic.
 
+## An attribute
+
+Any code may have stored an attribute, so finding an assignment proves nothing. The first guess was that it takes a trace of every store.
+
+**Fix.** The trace looks in the running code for stores to that name and keywords of that name, and computes each operand again (`burst_evaluation.py`). One that gives the attribute's
+present value is traced like a variable's assignment. This is as sound as the rule for literals: it errs only if a variable value equals the constant one by chance. The evaluator
+has no side effects and no power or left shift, because the operand may be in a branch that never ran.
+
+**Test.** `TestPythonCopiesKeepAComputedSeedInAnAttribute` is now an ordinary test, with overwritten attributes that must be renewed. It fails without the fix, and also runs on Python 3.9, 3.12 and 3.14.
+
 ## Left
 
-A computed seed that has passed through an attribute (`TestPythonCopiesKeepAComputedSeedInAnAttribute`), a method or a closure, and the derived seeds of Go and Java, are renewed and named.
-No fix was attempted. Any code may have stored the attribute, and `options.value = zlib.crc32(b"a")` leaves the same object as `options.value = time.time_ns() % 2**32`, so it takes
-a trace of every store during initialization.
+A computed seed that a finished call has stored (`TestPythonCopiesKeepAComputedSeedThatAFinishedCallHasStored`) is renewed and named: the variables from which it could be computed again are gone.
+So are one that has passed through a method or a closure, and the derived seeds of Go and Java; no fix was attempted for those.
 
 **No fix is possible for a seed from a server** (`TestCopiesKeepAConstantSeedFromAServer`). Take one server that always answers 918273645, and one that draws each answer and has drawn that number.
 The deploy sees the same code, bytes and memory with both, and its copies must agree for the first and differ for the second. Only a second request tells them apart, which

@@ -7,10 +7,15 @@ Found by an independent tester (a model) of the clients, who compared copies wit
 | `default_rng(root.spawn(1)[0])` in a handler, with a global `root = SeedSequence()` | Only bit generators were renewed. | A sequence whose entropy is a draw or the time gets new entropy. |
 | `SeedSequence(12345, spawn_key=(time.time_ns(),))` in a variable | Only the entropy was judged. | The call that creates a spawn key is traced, for elements above 2^20. Smaller ones may be the indexes of `spawn`. |
 | The first `normal()` of `RandomState(PCG64())` | The cached deviate was dropped only for MT19937. | It is dropped for each bit generator. |
+| `seed = settings["seed"]`, then `settings["seed"] = 0` or `settings.clear()`, then `Random(seed)` | The trace followed the assignment and read the container's present content. | A lookup is unknown if the frame has changed that item since, or if repeating it gives another value than the variable has. |
+| `partial(Philox, key=variable)(counter=0)` | Only the call's own arguments were traced. | The bound ones are judged by value. |
+| `Random("text".__hash__())` | Each method of a literal counted as pure. | This one is unknown, as `hash` is. |
 | `generator.seed(version=2)` | The observer took any first keyword for the seed. | The wrapper has the method's own signature. |
 
-**Tests.** `TestCopiesRenewNumpySeedSequencesAndCachedDeviates` fails without the fix, on NumPy 1 and 2.
+**Tests.** `TestCopiesRenewNumpySeedSequencesAndCachedDeviates` fails without the fix, on NumPy 1 and 2, and so does `TestPythonCopiesRenewASeedWhoseContainerHasChanged`.
+A first version of the rule for containers would have taken `os.remove` for a change of `os.environ`; the test now has that case.
 
 **Cost.** A copy initializes one more `SeedSequence` for each unseeded generator.
 
-**Left.** A `SeedSequence` that no generator uses is kept if its entropy is computed from a variable value, as in `SeedSequence(os.getpid())`.
+**Left.** A `SeedSequence` that no generator uses is kept if its entropy is computed from a variable value, as in `SeedSequence(os.getpid())`. So is a seed that `exec` assigns
+over a computed constant, and one that is computed from an item which another function then replaces by a constant.

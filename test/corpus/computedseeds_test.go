@@ -102,13 +102,95 @@ func TestPythonCopiesTellTheSeedsOfATupleAssignmentApart(t *testing.T) {
 	checkSeedOrigins(t, python, pythonTupleAssignments)
 }
 
+const pythonModifiedContainers = `
+import argparse, os, time
+from random import Random
+def read_clock(): return 1000 + time.time_ns() % 10**12 * 7
+def reset(settings): settings.update(seed=0)
+constant, variable = [], []
+def run(program, generators):
+    exec(program + "\ngenerators.append(Random(value))", dict(globals(), generators=generators))
+    exec("def initialize():\n " + program.replace("\n", "\n ") + "\n generators.append(Random(value))\ninitialize()", dict(globals(), generators=generators))
+for creation, lookup, changes, unrelated_change in [
+    ("settings = {'seed': %s, 'other': 1}", "settings.get('seed', 0)",
+     ["settings['seed'] = 0", "settings['seed'] *= 0", "settings.pop('seed')", "settings.clear()", "del settings['seed']"], "settings.pop('other')"),
+    ("settings = {'inner': {'seed': %s}}", "settings['inner']['seed']", ["settings['inner']['seed'] = 0"], "settings['other'] = 0"),
+    ("settings = [%s, 5]", "settings[0]", ["del settings[0]", "settings.reverse()", "settings[-2] = 0"], "settings.append(1)"),
+    ("settings = argparse.Namespace(seed=%s)", "settings.seed", ["settings.seed = 0", "settings.seed *= 0"], "settings.other = 0"),
+]:
+    for suffix in ("", " + 1"):
+        for change in changes:
+            run(f"{creation % 'read_clock()'}\nvalue = {lookup}{suffix}\n{change}", variable)
+        run(f"{creation % '87654321'}\nvalue = {lookup}{suffix}\n{unrelated_change}", constant)
+run("settings = {'seed': read_clock()}\nvalue = settings['seed']\nreset(settings)", variable)
+run("settings = {'seed': 87654321}\nvalue = settings['seed']\nreset(settings)", constant)
+run("value = int(os.environ['VALUE']) + 1\nos.environ['OTHER'] = '1'\nif not value: os.remove('file')", constant)
+run("settings = argparse.Namespace(seed=87654321, table={})\nvalue = settings.seed + 1\nsettings.table.clear()\n{}[settings.seed] = 0", constant)
+variable.append(Random(1))
+variable[-1].seed(version=2)
+`
+
+func TestPythonCopiesRenewASeedWhoseContainerHasChanged(t *testing.T) {
+	t.Parallel()
+	checkSeedOrigins(t, python, pythonModifiedContainers)
+}
+
+// Only a trace reads the bytecode, so the calls of get_bytecode measure the work without a clock.
+func TestPythonDeployStopsTracingALoopThatDiscardsItsGenerators(t *testing.T) {
+	t.Parallel()
+	checkSeedOrigins(t, python, `
+import burst_origins, time, zlib
+from random import Random
+def create(value): return Random(value)
+get_bytecode, read_counts = burst_origins.get_bytecode, []
+burst_origins.get_bytecode = lambda code: read_counts.append(1) or get_bytecode(code)
+for index in range(25_000):
+    read_counts.clear()
+    from_literal = create(zlib.crc32(b"%d" % index) if index < 24_999 else 42)
+assert not read_counts
+for value in [*range(25_000), time.time_ns() * 3]:
+    from_list = create(value)
+for index in range(25_000):
+    from_clock = Random(time.time_ns() % 7)
+constant, variable = [from_literal, create(zlib.crc32(b"name") + 1)], [from_list, from_clock]
+`)
+}
+
+const pythonAttributeSeeds = `
+import argparse, time, zlib
+from random import Random
+BASE = 10**6 + 3
+class Model:
+    def __init__(self, base, rank):
+        self.value = base * 31 + rank
+        self.generator = Random(self.value)
+def overwrite(options): vars(options).update(value=time.time_ns() * 3)
+def raise_error(): raise SystemExit("the deploy ran code of the function")
+options, replaced = argparse.Namespace(value=zlib.crc32(b"a") + 1), argparse.Namespace(value=zlib.crc32(b"b") + 1)
+options.name_hash = zlib.adler32("name".encode()) ^ BASE
+overwrite(replaced)
+if not BASE:
+    options.value = raise_error()
+    options.value = BASE**BASE**BASE
+forwarded = argparse.Namespace(value=replaced.value)
+constant = [Random(options.value), Random(options.name_hash + 1), Model(BASE, 2).generator]
+variable = [Random(replaced.value), Random(forwarded.value), Model(BASE, int(time.time()) % 7).generator, Random("text".__hash__())]
+`
+
 func TestPythonCopiesKeepAComputedSeedInAnAttribute(t *testing.T) {
 	t.Parallel()
+	checkSeedOrigins(t, python, pythonAttributeSeeds)
+}
+
+func TestPythonCopiesKeepAComputedSeedThatAFinishedCallHasStored(t *testing.T) {
+	t.Parallel()
 	restore := python.newInlineFunction(t, ".py", `
-import argparse, random, zlib
-options = argparse.Namespace(value=zlib.crc32(b"a") + 1)
+import random, zlib
+class Options:
+    def __init__(self, name): self.value = zlib.crc32(name) + 1
+options = Options(b"a")
 generator = random.Random(options.value)
 def handler(event, context): return generator.random()`).takeSnapshot()
 	first, second := restore().call("0"), restore().call("0")
-	knownfailure.Expect(t, "a computed constant seed in an attribute is renewed", func(t require.TestingT) { require.Equal(t, first, second) })
+	knownfailure.Expect(t, "a computed constant seed that a finished call has stored is renewed", func(t require.TestingT) { require.Equal(t, first, second) })
 }

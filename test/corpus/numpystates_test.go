@@ -41,23 +41,25 @@ func TestCopiesRenewNumpySeedSequencesAndCachedDeviates(t *testing.T) {
 	t.Parallel()
 	runWithEachNumpy(t, func(language *suite) {
 		checkSeedOrigins(t, language, `
-import secrets, time, zlib
+import functools, secrets, time, zlib
 from types import SimpleNamespace
-from numpy.random import PCG64, RandomState, SeedSequence, default_rng
+from numpy.random import PCG64, Generator, Philox, RandomState, SeedSequence, default_rng
 def spawn_in_handler(sequence): return SimpleNamespace(random=lambda: default_rng(sequence.spawn(1)[0]).random())
 used, legacy, constant_legacy = SeedSequence(), RandomState(PCG64()), RandomState(PCG64(12345))
 legacy.normal(), constant_legacy.normal()
 clock_key = SeedSequence(12345, spawn_key=(time.time_ns(),))
 drawn_key = SeedSequence(12345, spawn_key=(2**40 + secrets.randbits(30),))
 name_key = SeedSequence(12345, spawn_key=(zlib.crc32(b"name"),))
+with_key, with_literal = functools.partial(Philox, key=secrets.randbits(64) + 1), functools.partial(Philox, key=123456)
 computed = SeedSequence(zlib.crc32(b"name") + 1)
 constant = [
     default_rng(name_key), *map(default_rng, SeedSequence(12345).spawn(300)), SimpleNamespace(random=constant_legacy.normal),
-    *map(spawn_in_handler, [SeedSequence(12345), name_key, computed]),
+    *map(spawn_in_handler, [SeedSequence(12345), name_key, computed]), Generator(with_literal(counter=0)),
 ]
 variable = [
     default_rng(clock_key), default_rng(drawn_key), *map(default_rng, clock_key.spawn(2)), default_rng(used), SimpleNamespace(random=legacy.normal),
     *map(spawn_in_handler, [SeedSequence(), used, used.spawn(1)[0], SeedSequence([1, time.time_ns()]), clock_key]),
+    Generator(with_key(counter=0)),
 ]
 `)
 	})

@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import importlib
+import itertools
 from types import CodeType
 from typing import Any, NamedTuple
 
 LITERAL_LOADS = ("LOAD_CONST", "LOAD_SMALL_INT")
 VARIABLE_LOADS = ("LOAD_NAME", "LOAD_GLOBAL", "LOAD_DEREF", "LOAD_FAST")
 ATTRIBUTE_LOADS = ("LOAD_ATTR", "LOAD_METHOD")
+ANY_KEY = object()
 ENTRY = -1  # the position before the first step
 
 _VARIABLE_STORES = ("STORE_NAME", "STORE_GLOBAL", "STORE_DEREF", "STORE_FAST")
@@ -23,6 +25,8 @@ _TERMINATORS = (
     "RETURN_CONST",
     "RETURN_VALUE",
 )
+_KEYED_METHODS = ("pop", "setdefault")
+_MODIFYING_METHODS = (*_KEYED_METHODS, "clear", "insert", "popitem", "remove", "reverse", "sort", "update")
 _ROTATION_LENGTHS = {"ROT_TWO": 2, "ROT_THREE": 3}
 _DUPLICATING_OPERATIONS = ("COPY", "DUP_TOP", "UNPACK_")  # each pushes values that come from one operand
 _IGNORED_OPERATIONS = ("EXTENDED_ARG", "KW_NAMES", "NOP", "PRECALL", "PUSH_NULL")
@@ -44,6 +48,14 @@ class Arguments(NamedTuple):
     values: dict[int | str, list[Step]]
 
 
+class Modification(NamedTuple):
+    """A step that changes key, or ANY_KEY, in an object to which attribute_names lead from a variable."""
+
+    position: int
+    attribute_names: list[str]
+    key: object
+
+
 class Bytecode:
     """The instructions of a code object, without those that only prepare the next one."""
 
@@ -57,6 +69,8 @@ class Bytecode:
         self._jump_sources: dict[int, list[int]] = {}  # by target
         self._protected_ranges: dict[int, list[range]] = {}  # by exception handler
         self._reaching_stores: dict[tuple[str, int], set[int]] = {}
+        self._modifications: dict[str, list[Modification]] | None = None
+        self._attribute_operands: dict[str, list[list[Step]]] = {}
         self._keywords: dict[int, tuple[str, ...]] = {}  # by the position of a call
         dis, effect = importlib.import_module("dis"), 0
         instructions = list(dis.get_instructions(code))
@@ -173,10 +187,54 @@ class Bytecode:
                 pending += earlier
         return self._reaching_stores[name, position]
 
+    def list_attribute_operands(self, name: str) -> list[list[Step]]:
+        """Return the steps of each value that is stored in an attribute name or passed with that keyword."""
+        if name not in self._attribute_operands:
+            found = self._attribute_operands[name] = []
+            for step in self.steps:
+                is_keyword_call = step.opname.endswith("_KW") or step.position in self._keywords
+                if is_keyword_call and (arguments := self.find_arguments(step.position)) and name in arguments.values:
+                    found.append(arguments.values[name])
+                elif (step.opname, step.argval) == ("STORE_ATTR", name) and (
+                    owner := self.find_operands(step.position, 1)
+                ):
+                    found += filter(None, [self.find_operands(owner[0].position, 1)])
+        return self._attribute_operands[name]
+
+    def list_modifications(self, name: str) -> list[Modification]:
+        """Return the steps that change an item or an attribute within a variable."""
+        if self._modifications is None:
+            self._modifications = {}
+            for step in self.steps:
+                operand_count, key = self._parse_modification(step) or (0, None)
+                target = self.find_operands(step.position, operand_count)
+                if target and target[0].opname.startswith(VARIABLE_LOADS):
+                    loads = itertools.takewhile(lambda each: each.opname in ATTRIBUTE_LOADS, target[1:])
+                    modification = Modification(step.position, [load.argval for load in loads], key)
+                    self._modifications.setdefault(target[0].argval, []).append(modification)
+        return self._modifications.get(name, [])
+
+    def _parse_modification(self, step: Step) -> tuple[int, object] | None:
+        """Return the number of operands of step that include its target, and the key that it changes."""
+        previous = self.steps[step.position - 1]
+        is_augmented = previous.opname.startswith(("SWAP", "ROT_"))
+        if step.opname in ("STORE_ATTR", "DELETE_ATTR"):
+            return 1 + is_augmented, step.argval
+        if step.opname in ("STORE_SUBSCR", "DELETE_SUBSCR"):
+            return 2 + is_augmented, _get_text_key(previous)
+        if step.opname in ATTRIBUTE_LOADS and step.argval in _MODIFYING_METHODS:
+            return 1, _get_text_key(self.steps[step.position + 1]) if step.argval in _KEYED_METHODS else ANY_KEY
+        return None
+
     def is_assigned_by_closure(self, name: str) -> bool:
         inner_codes = (value for value in self.code.co_consts if isinstance(value, CodeType))
         closures = (get_bytecode(code) for code in inner_codes if name in code.co_freevars)
         return any(name in closure.store_positions or closure.is_assigned_by_closure(name) for closure in closures)
+
+
+def _get_text_key(step: Step) -> object:
+    """Another key may be any: a deletion shifts the items of a list, and two indexes can name the same item."""
+    return step.argval if step.opname in LITERAL_LOADS and type(step.argval) is str else ANY_KEY
 
 
 _bytecodes: dict[int, Bytecode] = {}  # by ID, because hashing a code object is slow

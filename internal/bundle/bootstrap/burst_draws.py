@@ -28,6 +28,9 @@ Observer = Callable[..., object]
 _MAX_CALL_SITE_COUNT = 256
 _MAX_DRAW_COUNT = 10_000
 _RECENT_DRAW_COUNT = 8
+# A trace takes ten times as long as a seeding. One stack may discard this many traced seedings.
+_MAX_DISCARDED_TRACE_COUNT = 20_000
+_MAX_STACK_COUNT = 10_000
 _SEED_LENGTHS = range(4, 2500)
 _MAX_CLOCK_SEED_AGE_SECONDS = 180
 # uuid4 overwrites these bits of its draw with the version and the variant.
@@ -45,6 +48,8 @@ _draws: list[tuple[bytes, str]] = []
 _drawn_bytes: dict[str, int] = {}
 _pool_lengths: dict[str, int] = {}
 _saved_inputs: dict[int, Inputs] = {}  # by the hash of a state's words
+# The number of seedings and the last traced one, by the code and the offset of each frame.
+_stack_seedings: dict[tuple[int, ...], tuple[int, Seeding]] = {}
 
 # The random.Random objects and their seedings, by ID: a subclass may be unhashable.
 generators: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
@@ -207,9 +212,31 @@ def get_call() -> burst_origins.Call:
     return burst_origins.Call(list_frames(), find_seeding)
 
 
-def trace_seeding(seed: object) -> Seeding:
-    """Classify the seed that the function's code is passing to a generator."""
-    if seed is None or claim_variable_seed(seed, _RECENT_DRAW_COUNT):
+def limit_tracing(trace: Callable[[], Seeding], value_inputs: Callable[[], Inputs], live_count: int) -> Seeding:
+    """Call trace, or judge the seed by its value if this stack has seeded far more generators than are alive."""
+    positions: list[int] = []
+    frame: FrameType | None = sys._getframe(1)
+    while frame is not None:
+        positions += id(frame.f_code), frame.f_lasti
+        frame = frame.f_back
+    count, last_seeding = _stack_seedings.get(stack := tuple(positions), (0, None))
+    if last_seeding is None or count < _MAX_DISCARDED_TRACE_COUNT + live_count:
+        seeding = trace()
+        if count > 0 or len(_stack_seedings) < _MAX_STACK_COUNT:
+            _stack_seedings[stack] = count + 1, seeding
+        return seeding
+    return last_seeding if last_seeding.inputs >= VARIABLE else Seeding(value_inputs(), last_seeding.call_site)
+
+
+def trace_seeding(seed: object, live_count: int) -> Seeding:
+    """Classify the seed that the function's code is passing to one of live_count generators."""
+    if seed is None:
+        return Seeding(VARIABLE, "")
+    return limit_tracing(lambda: _trace_seed(seed), lambda: burst_origins.describe_value(seed), live_count)
+
+
+def _trace_seed(seed: object) -> Seeding:
+    if claim_variable_seed(seed, _RECENT_DRAW_COUNT):
         return Seeding(VARIABLE, "")
     return Seeding(burst_origins.resolve_inputs(get_call().trace_arguments(), seed), describe_call_site())
 
@@ -228,7 +255,8 @@ def trace_loaded_state(words: tuple[int, ...]) -> Seeding:
 
 
 def _set_seeding(generator: object, seeding: Seeding) -> None:
-    seedings[id(generator)] = get_call().replace_seeding(find_seeding(generator), seeding)
+    previous = seedings[id(generator)] if id(generator) in generators else None
+    seedings[id(generator)] = get_call().replace_seeding(previous, seeding) if previous else seeding
     generators[id(generator)] = generator
 
 
@@ -237,7 +265,7 @@ def _track_seeds(generator_class: Any) -> None:
 
     def seed(self: object, a: object = None, version: int = 2) -> None:
         original(self, a, version)
-        _set_seeding(self, trace_seeding(a))
+        _set_seeding(self, trace_seeding(a, len(generators)))
 
     replace_attribute(generator_class, "seed", seed)
 
@@ -334,6 +362,7 @@ def stop_tracking() -> None:
         undo_steps.pop()()
     burst_bytecode.clear_cache()
     _saved_inputs.clear()
+    _stack_seedings.clear()
 
 
 def _describe_state(call_site: str) -> str:

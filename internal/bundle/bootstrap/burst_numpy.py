@@ -29,6 +29,7 @@ _MAX_CHILD_INDEX = 1 << 20  # a larger element of a spawn key does not come from
 _seedings: weakref.WeakKeyDictionary[Any, Seeding] = weakref.WeakKeyDictionary()  # by lock
 # The locks of the generators whose state does not follow from their own seed sequence.
 _assigned_locks: weakref.WeakSet[Any] = weakref.WeakSet()
+_last_reseeded_locks: list[weakref.ref[Any]] = []  # at most one
 # Whether the entropy of a generator's seed sequence is a draw or the time, by lock.
 _variable_entropies: weakref.WeakKeyDictionary[Any, bool] = weakref.WeakKeyDictionary()
 # The inputs of the call that has put each element above _MAX_CHILD_INDEX in a spawn key.
@@ -57,7 +58,7 @@ def track_generators(numpy_random: ModuleType) -> None:
             _record_reseeding(lambda: Seeding(VARIABLE, ""))
 
     def convert_seed(seed: Any) -> int:
-        _record_reseeding(lambda: burst_draws.trace_seeding(seed))
+        _record_reseeding(lambda: burst_draws.trace_seeding(seed, len(_seedings)))
         return operator.index(seed)
 
     def find_seeding(value: Any) -> Seeding | None:
@@ -120,9 +121,13 @@ def _assign_seeding(lock: Any, seeding: Seeding) -> None:
 
 
 def _record_construction(lock: Any) -> None:
+    _seedings[lock] = burst_draws.limit_tracing(_trace_construction, lambda: OPAQUE, len(_seedings))
+
+
+def _trace_construction() -> Seeding:
     call = burst_draws.get_call()
     inputs = call.trace_method("spawn", includes_receiver=True)
-    _seedings[lock] = Seeding(call.trace_arguments() if inputs is None else inputs, burst_draws.describe_call_site())
+    return Seeding(call.trace_arguments() if inputs is None else inputs, burst_draws.describe_call_site())
 
 
 def _list_chosen_elements(spawn_key: tuple[object, ...]) -> list[int]:
@@ -142,11 +147,14 @@ def _get_spawn_key_inputs(sequence: object) -> Inputs:
 
 
 def _record_reseeding(get_seeding: Callable[[], Seeding]) -> None:
-    for reference in reversed(_seedings.keyrefs()):
-        lock = reference()
-        if lock is not None and (lock._is_owned() if hasattr(lock, "_is_owned") else lock.locked()):
-            _assign_seeding(lock, get_seeding())
-            return
+    """A loop reseeds one generator, so the search begins with the last one."""
+    for list_references in (_last_reseeded_locks.copy, _seedings.keyrefs):
+        for reference in reversed(list_references()):
+            lock = reference()
+            if lock is not None and (lock._is_owned() if hasattr(lock, "_is_owned") else lock.locked()):
+                _last_reseeded_locks[:] = [reference]
+                _assign_seeding(lock, get_seeding())
+                return
 
 
 def _get_seeding(generator: Any) -> Seeding:

@@ -8,12 +8,14 @@ from __future__ import annotations
 
 import builtins
 import contextlib
+import functools
 import os
 from collections.abc import Callable
 from types import FrameType, FunctionType, MethodType
 from typing import Any, NamedTuple, cast
 
-from burst_bytecode import ATTRIBUTE_LOADS, ENTRY, LITERAL_LOADS, VARIABLE_LOADS, Arguments, Step, get_bytecode
+from burst_bytecode import ANY_KEY, ATTRIBUTE_LOADS, ENTRY, LITERAL_LOADS, VARIABLE_LOADS, Arguments, Step, get_bytecode
+from burst_evaluation import evaluate_steps
 
 Inputs = frozenset[object]
 
@@ -23,6 +25,7 @@ OPAQUE: Inputs = frozenset([2])  # code that cannot be followed
 _RETURNED: Inputs = frozenset([3])  # a function's result, which need not depend on each of its inputs
 
 _MAX_ASSIGNMENT_COUNT = 64
+_MAX_ATTRIBUTE_OPERAND_COUNT = 16
 _MAX_FUNCTION_COUNT = 16
 _MAX_HISTORY_LENGTH = 8
 _MAX_TEXT_LENGTH = 200
@@ -153,6 +156,23 @@ def _is_reassigned(frame: FrameType, load: Step) -> bool:
     return any(load.position < store < current or current < load.position for store in stores)
 
 
+def _is_modified(frame: FrameType, load: Step, value: object, next_steps: list[Step]) -> bool:
+    """Report whether frame has since changed an item or attribute that next_steps may have read from value."""
+    current, names = _get_current_position(frame), [step.argval for step in next_steps]
+    is_container = type(value) in (dict, list) or value is os.environ
+    has_variable_key = is_container and any(map(_is_variable_load, next_steps[:2]))
+    return any(
+        (load.position + len(next_steps) < position < current or current < load.position)
+        and names[: len(attribute_names)] == attribute_names
+        and (key in names or has_variable_key or (key is ANY_KEY and (is_container or attribute_names)))
+        for position, attribute_names, key in get_bytecode(frame.f_code).list_modifications(load.argval)
+    )
+
+
+def _is_variable_load(step: Step) -> bool:
+    return step.opname.startswith(VARIABLE_LOADS)
+
+
 def _creates_mutable_value(step: Step) -> bool:
     is_name = step.opname.startswith((*VARIABLE_LOADS, *ATTRIBUTE_LOADS))
     return step.argval in _MUTABLE_CONSTRUCTORS if is_name else step.opname.startswith(_CONTAINER_OPERATIONS)
@@ -219,12 +239,34 @@ def _get_item(frame: FrameType, container: Any, key_step: Step) -> object:
     return (os.environ if container is os.getenv else container)[key] if type(key) in _SCALAR_TYPES else _MISSING
 
 
+def _repeat_lookups(frame: FrameType, steps: list[Step]) -> object:
+    """Return what steps would push now, or _MISSING unless they are a literal or lookups within a variable."""
+    if steps and steps[-1].opname in LITERAL_LOADS:
+        return steps[-1].argval
+    if len(steps) < 2 or not _is_variable_load(steps[0]) or _is_reassigned(frame, steps[0]):
+        return _MISSING
+    value, steps = _get_variable(frame, steps[0].argval), steps[1:]
+    while steps and value is not _MISSING:
+        if lookup := _parse_lookup(frame, value, steps):
+            key, default, step_count = lookup
+            try:
+                value = _get_item(frame, value, key)
+            except LookupError:
+                value = _repeat_lookups(frame, default)
+        else:
+            is_attribute, step_count = steps[0].opname in ATTRIBUTE_LOADS, 1
+            value = _get_stored_attribute(value, steps[0].argval) if is_attribute else _MISSING
+        steps = steps[step_count:]
+    return value
+
+
 class Call:
     """The call that frames[0] is making. frames are those of the function's own code, innermost first."""
 
     def __init__(self, frames: list[FrameType], find_seeding: Callable[[object], Seeding | None]) -> None:
         self._frames, self._find_seeding = frames, find_seeding
         self._assignment_count = 0
+        self._followed_attributes: set[str] = set()
         self._function_inputs: dict[FunctionType, Inputs] = {}
 
     def replace_seeding(self, previous: Seeding | None, seeding: Seeding) -> Seeding:
@@ -238,8 +280,16 @@ class Call:
         """Return the inputs of the arguments."""
         with contextlib.suppress(Exception):  # a module of the function shadows dis or opcode, for example
             if (arguments := _find_current_arguments(self._frames[0])) and arguments.values:
-                return CONSTANT.union(*(self._trace(self._frames[0], steps) for steps in arguments.values.values()))
+                inputs = (self._trace(self._frames[0], steps) for steps in arguments.values.values())
+                return self._describe_bound_arguments(arguments.callee).union(*inputs)
         return OPAQUE
+
+    def _describe_bound_arguments(self, callee: list[Step]) -> Inputs:
+        """Judge the arguments that a functools.partial adds to those of the call."""
+        frame, is_variable = self._frames[0], len(callee) == 1 and _is_variable_load(callee[0])
+        function: Any = _get_variable(frame, callee[0].argval) if is_variable else _repeat_lookups(frame, callee)
+        is_partial = type(function) is functools.partial
+        return self._describe_value([*function.args, *function.keywords.values()]) if is_partial else CONSTANT
 
     def trace_method(self, *names: str, includes_receiver: bool = False) -> Inputs | None:
         """Return the inputs of the arguments if the call is to a method with one of names, and otherwise None."""
@@ -265,6 +315,7 @@ class Call:
                 inputs |= self._trace_variable(frame, step, steps)
             elif step.opname in ATTRIBUTE_LOADS:
                 inputs |= VARIABLE if step.argval in _VARIABLE_FUNCTIONS else CONSTANT
+                inputs |= OPAQUE if step.argval == "__hash__" else CONSTANT
                 inputs |= OPAQUE if inputs >= _RETURNED and step.argval not in _PURE_METHODS else CONSTANT
             elif not step.opname.startswith(_PURE_OPERATIONS):
                 inputs |= OPAQUE
@@ -274,7 +325,8 @@ class Call:
         """It removes from steps the attributes and the lookups that it follows."""
         value = _MISSING if _is_reassigned(frame, load) else _get_variable(frame, load.argval)
         if value is not _MISSING and type(value) not in _SCALAR_TYPES:
-            return self._trace_object(frame, load, value, steps)
+            is_modified = _is_modified(frame, load, value, steps) and not self._find_seeding(value)
+            return self._trace_object(frame, load, value, steps) | (OPAQUE if is_modified else CONSTANT)
         inputs = self._trace_assignment(frame, load, value)
         if value is _MISSING and inputs >= _RETURNED:
             inputs |= OPAQUE  # the result may have been mutable
@@ -298,8 +350,26 @@ class Call:
             if isinstance(value, FunctionType):
                 return self._trace_function(value)
             return CONSTANT if is_pure else OPAQUE
+        if load.opname in ATTRIBUTE_LOADS and type(value) in _SCALAR_TYPES:
+            return self._trace_attribute(name, value)
         # A method of a list, such as pop, may have removed the seed from it.
         return OPAQUE if has_attribute and isinstance(value, list) else self._describe_value(value)
+
+    def _trace_attribute(self, name: str, value: object) -> Inputs:
+        """Any code may have stored value, so an expression of the running code counts only if it gives value again."""
+        described = self._describe_value(value)
+        if described == CONSTANT or name in self._followed_attributes:
+            return described
+        self._followed_attributes.add(name)
+        options = []
+        for frame in self._frames:
+            for steps in get_bytecode(frame.f_code).list_attribute_operands(name)[:_MAX_ATTRIBUTE_OPERAND_COUNT]:
+                if evaluate_steps(steps, functools.partial(_get_variable, frame), _get_stored_attribute) == value:
+                    options.append(self._trace(frame, steps))
+        self._followed_attributes.remove(name)
+        traced = CONSTANT.union(*(option for option in options if option != described))
+        is_known = any(option != described for option in options) and traced.isdisjoint(OPAQUE | VARIABLE | _RETURNED)
+        return frozenset([_Alternatives(traced, described)]) if is_known and described != OPAQUE else described
 
     def _trace_function(self, function: FunctionType) -> Inputs:
         """Return everything that function reads besides its arguments. A variable input may not reach its result."""
@@ -372,8 +442,11 @@ class Call:
             operands = bytecode.find_assigned_operand(stores[0]) or []
         if value is _MISSING:
             return OPAQUE if any(map(_creates_mutable_value, operands)) else self._trace(frame, operands)
-        # Another module may have assigned it.
-        is_replaced = operands and operands[-1].opname in LITERAL_LOADS and operands[-1].argval != value
+        # Another module may have assigned it, or another function may have changed the container that it came from.
+        present_value = _repeat_lookups(frame, operands)
+        is_replaced = present_value is not _MISSING and (
+            type(present_value) not in _SCALAR_TYPES or present_value != value
+        )
         return OPAQUE if is_replaced else self._trace(frame, operands)
 
     def _find_argument(self, frame: FrameType, name: str) -> tuple[FrameType, list[Step]]:
