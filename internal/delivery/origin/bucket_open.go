@@ -110,6 +110,9 @@ func (b *bucket) checkSettings(ctx context.Context) error {
 	recordPath := filepath.Join(b.config.DataDirectory, checkedBucketFile)
 	location := fmt.Sprintf("%s/%s/%s\n", b.client.EndpointURL(), b.name, b.prefix)
 	recorded, _ := os.ReadFile(recordPath) // may be absent
+	if err := recordMove(b.config, string(recorded), location); err != nil {
+		return err
+	}
 	err := b.checkAccess(ctx)
 	if err == nil {
 		if b.config.DataDirectory != "" {

@@ -71,6 +71,9 @@ func (s *Service) collect(ctx context.Context) error {
 
 func (s *Service) collectPeriodically(ctx context.Context) {
 	for membership.SleepWithJitter(ctx, s.config.CollectionGrace) {
+		if err := s.finishMove(ctx); err != nil {
+			s.config.Logger.Warn("cannot record that the move of the origin is complete", "error", err)
+		}
 		if err := s.collect(ctx); err == nil {
 			s.metrics.collections.WithLabelValues("completed").Inc()
 		} else if ctx.Err() == nil {

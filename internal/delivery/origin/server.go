@@ -132,6 +132,11 @@ func (s *server) ReadReplica(ctx context.Context, request *wire.HashList) (*wire
 	}
 	stored, err := s.service.backend.read(ctx, nil, hash)
 	if errors.Is(err, chunk.ErrNotFound) {
+		if s.bucket != nil {
+			if err := s.bucket.checkMissIsFinal(hash); err != nil {
+				return nil, err
+			}
+		}
 		return nil, status.Error(codes.NotFound, err.Error())
 	}
 	batch, _ := encodeBatch([]storedChunk{{hash: hash, stored: stored}})
