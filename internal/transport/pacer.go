@@ -28,6 +28,17 @@ func newPacer(bitsPerSecond int64) *pacer {
 	return p
 }
 
+// Pacer keeps some of a node's traffic below a rate of its own.
+type Pacer interface {
+	WaitToSend(ctx context.Context, class Class, byteCount int) error
+}
+
+// NewPacer returns a Pacer for a link of bitsPerSecond. Zero turns pacing off.
+func NewPacer(bitsPerSecond int64) Pacer { return newPacer(bitsPerSecond) }
+
+// GetPaceBitsPerSecond returns Config.PaceBitsPerSecond.
+func (e *Endpoint) GetPaceBitsPerSecond() int64 { return e.config.PaceBitsPerSecond }
+
 // WaitToSend blocks until the link has room for byteCount bytes of a class.
 func (p *pacer) WaitToSend(ctx context.Context, class Class, byteCount int) error {
 	if p.limiter == nil || class == ClassControl {

@@ -745,6 +745,66 @@ func (x *FindMissingRequest) GetRetain() bool {
 	return false
 }
 
+type PullReplicasRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hashes        []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	SourceName    string                 `protobuf:"bytes,2,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
+	SourceAddress string                 `protobuf:"bytes,3,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PullReplicasRequest) Reset() {
+	*x = PullReplicasRequest{}
+	mi := &file_delivery_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PullReplicasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PullReplicasRequest) ProtoMessage() {}
+
+func (x *PullReplicasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_delivery_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PullReplicasRequest.ProtoReflect.Descriptor instead.
+func (*PullReplicasRequest) Descriptor() ([]byte, []int) {
+	return file_delivery_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PullReplicasRequest) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *PullReplicasRequest) GetSourceName() string {
+	if x != nil {
+		return x.SourceName
+	}
+	return ""
+}
+
+func (x *PullReplicasRequest) GetSourceAddress() string {
+	if x != nil {
+		return x.SourceAddress
+	}
+	return ""
+}
+
 type ChunkBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hashes        []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
@@ -755,7 +815,7 @@ type ChunkBatch struct {
 
 func (x *ChunkBatch) Reset() {
 	*x = ChunkBatch{}
-	mi := &file_delivery_proto_msgTypes[10]
+	mi := &file_delivery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +827,7 @@ func (x *ChunkBatch) String() string {
 func (*ChunkBatch) ProtoMessage() {}
 
 func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[10]
+	mi := &file_delivery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +840,7 @@ func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkBatch.ProtoReflect.Descriptor instead.
 func (*ChunkBatch) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{10}
+	return file_delivery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChunkBatch) GetHashes() []byte {
@@ -809,7 +869,7 @@ type ReadCount struct {
 
 func (x *ReadCount) Reset() {
 	*x = ReadCount{}
-	mi := &file_delivery_proto_msgTypes[11]
+	mi := &file_delivery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +881,7 @@ func (x *ReadCount) String() string {
 func (*ReadCount) ProtoMessage() {}
 
 func (x *ReadCount) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[11]
+	mi := &file_delivery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +894,7 @@ func (x *ReadCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCount.ProtoReflect.Descriptor instead.
 func (*ReadCount) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{11}
+	return file_delivery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadCount) GetVersion() []byte {
@@ -872,7 +932,7 @@ type ReadCounts struct {
 
 func (x *ReadCounts) Reset() {
 	*x = ReadCounts{}
-	mi := &file_delivery_proto_msgTypes[12]
+	mi := &file_delivery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +944,7 @@ func (x *ReadCounts) String() string {
 func (*ReadCounts) ProtoMessage() {}
 
 func (x *ReadCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[12]
+	mi := &file_delivery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +957,7 @@ func (x *ReadCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCounts.ProtoReflect.Descriptor instead.
 func (*ReadCounts) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{12}
+	return file_delivery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadCounts) GetCounts() []*ReadCount {
@@ -947,7 +1007,7 @@ type OriginReplicationStatus struct {
 
 func (x *OriginReplicationStatus) Reset() {
 	*x = OriginReplicationStatus{}
-	mi := &file_delivery_proto_msgTypes[13]
+	mi := &file_delivery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1019,7 @@ func (x *OriginReplicationStatus) String() string {
 func (*OriginReplicationStatus) ProtoMessage() {}
 
 func (x *OriginReplicationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[13]
+	mi := &file_delivery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1032,7 @@ func (x *OriginReplicationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginReplicationStatus.ProtoReflect.Descriptor instead.
 func (*OriginReplicationStatus) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{13}
+	return file_delivery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OriginReplicationStatus) GetGeneration() uint64 {
@@ -1021,7 +1081,7 @@ type CheckObject struct {
 
 func (x *CheckObject) Reset() {
 	*x = CheckObject{}
-	mi := &file_delivery_proto_msgTypes[14]
+	mi := &file_delivery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1093,7 @@ func (x *CheckObject) String() string {
 func (*CheckObject) ProtoMessage() {}
 
 func (x *CheckObject) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[14]
+	mi := &file_delivery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1106,7 @@ func (x *CheckObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckObject.ProtoReflect.Descriptor instead.
 func (*CheckObject) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{14}
+	return file_delivery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckObject) GetName() string {
@@ -1078,7 +1138,7 @@ type OriginAudit struct {
 
 func (x *OriginAudit) Reset() {
 	*x = OriginAudit{}
-	mi := &file_delivery_proto_msgTypes[15]
+	mi := &file_delivery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1150,7 @@ func (x *OriginAudit) String() string {
 func (*OriginAudit) ProtoMessage() {}
 
 func (x *OriginAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[15]
+	mi := &file_delivery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1163,7 @@ func (x *OriginAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginAudit.ProtoReflect.Descriptor instead.
 func (*OriginAudit) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{15}
+	return file_delivery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OriginAudit) GetIsComplete() bool {
@@ -1186,7 +1246,12 @@ const file_delivery_proto_rawDesc = "" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\"D\n" +
 	"\x12FindMissingRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x16\n" +
-	"\x06retain\x18\x02 \x01(\bR\x06retain\"<\n" +
+	"\x06retain\x18\x02 \x01(\bR\x06retain\"u\n" +
+	"\x13PullReplicasRequest\x12\x16\n" +
+	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x1f\n" +
+	"\vsource_name\x18\x02 \x01(\tR\n" +
+	"sourceName\x12%\n" +
+	"\x0esource_address\x18\x03 \x01(\tR\rsourceAddress\"<\n" +
 	"\n" +
 	"ChunkBatch\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x16\n" +
@@ -1230,14 +1295,16 @@ const file_delivery_proto_rawDesc = "" +
 	"\x11CHUNK_STATUS_MISS\x10\x02\x12\x19\n" +
 	"\x15CHUNK_STATUS_REDIRECT\x10\x03\x12\x17\n" +
 	"\x13CHUNK_STATUS_SEARCH\x10\x04\x12\x1c\n" +
-	"\x18CHUNK_STATUS_UNAVAILABLE\x10\x052\xde\x04\n" +
+	"\x18CHUNK_STATUS_UNAVAILABLE\x10\x052\xe0\x05\n" +
 	"\x06Origin\x12;\n" +
 	"\vDecideClaim\x12\x14.burst.v1.ChunkClaim\x1a\x16.burst.v1.ClaimVerdict\x120\n" +
 	"\x06Retain\x12\x12.burst.v1.HashList\x1a\x12.burst.v1.HashList\x121\n" +
 	"\x06Upload\x12\x14.burst.v1.ChunkBatch\x1a\x0f.burst.v1.Empty(\x01\x12?\n" +
 	"\vFindMissing\x12\x1c.burst.v1.FindMissingRequest\x1a\x12.burst.v1.HashList\x125\n" +
 	"\fWriteReplica\x12\x14.burst.v1.ChunkBatch\x1a\x0f.burst.v1.Empty\x127\n" +
-	"\vReadReplica\x12\x12.burst.v1.HashList\x1a\x14.burst.v1.ChunkBatch\x12=\n" +
+	"\vReadReplica\x12\x12.burst.v1.HashList\x1a\x14.burst.v1.ChunkBatch\x12@\n" +
+	"\x14ReadReplicaForRepair\x12\x12.burst.v1.HashList\x1a\x14.burst.v1.ChunkBatch\x12>\n" +
+	"\fPullReplicas\x12\x1d.burst.v1.PullReplicasRequest\x1a\x0f.burst.v1.Empty\x12=\n" +
 	"\x0fMergeReadCounts\x12\x14.burst.v1.ReadCounts\x1a\x14.burst.v1.ReadCounts\x12J\n" +
 	"\x14GetReplicationStatus\x12\x0f.burst.v1.Empty\x1a!.burst.v1.OriginReplicationStatus\x125\n" +
 	"\vAuditChunks\x12\x0f.burst.v1.Empty\x1a\x15.burst.v1.OriginAudit\x12?\n" +
@@ -1258,7 +1325,7 @@ func file_delivery_proto_rawDescGZIP() []byte {
 }
 
 var file_delivery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_delivery_proto_goTypes = []any{
 	(ChunkStatus)(0),                // 0: burst.v1.ChunkStatus
 	(*StoredVersions)(nil),          // 1: burst.v1.StoredVersions
@@ -1271,50 +1338,55 @@ var file_delivery_proto_goTypes = []any{
 	(*ClaimVerdict)(nil),            // 8: burst.v1.ClaimVerdict
 	(*HashList)(nil),                // 9: burst.v1.HashList
 	(*FindMissingRequest)(nil),      // 10: burst.v1.FindMissingRequest
-	(*ChunkBatch)(nil),              // 11: burst.v1.ChunkBatch
-	(*ReadCount)(nil),               // 12: burst.v1.ReadCount
-	(*ReadCounts)(nil),              // 13: burst.v1.ReadCounts
-	(*OriginReplicationStatus)(nil), // 14: burst.v1.OriginReplicationStatus
-	(*CheckObject)(nil),             // 15: burst.v1.CheckObject
-	(*OriginAudit)(nil),             // 16: burst.v1.OriginAudit
-	nil,                             // 17: burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
-	(*Version)(nil),                 // 18: burst.v1.Version
-	(*Empty)(nil),                   // 19: burst.v1.Empty
+	(*PullReplicasRequest)(nil),     // 11: burst.v1.PullReplicasRequest
+	(*ChunkBatch)(nil),              // 12: burst.v1.ChunkBatch
+	(*ReadCount)(nil),               // 13: burst.v1.ReadCount
+	(*ReadCounts)(nil),              // 14: burst.v1.ReadCounts
+	(*OriginReplicationStatus)(nil), // 15: burst.v1.OriginReplicationStatus
+	(*CheckObject)(nil),             // 16: burst.v1.CheckObject
+	(*OriginAudit)(nil),             // 17: burst.v1.OriginAudit
+	nil,                             // 18: burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
+	(*Version)(nil),                 // 19: burst.v1.Version
+	(*Empty)(nil),                   // 20: burst.v1.Empty
 }
 var file_delivery_proto_depIdxs = []int32{
-	18, // 0: burst.v1.StoredVersions.versions:type_name -> burst.v1.Version
+	19, // 0: burst.v1.StoredVersions.versions:type_name -> burst.v1.Version
 	3,  // 1: burst.v1.ChunkRequests.requests:type_name -> burst.v1.ChunkRequest
 	4,  // 2: burst.v1.ChunkRequest.report:type_name -> burst.v1.ReaderReport
 	0,  // 3: burst.v1.ChunkReply.status:type_name -> burst.v1.ChunkStatus
 	5,  // 4: burst.v1.ChunkReplies.replies:type_name -> burst.v1.ChunkReply
 	4,  // 5: burst.v1.ChunkClaim.report:type_name -> burst.v1.ReaderReport
 	8,  // 6: burst.v1.ChunkClaim.revoked:type_name -> burst.v1.ClaimVerdict
-	12, // 7: burst.v1.ReadCounts.counts:type_name -> burst.v1.ReadCount
-	17, // 8: burst.v1.OriginReplicationStatus.synchronized_generations:type_name -> burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
+	13, // 7: burst.v1.ReadCounts.counts:type_name -> burst.v1.ReadCount
+	18, // 8: burst.v1.OriginReplicationStatus.synchronized_generations:type_name -> burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
 	7,  // 9: burst.v1.Origin.DecideClaim:input_type -> burst.v1.ChunkClaim
 	9,  // 10: burst.v1.Origin.Retain:input_type -> burst.v1.HashList
-	11, // 11: burst.v1.Origin.Upload:input_type -> burst.v1.ChunkBatch
+	12, // 11: burst.v1.Origin.Upload:input_type -> burst.v1.ChunkBatch
 	10, // 12: burst.v1.Origin.FindMissing:input_type -> burst.v1.FindMissingRequest
-	11, // 13: burst.v1.Origin.WriteReplica:input_type -> burst.v1.ChunkBatch
+	12, // 13: burst.v1.Origin.WriteReplica:input_type -> burst.v1.ChunkBatch
 	9,  // 14: burst.v1.Origin.ReadReplica:input_type -> burst.v1.HashList
-	13, // 15: burst.v1.Origin.MergeReadCounts:input_type -> burst.v1.ReadCounts
-	19, // 16: burst.v1.Origin.GetReplicationStatus:input_type -> burst.v1.Empty
-	19, // 17: burst.v1.Origin.AuditChunks:input_type -> burst.v1.Empty
-	15, // 18: burst.v1.Origin.FindCheckObject:input_type -> burst.v1.CheckObject
-	1,  // 19: burst.v1.VersionInventory.ListStoredVersions:input_type -> burst.v1.StoredVersions
-	8,  // 20: burst.v1.Origin.DecideClaim:output_type -> burst.v1.ClaimVerdict
-	9,  // 21: burst.v1.Origin.Retain:output_type -> burst.v1.HashList
-	19, // 22: burst.v1.Origin.Upload:output_type -> burst.v1.Empty
-	9,  // 23: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
-	19, // 24: burst.v1.Origin.WriteReplica:output_type -> burst.v1.Empty
-	11, // 25: burst.v1.Origin.ReadReplica:output_type -> burst.v1.ChunkBatch
-	13, // 26: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
-	14, // 27: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
-	16, // 28: burst.v1.Origin.AuditChunks:output_type -> burst.v1.OriginAudit
-	15, // 29: burst.v1.Origin.FindCheckObject:output_type -> burst.v1.CheckObject
-	1,  // 30: burst.v1.VersionInventory.ListStoredVersions:output_type -> burst.v1.StoredVersions
-	20, // [20:31] is the sub-list for method output_type
-	9,  // [9:20] is the sub-list for method input_type
+	9,  // 15: burst.v1.Origin.ReadReplicaForRepair:input_type -> burst.v1.HashList
+	11, // 16: burst.v1.Origin.PullReplicas:input_type -> burst.v1.PullReplicasRequest
+	14, // 17: burst.v1.Origin.MergeReadCounts:input_type -> burst.v1.ReadCounts
+	20, // 18: burst.v1.Origin.GetReplicationStatus:input_type -> burst.v1.Empty
+	20, // 19: burst.v1.Origin.AuditChunks:input_type -> burst.v1.Empty
+	16, // 20: burst.v1.Origin.FindCheckObject:input_type -> burst.v1.CheckObject
+	1,  // 21: burst.v1.VersionInventory.ListStoredVersions:input_type -> burst.v1.StoredVersions
+	8,  // 22: burst.v1.Origin.DecideClaim:output_type -> burst.v1.ClaimVerdict
+	9,  // 23: burst.v1.Origin.Retain:output_type -> burst.v1.HashList
+	20, // 24: burst.v1.Origin.Upload:output_type -> burst.v1.Empty
+	9,  // 25: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
+	20, // 26: burst.v1.Origin.WriteReplica:output_type -> burst.v1.Empty
+	12, // 27: burst.v1.Origin.ReadReplica:output_type -> burst.v1.ChunkBatch
+	12, // 28: burst.v1.Origin.ReadReplicaForRepair:output_type -> burst.v1.ChunkBatch
+	20, // 29: burst.v1.Origin.PullReplicas:output_type -> burst.v1.Empty
+	14, // 30: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
+	15, // 31: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
+	17, // 32: burst.v1.Origin.AuditChunks:output_type -> burst.v1.OriginAudit
+	16, // 33: burst.v1.Origin.FindCheckObject:output_type -> burst.v1.CheckObject
+	1,  // 34: burst.v1.VersionInventory.ListStoredVersions:output_type -> burst.v1.StoredVersions
+	22, // [22:35] is the sub-list for method output_type
+	9,  // [9:22] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -1332,7 +1404,7 @@ func file_delivery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_delivery_proto_rawDesc), len(file_delivery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

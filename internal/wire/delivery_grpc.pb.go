@@ -25,6 +25,8 @@ const (
 	Origin_FindMissing_FullMethodName          = "/burst.v1.Origin/FindMissing"
 	Origin_WriteReplica_FullMethodName         = "/burst.v1.Origin/WriteReplica"
 	Origin_ReadReplica_FullMethodName          = "/burst.v1.Origin/ReadReplica"
+	Origin_ReadReplicaForRepair_FullMethodName = "/burst.v1.Origin/ReadReplicaForRepair"
+	Origin_PullReplicas_FullMethodName         = "/burst.v1.Origin/PullReplicas"
 	Origin_MergeReadCounts_FullMethodName      = "/burst.v1.Origin/MergeReadCounts"
 	Origin_GetReplicationStatus_FullMethodName = "/burst.v1.Origin/GetReplicationStatus"
 	Origin_AuditChunks_FullMethodName          = "/burst.v1.Origin/AuditChunks"
@@ -51,6 +53,10 @@ type OriginClient interface {
 	WriteReplica(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*Empty, error)
 	// ReadReplica returns one chunk to another store, outside the read budget. It fails with NotFound.
 	ReadReplica(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*ChunkBatch, error)
+	// ReadReplicaForRepair is ReadReplica within the share of the link that repair may use.
+	ReadReplicaForRepair(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*ChunkBatch, error)
+	// PullReplicas returns when this store has read the chunks from the caller, except those that the caller lacks, and they are durable.
+	PullReplicas(ctx context.Context, in *PullReplicasRequest, opts ...grpc.CallOption) (*Empty, error)
 	// MergeReadCounts merges the given counts, then returns all known counts of the given version.
 	MergeReadCounts(ctx context.Context, in *ReadCounts, opts ...grpc.CallOption) (*ReadCounts, error)
 	GetReplicationStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*OriginReplicationStatus, error)
@@ -131,6 +137,26 @@ func (c *originClient) ReadReplica(ctx context.Context, in *HashList, opts ...gr
 	return out, nil
 }
 
+func (c *originClient) ReadReplicaForRepair(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*ChunkBatch, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChunkBatch)
+	err := c.cc.Invoke(ctx, Origin_ReadReplicaForRepair_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *originClient) PullReplicas(ctx context.Context, in *PullReplicasRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Origin_PullReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *originClient) MergeReadCounts(ctx context.Context, in *ReadCounts, opts ...grpc.CallOption) (*ReadCounts, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadCounts)
@@ -191,6 +217,10 @@ type OriginServer interface {
 	WriteReplica(context.Context, *ChunkBatch) (*Empty, error)
 	// ReadReplica returns one chunk to another store, outside the read budget. It fails with NotFound.
 	ReadReplica(context.Context, *HashList) (*ChunkBatch, error)
+	// ReadReplicaForRepair is ReadReplica within the share of the link that repair may use.
+	ReadReplicaForRepair(context.Context, *HashList) (*ChunkBatch, error)
+	// PullReplicas returns when this store has read the chunks from the caller, except those that the caller lacks, and they are durable.
+	PullReplicas(context.Context, *PullReplicasRequest) (*Empty, error)
 	// MergeReadCounts merges the given counts, then returns all known counts of the given version.
 	MergeReadCounts(context.Context, *ReadCounts) (*ReadCounts, error)
 	GetReplicationStatus(context.Context, *Empty) (*OriginReplicationStatus, error)
@@ -225,6 +255,12 @@ func (UnimplementedOriginServer) WriteReplica(context.Context, *ChunkBatch) (*Em
 }
 func (UnimplementedOriginServer) ReadReplica(context.Context, *HashList) (*ChunkBatch, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadReplica not implemented")
+}
+func (UnimplementedOriginServer) ReadReplicaForRepair(context.Context, *HashList) (*ChunkBatch, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadReplicaForRepair not implemented")
+}
+func (UnimplementedOriginServer) PullReplicas(context.Context, *PullReplicasRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method PullReplicas not implemented")
 }
 func (UnimplementedOriginServer) MergeReadCounts(context.Context, *ReadCounts) (*ReadCounts, error) {
 	return nil, status.Error(codes.Unimplemented, "method MergeReadCounts not implemented")
@@ -356,6 +392,42 @@ func _Origin_ReadReplica_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Origin_ReadReplicaForRepair_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HashList)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OriginServer).ReadReplicaForRepair(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Origin_ReadReplicaForRepair_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OriginServer).ReadReplicaForRepair(ctx, req.(*HashList))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Origin_PullReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PullReplicasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OriginServer).PullReplicas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Origin_PullReplicas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OriginServer).PullReplicas(ctx, req.(*PullReplicasRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Origin_MergeReadCounts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadCounts)
 	if err := dec(in); err != nil {
@@ -454,6 +526,14 @@ var Origin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadReplica",
 			Handler:    _Origin_ReadReplica_Handler,
+		},
+		{
+			MethodName: "ReadReplicaForRepair",
+			Handler:    _Origin_ReadReplicaForRepair_Handler,
+		},
+		{
+			MethodName: "PullReplicas",
+			Handler:    _Origin_PullReplicas_Handler,
 		},
 		{
 			MethodName: "MergeReadCounts",

@@ -29,12 +29,13 @@ const (
 
 // disk is the backend that replicates chunks on the stores' own disks.
 type disk struct {
-	config     Config
-	replica    *replica
-	reader     *timedReader
-	others     *ReplicaSource
-	repairer   *repairer
-	writeSlots *semaphore.Weighted
+	config      Config
+	replica     *replica
+	reader      *timedReader
+	others      *ReplicaSource
+	repairer    *repairer
+	repairPacer *repairPacer
+	writeSlots  *semaphore.Weighted
 }
 
 func openDisk(config Config, metrics *metrics) (*disk, error) {
@@ -46,7 +47,8 @@ func openDisk(config Config, metrics *metrics) (*disk, error) {
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "burst_origin_stored_bytes", Help: "Size of this store's origin files.",
 	}, func() float64 { return float64(local.log.SizeBytes()) })
-	d := &disk{config: config, replica: local, others: NewReplicaSource(config.Endpoint, config.Router), writeSlots: semaphore.NewWeighted(maxReplicaWrites)}
+	d := &disk{config: config, replica: local, repairPacer: newRepairPacer(config.Endpoint), writeSlots: semaphore.NewWeighted(maxReplicaWrites)}
+	d.others = d.repairPacer.newSource(config.Router)
 	d.reader = &timedReader{read: local.readInto, timeout: diskReadTimeout}
 	d.repairer = newRepairer(d)
 	return d, nil
@@ -160,15 +162,7 @@ func (d *disk) newAbsenceFinder(stores []*wire.Store) absenceFinder {
 }
 
 func (d *disk) recoverChunks(ctx context.Context, hashes []chunk.Hash) error {
-	chunks, err := readChunks(ctx, d.others, d.replica.renewPresent(slices.Clone(hashes)))
-	if err != nil || len(chunks) == 0 {
-		return err
-	}
-	if err := d.writeReplica(ctx, chunks, true); err != nil {
-		return err
-	}
-	d.replica.metrics.repairedChunks.Add(float64(len(chunks)))
-	return nil
+	return d.pullChunks(ctx, d.others, d.replica.renewPresent(slices.Clone(hashes)), true)
 }
 
 // sweep also deletes live chunks that have moved to other stores, once every replica has been found complete. A store

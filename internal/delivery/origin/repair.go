@@ -149,23 +149,25 @@ func (r *repairer) checkStore(ctx context.Context, store *wire.Store, peer *peer
 }
 
 func (r *repairer) copyMissing(ctx context.Context, store *wire.Store, hashes []chunk.Hash) error {
-	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
+	findCtx, cancel := context.WithTimeout(ctx, replicaTimeout)
 	defer cancel()
-	missing, err := r.disk.findMissingOn(ctx, store, hashes, false)
+	missing, err := r.disk.findMissingOn(findCtx, store, hashes, false)
 	if err != nil {
 		return err
 	}
 	for batch := range slices.Chunk(missing, copyBatchCount) {
-		var chunks []storedChunk
-		for _, hash := range batch {
-			if stored, err := r.disk.replica.read(hash); err == nil {
-				chunks = append(chunks, storedChunk{hash: hash, stored: stored})
-			}
-		}
-		if err := r.disk.writeTo(ctx, store, chunks); err != nil {
+		if err := r.requestPull(ctx, store, batch); err != nil {
 			return err
 		}
-		r.disk.replica.metrics.repairedChunks.Add(float64(len(chunks)))
 	}
 	return nil
+}
+
+func (r *repairer) requestPull(ctx context.Context, store *wire.Store, hashes []chunk.Hash) error {
+	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
+	defer cancel()
+	endpoint := r.disk.config.Endpoint
+	request := &wire.PullReplicasRequest{Hashes: chunk.JoinHashes(hashes), SourceName: endpoint.Name(), SourceAddress: endpoint.Address()}
+	_, err := newBulkClient(endpoint, store).PullReplicas(ctx, request)
+	return err
 }

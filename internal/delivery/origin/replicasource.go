@@ -23,8 +23,8 @@ const failureMemory = time.Minute
 // ReplicaSource is a chunk.Source that reads from the stores outside the read budget, for collection and
 // backup. It is safe for concurrent use.
 type ReplicaSource struct {
-	endpoint *transport.Endpoint
-	router   StoreLister
+	readReplica func(ctx context.Context, store *wire.Store, request *wire.HashList) (*wire.ChunkBatch, error)
+	router      StoreLister
 	// failureTimes maps a store's name to when it last failed. Without it, a silent store would cost a
 	// timeout for every chunk that it ranks first for.
 	failureTimes sync.Map
@@ -32,7 +32,9 @@ type ReplicaSource struct {
 
 // NewReplicaSource returns a source that reads from the stores that router lists.
 func NewReplicaSource(endpoint *transport.Endpoint, router StoreLister) *ReplicaSource {
-	return &ReplicaSource{endpoint: endpoint, router: router}
+	return &ReplicaSource{router: router, readReplica: func(ctx context.Context, store *wire.Store, request *wire.HashList) (*wire.ChunkBatch, error) {
+		return newBulkClient(endpoint, store).ReadReplica(ctx, request)
+	}}
 }
 
 // Get implements chunk.Source. It reports chunk.ErrNotFound only if every store has.
@@ -43,7 +45,7 @@ func (s *ReplicaSource) Get(ctx context.Context, hash chunk.Hash) ([]byte, error
 	}
 	for _, store := range stores {
 		callCtx, cancel := context.WithTimeout(ctx, replicaTimeout)
-		batch, callErr := newBulkClient(s.endpoint, store).ReadReplica(callCtx, &wire.HashList{Hashes: hash[:]})
+		batch, callErr := s.readReplica(callCtx, store, &wire.HashList{Hashes: hash[:]})
 		cancel()
 		if callErr == nil && len(batch.Stored) == 1 && chunk.Verify(hash, batch.Stored[0]) == nil {
 			return batch.Stored[0], nil

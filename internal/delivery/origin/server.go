@@ -143,6 +143,31 @@ func (s *server) ReadReplica(ctx context.Context, request *wire.HashList) (*wire
 	return batch, err
 }
 
+func (s *server) ReadReplicaForRepair(ctx context.Context, request *wire.HashList) (*wire.ChunkBatch, error) {
+	batch, err := s.ReadReplica(ctx, request)
+	if err == nil && s.disk != nil {
+		err = s.disk.repairPacer.waitToSend(ctx, len(batch.Stored[0]))
+	}
+	return batch, err
+}
+
+func (s *server) PullReplicas(ctx context.Context, request *wire.PullReplicasRequest) (*wire.Empty, error) {
+	if s.disk == nil {
+		return nil, errNoReplica
+	}
+	hashes, err := parseHashes(request.Hashes)
+	if err != nil {
+		return nil, err
+	}
+	source := s.disk.repairPacer.newSource(singleStore{&wire.Store{Name: request.SourceName, Address: request.SourceAddress}})
+	// Another store may have supplied some of them since the caller's check.
+	missing, err := s.disk.replica.findMissing(ctx, hashes, true)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, s.disk.pullChunks(ctx, optionalSource{source}, missing, false)
+}
+
 func (s *server) MergeReadCounts(_ context.Context, request *wire.ReadCounts) (*wire.ReadCounts, error) {
 	s.service.counts.merge(request.Counts)
 	if request.ListsAllVersions {
