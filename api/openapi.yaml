@@ -431,7 +431,7 @@ components:
               id: {$ref: "#/components/schemas/InvocationID"}
               version: {$ref: "#/components/schemas/VersionID"}
     Refused:
-      description: After a 429 the request never runs. After a 503 the outcome is unknown; retry with the same ID.
+      description: After a 429 the request never runs. After a 503 the outcome is unknown; retry with the ID in Burst-Invocation-Id, which a 429 may lack.
       headers:
         Retry-After: {schema: {type: integer}}
         Retry-After-Ms: {schema: {type: integer}}
