@@ -19,3 +19,7 @@ the case above returned the right result at attempt 3, 1.4 s after an outage of 
 
 **Cost.** An invocation of that version that fails twice for any other reason also waits for the outage, and a drain of its host waits with it. Each waiting run asks the stores every 2 s.
 Several outages in a row, or objects that return one by one, still use an attempt each.
+
+**Not fixed: repeated outages.** On separate processes, a handler read seven files, each with one unavailable object, and those returned one by one about 21 s apart.
+The fifth saved `Platform.AttemptsExhausted`. `TestRepeatedOriginOutagesDoNotExhaustTheAttempts` is expected to fail. No fix was built. One needs a second counter in the
+ledger's record, because the attempt number must still rise with each run, and it gives up the bound on a handler's repeated effects.
