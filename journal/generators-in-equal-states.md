@@ -6,9 +6,12 @@ Found by an independent tester (a model) of the clients.
 
 **Cause.** Each renewed generator got its own seed.
 
-**Fix.** Python's and NumPy's generators are grouped by a hash of their state at the snapshot, and each group gets one seed.
+**Fix.** Python's and NumPy's generators are grouped by a hash of their state at the snapshot, and each group gets one seed. For Go, Java, .NET and Ruby, which had the same fault,
+the capture compares the states that a copy fills, and the restore program copies the first over the equal ones. That also keeps Python's equal for [an early thread](draws-before-reseeding.md).
+States of fewer than 6 bytes, or with fewer than 4 distinct ones, are left out: the unused seeds of Java's threads are all 0, and must not become one seed.
 
-**Tests.** `TestPythonGeneratorsInEqualStatesStayEqualInACopy` and `TestNumpyGeneratorsInEqualStatesStayEqualInACopy` fail without the fix.
+**Cost.** A new optional field in the description, which an older host ignores, and four system calls for each copied page, for about 1,024 pages at most.
 
-**Left.** Generators of one seed at different positions become independent. So do equal ones for a thread that draws [before the main thread has reseeded](draws-before-reseeding.md).
-The restore program fills each state of Go, Java and .NET separately, and each Ruby generator seeds itself, so equal generators diverge there; no fix was attempted.
+**Tests.** `TestPythonGeneratorsInEqualStatesStayEqualInACopy`, its variants for NumPy and Go, and `TestGeneratorsInEqualStatesStayEqualInEachRuntime` fail without the fix.
+
+**Left.** Generators of one seed at different positions become independent.

@@ -102,6 +102,20 @@ const base = "http://" + process.env.AWS_LAMBDA_RUNTIME_API + "/2018-06-01/runti
 	}, fewCopyCount)
 }
 
+// checkEqualSeeds needs a handler that draws from two generators with one variable seed, and from one with another.
+func checkEqualSeeds(t *testing.T, f *function) {
+	restore := f.takeSnapshot()
+	first, second := decodeJSON[[3]int64](t, restore().call("0")), decodeJSON[[3]int64](t, restore().call("0"))
+	require.Equal(t, first[0], first[1])
+	require.NotEqual(t, first[0], first[2])
+	require.NotEqual(t, first[0], second[0])
+}
+
+func TestGoGeneratorsInEqualStatesStayEqualInACopy(t *testing.T) {
+	t.Parallel()
+	checkEqualSeeds(t, golang.newFunction(t, "equal_seeds"))
+}
+
 func TestPythonGeneratorsInEqualStatesStayEqualInACopy(t *testing.T) {
 	t.Parallel()
 	requireUniqueDrawsFrom(t, python.newInlineFunction(t, ".py", `

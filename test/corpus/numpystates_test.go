@@ -37,6 +37,13 @@ def handler(event, context):
 	})
 }
 
+func TestGeneratorsInEqualStatesStayEqualInEachRuntime(t *testing.T) {
+	t.Parallel()
+	for name, language := range map[string]*suite{"java": java, "dotnet": dotnet, "ruby": ruby} {
+		t.Run(name, func(t *testing.T) { checkEqualSeeds(t, language.newFunction(t, "equal_seeds")) })
+	}
+}
+
 func TestCopiesRenewNumpySeedSequencesAndCachedDeviates(t *testing.T) {
 	t.Parallel()
 	runWithEachNumpy(t, func(language *suite) {

@@ -156,6 +156,7 @@ func (c *capture) prepareNativeGenerators() (err error) {
 	for _, span := range append(spans, c.target.GeneratorStates...) {
 		c.process.RandomSeeds = append(c.process.RandomSeeds, Range{span.Address, span.Address + span.Length})
 	}
+	c.process.SeedCopies = findSeedCopies(c.memory, c.process.RandomSeeds)
 	return err
 }
 

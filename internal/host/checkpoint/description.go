@@ -84,6 +84,8 @@ type Process struct {
 	EmulatedAnonymous []Range
 	// RandomSeeds is memory that each copy fills with new random bytes.
 	RandomSeeds []Range `json:",omitempty"`
+	// SeedCopies follow that. A host that does not know them leaves the generators independent.
+	SeedCopies []SeedCopy `json:",omitempty"`
 	// ProcessIDFields are the addresses of pid_t variables that each copy sets to its own ID.
 	ProcessIDFields []uint64 `json:",omitempty"`
 	// FileIDFields are the variables that each copy sets to the numbers of its own files.

@@ -99,6 +99,9 @@ func (r *restorer) restoreMemory() {
 	for _, seed := range r.process.RandomSeeds {
 		r.Call(unix.SYS_GETRANDOM, seed.Start, seed.Length(), 0)
 	}
+	for _, seed := range r.process.SeedCopies {
+		r.copyMemory(seed.Destination, seed.Source.Start, seed.Source.Length())
+	}
 	r.applyPatches()
 }
 

@@ -27,6 +27,7 @@ var programs = map[string]func() handler{
 	"random":             newRandom,
 	"variable_seeds":     newVariableSeeds,
 	"constant_seeds":     newConstantSeeds,
+	"equal_seeds":        newEqualSeeds,
 	"late_source":        newLateSource,
 	"many_sources":       newManySources,
 	"unknown_seeds":      newUnknownSeeds,

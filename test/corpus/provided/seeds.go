@@ -128,6 +128,16 @@ func newLateSource() handler {
 	return func(int) any { return map[string]int64{"source": source.Int63()} }
 }
 
+var equalSources []rand.Source
+
+func newEqualSeeds() handler {
+	seed := time.Now().UnixNano()
+	equalSources = []rand.Source{rand.NewSource(seed), rand.NewSource(seed), rand.NewSource(seed + 1)}
+	return func(int) any {
+		return []int64{equalSources[0].Int63(), equalSources[1].Int63(), equalSources[2].Int63()}
+	}
+}
+
 func newManySources() handler {
 	sources := make([]rand.Source, 25_001)
 	for index := range sources {

@@ -12,6 +12,7 @@ Func<int, object> handler = Environment.GetEnvironmentVariable("_HANDLER") switc
     "threads" => SumOnThreadPool,
     "random" => NewDraw(),
     "clock_seed" => NewVariableSeeds(),
+    "equal_seeds" => NewEqualSeeds(),
     "trace_ids" => NewTraceIds(),
     "constant_seeds" => NewConstantSeeds(),
     "large_objects" => AllocateLargeObjects,
@@ -47,6 +48,13 @@ while (true)
     var result = handler(int.Parse(await invocation.Content.ReadAsStringAsync()));
     using var reply = await client.PostAsync($"{baseUrl}/invocation/{id}/response", new StringContent(JsonSerializer.Serialize(result)));
     reply.EnsureSuccessStatusCode();
+}
+
+static Func<int, object> NewEqualSeeds()
+{
+    var seed = (int)(DateTime.UtcNow.Ticks % 1_000_000_000);
+    Random[] generators = [new(seed), new(seed), new(seed + 1)];
+    return _ => generators.Select(generator => generator.NextInt64()).ToArray();
 }
 
 // The handler returns the hours since initialization. With step 1 it first waits for timers as long as the client's timeout.

@@ -140,6 +140,12 @@ public final class Main {
         : "{\"anonymous\": %d, \"counting\": %d}".formatted(anonymous.nextLong(), counting.nextLong());
   }
 
+  static Handler newEqualSeeds() {
+    long seed = System.nanoTime();
+    var generators = List.of(new Random(seed), new Random(seed), new Random(seed + 1));
+    return step -> generators.stream().map(Random::nextLong).toList();
+  }
+
   static Handler newAlgorithms() {
     return step -> "{\"default\": %d, \"Xoshiro\": %d}".formatted(RandomGenerator.getDefault().nextLong(), RandomGenerator.of("Xoshiro256PlusPlus").nextLong());
   }
@@ -170,6 +176,7 @@ public final class Main {
           case "random" -> newRandom();
           case "constant_seeds" -> newConstantSeeds();
           case "gaussian" -> newGaussian();
+          case "equal_seeds" -> newEqualSeeds();
           case "algorithms" -> newAlgorithms();
           case "many_generators" -> newManyGenerators();
           case "subclass" -> newSubclass();

@@ -33,6 +33,11 @@ PROGRAMS = {
     draw = ->(_step) { generators.map(&:rand) }
     draw.tap { draw.call(0) }
   end,
+  "equal_seeds" => lambda do
+    seed = Time.now.to_i
+    generators = [seed, seed, seed + 1].map { |value| Random.new(value) }
+    ->(_step) { generators.map { |generator| generator.rand(2**60) } }
+  end,
   "thread_generators" => lambda do
     generator = Thread.new { rand && Random.new.tap(&:rand) }.value
     ->(_step) { { "Kernel#rand" => rand(2**60), "Random" => generator.rand(2**60) } }
