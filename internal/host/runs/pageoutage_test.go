@@ -63,6 +63,7 @@ func runDuringOutage(t *testing.T, hasStarted bool, attempt, retryCount uint32) 
 		finishRuns()
 		require.Zero(t, f.pool.GetCounts().Running)
 		isDelayed = len(f.outcomes) == 0
+		require.Zero(t, f.GetHandlerTime(t.Context(), &wire.HandlerTimeRequest{Function: "f", InvocationId: "a"}), "a lost attempt is not the callee's time")
 		endOutage()
 		finishRuns()
 	})

@@ -38,7 +38,7 @@ type run struct {
 	shard         uint32
 	releasedAt    time.Time
 	startedUnixNs atomic.Int64
-	// clock is nil until the run has a sandbox.
+	// clock is nil until the run has a sandbox, and after a platform error, because none of a lost attempt counts against its caller.
 	clock atomic.Pointer[handlerClock]
 
 	// The fields below are guarded by Table.mutex. calls wait for isAnswered, which is set when the handler has
@@ -58,6 +58,9 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	output := t.config.Logs.OpenStream(request)
 	caller := t.config.NewCaller(request)
 	result, err := t.invokeHandler(ctx, r, request, slot, caller, output.Append)
+	if err != nil {
+		r.clock.Store(nil)
+	}
 	var callIDs []string
 	if caller != nil {
 		callIDs = caller.Close()
