@@ -6,7 +6,7 @@
 
 **Cause.** A call of unknown length held 6 MiB of the run's 24 until its answer, and the wait for that budget counted as the handler's time.
 
-**Fix.** A call keeps only the length that it has read, and the wait is a stall.
+**Fix.** A call keeps only the length that it has read, and the wait is a stall [once the call can start](timeout-behind-the-payload-budget.md).
 
 **Test.** `TestWaitForThePayloadBudgetIsNotTheCallersTime` failed without the fix.
 

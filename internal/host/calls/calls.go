@@ -189,11 +189,11 @@ func (c *caller) readCall(ctx context.Context, w http.ResponseWriter, r *http.Re
 	// An unknown length is negative, and an empty payload is replaced by an empty object.
 	byteCount := max(int64(min(uint64(r.ContentLength), api.MaxEventBytes)), int64(len("{}")))
 	if !c.payloadBytes.TryAcquire(byteCount) {
-		wait := c.stalls.beginWait("/payload", fmt.Sprintf("%p", r), true)
-		err := c.payloadBytes.Acquire(ctx, byteCount)
-		if wait.settle(nil); err != nil {
+		settleWait := c.stalls.beginPayloadWait()
+		if err := c.payloadBytes.Acquire(ctx, byteCount); err != nil {
 			return nil, err
 		}
+		settleWait()
 	}
 	call, err := lambdaapi.ReadNestedCall(w, r, c.config.AllowInvoke, c.depth, c.rootArrivalUnixNs)
 	if err == nil {

@@ -423,3 +423,24 @@ func TestWaitForThePayloadBudgetIsNotTheCallersTime(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitBehindCallsThatDoNotEndIsTheCallersTime(t *testing.T) {
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		run := f.startRun(t, 0, nil)
+		var group sync.WaitGroup
+		defer group.Wait()
+		defer run.Close()
+		send := func(ctx context.Context, index int) {
+			payload := strconv.Itoa(index) + strings.Repeat(" ", api.MaxEventBytes-1)
+			run.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/2015-03-31/functions/payment/invocations", strings.NewReader(payload)))
+		}
+		for index := range maxPayloadBytes/api.MaxEventBytes + 1 {
+			group.Go(func() { send(t.Context(), index) })
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), calleeTime/2)
+		defer cancel()
+		send(ctx, 9) // This client gives up in the queue.
+		require.Equal(t, Stall{}, run.MeasureStall(t.Context()))
+	})
+}

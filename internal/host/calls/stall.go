@@ -101,6 +101,19 @@ func (m *stallMeter) beginWait(function, id string, isAsync bool) *wait {
 	return w
 }
 
+// beginPayloadWait returns the function that records a wait for caller.payloadBytes as a stall, once the call can start. Until
+// then the handler would also wait for the calls that hold the budget, whose own waits decide what is a stall.
+func (m *stallMeter) beginPayloadWait() (settleWait func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	startedAt, initialStall := time.Now(), m.settled
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.settled = max(m.settled, initialStall+time.Since(startedAt)-callOverhead)
+	}
+}
+
 // endWait keeps and measures the wait of a client that has given up, which may make the handler fail.
 func (c *caller) endWait(w *wait, isAbandoned bool) {
 	m := w.meter
