@@ -88,7 +88,9 @@ func (g *Gateway) hasUnprefixedReplay(r *http.Request, failed *wire.FailedEvent,
 func (g *Gateway) submitReplay(w http.ResponseWriter, r *http.Request, failed *wire.FailedEvent, id string) error {
 	function, submit := r.PathValue("function"), r.WithContext(r.Context())
 	submit.Body, submit.ContentLength = io.NopCloser(bytes.NewReader(failed.Event)), int64(len(failed.Event))
-	state, err := g.decideRequest(w, submit, invoker.Request{Function: function, ID: id, ClientContext: failed.ClientContext, IsAsync: failed.IsAsync})
+	state, err := g.decideRequest(w, submit, invoker.Request{
+		Function: function, ID: id, ClientContext: failed.ClientContext, IsAsync: failed.IsAsync, CallContext: failed.CallContext,
+	})
 	if err != nil {
 		return err
 	}

@@ -829,7 +829,8 @@ func (x *Result) GetCallIds() []string {
 }
 
 // CallContext relates an invocation to the other tries of a call between functions. Only chain_id is set unless the
-// invocation is an unnamed call. It is absent from a whole chain of calls that began before cluster version 5, and keeps its IDs.
+// invocation is an unnamed call or the replay of one. It is absent from a whole chain of calls that began before cluster
+// version 5, and keeps its IDs.
 type CallContext struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of the call's first try. The handler gets it in every try, and the IDs of its own calls follow from it.

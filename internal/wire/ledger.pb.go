@@ -2434,7 +2434,9 @@ type FailedEvent struct {
 	IsAsync       bool                   `protobuf:"varint,3,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
 	ArrivalUnixNs int64                  `protobuf:"varint,4,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
 	// A replay has been accepted. It is unset if the event was saved before cluster version 4, which marked none.
-	IsReplayed    *bool `protobuf:"varint,5,opt,name=is_replayed,json=isReplayed,proto3,oneof" json:"is_replayed,omitempty"`
+	IsReplayed *bool `protobuf:"varint,5,opt,name=is_replayed,json=isReplayed,proto3,oneof" json:"is_replayed,omitempty"`
+	// The request ID and chain ID of a synchronous unnamed call, which its replay keeps. Since cluster version 5.
+	CallContext   *CallContext `protobuf:"bytes,6,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2502,6 +2504,13 @@ func (x *FailedEvent) GetIsReplayed() bool {
 		return *x.IsReplayed
 	}
 	return false
+}
+
+func (x *FailedEvent) GetCallContext() *CallContext {
+	if x != nil {
+		return x.CallContext
+	}
+	return nil
 }
 
 // LedgerResult is a completed invocation.
@@ -3607,14 +3616,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\bcall_ids\x18\x18 \x03(\tR\acallIds\x12!\n" +
 	"\fis_anonymous\x18\x1e \x01(\bR\visAnonymous\x12/\n" +
 	"\x14root_arrival_unix_ns\x18\x1f \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
-	"\fcall_context\x18  \x01(\v2\x15.burst.v1.CallContextR\vcallContext\"\xc3\x01\n" +
+	"\fcall_context\x18  \x01(\v2\x15.burst.v1.CallContextR\vcallContext\"\xfd\x01\n" +
 	"\vFailedEvent\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
 	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +
 	"\bis_async\x18\x03 \x01(\bR\aisAsync\x12&\n" +
 	"\x0farrival_unix_ns\x18\x04 \x01(\x03R\rarrivalUnixNs\x12$\n" +
 	"\vis_replayed\x18\x05 \x01(\bH\x00R\n" +
-	"isReplayed\x88\x01\x01B\x0e\n" +
+	"isReplayed\x88\x01\x01\x128\n" +
+	"\fcall_context\x18\x06 \x01(\v2\x15.burst.v1.CallContextR\vcallContextB\x0e\n" +
 	"\f_is_replayed\"^\n" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +
@@ -3806,54 +3816,55 @@ var file_ledger_proto_depIdxs = []int32{
 	49, // 19: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
 	29, // 20: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
 	46, // 21: burst.v1.LedgerRecord.call_context:type_name -> burst.v1.CallContext
-	20, // 22: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	38, // 23: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	24, // 24: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	39, // 25: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	40, // 26: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	41, // 27: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	21, // 28: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	44, // 29: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	45, // 30: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	43, // 31: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	42, // 32: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
-	27, // 33: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
-	30, // 34: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	0,  // 35: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	50, // 36: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	29, // 37: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	50, // 38: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	48, // 39: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	50, // 40: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
-	25, // 41: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	24, // 42: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	15, // 43: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	12, // 44: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	10, // 45: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	27, // 46: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
-	8,  // 47: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	51, // 48: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	21, // 49: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	22, // 50: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	25, // 51: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	28, // 52: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	25, // 53: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
-	16, // 54: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	13, // 55: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	31, // 56: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	51, // 57: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
-	9,  // 58: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	18, // 59: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	51, // 60: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	23, // 61: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	26, // 62: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	24, // 63: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	51, // 64: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
-	54, // [54:65] is the sub-list for method output_type
-	43, // [43:54] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	46, // 22: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
+	20, // 23: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	38, // 24: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	24, // 25: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	39, // 26: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	40, // 27: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	41, // 28: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	21, // 29: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	44, // 30: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	45, // 31: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	43, // 32: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	42, // 33: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
+	27, // 34: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
+	30, // 35: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	0,  // 36: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	50, // 37: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	29, // 38: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	50, // 39: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	48, // 40: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	50, // 41: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
+	25, // 42: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	24, // 43: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	15, // 44: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	12, // 45: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	10, // 46: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	27, // 47: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
+	8,  // 48: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	51, // 49: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	21, // 50: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	22, // 51: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	25, // 52: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	28, // 53: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	25, // 54: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
+	16, // 55: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	13, // 56: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	31, // 57: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	51, // 58: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	9,  // 59: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	18, // 60: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	51, // 61: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	23, // 62: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	26, // 63: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	24, // 64: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	51, // 65: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	55, // [55:66] is the sub-list for method output_type
+	44, // [44:55] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

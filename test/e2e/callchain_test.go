@@ -82,7 +82,8 @@ func TestRetryAfterExpiryKeepsTheIDsOfAChainOfCalls(t *testing.T) {
 	require.Equal(t, expectedIDs, map[string]string{"payment": receiveID(charges), "order": receiveID(orders)})
 }
 
-// order charges through payment and fails twice. checkout repeats it once itself, and once in its retry.
+// order charges through payment and fails twice. checkout repeats it once itself, and once in its retry. An operator
+// then replays both failures.
 func TestRepeatsOfAFailedCalleeChargeOnce(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Hosts: 1})
 	var mu sync.Mutex
@@ -118,12 +119,20 @@ func TestRepeatsOfAFailedCalleeChargeOnce(t *testing.T) {
 	}
 	require.Empty(t, readHeader("checkout", "order-1").Get(api.HeaderFunctionError))
 	mu.Lock()
+	requestID := requestIDs["/order"][0]
+	mu.Unlock()
+	for _, failedID := range []string{requestID, requestID + "-r1"} {
+		replay, err := cluster.client.Replay(newContext(t), "order", failedID)
+		require.NoError(t, err)
+		require.Empty(t, readHeader("order", replay.ID).Get(api.HeaderFunctionError))
+	}
+	mu.Lock()
 	defer mu.Unlock()
 	attemptCount, err := strconv.Atoi(readHeader("payment", requestIDs["/payment"][0]).Get(api.HeaderAttempt))
 	require.NoError(t, err)
 	require.LessOrEqual(t, len(requestIDs["/payment"]), attemptCount, "only a rerun may run payment again")
 	require.Len(t, slices.Compact(requestIDs["/payment"]), 1)
-	require.GreaterOrEqual(t, len(requestIDs["/order"]), 3)
+	require.GreaterOrEqual(t, len(requestIDs["/order"]), 5)
 	require.Len(t, slices.Compact(requestIDs["/order"]), 1)
 	require.NotEmpty(t, readHeader("order", requestIDs["/order"][0]).Get(api.HeaderFunctionError), "the first result is unchanged")
 }

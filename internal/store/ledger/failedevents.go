@@ -22,6 +22,10 @@ func IsFailure(result *wire.Result) bool {
 func (w *bucketWriter) keepFailedEvent(record *wire.LedgerRecord, tracksReplay bool) {
 	event, _ := ReadEvent(w.state, GetRecordKey(record)) // every record has one
 	failed := &wire.FailedEvent{Event: event, ClientContext: record.ClientContext, IsAsync: record.IsAsync, ArrivalUnixNs: record.ArrivalUnixNs}
+	// The caller may repeat a synchronous call, so a replay is one of several tries, of which another may succeed.
+	if requestID := record.CallContext.GetRequestId(); requestID != "" && !record.IsAsync {
+		failed.CallContext = &wire.CallContext{RequestId: requestID, ChainId: record.CallContext.ChainId}
+	}
 	if tracksReplay {
 		failed.IsReplayed = new(false)
 	}

@@ -122,7 +122,7 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 
 func buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord {
 	callContext := request.CallContext
-	if request.CallDepth == 0 {
+	if callContext == nil && request.CallDepth == 0 {
 		callContext = &wire.CallContext{}
 	}
 	return &wire.LedgerRecord{
