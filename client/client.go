@@ -22,6 +22,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/bundle"
 )
@@ -61,6 +63,9 @@ func New(config Config) (*Client, error) {
 		return nil, errors.New("no gateway endpoint is configured")
 	}
 	c := &Client{authorization: "Bearer " + strings.TrimSpace(config.Token), reportOutage: config.ReportOutage}
+	if !httpguts.ValidHeaderFieldValue(c.authorization) {
+		return nil, errors.New("the token contains a line break or another control character")
+	}
 	for _, endpoint := range config.Endpoints {
 		parsed, err := url.Parse(strings.TrimSpace(endpoint))
 		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
@@ -175,6 +180,27 @@ func isConnectError(err error) bool {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, isNotTLS := errors.AsType[tls.RecordHeaderError](err)
 	return isOperation && operation.Op == "dial" || isUntrusted || isNotTLS || errors.Is(err, http.ErrSchemeMismatch)
+}
+
+// isTLSExpected reports whether endpoint is an http:// URL whose port completes a TLS handshake. Such a port closes a
+// cleartext connection just as a gateway that crashes does.
+func (c *Client) isTLSExpected(ctx context.Context, endpoint string) bool {
+	parsed, err := url.Parse(endpoint)
+	if err != nil || parsed.Scheme != "http" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "80"))+"/healthz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := c.httpClient.Do(request)
+	if err == nil {
+		response.Body.Close()
+	}
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return err == nil || isUntrusted
 }
 
 // isTemporaryStatus reports whether another try may succeed. A gateway that is cut off from the

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -30,7 +32,8 @@ const (
 
 // Invoke submits request and returns its result. It retries refusals and lost connections under one ID until ctx
 // ends, so the invocation completes at most once. If ctx has no deadline and no connection to any gateway succeeds,
-// it fails after 10 s. The error wraps a 429 only if no try can have been accepted.
+// or if every endpoint is an http:// URL of a TLS port, it fails after 10 s.
+// The error wraps a 429 only if no try can have been accepted.
 func (c *Client) Invoke(ctx context.Context, request Request) (*Invocation, error) {
 	return c.submitWithRetries(ctx, request, pollWait)
 }
@@ -47,11 +50,12 @@ func (c *Client) submitWithRetries(ctx context.Context, request Request, wait ti
 	_, hasDeadline := ctx.Deadline()
 	sender, nextEndpoint := c, c.newRotation()
 	var unreachableSince time.Time
-	var hasConnected, mayBeAccepted bool
+	var hasConnected, hasResponse, mayBeAccepted bool
 	for {
 		invocation, err := sender.submitUntilSilent(ctx, nextEndpoint(), request, wait)
 		refused, isRefused := errors.AsType[*RefusedError](err)
 		hasConnected = hasConnected || !isConnectError(err)
+		hasResponse = hasResponse || !isNetworkError(err)
 		if !isRefused || refused.Status != http.StatusTooManyRequests {
 			mayBeAccepted = mayBeAccepted || err == nil || isTemporaryError(err) && !isConnectError(err)
 		} else if mayBeAccepted {
@@ -82,6 +86,8 @@ func (c *Client) submitWithRetries(ctx context.Context, request Request, wait ti
 			delay = networkRetryDelay
 		case !hasConnected && !hasDeadline:
 			return nil, fmt.Errorf("invocation %s: %w", request.ID, err)
+		case !hasResponse && !slices.ContainsFunc(c.endpoints, func(endpoint string) bool { return !c.isTLSExpected(ctx, endpoint) }):
+			return nil, fmt.Errorf("invocation %s: the port of %s expects TLS, so use https://: %w", request.ID, strings.Join(c.endpoints, " and "), err)
 		default:
 			unreachableSince = time.Now()
 			if c.reportOutage != nil {

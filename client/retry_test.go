@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -73,6 +74,44 @@ func TestInvokeOutlastsAnOutageUnlessItNeverConnected(t *testing.T) {
 				return nil, nextErr
 			}).Invoke(ctx, client.Request{Function: "f"})
 			require.Equal(t, test.isSuccessful, err == nil, "%s: %v", name, err)
+		})
+	}
+}
+
+func TestTokenWithALineBreakIsRefused(t *testing.T) {
+	_, err := client.New(client.Config{Endpoints: []string{"http://first"}, Token: "first-half\nsecond-half"})
+	require.ErrorContains(t, err, "line break")
+	require.NotContains(t, err.Error(), "half")
+}
+
+func TestInvokeFailsIfEveryCleartextEndpointExpectsTLS(t *testing.T) {
+	untrustedErr := &tls.CertificateVerificationError{Err: errors.New("unknown authority")}
+	for name, test := range map[string]struct {
+		tlsErrors    map[string]error
+		isSuccessful bool
+	}{
+		"both expect TLS":     {map[string]error{"second": untrustedErr}, false},
+		"one expects TLS":     {map[string]error{"second": io.ErrUnexpectedEOF}, true},
+		"neither expects TLS": {map[string]error{"first": tls.RecordHeaderError{}, "second": errConnectionRefused}, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			outageEnd := time.Now().Add(time.Minute)
+			_, err := newFakeClient(t, func(request *http.Request) (*http.Response, error) {
+				if request.URL.Scheme == "https" {
+					require.Empty(t, request.Header.Get("Authorization"))
+					if err := test.tlsErrors[request.URL.Hostname()]; err != nil {
+						return nil, err
+					}
+				} else if time.Now().Before(outageEnd) {
+					return nil, io.ErrUnexpectedEOF
+				}
+				return newResponse(request, http.StatusOK, "1"), nil
+			}).Invoke(t.Context(), client.Request{Function: "f"})
+			if test.isSuccessful {
+				require.NoError(t, err, name)
+			} else {
+				require.ErrorContains(t, err, "use https://", name)
+			}
 		})
 	}
 }
