@@ -65,7 +65,7 @@ import { promisify } from "node:util";
 const { random } = Math;
 export const handler = async () => ({
   random: random(), randomUUID: randomUUID(), randomInt: randomInt(2 ** 47), webUUID: webcrypto.randomUUID(),
-  bytes: randomBytes(16), threadPoolBytes: await promisify(randomBytes)(16),
+  bytes: randomBytes(16), threadPoolBytes: await promisify(randomBytes)(16), objectURL: URL.createObjectURL(new Blob()),
   key: generateKeyPairSync("ed25519").publicKey.export({ format: "jwk" }).x,
 });
 for (let round = 0; round < 20; round++) await handler();`))

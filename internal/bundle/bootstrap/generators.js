@@ -7,8 +7,9 @@ const { syncBuiltinESMExports } = require("node:module");
 const vm = require("node:vm");
 const workerThreads = require("node:worker_threads");
 
-// Node.js draws this many values for crypto.randomInt at a time.
+// Node.js draws this many values for crypto.randomInt and crypto.randomUUID at a time.
 const RANDOM_INT_CACHE_SIZE = 1024;
+const UUID_CACHE_SIZE = 128;
 const UNCACHED = { disableEntropyCache: true };
 const RESTORE_COUNT_KEY = "burst.restoreCount";
 
@@ -20,7 +21,6 @@ const { randomFillSync, randomInt, randomUUID, randomUUIDv7 } = crypto;
 const restoreCount = workerThreads.getEnvironmentData(RESTORE_COUNT_KEY) ?? new Int32Array(new SharedArrayBuffer(8));
 const state = new Int32Array(4);
 let stateRestoreCount = -1;
-let cacheRestoreCount = 0;
 
 /** onDraw, if set, is called for each number from Math.random. watchWorker, if set, must call its argument and return the Worker. */
 const observer = { onDraw: undefined, watchWorker: undefined };
@@ -103,15 +103,23 @@ if (randomUUIDv7 !== undefined) {
   crypto.randomUUIDv7 = (options) => randomUUIDv7({ ...options, ...UNCACHED });
 }
 
-crypto.randomInt = (...args) => {
-  if (cacheRestoreCount !== restoreCount[0]) {
-    cacheRestoreCount = beginSeeding();
-    for (let index = 0; index < RANDOM_INT_CACHE_SIZE; index++) {
-      randomInt(2);
+/** Wraps draw, which takes values from a cache of Node.js. Its first call in a copy replaces them, by cacheSize calls of discardValue. */
+function renewCacheBeforeCalls(draw, cacheSize, discardValue) {
+  let cacheRestoreCount = 0;
+  return (...args) => {
+    if (cacheRestoreCount !== restoreCount[0]) {
+      cacheRestoreCount = beginSeeding();
+      for (let index = 0; index < cacheSize; index++) {
+        discardValue();
+      }
     }
-  }
-  return randomInt(...args);
-};
+    return draw(...args);
+  };
+}
+
+crypto.randomInt = renewCacheBeforeCalls(randomInt, RANDOM_INT_CACHE_SIZE, () => randomInt(2));
+// No other module of Node.js calls its internal, cached randomUUID.
+URL.createObjectURL = renewCacheBeforeCalls(URL.createObjectURL, UUID_CACHE_SIZE, () => randomUUID());
 
 const isInitializing = () => restoreCount[1] === 0;
 
