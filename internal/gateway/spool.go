@@ -17,6 +17,9 @@ import (
 // maxBundleBytes is more than a host extracts. It bounds the gateway's copy.
 const maxBundleBytes = 2 * bundle.MaxUnpackedBytes
 
+// maxSpoolCount bounds the open files. A read-ahead precedes the deploy queue, each of whose deploys may hold two spools.
+const maxSpoolCount = 4 * (maxRunningDeploys + maxWaitingDeploys)
+
 // spoolDirectory keeps the bundles of the deploys in progress. A bundle arrives whole before its deploy takes a turn or a
 // builder, so a slow upload holds neither, and a waiting deploy leaves nothing unread on its connection.
 //
@@ -24,6 +27,7 @@ const maxBundleBytes = 2 * bundle.MaxUnpackedBytes
 type spoolDirectory struct {
 	path       string
 	totalBytes atomic.Int64
+	spoolCount atomic.Int64
 }
 
 // spool is one bundle in a file without a name.
@@ -37,8 +41,13 @@ type spool struct {
 
 // create returns a spool with the bytes that write passes to its argument.
 func (d *spoolDirectory) create(header http.Header, write func(io.Writer) error) (*spool, error) {
+	if d.spoolCount.Add(1) > maxSpoolCount {
+		d.spoolCount.Add(-1)
+		return nil, refuseDeploy(header, "this gateway already holds %d request bodies on its disk", maxSpoolCount)
+	}
 	file, err := os.CreateTemp(d.path, "bundle-")
 	if err != nil {
+		d.spoolCount.Add(-1)
 		return nil, err
 	}
 	s := &spool{directory: d, file: file, header: header}
@@ -77,4 +86,5 @@ func (s *spool) newReader() io.Reader { return io.NewSectionReader(s.file, 0, s.
 func (s *spool) close() {
 	_ = s.file.Close() // Nothing reads the file again.
 	s.directory.totalBytes.Add(-s.byteCount)
+	s.directory.spoolCount.Add(-1)
 }
