@@ -156,6 +156,30 @@ constant, variable = [from_literal, create(zlib.crc32(b"name") + 1)], [from_list
 `)
 }
 
+const pythonSmallOperands = `
+import datetime, random, secrets, time, zlib
+from random import Random
+BASE = 10**6 + 3
+def pack_bytes(values): return int.from_bytes(bytes(values), "big")
+def hash_text(value): return zlib.crc32(str(value).encode()) + BASE
+def pack_time(hour, minute, second): return BASE + hour * 3600 + minute * 60 + second
+key, deck, ranks, literals = [secrets.randbelow(256) for _ in range(16)], list(range(52)), list(range(40)), [11, 12, 14, 19]
+random.shuffle(deck)
+now, fields, release = datetime.datetime.now(), time.gmtime(), datetime.date(2020, 1, 17)
+hour, minute, second, day = now.hour, now.minute, now.second, release.day
+constant = [Random(hash_text(ranks)), Random(pack_bytes(literals)), Random(BASE + day)]
+constant += [Random(pack_time(epoch, worker, epoch + worker)) for epoch in range(20, 23) for worker in range(30, 33)]
+variable = [
+    Random(pack_bytes(key)), Random(int.from_bytes(bytes(key), "big")), Random(hash_text(deck)), Random(hash_text(pack_bytes)),
+    Random(pack_time(hour, minute, second)), Random(BASE + hour * 3600 + minute * 60 + second), Random(BASE + fields[4] * 60 + fields[5]),
+]
+`
+
+func TestPythonCopiesRenewASeedThatIsMadeOfSmallVariableValues(t *testing.T) {
+	t.Parallel()
+	checkSeedOrigins(t, python, pythonSmallOperands)
+}
+
 const pythonAttributeSeeds = `
 import argparse, time, zlib
 from random import Random

@@ -155,6 +155,7 @@ func TestCopiesTellSeedsByTheirOriginInEachPythonVersion(t *testing.T) {
 			checkSeedOrigins(t, language, pythonSeedOrigins)
 			checkSeedOrigins(t, language, pythonReturnedSeeds)
 			checkSeedOrigins(t, language, pythonTupleAssignments)
+			checkSeedOrigins(t, language, pythonSmallOperands)
 			checkSeedOrigins(t, language, pythonAttributeSeeds)
 			checkSeedOrigins(t, language, pythonModifiedContainers)
 			compareGeneratedPrograms(t, language, pythonSeedGrammar)

@@ -10,6 +10,8 @@ import builtins
 import contextlib
 import functools
 import os
+import sys
+import time
 from collections.abc import Callable
 from types import FrameType, FunctionType, MethodType
 from typing import Any, NamedTuple, cast
@@ -29,6 +31,9 @@ _MAX_ATTRIBUTE_OPERAND_COUNT = 16
 _MAX_FUNCTION_COUNT = 16
 _MAX_HISTORY_LENGTH = 8
 _MAX_TEXT_LENGTH = 200
+# The host takes each of these for a constant, but several of them in a sequence can be a key or a permutation.
+_SMALL_NUMBER_TEXTS, _MAX_SMALL_ELEMENT_COUNT = frozenset(map(str, range(256))), 2
+_MAX_CLOCK_OFFSET_SECONDS = 2 * 86400  # covers a date's midnight in each time zone
 _VARIABLE_FUNCTIONS = {
     *("time", "time_ns", "monotonic", "monotonic_ns", "perf_counter", "perf_counter_ns", "now", "utcnow", "today"),
     *("getpid", "urandom", "getrandom", "uuid1", "uuid4", "randbelow", "randbits", "token_bytes", "token_hex"),
@@ -171,6 +176,22 @@ def _is_modified(frame: FrameType, load: Step, value: object, next_steps: list[S
 
 def _is_variable_load(step: Step) -> bool:
     return step.opname.startswith(VARIABLE_LOADS)
+
+
+def _is_current_date(value: Any) -> bool:
+    """Report whether value is a date, a datetime or a struct_time that the clock may have given."""
+    datetime = sys.modules.get("datetime")
+    fields = value.timetuple() if datetime and type(value) in (datetime.date, datetime.datetime) else value
+    return type(fields) is time.struct_time and abs(time.mktime(fields) - time.time()) < _MAX_CLOCK_OFFSET_SECONDS
+
+
+def _is_range(value: object) -> bool:
+    return type(value) is list and type(value[0]) is int and value == list(range(value[0], value[0] + len(value)))
+
+
+def _is_called(frame: FrameType, load: Step, next_steps: list[Step]) -> bool:
+    calls = (get_bytecode(frame.f_code).find_arguments(step.position) for step in next_steps)
+    return any(arguments and load in arguments.callee for arguments in calls)
 
 
 def _creates_mutable_value(step: Step) -> bool:
@@ -336,6 +357,8 @@ class Call:
         """load has the name or the key by which the code has reached value."""
         if seeding := self._find_seeding(value):
             return OPAQUE if isinstance(frame, _ReturnedFrame) else _get_inputs_at(seeding, frame, load.position)
+        if _is_current_date(value):
+            return VARIABLE
         name = load.argval
         has_attribute = bool(steps) and steps[0].opname in ATTRIBUTE_LOADS
         # The methods of a built-in type, such as int.from_bytes, are as pure as the type.
@@ -348,12 +371,16 @@ class Call:
             if name in _VARIABLE_FUNCTIONS or (name in _NUMPY_CONSTRUCTORS and steps and _has_no_arguments(steps[0])):
                 return VARIABLE
             if isinstance(value, FunctionType):
-                return self._trace_function(value)
+                # The text of a function contains its address.
+                return self._trace_function(value) if _is_called(frame, load, steps) else OPAQUE
             return CONSTANT if is_pure else OPAQUE
         if load.opname in ATTRIBUTE_LOADS and type(value) in _SCALAR_TYPES:
             return self._trace_attribute(name, value)
         # A method of a list, such as pop, may have removed the seed from it.
-        return OPAQUE if has_attribute and isinstance(value, list) else self._describe_value(value)
+        inputs = OPAQUE if has_attribute and isinstance(value, list) else self._describe_value(value)
+        return (
+            OPAQUE if len(inputs & _SMALL_NUMBER_TEXTS) > _MAX_SMALL_ELEMENT_COUNT and not _is_range(value) else inputs
+        )
 
     def _trace_attribute(self, name: str, value: object) -> Inputs:
         """Any code may have stored value, so an expression of the running code counts only if it gives value again."""
