@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -49,13 +50,18 @@ func (e *engine) describeWaits(name string, report *wire.StoreReport) (problems 
 			continue
 		}
 		remedy := fmt.Sprintf("Start %s; if its disk is lost, start it with an empty data directory, on any machine", awaited.Name)
-		if !isActive(awaited) || len(listActiveIDs(e.directory)) > replicaCount {
+		if e.hasControlLeaders() && (!isActive(awaited) || len(listActiveIDs(e.directory)) > replicaCount) {
 			remedy += fmt.Sprintf(". Or, only if its disk is lost, run `burst drain %s`", awaited.Name)
 		}
 		problems = append(problems, fmt.Sprintf("%s has restarted and waits for %s in %d groups. %s. Or, if you know that its disk was not rolled back, restart %[1]s once with --trust-disk",
 			name, awaited.Name, groupCounts[id], remedy))
 	}
 	return problems
+}
+
+// hasControlLeaders reports whether the two groups that commit a drain have leaders.
+func (e *engine) hasControlLeaders() bool {
+	return e.makeGroupStatus(e.replicas[router.CatalogGroup]).Leader != "" && e.makeGroupStatus(e.replicas[router.DirectoryGroup]).Leader != ""
 }
 
 // listConflictingStores returns the stores whose checksum of the group differs from that of another.

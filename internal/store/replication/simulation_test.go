@@ -36,13 +36,13 @@ type simulation struct {
 	// members holds the stores that the operator keeps running, and draining is the one that is leaving, or nil.
 	members  []*simulatedStore
 	draining *simulatedStore
-	oldDisks [simulatedStoreCount][]*vfs.MemFS
+	oldDisks [maxSimulatedStoreCount][]*vfs.MemFS
 	// canLoseData is set once the cluster was fully replicated after the last loss.
 	canLoseData bool
 	// lossKindCount is the number of kinds from which loseData draws.
 	lossKindCount int
 	// foreignDisks holds the disks of an earlier cluster with the same flags, by store.
-	foreignDisks [simulatedStoreCount]*vfs.MemFS
+	foreignDisks [maxSimulatedStoreCount]*vfs.MemFS
 	// acknowledgedKeys holds the writes of each group that have succeeded.
 	acknowledgedKeys    [simulatedShardCount + 1][][]byte
 	keyCount, readCount uint64
@@ -207,7 +207,7 @@ func (s *simulation) restart(order []*simulatedStore, mutate func()) {
 
 func (s *simulation) setCutAround(store *simulatedStore, isInbound, isOutbound bool) {
 	s.logf("cutting store-%d: inbound %t, outbound %t", store.index, isInbound, isOutbound)
-	for other := range simulatedStoreCount {
+	for other := range s.stores {
 		s.isCut[other][store.index], s.isCut[store.index][other] = isInbound, isOutbound
 	}
 }

@@ -22,8 +22,10 @@ import (
 )
 
 const (
-	simulatedStoreCount = 6
-	simulatedShardCount = 2
+	// simulatedStoreCount is the number of stores of a new world, to which addStore may add one.
+	simulatedStoreCount    = 6
+	maxSimulatedStoreCount = simulatedStoreCount + 1
+	simulatedShardCount    = 2
 	// simulatedDeadTicks is the DeadStoreTimeout of simulated stores.
 	simulatedDeadTicks = 400
 )
@@ -39,9 +41,9 @@ type world struct {
 	stores    []*simulatedStore
 	streams   []*simulatedStream
 	// isCut holds the directions in which nothing arrives, by the indexes of sender and receiver.
-	isCut [simulatedStoreCount][simulatedStoreCount]bool
+	isCut [maxSimulatedStoreCount][maxSimulatedStoreCount]bool
 	// isDialBlocked holds, by the indexes of caller and callee, the connections that carry nothing in either direction.
-	isDialBlocked [simulatedStoreCount][simulatedStoreCount]bool
+	isDialBlocked [maxSimulatedStoreCount][maxSimulatedStoreCount]bool
 	// hasProbes makes the stores probe each other.
 	hasProbes bool
 	// isOriginComplete is Config.IsOriginComplete.
@@ -56,6 +58,8 @@ type simulatedStore struct {
 	listedStores []*wire.Store
 	// stalledUntil and applyStalledUntil are the ticks until which the log writer and the appliers make no progress.
 	stalledUntil, applyStalledUntil int
+	// isPaused stops all of the store's work, and its ticks.
+	isPaused bool
 
 	// node is nil while the store is down, and engine also during discovery.
 	node      *Node
@@ -102,9 +106,8 @@ func (m setMachine) Lead(_ context.Context, group *Group, _ uint64) { *m.group =
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0))}
-	for index := range simulatedStoreCount {
-		// The endpoint never serves. It only names the store.
-		w.stores = append(w.stores, &simulatedStore{index: index, endpoint: transporttest.NewEndpoint(t, fmt.Sprint("store-", index)), disk: vfs.NewCrashableMem()})
+	for range simulatedStoreCount {
+		w.addStore()
 	}
 	t.Cleanup(func() {
 		for _, s := range w.stores {
@@ -112,6 +115,12 @@ func newWorld(t *testing.T, seed uint64) *world {
 		}
 	})
 	return w
+}
+
+func (w *world) addStore() {
+	index := len(w.stores)
+	// The endpoint never serves. It only names the store.
+	w.stores = append(w.stores, &simulatedStore{index: index, endpoint: transporttest.NewEndpoint(w.t, fmt.Sprint("store-", index)), disk: vfs.NewCrashableMem()})
 }
 
 func (w *world) logf(format string, arguments ...any) {
@@ -310,9 +319,11 @@ func (w *world) tick() {
 	w.tickCount++
 	for pass := range 3 {
 		for _, index := range w.random.Perm(len(w.stores)) {
-			if s := w.stores[index]; s.engine != nil {
+			switch s := w.stores[index]; {
+			case s.isPaused:
+			case s.engine != nil:
 				w.runStore(s, pass == 0)
-			} else if s.node != nil && pass == 0 {
+			case s.node != nil && pass == 0:
 				w.advanceDiscovery(s)
 			}
 		}
