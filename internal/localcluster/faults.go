@@ -93,18 +93,14 @@ func (c *Cluster) RestartWithBinary(ctx context.Context, name, binary string) er
 
 // Wipe empties a stopped node's data directory.
 func (c *Cluster) Wipe(_ context.Context, name string) error {
-	if err := c.checkStopped(name); err != nil {
-		return err
-	}
-	return errors.Join(os.RemoveAll(c.DataDirectory(name)), os.Mkdir(c.DataDirectory(name), 0o700))
+	return c.callOnNodeData(name, func() error {
+		return errors.Join(os.RemoveAll(c.DataDirectory(name)), os.Mkdir(c.DataDirectory(name), 0o700))
+	})
 }
 
 // Corrupt changes bytes in every chunk that a stopped node keeps on disk.
 func (c *Cluster) Corrupt(_ context.Context, name string) error {
-	if err := c.checkStopped(name); err != nil {
-		return err
-	}
-	return chunklog.Corrupt(c.DataDirectory(name))
+	return c.callOnNodeData(name, func() error { return chunklog.Corrupt(c.DataDirectory(name)) })
 }
 
 // Isolate makes a node silently drop its traffic with all other nodes.

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/burst-runtime/burst/api"
 )
@@ -19,7 +21,12 @@ func (c *Cluster) UngrownDiskPath() string {
 
 // CopyDirectory uses cp because it keeps holes, modes and links.
 func CopyDirectory(ctx context.Context, source, target string) error {
-	if output, err := exec.CommandContext(ctx, "cp", "-aT", source, target).CombinedOutput(); err != nil {
+	// An orphaned cp could write into a later copy. The parent-death signal follows the thread that forked.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	command := exec.CommandContext(ctx, "cp", "-aT", source, target)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("copy %s to %s: %w: %s", source, target, err, output)
 	}
 	return nil

@@ -138,5 +138,6 @@ func (c *Cluster) Down() error {
 			slog.Warn("a stale cgroup is still in use", "parent", parent, "error", fmt.Sprintf("%.300v", err))
 		}
 	}
-	return nil
+	// Tools that work on a stopped node's directory must find the current data there.
+	return c.recoverAbandonedVolumes(description.Nodes)
 }

@@ -59,6 +59,12 @@ func (c *Cluster) startProcess(node *Node) error {
 	}
 	if v := c.findVolume(node.Name); v != nil {
 		arguments = v.wrapCommand(c.directory, arguments)
+	} else {
+		_, unlock, err := c.lockNodeData(node.Name)
+		if err != nil {
+			return err
+		}
+		defer unlock()
 	}
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir = c.directory

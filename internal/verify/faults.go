@@ -134,6 +134,10 @@ func (s *runState) injectFaults(ctx context.Context, plan []plannedFault) []hist
 		interruptions.addFault(fault.Fault)
 		if err != nil {
 			fault.Error = err.Error()
+			if ctx.Err() != nil { // An interrupted run prints no summary.
+				fmt.Fprintf(s.options.Progress, "The fault was not undone, so nodes may be stopped, paused or isolated. To keep using the cluster in %s, run `burst cluster down` and `up`.\n",
+					s.options.Cluster.Directory())
+			}
 			return append(faults, fault.Fault)
 		}
 		faults = append(faults, fault.Fault)
