@@ -838,9 +838,8 @@ type CallContext struct {
 	// Equal in the reruns of the caller, and different in its retries and repeats.
 	CallerRound uint64 `protobuf:"fixed64,2,opt,name=caller_round,json=callerRound,proto3" json:"caller_round,omitempty"`
 	// Result.call_ids of the previous try.
-	CallIds []string `protobuf:"bytes,3,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
-	// Identifies one use of the ID of the chain's first invocation. It is empty if that may make no calls.
-	ChainId       []byte `protobuf:"bytes,4,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	CallIds       []string `protobuf:"bytes,3,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
+	ChainId       *ChainID `protobuf:"bytes,4,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -896,11 +895,69 @@ func (x *CallContext) GetCallIds() []string {
 	return nil
 }
 
-func (x *CallContext) GetChainId() []byte {
+func (x *CallContext) GetChainId() *ChainID {
 	if x != nil {
 		return x.ChainId
 	}
 	return nil
+}
+
+// ChainID tells apart two uses of an invocation ID, between which its result has expired. A restore alone changes neither
+// field. It is stored state, because the IDs of calls follow from it.
+type ChainID struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The arrival time of the chain's first invocation, divided by the retention time. It also tells apart two uses after
+	// the restore of a backup that is older than both.
+	RootPeriod int64 `protobuf:"varint,1,opt,name=root_period,json=rootPeriod,proto3" json:"root_period,omitempty"`
+	// The shard's oldest result bucket at the acceptance, which every expiry changes, whatever the clocks say. Only the
+	// chain's first invocation has it, so that a named call is the same whichever chain of that period makes it.
+	OldestBucketId uint64 `protobuf:"varint,2,opt,name=oldest_bucket_id,json=oldestBucketId,proto3" json:"oldest_bucket_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ChainID) Reset() {
+	*x = ChainID{}
+	mi := &file_common_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChainID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChainID) ProtoMessage() {}
+
+func (x *ChainID) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChainID.ProtoReflect.Descriptor instead.
+func (*ChainID) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ChainID) GetRootPeriod() int64 {
+	if x != nil {
+		return x.RootPeriod
+	}
+	return 0
+}
+
+func (x *ChainID) GetOldestBucketId() uint64 {
+	if x != nil {
+		return x.OldestBucketId
+	}
+	return 0
 }
 
 var File_common_proto protoreflect.FileDescriptor
@@ -979,13 +1036,17 @@ const file_common_proto_rawDesc = "" +
 	"\n" +
 	"http_error\x18\x0f \x01(\tR\thttpError\x12&\n" +
 	"\x0fhandler_time_ns\x18\x10 \x01(\x03R\rhandlerTimeNs\x12\x19\n" +
-	"\bcall_ids\x18\x11 \x03(\tR\acallIds\"\x85\x01\n" +
+	"\bcall_ids\x18\x11 \x03(\tR\acallIds\"\x98\x01\n" +
 	"\vCallContext\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12!\n" +
 	"\fcaller_round\x18\x02 \x01(\x06R\vcallerRound\x12\x19\n" +
-	"\bcall_ids\x18\x03 \x03(\tR\acallIds\x12\x19\n" +
-	"\bchain_id\x18\x04 \x01(\fR\achainId*Q\n" +
+	"\bcall_ids\x18\x03 \x03(\tR\acallIds\x12,\n" +
+	"\bchain_id\x18\x04 \x01(\v2\x11.burst.v1.ChainIDR\achainId\"T\n" +
+	"\aChainID\x12\x1f\n" +
+	"\vroot_period\x18\x01 \x01(\x03R\n" +
+	"rootPeriod\x12(\n" +
+	"\x10oldest_bucket_id\x18\x02 \x01(\x04R\x0eoldestBucketId*Q\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tROLE_HOST\x10\x01\x12\x12\n" +
@@ -1005,7 +1066,7 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_common_proto_goTypes = []any{
 	(Role)(0),              // 0: burst.v1.Role
 	(*Empty)(nil),          // 1: burst.v1.Empty
@@ -1017,17 +1078,19 @@ var file_common_proto_goTypes = []any{
 	(*RunID)(nil),          // 7: burst.v1.RunID
 	(*Result)(nil),         // 8: burst.v1.Result
 	(*CallContext)(nil),    // 9: burst.v1.CallContext
+	(*ChainID)(nil),        // 10: burst.v1.ChainID
 }
 var file_common_proto_depIdxs = []int32{
-	3, // 0: burst.v1.FunctionConfig.url:type_name -> burst.v1.FunctionURL
-	3, // 1: burst.v1.FunctionConfig.disabled_url:type_name -> burst.v1.FunctionURL
-	2, // 2: burst.v1.Version.config:type_name -> burst.v1.FunctionConfig
-	0, // 3: burst.v1.Member.role:type_name -> burst.v1.Role
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3,  // 0: burst.v1.FunctionConfig.url:type_name -> burst.v1.FunctionURL
+	3,  // 1: burst.v1.FunctionConfig.disabled_url:type_name -> burst.v1.FunctionURL
+	2,  // 2: burst.v1.Version.config:type_name -> burst.v1.FunctionConfig
+	0,  // 3: burst.v1.Member.role:type_name -> burst.v1.Role
+	10, // 4: burst.v1.CallContext.chain_id:type_name -> burst.v1.ChainID
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -1042,7 +1105,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

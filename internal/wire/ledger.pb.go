@@ -2938,9 +2938,7 @@ type LedgerCommand_Accept struct {
 	// The cap under which the leader admitted the invocation.
 	MaxConcurrency uint32 `protobuf:"varint,3,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
 	// Since cluster version 2.
-	CallerKind CallerKind `protobuf:"varint,8,opt,name=caller_kind,json=callerKind,proto3,enum=burst.v1.CallerKind" json:"caller_kind,omitempty"`
-	// The arrival time divided by the retention time, which is a part of CallContext.chain_id. Since cluster version 5.
-	ArrivalPeriod int64 `protobuf:"varint,9,opt,name=arrival_period,json=arrivalPeriod,proto3" json:"arrival_period,omitempty"`
+	CallerKind    CallerKind `protobuf:"varint,8,opt,name=caller_kind,json=callerKind,proto3,enum=burst.v1.CallerKind" json:"caller_kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3001,13 +2999,6 @@ func (x *LedgerCommand_Accept) GetCallerKind() CallerKind {
 		return x.CallerKind
 	}
 	return CallerKind_CALLER_KIND_UNSPECIFIED
-}
-
-func (x *LedgerCommand_Accept) GetArrivalPeriod() int64 {
-	if x != nil {
-		return x.ArrivalPeriod
-	}
-	return 0
 }
 
 // Move supersedes the named assignment.
@@ -3641,7 +3632,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\x80\r\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xd9\f\n" +
 	"\rLedgerCommand\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
 	"\x04move\x18\x02 \x01(\v2\x1c.burst.v1.LedgerCommand.MoveH\x00R\x04move\x12>\n" +
@@ -3651,14 +3642,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\fadvance_time\x18\x06 \x01(\v2#.burst.v1.LedgerCommand.AdvanceTimeH\x00R\vadvanceTime\x12H\n" +
 	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x125\n" +
 	"\x05retry\x18\f \x01(\v2\x1d.burst.v1.LedgerCommand.RetryH\x00R\x05retry\x12D\n" +
-	"\rmark_replayed\x18\b \x01(\v2\x1d.burst.v1.MarkReplayedRequestH\x00R\fmarkReplayed\x1a\xd5\x01\n" +
+	"\rmark_replayed\x18\b \x01(\v2\x1d.burst.v1.MarkReplayedRequestH\x00R\fmarkReplayed\x1a\xae\x01\n" +
 	"\x06Accept\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.burst.v1.LedgerRecordR\x06record\x12\x14\n" +
 	"\x05event\x18\x02 \x01(\fR\x05event\x12'\n" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x125\n" +
 	"\vcaller_kind\x18\b \x01(\x0e2\x14.burst.v1.CallerKindR\n" +
-	"callerKind\x12%\n" +
-	"\x0earrival_period\x18\t \x01(\x03R\rarrivalPeriod\x1a\xd0\x01\n" +
+	"callerKind\x1a\xd0\x01\n" +
 	"\x04Move\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x04slot\x18\x02 \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x12\x14\n" +

@@ -96,10 +96,11 @@ type caller struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// identity is equal in every run of the invocation, and whenever its caller repeats it after a failure or after its
-	// result has expired. chainID tells apart other uses of the ID, which the result of a call may have outlasted.
+	// result has expired. wire.ChainID tells apart other uses of the ID, which the result of a call may have outlasted.
 	// Earlier releases used the root's arrival time, which a client's retry after a restore changes.
-	identity          string
-	chainID           []byte
+	identity string
+	// chainID is what the calls inherit.
+	chainID           *wire.ChainID
 	rootArrivalUnixNs int64
 	config            *wire.FunctionConfig
 	depth, retryCount uint32
@@ -129,8 +130,9 @@ func (s *Server) NewCaller(release *wire.ReleaseRequest) Caller {
 		payloadBytes: semaphore.NewWeighted(maxPayloadBytes), series: map[fingerprint]*series{},
 	}
 	if release.CallContext != nil {
-		c.chainID, c.repeats = release.CallContext.ChainId, newRepeats(release)
-		c.identity = fmt.Sprintf("%s %q %x%x", release.Run.Function, GetRequestID(release), c.chainID, release.EventHash)
+		chainID := release.CallContext.ChainId
+		c.chainID, c.repeats = &wire.ChainID{RootPeriod: chainID.GetRootPeriod()}, newRepeats(release)
+		c.identity = fmt.Sprintf("%s %q %x %d %d", release.Run.Function, GetRequestID(release), release.EventHash, chainID.GetRootPeriod(), chainID.GetOldestBucketId())
 	} else if c.usedIDs = newUsedIDs(release.CallIds); release.Attempt > release.RetryCount+1 {
 		c.usedIDs.add(formatLostRunMark(release.RetryCount))
 	}

@@ -160,7 +160,7 @@ func buildRefusal(cause wire.WaitCause) *wire.InvocationState {
 const storedIDPrefix = "call-f4f3bbffa0e2eb269c0b8c73e2c33bf4-"
 
 // currentIDPrefix is what releases derive since cluster version 5.
-const currentIDPrefix = "call-a98a6b867116154d84fa12c761e54448-"
+const currentIDPrefix = "call-edb7b124f9173fef25741b3c3e44c442-"
 
 func (f *fakeCluster) getIDPrefix() string {
 	if f.callContext == nil {
@@ -397,8 +397,10 @@ func TestSecondAcceptanceKeepsTheIDsOfItsCallsOnlyInTheSameChain(t *testing.T) {
 		require.Equal(t, expectedID, findCallID("order-1", "a", 20))
 		require.NotEqual(t, expectedID, findCallID("order-1", "b", 20))
 		require.NotEqual(t, expectedID, findCallID("order-2", "a", 10))
-		f.callContext = &wire.CallContext{ChainId: []byte("second use")}
-		require.NotEqual(t, expectedID, findCallID("order-1", "a", 20))
+		for _, chainID := range []*wire.ChainID{{RootPeriod: 1}, {OldestBucketId: 1}} {
+			f.callContext = &wire.CallContext{ChainId: chainID}
+			require.NotEqual(t, expectedID, findCallID("order-1", "a", 20))
+		}
 	})
 }
 

@@ -2,6 +2,8 @@ package calls
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -118,4 +120,29 @@ func TestRepeatOfAnExpiredCalleeKeepsTheIDOfItsSecondTry(t *testing.T) {
 		expectedID, actualID = f.getRequestID(expectedID), f.getRequestID(actualID)
 	})
 	require.Equal(t, expectedID, actualID)
+}
+
+// Two requests name the same call: the second follows a restore that lacks the first, or the expiry of its result.
+func TestCallsOfANamedCalleeDependOnlyOnTheRootsPeriod(t *testing.T) {
+	runWithFailingCluster(t, func(t *testing.T, f *failingCluster) {
+		findChargeID := func(rootID string, chainID *wire.ChainID) string {
+			f.expireResults()
+			startRun := func(id string, callContext *wire.CallContext) Caller {
+				run := f.server.NewCaller(&wire.ReleaseRequest{
+					Run: &wire.RunID{Function: "shop", InvocationId: id}, CallContext: callContext,
+					Version: &wire.Version{Config: &wire.FunctionConfig{AllowInvoke: []string{"payment"}}},
+				})
+				t.Cleanup(func() { run.Close() })
+				return run
+			}
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/2015-03-31/functions/payment/invocations", nil)
+			request.Header.Set("X-Amz-Durable-Execution-Name", "order-1")
+			startRun(rootID, &wire.CallContext{ChainId: chainID}).ServeHTTP(httptest.NewRecorder(), request)
+			require.NotNil(t, f.callContexts["order-1"])
+			return invoke(t.Context(), startRun("order-1", f.callContexts["order-1"]))
+		}
+		expectedID := findChargeID("form-1", &wire.ChainID{RootPeriod: 1, OldestBucketId: 3})
+		require.Equal(t, expectedID, findChargeID("form-2", &wire.ChainID{RootPeriod: 1, OldestBucketId: 4}))
+		require.NotEqual(t, expectedID, findChargeID("form-1", &wire.ChainID{RootPeriod: 2, OldestBucketId: 3}))
+	})
 }

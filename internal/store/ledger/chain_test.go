@@ -33,8 +33,8 @@ func (s callerShard) copyThroughBackup(t *testing.T) callerShard {
 }
 
 // runInvocation accepts and completes an invocation, and returns the CallContext of its record.
-func (s callerShard) runInvocation(t *testing.T, callContext *wire.CallContext, arrivalPeriod int64) *wire.CallContext {
-	accept := &wire.LedgerCommand_Accept{Record: &wire.LedgerRecord{Function: "renew", InvocationId: "renew-42", CallContext: callContext}, ArrivalPeriod: arrivalPeriod}
+func (s callerShard) runInvocation(t *testing.T, callContext *wire.CallContext, callDepth uint32) *wire.CallContext {
+	accept := &wire.LedgerCommand_Accept{Record: &wire.LedgerRecord{Function: "renew", InvocationId: "renew-42", CallContext: callContext, CallDepth: callDepth}}
 	record := s.ledger.Apply(s.state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_Accept_{Accept: accept}}).Record
 	require.NotNil(t, record, "the ID is new")
 	complete := &wire.LedgerCommand_Complete{Run: &wire.RunID{Function: "renew", InvocationId: "renew-42", Assignment: 1}, Result: &wire.Result{}}
@@ -42,8 +42,8 @@ func (s callerShard) runInvocation(t *testing.T, callContext *wire.CallContext, 
 	return record.CallContext
 }
 
-func (s callerShard) findChainID(t *testing.T, arrivalPeriod int64) []byte {
-	return s.runInvocation(t, &wire.CallContext{}, arrivalPeriod).ChainId
+func (s callerShard) findChainID(t *testing.T, rootPeriod int64) string {
+	return s.runInvocation(t, &wire.CallContext{ChainId: &wire.ChainID{RootPeriod: rootPeriod}}, 0).ChainId.String()
 }
 
 func (s callerShard) advanceTime(elapsed time.Duration) {
@@ -56,7 +56,7 @@ func (s callerShard) advanceTime(elapsed time.Duration) {
 func TestEachUseOfAnExpiredIDHasANewChainID(t *testing.T) {
 	shard := newCallerShard()
 	restored := shard.copyThroughBackup(t)
-	var chainIDs [][]byte
+	var chainIDs []string
 	for range 4 { // The period stays, as it would if the clock were set back.
 		chainID := shard.findChainID(t, 1)
 		require.NotContains(t, chainIDs, chainID)
@@ -66,9 +66,17 @@ func TestEachUseOfAnExpiredIDHasANewChainID(t *testing.T) {
 	require.NotContains(t, chainIDs, restored.findChainID(t, 2), "the backup is older than the retention time")
 }
 
-func TestOnlyTheFirstInvocationOfANewChainGetsAChainID(t *testing.T) {
-	require.Nil(t, newCallerShard().runInvocation(t, nil, 0), "the log of an earlier release must give the same bytes")
-	require.Equal(t, "caller", string(newCallerShard().runInvocation(t, &wire.CallContext{ChainId: []byte("caller")}, 1).ChainId))
+func TestOnlyTheFirstInvocationOfANewChainGetsItsShardsBucket(t *testing.T) {
+	shard := newCallerShard()
+	shard.advanceTime(2 * retention)
+	findBucketID := func(requestID string, callDepth uint32) uint64 {
+		callContext := &wire.CallContext{RequestId: requestID, ChainId: &wire.ChainID{}}
+		return shard.copyThroughBackup(t).runInvocation(t, callContext, callDepth).ChainId.OldestBucketId
+	}
+	require.NotZero(t, findBucketID("", 0))
+	require.Zero(t, findBucketID("", 1), "a named call")
+	require.Zero(t, findBucketID("call-1", 0), "the replay of a call")
+	require.Nil(t, shard.runInvocation(t, nil, 0), "the log of an earlier release must give the same bytes")
 }
 
 func TestRetryAfterARestoreKeepsItsChainID(t *testing.T) {

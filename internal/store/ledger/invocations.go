@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -68,21 +66,12 @@ func (l *Ledger) applyAccept(state kv.ReadWriter, accept *wire.LedgerCommand_Acc
 		return Outcome{}
 	}
 	record.Version, record.Assignment, record.Attempt = version, 1, 1
-	if record.CallContext != nil && len(record.CallContext.ChainId) == 0 && len(version.GetConfig().GetAllowInvoke()) > 0 {
-		record.CallContext.ChainId = l.deriveChainID(accept)
+	if chainID := record.CallContext.GetChainId(); chainID != nil && record.CallDepth == 0 && record.CallContext.RequestId == "" {
+		chainID.OldestBucketId = l.metadata.Buckets[0].Id
 	}
 	state.Set(encodeInvocationKey(tableEvents, key), accept.Event)
 	l.saveRecord(state, key, record)
 	return Outcome{Record: record}
-}
-
-// deriveChainID is stored state, because the IDs of calls follow from it. It differs between two uses of an ID: the expiry
-// of the first has deleted the oldest bucket, and ArrivalPeriod has changed even if a restore has brought that bucket back.
-// A retry after a restore that lacks the invocation gets the same value, unless one of the two has changed.
-func (l *Ledger) deriveChainID(accept *wire.LedgerCommand_Accept) []byte {
-	record := accept.Record
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s %q %x %d %d", record.Function, record.InvocationId, record.EventHash, l.metadata.Buckets[0].Id, accept.ArrivalPeriod))
-	return digest[:16]
 }
 
 func (l *Ledger) applyMove(state kv.ReadWriter, move *wire.LedgerCommand_Move) Outcome {

@@ -107,7 +107,7 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 		eventBytes:      max(len(request.Event), int(request.OfferedEventBytes)),
 		decisionTimeout: cmp.Or(time.Duration(request.DecisionTimeoutUs)*time.Microsecond, defaultDecisionTimeout),
 		isOffer:         request.OfferedEventHash != nil,
-		draft:           buildDraft(request, caller),
+		draft:           c.buildDraft(request, caller),
 	}
 	c.invocations[inv.key] = inv
 	c.env.FindResult(inv.key, func(result *wire.LedgerResult) {
@@ -120,10 +120,10 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 	})
 }
 
-func buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord {
+func (c *Coordinator) buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord {
 	callContext := request.CallContext
 	if callContext == nil && request.CallDepth == 0 {
-		callContext = &wire.CallContext{}
+		callContext = &wire.CallContext{ChainId: &wire.ChainID{RootPeriod: request.ArrivalUnixNs / int64(c.env.GetResultRetention())}}
 	}
 	return &wire.LedgerRecord{
 		Function:          request.Function,
@@ -231,7 +231,6 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 		c.metrics.unplacedAcceptances.Inc()
 	}
 	accept := &wire.LedgerCommand_Accept{Record: state.draft, Event: inv.event, MaxConcurrency: state.maxConcurrency, CallerKind: state.callerKind}
-	accept.ArrivalPeriod = state.draft.ArrivalUnixNs / int64(c.env.GetResultRetention())
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Accept_{Accept: accept}}, func(outcome ledger.Outcome) {
 		state.endReservation()
 		c.cancelUnusedSlot(call, outcome)

@@ -23,7 +23,7 @@ func (c *Coordinator) requestEvent(inv *invocation, call *placement) {
 // completeOffer continues the admission with the request that has brought the offered event.
 func (c *Coordinator) completeOffer(inv *invocation, request *wire.SubmitRequest, caller *Caller) {
 	state := inv.admission
-	state.submitter, state.draft, state.isOffer = caller, buildDraft(request, caller), false
+	state.submitter, state.draft, state.isOffer = caller, c.buildDraft(request, caller), false
 	state.isIDNew = request.IsIdNew
 	inv.addCaller(caller)
 	inv.event = request.Event
