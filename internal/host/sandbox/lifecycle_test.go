@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -224,10 +225,11 @@ func TestWaitForTheTracerThreadDoesNotCountAgainstTheTimeout(t *testing.T) {
 	s, err := sharedManager.newSandbox(t.Context(), image, image.metadata.MemoryMB, image.allowlist)
 	require.NoError(t, err)
 	defer killAndWait(s)
-	// A timer delays the callback, because other tests share the tracer thread.
+	// A goroutine delays the callback, because other tests share the tracer thread. As on that thread, it ends before OnExited.
+	var resuming sync.WaitGroup
 	s.supervisor = tracee.NewSupervisor(s.process.PID, s.process.HostUserID, !image.process.KeepsProcessID(), tracee.Observer{
-		OnAttached:      func(err error) { time.AfterFunc(timeout+time.Second, func() { s.resumeCopy(err) }) },
-		OnOutsideSignal: s.handleOutsideSignal, OnKilled: s.handleKilledThread, OnExited: s.reapProcess,
+		OnAttached:      func(err error) { resuming.Go(func() { time.Sleep(timeout + time.Second); s.resumeCopy(err) }) },
+		OnOutsideSignal: s.handleOutsideSignal, OnKilled: s.handleKilledThread, OnExited: func() { resuming.Wait(); s.reapProcess() },
 	})
 	s.start(image.entry, mounts)
 	result, err := s.Invoke(t.Context(), runtimeapi.Invocation{ID: "id", Event: []byte(`""`), Timeout: timeout})
