@@ -4,7 +4,7 @@ Found by an independent tester (a model) of the clients, who compared copies wit
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
-| `default_rng(root.spawn(1)[0])` in a handler, with a global `root = SeedSequence()` | Only bit generators were renewed. | A sequence whose entropy is a draw or the time gets new entropy. |
+| `default_rng(root.spawn(1)[0])` in a handler, with a global `root = SeedSequence()` | Only bit generators were renewed. | A sequence whose entropy is a draw or the time gets a random last element in its spawn key, and keeps its entropy and pool. |
 | `SeedSequence(12345, spawn_key=(time.time_ns(),))` in a variable | Only the entropy was judged. | The call that creates a spawn key is traced, for elements above 2^20. Smaller ones may be the indexes of `spawn`. |
 | The first `normal()` of `RandomState(PCG64())` | The cached deviate was dropped only for MT19937. | It is dropped for each bit generator. |
 | `seed = settings["seed"]`, then `settings["seed"] = 0` or `settings.clear()`, then `Random(seed)` | The trace followed the assignment and read the container's present content. | A lookup is unknown if the frame has changed that item since, or if repeating it gives another value than the variable has. |
@@ -15,7 +15,12 @@ Found by an independent tester (a model) of the clients, who compared copies wit
 **Tests.** `TestCopiesRenewNumpySeedSequencesAndCachedDeviates` fails without the fix, on NumPy 1 and 2, and so does `TestPythonCopiesRenewASeedWhoseContainerHasChanged`.
 A first version of the rule for containers would have taken `os.remove` for a change of `os.environ`; the test now has that case.
 
+**A regression**, found by another independent tester (a model). The first fix gave the sequence new entropy, so `default_rng(sequence)` in a handler no longer gave the data that initialization had derived
+from it. A sequence is a value, and only `spawn` has state. `TestCopiesDeriveTheSameDataFromASeedSequenceAgain` fails with that version.
+
 **Cost.** A copy initializes one more `SeedSequence` for each unseeded generator.
 
-**Left.** A `SeedSequence` that no generator uses is kept if its entropy is computed from a variable value, as in `SeedSequence(os.getpid())`. So is a seed that `exec` assigns
+**Left.** A `SeedSequence` that no generator uses is kept if its entropy is computed from a variable value, as in `SeedSequence(os.getpid())`
+(`TestCopiesRenewTheChildrenOfASeedSequenceWithComputedEntropy`, an expected failure). The hook that sees its construction also sees each element of a list or key, so a trace there
+would mark the constant of `[42, time]` as variable everywhere; it was not built. So is a seed that `exec` assigns
 over a computed constant, and one that is computed from an item which another function then replaces by a constant.

@@ -2,7 +2,13 @@
 
 package corpus
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/knownfailure"
+)
 
 func runWithEachNumpy(t *testing.T, check func(language *suite)) {
 	check(pythonLibraries)
@@ -42,6 +48,33 @@ func TestGeneratorsInEqualStatesStayEqualInEachRuntime(t *testing.T) {
 	for name, language := range map[string]*suite{"java": java, "dotnet": dotnet, "ruby": ruby} {
 		t.Run(name, func(t *testing.T) { checkEqualSeeds(t, language.newFunction(t, "equal_seeds")) })
 	}
+}
+
+func TestCopiesDeriveTheSameDataFromASeedSequenceAgain(t *testing.T) {
+	t.Parallel()
+	runWithEachNumpy(t, func(language *suite) {
+		const source = `
+from numpy.random import SeedSequence, default_rng
+root = SeedSequence()
+entropy, sequences = root.entropy, [root, *root.spawn(2)]
+def derive_values(): return [default_rng(sequence).random() for sequence in sequences]
+expected = derive_values()
+def handler(event, context):
+    assert derive_values() == expected and root.entropy == entropy and default_rng(entropy).random() == expected[0]
+    return {"child": default_rng(root.spawn(1)[0]).random()}`
+		requireUniqueDrawsFrom(t, language.newInlineFunction(t, ".py", source), fewCopyCount)
+	})
+}
+
+func TestCopiesRenewTheChildrenOfASeedSequenceWithComputedEntropy(t *testing.T) {
+	t.Parallel()
+	restore := pythonLibraries.newInlineFunction(t, ".py", `
+import random
+from numpy.random import SeedSequence, default_rng
+root = SeedSequence(random.getrandbits(64))
+def handler(event, context): return default_rng(root.spawn(1)[0]).random()`).takeSnapshot()
+	first, second := restore().call("0"), restore().call("0")
+	knownfailure.Expect(t, "a seed sequence with computed entropy counts as constant", func(t require.TestingT) { require.NotEqual(t, first, second) })
 }
 
 func TestCopiesRenewNumpySeedSequencesAndCachedDeviates(t *testing.T) {

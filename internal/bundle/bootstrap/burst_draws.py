@@ -198,6 +198,11 @@ def claim_variable_seed(seed: object, draw_count: int = _MAX_DRAW_COUNT + _RECEN
     return seed is None or _is_clock_reading(seed)
 
 
+def is_variable_seed(seed: object) -> bool:
+    """Report whether seed is a clock reading or a draw, which stays in the report."""
+    return _is_clock_reading(seed) or any(_is_made_from(seed, data) for data, _ in reversed(_draws))
+
+
 def find_seeding(value: Any) -> Seeding | None:
     """Return the seeding of a generator, or of the one whose method value is."""
     if type(value) is _Forwarder:

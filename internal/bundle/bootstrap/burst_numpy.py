@@ -218,13 +218,18 @@ def _locate_state(generator_class: type) -> tuple[int, int]:
 
 
 def _describe_sequence(sequence: Any, has_variable_entropy: bool) -> TrackedGenerator:
-    """Its construction is not traced, so its entropy is variable only if it is a draw or the time."""
+    """Renew only what spawn returns: the sequence itself is a single value, from which data may have been derived.
+
+    Its construction is not traced, so its entropy is variable only if it is a draw or the time.
+    """
     parts = sequence.entropy if isinstance(sequence.entropy, (list, tuple)) else [sequence.entropy]
-    is_variable = has_variable_entropy or any(map(burst_draws.claim_variable_seed, parts[:_MAX_ENTROPY_PART_COUNT]))
+    is_variable = has_variable_entropy or any(map(burst_draws.is_variable_seed, parts[:_MAX_ENTROPY_PART_COUNT]))
+    spawn_key, pool = sequence.spawn_key, sequence.pool
 
     def reseed(seed: bytes) -> None:
-        settings = {name: getattr(sequence, name) for name in ("spawn_key", "pool_size", "n_children_spawned")}
-        sequence.__init__(int.from_bytes(seed, "little"), **settings)
+        settings = {name: getattr(sequence, name) for name in ("pool_size", "n_children_spawned")}
+        sequence.__init__(sequence.entropy, spawn_key=(*spawn_key, int.from_bytes(seed, "little")), **settings)
+        sequence.pool[:] = pool  # generate_state reads only this, and spawn does not
 
     inputs = VARIABLE if is_variable else _get_spawn_key_inputs(sequence)
-    return TrackedGenerator(Seeding(inputs, "numpy.random.SeedSequence"), hash(tuple(sequence.pool.tolist())), reseed)
+    return TrackedGenerator(Seeding(inputs, "numpy.random.SeedSequence"), hash(tuple(pool.tolist())), reseed)
