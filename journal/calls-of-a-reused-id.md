@@ -10,6 +10,6 @@
 
 **Options.** The bucket alone repeats after the restore of a backup that is older than the retention time. The period alone repeats if the clock is set back. The arrival time, as in earlier releases, changes in every retry after a restore.
 
-**Test.** `TestSecondUseOfAnExpiredIDMakesItsCallsUnderNewIDs` and `TestEachUseOfAnExpiredIDHasANewChainID` failed without the fix.
+**Test.** `TestSecondUseOfAnExpiredIDMakesItsCallsUnderNewIDs` failed without the fix. `TestEachUseOfAnExpiredIDHasANewChainID` checks the ledger alone.
 
 **Cost.** About 8 bytes in each record. A retry after a restore gets new IDs if either number has changed, by default three times a day: `TestRetryAfterARestoreKeepsItsChainIDAcrossAnExpiry` is an expected failure. No rule can close that without keeping every ID for ever, because a restored shard knows nothing of the lost invocation, and an expired one leaves no trace either.
