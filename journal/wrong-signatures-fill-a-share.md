@@ -20,3 +20,24 @@ had 63 of 72 signed requests refused before the fix, and 0 of 105 after it; one 
 
 **Cost.** While a share is full, an honest upload may get its retryable 500 midway and not at its start, and each new signed request scans the uploads.
 Displaced requests may exceed the share by a sixteenth of the memory for requests until their handlers return. A slow signed upload can still lose to a flood of new ones.
+
+## Valid uploads displaced each other
+
+**Found by** an independent tester (a model) of that fix, with correctly signed uploads of 340 kB that took a second each. The table has single runs of 6 s at 600 a second, on a shared machine.
+
+| | Served | 500 | No response |
+| --- | --- | --- | --- |
+| Without displacement (the tester's run) | 1,650 | 1,950 | 0 |
+| With it | 1,090 | 924 | 1,586 |
+| With the first fix below | 1,555 | 1,719 | 326 |
+| With both | 1,648 | 1,952 | 0 |
+
+- Each arrival replaced a valid, partly sent upload. An account now displaces nothing for a second after one of its older uploads has proved its signature.
+  Displacing only after a failed signature was rejected, because a flood need not finish any body. The flood above still refuses none of about 200 signed requests.
+- A displaced body could not be discarded, so net/http read it before it sent the response, and the connection was closed as idle meanwhile. Such a response now closes the connection, and goes first.
+
+The same tester found that a stalled upload which was aborted for memory got 408, which boto3 does not retry. Its read error now includes `ErrNoMemory`, so it gets 503, or Lambda's 500.
+
+**Tests.** `TestOnlyAnOldUploadWithAValidSignatureSuspendsDisplacement`, `TestResponseDoesNotWaitForABodyThatCannotBeDiscarded` and `TestOnlyAReadThatTheLimiterAbortsReportsNoMemory`.
+
+**Cost.** During a flood, each slow valid upload that ends lets its function's signed requests be refused for up to a second.

@@ -62,8 +62,8 @@ type Lease struct {
 	reads  transfer
 	writes transfer
 	// upload is the element in Limiter.uploads, or nil.
-	upload      *list.Element
-	isDisplaced atomic.Bool
+	upload                     *list.Element
+	isDisplaced, isReadAborted atomic.Bool
 }
 
 // GetFieldBytes returns the memory of a header field.
@@ -135,7 +135,7 @@ func (e *Lease) Serve(handler http.Handler, w http.ResponseWriter, r *http.Reque
 	e.writer.Store(writer)
 	r = r.WithContext(context.WithValue(r.Context(), leaseKey{}, e))
 	if r.Body != http.NoBody {
-		r.Body = &trackedBody{ReadCloser: r.Body, transfer: &e.reads}
+		r.Body = &trackedBody{ReadCloser: r.Body, lease: e}
 		if e.account.Class == ClassSigned {
 			r.Body = &unverifiedBody{ReadCloser: r.Body, lease: e, remainingBytes: r.ContentLength}
 		}

@@ -2,9 +2,11 @@ package httplimit
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"math"
 	"net/http"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -34,12 +36,26 @@ func (t *transfer) run(move func([]byte) (int, error), buffer []byte) (int, erro
 	return byteCount, err
 }
 
+// abortedReadError is the timeout of a read that abortStalledRequests has ended.
+type abortedReadError struct{}
+
+func (abortedReadError) Error() string   { return ErrNoMemory.Error() }
+func (abortedReadError) Timeout() bool   { return true }
+func (abortedReadError) Unwrap() []error { return []error{ErrNoMemory, os.ErrDeadlineExceeded} }
+
 type trackedBody struct {
 	io.ReadCloser
-	*transfer
+	lease *Lease
 }
 
-func (b *trackedBody) Read(buffer []byte) (int, error) { return b.run(b.ReadCloser.Read, buffer) }
+// Read adds ErrNoMemory to a timeout that abortStalledRequests has caused, so that the client is told to retry.
+func (b *trackedBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.lease.reads.run(b.ReadCloser.Read, buffer)
+	if b.lease.isReadAborted.Load() && errors.Is(err, os.ErrDeadlineExceeded) {
+		err = abortedReadError{}
+	}
+	return byteCount, err
+}
 
 type trackedWriter struct {
 	http.ResponseWriter
@@ -92,6 +108,7 @@ func (l *Limiter) abortStalledRequests() {
 		if controller := http.NewResponseController(s.writer.Load()); s.isWrite {
 			_ = controller.SetWriteDeadline(time.Unix(1, 0))
 		} else {
+			s.isReadAborted.Store(true)
 			_ = controller.SetReadDeadline(time.Unix(1, 0))
 		}
 	}

@@ -1,13 +1,18 @@
 package httplimit
 
 import (
+	"context"
 	"io"
+	"maps"
 	"net/http"
 	"time"
 )
 
 // overdraftDivisor bounds the displaced requests whose handlers have not returned yet, as a share of Limits.RequestBytes.
 const overdraftDivisor = 16
+
+// displacementBackoff is how long an account's requests displace nothing after one of its old uploads has proved its signature.
+const displacementBackoff = time.Second
 
 // unverifiedBody is the body of a ClassSigned request. From its first read to its last, the request is in Limiter.uploads.
 type unverifiedBody struct {
@@ -49,12 +54,42 @@ func (e *Lease) endUploadLocked() {
 	}
 }
 
+// ConfirmSignature reports that the request of ctx has a valid signature. If it is older than most uploads of its account, it is
+// a sample of what fills the account's share, and displacing those would only replace one valid upload by another.
+func ConfirmSignature(ctx context.Context) {
+	e, isLimited := ctx.Value(leaseKey{}).(*Lease)
+	if !isLimited || e.account.Class != ClassSigned {
+		return
+	}
+	l := e.limiter
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.hasRefused {
+		return
+	}
+	var uploadCount, youngerCount int
+	for element := l.uploads.Front(); element != nil; element = element.Next() {
+		if other := element.Value.(*Lease); other.account == e.account {
+			if uploadCount++; other.start > e.start {
+				youngerCount++
+			}
+		}
+	}
+	if now := time.Now(); 2*youngerCount > uploadCount {
+		maps.DeleteFunc(l.backoffEnds, func(_ Account, end time.Time) bool { return now.After(end) })
+		l.backoffEnds[e.account] = now.Add(displacementBackoff)
+	}
+}
+
 // displaceUploadsLocked aborts unverified uploads that hold byteCount bytes, and reports whether there were such. They stay charged
 // until their handlers return.
 //
 // It skips accounts that hold less than account. It also skips the older half of the uploads, so that those finish under any
 // overload. The others go oldest first, which gives each new request the most time to prove its signature.
 func (l *Limiter) displaceUploadsLocked(account Account, byteCount int64) bool {
+	if time.Now().Before(l.backoffEnds[account]) {
+		return false
+	}
 	var candidates []*Lease
 	var candidateBytes int64
 	accountBytes := l.bytesByAccount[account]

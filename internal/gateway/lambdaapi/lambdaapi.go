@@ -19,6 +19,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
+	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -90,6 +91,7 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 	if err := checkGrant(grant, request); err != nil {
 		return err
 	}
+	httplimit.ConfirmSignature(r.Context())
 	if err := validatePayload(event.Bytes()); err != nil {
 		return err
 	}

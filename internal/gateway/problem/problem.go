@@ -86,6 +86,10 @@ func (handle HandlerFunc) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func DiscardBody(w http.ResponseWriter, r *http.Request) {
 	isBodyComing := r.ProtoMajor == 1 && r.ContentLength != 0 && r.Header.Get("Expect") == ""
 	if isBodyComing && r.ContentLength <= maxDiscardedBytes && http.NewResponseController(w).SetReadDeadline(time.Now().Add(discardTimeout)) == nil {
-		_, _ = io.CopyN(io.Discard, r.Body, maxDiscardedBytes) // the response is the same either way
+		// Unless the connection closes, net/http reads the rest of the body before it sends the response, and the connection
+		// counts as idle meanwhile.
+		if _, err := io.CopyN(io.Discard, r.Body, maxDiscardedBytes); err != nil && !errors.Is(err, io.EOF) {
+			w.Header().Set("Connection", "close")
+		}
 	}
 }

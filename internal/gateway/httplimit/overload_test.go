@@ -1,0 +1,71 @@
+package httplimit
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyAnOldUploadWithAValidSignatureSuspendsDisplacement(t *testing.T) {
+	for name, test := range map[string]struct {
+		function         string
+		olderUploadCount int
+		isSuspended      bool
+	}{
+		"oldest upload":    {"f", 0, true},
+		"young upload":     {"f", 100, false},
+		"another function": {"other", 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				limiter := New(uploadLimits)
+				startUploads := func(count int) {
+					for range count {
+						time.Sleep(time.Millisecond)
+						startUpload(t, limiter, "f", false)
+					}
+				}
+				startUploads(test.olderUploadCount)
+				valid := limiter.Admit(Account{Class: ClassSigned, Name: test.function}, nil, 0)
+				startUploads(200)
+				ConfirmSignature(context.WithValue(t.Context(), leaseKey{}, valid))
+				require.Equal(t, test.isSuspended, startUpload(t, limiter, "f", false) == nil)
+				time.Sleep(displacementBackoff)
+				require.NotNil(t, startUpload(t, limiter, "f", false))
+			})
+		})
+	}
+}
+
+func TestOnlyAReadThatTheLimiterAbortsReportsNoMemory(t *testing.T) {
+	for _, isAborted := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			limiter := New(uploadLimits) // It has no room for a stalled request.
+			body, client := io.Pipe()
+			u := &upload{client: client}
+			go limiter.Admit(Account{Class: ClassToken}, nil, 0).Serve(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				_, u.err = io.ReadAll(r.Body)
+			}), u, httptest.NewRequest(http.MethodPost, "/", body))
+			time.Sleep(2 * stallTime)
+			if isAborted {
+				limiter.abortStalledRequests()
+			} else {
+				require.NoError(t, u.SetReadDeadline(time.Now()))
+			}
+			synctest.Wait()
+			require.ErrorIs(t, u.err, os.ErrDeadlineExceeded)
+			if isAborted {
+				require.ErrorIs(t, u.err, ErrNoMemory)
+			} else {
+				require.NotErrorIs(t, u.err, ErrNoMemory)
+			}
+		})
+	}
+}
