@@ -44,6 +44,7 @@ Any code may have stored an attribute, so finding an assignment proves nothing. 
 **Fix.** The trace looks in the running code for stores to that name and keywords of that name, and computes each operand again (`burst_evaluation.py`). One that gives the attribute's
 present value is traced like a variable's assignment. This is as sound as the rule for literals: it errs only if a variable value equals the constant one by chance. The evaluator
 has no side effects and no power or left shift, because the operand may be in a branch that never ran.
+An expression with an untraced operand below 256 does not count. The first version accepted it, and an independent tester (a model) showed that `self.seed = 1000 + self.worker_id` then repeated.
 
 **Test.** `TestPythonCopiesKeepAComputedSeedInAnAttribute` is now an ordinary test, with overwritten attributes that must be renewed. It fails without the fix, and also runs on Python 3.9, 3.12 and 3.14.
 

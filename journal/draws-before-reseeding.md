@@ -9,13 +9,16 @@ A `provided` Node.js script had the same gap in its main thread, for the whole t
 Go, Java, .NET and Ruby do not have it, by reading of the code: the restore program fills their states before any thread resumes, and Ruby's generators are marked unseeded in the snapshot.
 
 **Fix.** Python posts the address of each renewed state to `/init/generators`, and the restore program fills it as it does for Go. The main thread still reseeds afterwards, which
-also covers what is no plain state. In Node.js the shared restore count is odd from just before the snapshot until the reseeding, and while it is odd each draw reseeds. A `provided`
-script also renews its pools before each callback in that time.
+also covers what is no plain state. In Node.js the shared restore count is odd from just before the snapshot until the reseeding, and while it is odd a draw looks at the process ID, at most once in a millisecond. The first
+thread that finds a new one reseeds. A `provided` script makes the same check before each callback, for its pools.
+
+**A regression**, found by another independent tester (a model). The first version reseeded at each draw and callback until the first event, so an overdue timer with a million draws timed out the
+invocation. `TestTimersOfANodeScriptReseedOnceBeforeItsFirstEvent` fails with that version.
 
 **Options that were not built.** Holding the GIL does not work in a free-threaded build, and `os.urandom` releases it. Resuming other threads later deadlocks if one holds the GIL or
 a lock of `malloc`. Parking workers deadlocks a script whose main thread waits for one.
 
-**Cost.** One `getrandom` call for each Python generator in each restore. A worker's draws are slow between the snapshot point and the reseeding.
+**Cost.** One `getrandom` call for each Python generator in each restore. A Node.js draw reads the clock between the snapshot point and the reseeding. A `provided` script has had an async hook enabled, and 300,000 `await`s in a timer took 56 to 88 ms, against 26 to 33 ms in a tester's separate run without it.
 
 **Tests.** `TestPythonThreadsDrawUniqueValuesBeforeTheMainThreadResumes`, `TestThreadsDrawUniqueValuesInEachPythonVersionAndFromNumpy`, `TestNodeWorkersDrawUniqueValuesBeforeTheMainThreadResumes` and
 `TestTimersOfANodeScriptDrawUniqueValuesBeforeItsFirstEvent` fail without the fix. The first three hold the main thread until the draw has happened.

@@ -102,6 +102,24 @@ const base = "http://" + process.env.AWS_LAMBDA_RUNTIME_API + "/2018-06-01/runti
 	}, fewCopyCount)
 }
 
+// The snapshot's timer draws in a copy that has no event yet. Each seeding asks OpenSSL for a job.
+func TestTimersOfANodeScriptReseedOnceBeforeItsFirstEvent(t *testing.T) {
+	t.Parallel()
+	restored := nodeScripts.newFunction(t, "").withFile("bootstrap", "#!/usr/bin/env node"+nodeEarlyDraws+`
+const jobCount = new Promise((resolve) => drawInCopy(() => {
+  let count = 0;
+  const hook = require("node:async_hooks").createHook({ init: (_id, type) => (count += type === "RANDOMBYTESREQUEST") }).enable();
+  for (let index = 0; index < 1000; index++) Math.random();
+  hook.disable();
+  resolve(count);
+}, 10));
+const base = "http://" + process.env.AWS_LAMBDA_RUNTIME_API + "/2018-06-01/runtime/invocation/";
+fetch(base + "next").then(async (event) =>
+  fetch(base + event.headers.get("lambda-runtime-aws-request-id") + "/response", { method: "POST", body: String(await jobCount) }));`).takeSnapshot()()
+	time.Sleep(200 * time.Millisecond) // lets the timer fire before the event arrives
+	require.Equal(t, "0", restored.call("0"))
+}
+
 // checkEqualSeeds needs a handler that draws from two generators with one variable seed, and from one with another.
 func checkEqualSeeds(t *testing.T, f *function) {
 	restore := f.takeSnapshot()

@@ -396,6 +396,7 @@ class Call:
         self._followed_attributes.remove(name)
         traced = CONSTANT.union(*(option for option in options if option != described))
         is_known = any(option != described for option in options) and traced.isdisjoint(OPAQUE | VARIABLE | _RETURNED)
+        is_known &= _SMALL_NUMBER_TEXTS.isdisjoint(list_evidence(traced))  # such an operand may be variable
         return frozenset([_Alternatives(traced, described)]) if is_known and described != OPAQUE else described
 
     def _trace_function(self, function: FunctionType) -> Inputs:

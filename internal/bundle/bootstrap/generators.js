@@ -3,6 +3,7 @@
 "use strict";
 
 const crypto = require("node:crypto");
+const { readlinkSync } = require("node:fs");
 const { syncBuiltinESMExports } = require("node:module");
 const vm = require("node:vm");
 const workerThreads = require("node:worker_threads");
@@ -14,36 +15,47 @@ const UNCACHED = { disableEntropyCache: true };
 const RESTORE_COUNT_KEY = "burst.restoreCount";
 
 const { randomFillSync, randomInt, randomUUID, randomUUIDv7 } = crypto;
+const { now } = Date;
 // All threads share the count. Each generator compares it with the count at its last seeding.
-// The count is odd from just before the snapshot until a copy has reseeded. No seed outlasts a draw then,
-// because any draw may be the first one of a copy, whose overdue timers fire at once.
-// The second element is 1 once initialization has ended.
-const restoreCount = workerThreads.getEnvironmentData(RESTORE_COUNT_KEY) ?? new Int32Array(new SharedArrayBuffer(8));
+// The count is odd from just before the snapshot until a copy has reseeded. Any draw may then be the first one
+// of a copy, whose overdue timers fire at once.
+// The second element is 1 once initialization has ended, and the third is the process ID at the snapshot.
+const restoreCount = workerThreads.getEnvironmentData(RESTORE_COUNT_KEY) ?? new Int32Array(new SharedArrayBuffer(12));
 const state = new Int32Array(4);
 let stateRestoreCount = -1;
+let lastCheckMs = 0;
+let hasNewProcessId = false;
 
 /** onDraw, if set, is called for each number from Math.random. watchWorker, if set, must call its argument and return the Worker. */
 const observer = { onDraw: undefined, watchWorker: undefined };
 
-/** Prepares OpenSSL for drawing a seed, and returns the count at which that seed is valid, or -1 for one draw. */
-function beginSeeding() {
-  const count = restoreCount[0];
-  if ((count & 1) === 0) {
-    return count;
+/** Reports whether this is a copy of the process that called beginPendingRestore. A restore takes over a millisecond. */
+function isInCopy() {
+  if (!hasNewProcessId && lastCheckMs !== now()) {
+    lastCheckMs = now();
+    hasNewProcessId = Number(readlinkSync("/proc/self")) !== restoreCount[2];
   }
-  try {
-    require("./reseed_openssl.node")();
-  } catch {
-    // In a worker with --no-addons, OpenSSL reseeds itself at the new process ID.
-  }
-  return -1;
+  return hasNewProcessId;
 }
 
-/** Makes a function that draws from OpenSSL reseed it while a restore is pending. */
+/** Returns a number that changes when seeds expire. The first thread that draws in a copy reseeds OpenSSL. */
+function getSeedEpoch() {
+  if ((restoreCount[0] & 1) === 1 && isInCopy()) {
+    try {
+      require("./reseed_openssl.node")();
+    } catch {
+      // In a worker with --no-addons, OpenSSL reseeds itself at the new process ID.
+    }
+    endPendingRestore();
+  }
+  return restoreCount[0] >> 1;
+}
+
+/** Makes a function that draws from OpenSSL reseed it first in a new copy. */
 function reseedBeforeCalls(owner, name) {
   owner[name] = new Proxy(owner[name], {
     apply(original, receiver, args) {
-      beginSeeding();
+      getSeedEpoch();
       return Reflect.apply(original, receiver, args);
     },
   });
@@ -65,8 +77,8 @@ function generateInt32() {
 
 // V8's own generator cannot be reseeded, so this one replaces it.
 Math.random = function random() {
-  if (stateRestoreCount !== restoreCount[0]) {
-    stateRestoreCount = beginSeeding();
+  if (stateRestoreCount !== getSeedEpoch()) {
+    stateRestoreCount = getSeedEpoch();
     randomFillSync(state);
   }
   observer.onDraw?.();
@@ -107,8 +119,8 @@ if (randomUUIDv7 !== undefined) {
 function renewCacheBeforeCalls(draw, cacheSize, discardValue) {
   let cacheRestoreCount = 0;
   return (...args) => {
-    if (cacheRestoreCount !== restoreCount[0]) {
-      cacheRestoreCount = beginSeeding();
+    if (cacheRestoreCount !== getSeedEpoch()) {
+      cacheRestoreCount = getSeedEpoch();
       for (let index = 0; index < cacheSize; index++) {
         discardValue();
       }
@@ -143,8 +155,9 @@ workerThreads.Worker = new Proxy(workerThreads.Worker, {
 });
 syncBuiltinESMExports();
 
-/** Makes the generators of every thread draw a new seed at each use, until endPendingRestore. */
+/** Makes the generators of every thread look for a restore at each use, until endPendingRestore. */
 function beginPendingRestore() {
+  restoreCount[2] = Number(readlinkSync("/proc/self"));
   restoreCount[0] |= 1;
 }
 
@@ -158,4 +171,4 @@ function endInitialization() {
   observer.onDraw = undefined;
 }
 
-module.exports = { beginPendingRestore, endInitialization, endPendingRestore, isInitializing, observer };
+module.exports = { beginPendingRestore, endInitialization, endPendingRestore, isInCopy, isInitializing, observer };

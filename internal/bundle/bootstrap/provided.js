@@ -6,6 +6,7 @@ const { once } = require("node:events");
 const net = require("node:net");
 
 const { formatPost, INVOCATION_NEXT, RESTORE_NEXT } = require("./client.js");
+const { isInCopy } = require("./generators.js");
 const { prepareSnapshot, reportDraws, reseed } = require("./reseed.js");
 
 const POLL_PREFIXES = [INVOCATION_NEXT, RESTORE_NEXT].map((request) => request.slice(0, request.indexOf("HTTP/")));
@@ -26,11 +27,14 @@ async function prepareForPoll(socket) {
   await postDraws();
   prepareSnapshot();
   // A copy runs its overdue timers before it reads the reply.
-  const hook = createHook({ before: () => reseed(false) }).enable();
-  socket.push = (...args) => {
+  const hook = createHook({ before: () => isInCopy() && finishRestore() }).enable();
+  const finishRestore = () => {
     delete socket.push;
     hook.disable();
     reseed();
+  };
+  socket.push = (...args) => {
+    finishRestore();
     return socket.push(...args);
   };
 }

@@ -37,12 +37,10 @@ function prepareSnapshot() {
   });
 }
 
-/** Reseeds OpenSSL and the pools now, and the generators at their next use. isInCopy is false if that is not known. */
-function reseed(isInCopy = true) {
+/** Reseeds OpenSSL and the pools now, and the generators at their next use. */
+function reseed() {
   reseedOpenSSL();
-  if (isInCopy) {
-    endPendingRestore();
-  }
+  endPendingRestore();
   processId = undefined;
   for (let index = 0; index < renewals.length; index++) {
     renewals[index]();
