@@ -4,7 +4,7 @@ Found by an independent tester (a model) of the clients, who compared copies wit
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
-| `default_rng(root.spawn(1)[0])` in a handler, with a global `root = SeedSequence()` | Only bit generators were renewed. | A sequence whose entropy is a draw or the time gets a random last element in its spawn key, and keeps its entropy and pool. |
+| `default_rng(root.spawn(1)[0])` in a handler, with a global `root = SeedSequence()` | Only bit generators were renewed. | A sequence whose entropy is a draw or the time gets a random spawn key if it has none, or else a random count of children, and keeps its entropy and pool. |
 | `SeedSequence(12345, spawn_key=(time.time_ns(),))` in a variable | Only the entropy was judged. | The call that creates a spawn key is traced, for elements above 2^20. Smaller ones may be the indexes of `spawn`. |
 | The first `normal()` of `RandomState(PCG64())` | The cached deviate was dropped only for MT19937. | It is dropped for each bit generator. |
 | `seed = settings["seed"]`, then `settings["seed"] = 0` or `settings.clear()`, then `Random(seed)` | The trace followed the assignment and read the container's present content. | A lookup is unknown if the frame has changed that item since, or if repeating it gives another value than the variable has. |
@@ -17,6 +17,9 @@ A first version of the rule for containers would have taken `os.remove` for a ch
 
 **A regression**, found by another independent tester (a model). The first fix gave the sequence new entropy, so `default_rng(sequence)` in a handler no longer gave the data that initialization had derived
 from it. A sequence is a value, and only `spawn` has state. `TestCopiesDeriveTheSameDataFromASeedSequenceAgain` fails with that version.
+The same tester found two more. The second version extended every key, so a child no longer matched its `spawn_key` or `state`; that test now has the case. A root still does not match its `state`,
+and another thread may see its pool change for a moment: the count alone has 31 bits, at which two of about 50,000 copies would spawn the same child. And each sequence scanned all draws, so 10,000 of both timed out;
+one pass now serves all (`TestDeployReadsEachDrawOnceForAllSeedSequences`).
 
 **Cost.** A copy initializes one more `SeedSequence` for each unseeded generator.
 

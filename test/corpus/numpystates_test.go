@@ -61,9 +61,22 @@ def derive_values(): return [default_rng(sequence).random() for sequence in sequ
 expected = derive_values()
 def handler(event, context):
     assert derive_values() == expected and root.entropy == entropy and default_rng(entropy).random() == expected[0]
+    assert sequences[2].spawn_key == (1,) and default_rng(SeedSequence(**sequences[2].state)).random() == expected[2]
     return {"child": default_rng(root.spawn(1)[0]).random()}`
 		requireUniqueDrawsFrom(t, language.newInlineFunction(t, ".py", source), fewCopyCount)
 	})
+}
+
+func TestDeployReadsEachDrawOnceForAllSeedSequences(t *testing.T) {
+	t.Parallel()
+	restore := pythonLibraries.newInlineFunction(t, ".py", `
+import burst_draws, uuid
+from numpy.random import SeedSequence
+ids, children, reads = [uuid.uuid4() for _ in range(300)], SeedSequence(12345).spawn(300), []
+list_numbers = burst_draws._list_numbers
+burst_draws._list_numbers = lambda data: reads.append(data) or list_numbers(data)
+def handler(event, context): return len(reads)`).takeSnapshot()
+	require.InDelta(t, 600, decodeJSON[int](t, restore().call("0")), 300)
 }
 
 func TestCopiesRenewTheChildrenOfASeedSequenceWithComputedEntropy(t *testing.T) {

@@ -165,6 +165,12 @@ def _record_bytes(data: bytes, *_args: object) -> None:
             del _draws[_MAX_DRAW_COUNT]
 
 
+def _list_numbers(data: bytes) -> list[int]:
+    """SystemRandom.getrandbits drops up to 7 bits."""
+    numbers = (int.from_bytes(data, "big"), int.from_bytes(data, "little"))
+    return [number >> shift for number in numbers for shift in range(8)]
+
+
 def _is_made_from(seed: object, data: bytes) -> bool:
     if isinstance(seed, (bytes, bytearray, str)):
         return seed == (data.hex() if isinstance(seed, str) else data)
@@ -174,9 +180,7 @@ def _is_made_from(seed: object, data: bytes) -> bool:
         and not (int.from_bytes(data, "big") ^ seed) & ~_UUID_FIXED_BITS
     ):
         return True
-    # SystemRandom.getrandbits drops up to 7 bits.
-    numbers = (int.from_bytes(data, "big"), int.from_bytes(data, "little"))
-    return isinstance(seed, int) and any(number >> shift == seed for number in numbers for shift in range(8))
+    return isinstance(seed, int) and seed in _list_numbers(data)
 
 
 def _is_clock_reading(seed: object) -> bool:
@@ -198,9 +202,15 @@ def claim_variable_seed(seed: object, draw_count: int = _MAX_DRAW_COUNT + _RECEN
     return seed is None or _is_clock_reading(seed)
 
 
-def is_variable_seed(seed: object) -> bool:
-    """Report whether seed is a clock reading or a draw, which stays in the report."""
-    return _is_clock_reading(seed) or any(_is_made_from(seed, data) for data, _ in reversed(_draws))
+def select_variable_seeds(seeds: set[int]) -> set[int]:
+    """Return the clock readings and the draws, which stay in the report."""
+    selected = set(filter(_is_clock_reading, seeds))
+    seeds_by_uuid = {seed & ~_UUID_FIXED_BITS: seed for seed in seeds}
+    for data, _ in _draws if seeds else []:
+        selected |= seeds.intersection(_list_numbers(data))
+        if len(data) == _UUID_BYTES and (seed := seeds_by_uuid.get(int.from_bytes(data, "big") & ~_UUID_FIXED_BITS)):
+            selected.add(seed)
+    return selected
 
 
 def find_seeding(value: Any) -> Seeding | None:

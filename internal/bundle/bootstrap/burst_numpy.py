@@ -176,10 +176,10 @@ def list_generators(numpy_random: ModuleType) -> list[TrackedGenerator]:
         legacy_states.setdefault(id(state._bit_generator), []).append(state)
     bit_generators = [each for each in found if isinstance(each, numpy_random.BitGenerator)]
     generators = [_describe_generator(numpy_random, each, legacy_states.get(id(each), [])) for each in bit_generators]
-    verdicts = {id(each._seed_seq): _variable_entropies[each.lock] for each in bit_generators}
     unused_sequence = numpy_random.mtrand._rand._bit_generator._seed_seq  # reseeding the shared generator drops it
     sequences = [each for each in found if type(each) is numpy_random.SeedSequence and each is not unused_sequence]
-    return generators + [_describe_sequence(each, verdicts.get(id(each), False)) for each in sequences]
+    variable_parts = burst_draws.select_variable_seeds(set().union(*map(_get_entropy_parts, sequences)))
+    return generators + [_describe_sequence(each, variable_parts) for each in sequences]
 
 
 def _describe_generator(numpy_random: ModuleType, generator: Any, legacy_states: list[Any]) -> TrackedGenerator:
@@ -217,19 +217,26 @@ def _locate_state(generator_class: type) -> tuple[int, int]:
     return ctypes.string_at(id(sample), generator_class.__basicsize__).find(state) if ctypes else -1, len(state)
 
 
-def _describe_sequence(sequence: Any, has_variable_entropy: bool) -> TrackedGenerator:
+def _get_entropy_parts(sequence: Any) -> set[int]:
+    parts = sequence.entropy if isinstance(sequence.entropy, (list, tuple)) else [sequence.entropy]
+    return {part for part in parts[:_MAX_ENTROPY_PART_COUNT] if isinstance(part, int)}
+
+
+def _describe_sequence(sequence: Any, variable_parts: set[int]) -> TrackedGenerator:
     """Renew only what spawn returns: the sequence itself is a single value, from which data may have been derived.
 
     Its construction is not traced, so its entropy is variable only if it is a draw or the time.
     """
-    parts = sequence.entropy if isinstance(sequence.entropy, (list, tuple)) else [sequence.entropy]
-    is_variable = has_variable_entropy or any(map(burst_draws.is_variable_seed, parts[:_MAX_ENTROPY_PART_COUNT]))
-    spawn_key, pool = sequence.spawn_key, sequence.pool
+    state, pool = sequence.state, sequence.pool
 
-    def reseed(seed: bytes) -> None:
-        settings = {name: getattr(sequence, name) for name in ("pool_size", "n_children_spawned")}
-        sequence.__init__(sequence.entropy, spawn_key=(*spawn_key, int.from_bytes(seed, "little")), **settings)
+    def extend_key(seed: bytes) -> None:
+        sequence.__init__(**{**state, "spawn_key": (int.from_bytes(seed, "little"),)})
         sequence.pool[:] = pool  # generate_state reads only this, and spawn does not
 
-    inputs = VARIABLE if is_variable else _get_spawn_key_inputs(sequence)
+    def skip_children(seed: bytes) -> None:
+        """A key that is not empty may be in use. The count has only 32 bits."""
+        sequence.__init__(**{**state, "n_children_spawned": (1 << 30) + (int.from_bytes(seed[:4], "little") >> 1)})
+
+    inputs = VARIABLE if variable_parts & _get_entropy_parts(sequence) else _get_spawn_key_inputs(sequence)
+    reseed = skip_children if sequence.spawn_key else extend_key
     return TrackedGenerator(Seeding(inputs, "numpy.random.SeedSequence"), hash(tuple(pool.tolist())), reseed)
