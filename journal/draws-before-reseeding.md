@@ -13,7 +13,7 @@ also covers what is no plain state. In Node.js the shared restore count is odd f
 thread that finds a new one reseeds. A `provided` script makes the same check before each callback, for its pools.
 
 **A regression**, found by another independent tester (a model). The first version reseeded at each draw and callback until the first event, so an overdue timer with a million draws timed out the
-invocation. `TestTimersOfANodeScriptReseedOnceBeforeItsFirstEvent` fails with that version.
+invocation. `TestTimersOfANodeScriptReseedOnceBeforeItsFirstEvent` fails with that version, which also recursed without end if an async hook called `Math.random` (`TestDeployAcceptsAnAsyncHookThatDraws`).
 
 **Options that were not built.** Holding the GIL does not work in a free-threaded build, and `os.urandom` releases it. Resuming other threads later deadlocks if one holds the GIL or
 a lock of `malloc`. Parking workers deadlocks a script whose main thread waits for one.

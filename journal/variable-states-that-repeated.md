@@ -18,7 +18,7 @@ A first version of the rule for containers would have taken `os.remove` for a ch
 **A regression**, found by another independent tester (a model). The first fix gave the sequence new entropy, so `default_rng(sequence)` in a handler no longer gave the data that initialization had derived
 from it. A sequence is a value, and only `spawn` has state. `TestCopiesDeriveTheSameDataFromASeedSequenceAgain` fails with that version.
 The same tester found two more. The second version extended every key, so a child no longer matched its `spawn_key` or `state`; that test now has the case. A root still does not match its `state`,
-and another thread may see its pool change for a moment: the count alone has 31 bits, at which two of about 50,000 copies would spawn the same child. And each sequence scanned all draws, so 10,000 of both timed out;
+because the count alone has 31 bits, at which two of about 50,000 copies would spawn the same child. The fields are set in one call, since a thread saw the pool change between two; only the tester's script shows that. And each sequence scanned all draws, so 10,000 of both timed out;
 one pass now serves all (`TestDeployReadsEachDrawOnceForAllSeedSequences`).
 
 **Cost.** A copy initializes one more `SeedSequence` for each unseeded generator.

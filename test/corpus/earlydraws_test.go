@@ -120,6 +120,13 @@ fetch(base + "next").then(async (event) =>
 	require.Equal(t, "0", restored.call("0"))
 }
 
+func TestDeployAcceptsAnAsyncHookThatDraws(t *testing.T) {
+	t.Parallel()
+	requireUniqueDrawsFrom(t, node.newInlineFunction(t, ".js", `
+require("node:async_hooks").createHook({ init: () => Math.random() }).enable();
+exports.handler = async () => ({ random: Math.random() });`), fewCopyCount)
+}
+
 // checkEqualSeeds needs a handler that draws from two generators with one variable seed, and from one with another.
 func checkEqualSeeds(t *testing.T, f *function) {
 	restore := f.takeSnapshot()

@@ -23,6 +23,8 @@ from burst_draws import TrackedGenerator
 from burst_origins import CONSTANT, OPAQUE, VARIABLE, Inputs, Seeding, resolve_inputs
 
 _GENERATOR_CLASSES = ("MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64")
+# The state in a pickle of a SeedSequence, which NumPy keeps readable across its versions.
+_SEQUENCE_FIELDS = ("entropy", "n_children_spawned", "pool", "pool_size", "spawn_key")
 _MAX_ENTROPY_PART_COUNT = 8
 _MAX_CHILD_INDEX = 1 << 20  # a larger element of a spawn key does not come from spawn
 
@@ -227,16 +229,15 @@ def _describe_sequence(sequence: Any, variable_parts: set[int]) -> TrackedGenera
 
     Its construction is not traced, so its entropy is variable only if it is a draw or the time.
     """
-    state, pool = sequence.state, sequence.pool
+    fields = {name: getattr(sequence, name) for name in _SEQUENCE_FIELDS}
 
-    def extend_key(seed: bytes) -> None:
-        sequence.__init__(**{**state, "spawn_key": (int.from_bytes(seed, "little"),)})
-        sequence.pool[:] = pool  # generate_state reads only this, and spawn does not
-
-    def skip_children(seed: bytes) -> None:
-        """A key that is not empty may be in use. The count has only 32 bits."""
-        sequence.__init__(**{**state, "n_children_spawned": (1 << 30) + (int.from_bytes(seed[:4], "little") >> 1)})
+    def reseed(seed: bytes) -> None:
+        """A key that is not empty may be in use. generate_state reads only the pool, which spawn does not read."""
+        if fields["spawn_key"]:
+            changes: dict[str, object] = {"n_children_spawned": (1 << 30) + (int.from_bytes(seed[:4], "little") >> 1)}
+        else:
+            changes = {"spawn_key": (int.from_bytes(seed, "little"),)}
+        sequence.__setstate__(tuple({**fields, **changes}.values()))  # in one step, because other threads may read it
 
     inputs = VARIABLE if variable_parts & _get_entropy_parts(sequence) else _get_spawn_key_inputs(sequence)
-    reseed = skip_children if sequence.spawn_key else extend_key
-    return TrackedGenerator(Seeding(inputs, "numpy.random.SeedSequence"), hash(tuple(pool.tolist())), reseed)
+    return TrackedGenerator(Seeding(inputs, "numpy.random.SeedSequence"), hash(tuple(sequence.pool.tolist())), reseed)
