@@ -86,6 +86,20 @@ exports.handler = async () => createHmac("sha256", seed).update(String(counter++
 	expectRepeatedDraw(t, "a function's own generator with a short seed repeats in every copy", restore)
 }
 
+// The sum is at least 1000, and its variable operand looks like a small constant.
+func TestPythonCopiesRenewASeedComputedFromASmallVariableValue(t *testing.T) {
+	t.Parallel()
+	restore := python.newInlineFunction(t, ".py", `
+import secrets
+from random import Random
+class Worker:
+    def __init__(self): self.index = secrets.randbelow(250)
+worker = Worker()
+generator = Random(1000 + worker.index)
+def handler(event, context): return generator.random()`).takeSnapshot()
+	expectRepeatedDraw(t, "a Python seed that is computed from a small untraced value repeats in every copy", restore)
+}
+
 func expectRepeatedDraw(t *testing.T, issue string, restore func() process) {
 	first, second := restore().call("0"), restore().call("0")
 	knownfailure.Expect(t, issue, func(t require.TestingT) { require.NotEqual(t, first, second) })
