@@ -12,4 +12,4 @@
 
 **Test.** `TestRepeatsOfAFailedCalleeChargeOnce` now replays both failed tries, and failed without the fix.
 
-**Cost.** The handler still runs once for each replayed try. A provider that stores a failure under its key gives the replay that failure. Calls in a chain that an earlier release began have no shared request ID, so their replays keep separate keys.
+**Cost.** The handler still ran once for each replayed try, which [was a bug too](replays-of-a-call-overlapped.md). A provider that stores a failure under its key gives the replay that failure. Calls in a chain that an earlier release began have no shared request ID, so their replays keep separate keys.

@@ -33,9 +33,7 @@ func (g *Gateway) replayInvocation(w http.ResponseWriter, r *http.Request) error
 	if err != nil {
 		return err
 	}
-	// The arrival time tells apart two uses of an ID that has expired in between.
-	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s", failed.ArrivalUnixNs, r.PathValue("id")))
-	id := fmt.Sprintf("%s%x", replayIDPrefix, digest[:16])
+	id := formatReplayID(r.PathValue("id"), failed)
 	function, isReplayed := r.PathValue("function"), failed.GetIsReplayed()
 	if isURLRequest(r.PathValue("id"), failed.Event) {
 		if hasReplay, err := g.hasUnprefixedReplay(r, failed, id); err != nil {
@@ -59,6 +57,17 @@ func (g *Gateway) replayInvocation(w http.ResponseWriter, r *http.Request) error
 		return problem.New(http.StatusNotFound, "invocation %q has been replayed as %q, whose result has expired", r.PathValue("id"), id)
 	}
 	return g.writeState(w, r, function, id, state)
+}
+
+// formatReplayID makes the replay of a call's try its next try, which the caller may have submitted already, or may join later.
+func formatReplayID(failedID string, failed *wire.FailedEvent) string {
+	if requestID := failed.CallContext.GetRequestId(); requestID != "" {
+		_, repeatIndex := invoker.ParseRepeatID(failedID)
+		return invoker.FormatRepeatID(requestID, repeatIndex+1)
+	}
+	// The arrival time tells apart two uses of an ID that has expired in between.
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s", failed.ArrivalUnixNs, failedID))
+	return fmt.Sprintf("%s%x", replayIDPrefix, digest[:16])
 }
 
 // isURLRequest also recognizes the replay of a URL's request by an earlier release, whose ID lacks the prefix.

@@ -9,7 +9,9 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -121,20 +123,86 @@ func TestRepeatsOfAFailedCalleeChargeOnce(t *testing.T) {
 	mu.Lock()
 	requestID := requestIDs["/order"][0]
 	mu.Unlock()
-	for _, failedID := range []string{requestID, requestID + "-r1"} {
+	for failedID, expectedID := range map[string]string{requestID: requestID + "-r1", requestID + "-r1": requestID + "-r2"} {
 		replay, err := cluster.client.Replay(newContext(t), "order", failedID)
 		require.NoError(t, err)
-		require.Empty(t, readHeader("order", replay.ID).Get(api.HeaderFunctionError))
+		require.Equal(t, expectedID, replay.ID)
+		require.True(t, replay.Completed, "the caller has made this try")
 	}
+	require.Empty(t, readHeader("order", requestID+"-r2").Get(api.HeaderFunctionError))
 	mu.Lock()
 	defer mu.Unlock()
 	attemptCount, err := strconv.Atoi(readHeader("payment", requestIDs["/payment"][0]).Get(api.HeaderAttempt))
 	require.NoError(t, err)
 	require.LessOrEqual(t, len(requestIDs["/payment"]), attemptCount, "only a rerun may run payment again")
 	require.Len(t, slices.Compact(requestIDs["/payment"]), 1)
-	require.GreaterOrEqual(t, len(requestIDs["/order"]), 5)
+	require.GreaterOrEqual(t, len(requestIDs["/order"]), 3)
 	require.Len(t, slices.Compact(requestIDs["/order"]), 1)
 	require.NotEmpty(t, readHeader("order", requestIDs["/order"][0]).Get(api.HeaderFunctionError), "the first result is unchanged")
+}
+
+// payment fails until its third try, which a replay submits. checkout makes its second call only after that.
+func TestReplaysAndTheCallerShareTheTriesOfACall(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	var isProviderUp atomic.Bool
+	var chargeCount atomic.Int32
+	requestIDs, isReplayed := make(chan string, 64), make(chan struct{})
+	witness := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/checkout":
+			select {
+			case <-isReplayed:
+			case <-t.Context().Done():
+			}
+		case isProviderUp.Load():
+			chargeCount.Add(1)
+		default:
+			requestIDs <- r.URL.RawQuery
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	t.Cleanup(witness.Close)
+	for function, callees := range map[string][]string{"checkout": {"payment"}, "payment": nil} {
+		deployment := newPythonDeployment(t, function, `import os, urllib.request
+def call_payment():
+    url = f"{os.environ['AWS_ENDPOINT_URL_LAMBDA']}/2015-03-31/functions/payment/invocations"
+    return urllib.request.urlopen(url, b"{}").headers
+def handler(event, context):
+    if context.function_name == "checkout":
+        call_payment()
+    urllib.request.urlopen(os.environ["WITNESS_URL"] + "?" + context.aws_request_id)
+    if context.function_name == "checkout":
+        return call_payment().get("X-Amz-Function-Error", "charged")`)
+		deployment.Env, deployment.AllowEgress = map[string]string{"WITNESS_URL": witness.URL + "/" + function}, []string{witness.Listener.Addr().String()}
+		deployment.AllowInvoke, deployment.TimeoutMs = callees, 600_000
+		cluster.deploy(t, deployment)
+	}
+	waitForResult := func(function, id string) (invocation *client.Invocation) {
+		require.Eventually(t, func() bool {
+			var err error
+			invocation, err = cluster.client.Get(t.Context(), function, id, time.Second)
+			return err == nil && invocation.Completed
+		}, waitTimeout, pollInterval)
+		return invocation
+	}
+	submitCheckout(t, cluster)
+	require.Eventually(t, func() bool { return len(requestIDs) > 0 }, waitTimeout, pollInterval)
+	requestID := <-requestIDs
+	replayFailures := func() { runCommand(t, cluster.newCommand(t, "replay", "payment", "--failed")) }
+	require.NotEmpty(t, waitForResult("payment", requestID).FunctionError)
+	replayFailures()
+	require.NotEmpty(t, waitForResult("payment", requestID+"-r1").FunctionError)
+	isProviderUp.Store(true)
+	replayFailures()
+	close(isReplayed)
+	require.JSONEq(t, `"charged"`, string(waitForResult("checkout", "order-1").Body))
+	replayFailures()
+
+	charge := waitForResult("payment", requestID+"-r2")
+	require.Empty(t, charge.FunctionError)
+	require.LessOrEqual(t, int(chargeCount.Load()), charge.Attempt, "only a rerun may charge again")
+	_, err := cluster.client.Get(newContext(t), "payment", requestID+"-r3", 0)
+	require.Error(t, err, "no try may follow the success")
 }
 
 func TestSecondUseOfAnExpiredIDMakesItsCallsUnderNewIDs(t *testing.T) {

@@ -8,10 +8,9 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
+	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -23,23 +22,13 @@ import (
 //   - A request ID follows from the caller's identity, the series and the number of successes before it. It depends on
 //     nothing that can expire or be lost with a run.
 //   - A round is a run of an invocation and its reruns. A saved failure answers only the round that submitted it, and
-//     every other goes on to the next repeat.
+//     every other goes on to the next repeat. A repeat that a replay has submitted belongs to no round.
 //   - What a run reports or looks up only lets it pass failures that have expired. Without it, the callee would run
 //     again under the same request ID.
-
-// repeatSeparator is part of the stored state, like formatID.
-const repeatSeparator = "-r"
 
 // GetRequestID returns the ID that the handler gets, which is equal in all repeats of a call.
 func GetRequestID(release *wire.ReleaseRequest) string {
 	return cmp.Or(release.CallContext.GetRequestId(), release.Run.InvocationId)
-}
-
-func formatRepeatID(requestID string, repeatIndex int) string {
-	if repeatIndex == 0 {
-		return requestID
-	}
-	return formatID(requestID+repeatSeparator, repeatIndex)
 }
 
 // repeats is what one run knows about failed calls. It is safe for concurrent use.
@@ -59,8 +48,8 @@ func newRepeats(release *wire.ReleaseRequest) *repeats {
 	r := &repeats{round: binary.BigEndian.Uint64(digest[:]), nextIndexes: map[string]int{}}
 	r.hasEarlierRun = release.Attempt > 1 || GetRequestID(release) != release.Run.InvocationId
 	for _, id := range slices.Concat(release.CallIds, release.CallContext.CallIds) {
-		requestID, suffix, _ := strings.Cut(id, repeatSeparator)
-		r.nextIndexes[requestID], _ = strconv.Atoi(suffix) // listNextIDs has written it
+		requestID, repeatIndex := invoker.ParseRepeatID(id) // listNextIDs has written it
+		r.nextIndexes[requestID] = repeatIndex
 	}
 	return r
 }
@@ -83,7 +72,7 @@ func (r *repeats) listNextIDs() (ids []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for requestID, repeatIndex := range r.nextIndexes {
-		ids = append(ids, formatRepeatID(requestID, repeatIndex))
+		ids = append(ids, invoker.FormatRepeatID(requestID, repeatIndex))
 	}
 	slices.Sort(ids)
 	return ids
@@ -134,7 +123,7 @@ func (c *caller) completeRepeatableCall(ctx context.Context, w http.ResponseWrit
 		callContext, isSkipped, err := c.prepareRepeat(ctx, call, requestID, current.repeatIndex)
 		if err == nil && !isSkipped {
 			err = c.completeCall(ctx, w, call, submission{
-				id: formatRepeatID(requestID, current.repeatIndex), callContext: callContext, onAnswer: onAnswer,
+				id: invoker.FormatRepeatID(requestID, current.repeatIndex), callContext: callContext, onAnswer: onAnswer,
 				checkOutcome: func(state *wire.InvocationState, err error) bool {
 					if err != nil {
 						return false
@@ -159,7 +148,7 @@ func (c *caller) completeRepeatableCall(ctx context.Context, w http.ResponseWrit
 func (c *caller) prepareRepeat(ctx context.Context, call *lambdaapi.NestedCall, requestID string, repeatIndex int) (_ *wire.CallContext, isSkipped bool, err error) {
 	readState := func(repeatIndex int) (state *wire.InvocationState) {
 		if err == nil {
-			state, err = c.readState(ctx, call.Function, formatRepeatID(requestID, repeatIndex))
+			state, err = c.readState(ctx, call.Function, invoker.FormatRepeatID(requestID, repeatIndex))
 		}
 		return state
 	}

@@ -13,24 +13,36 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// ReadFailedEvent returns an event for as long as its result is kept. One that an earlier release saved has no record
-// of its replay, whose result may have expired after the retention, so it is withheld from then on.
+// ReadFailedEvent returns an event for as long as its result is kept, unless it may have an unrecorded replay that has expired.
 func (s *server) ReadFailedEvent(ctx context.Context, request *wire.GetRequest) (event *wire.FailedEvent, err error) {
 	l, err := s.service.getConfirmedLeader(ctx, request.Shard)
 	if err != nil {
 		return nil, err
 	}
 	key, config := ledger.Key{Function: request.Function, InvocationID: request.InvocationId}, s.service.config
+	var result *wire.Result
 	switch {
-	case !l.readState(func(state kv.Reader) { event, err = l.ledger.FindFailedEvent(state, key) }):
+	case !l.readState(func(state kv.Reader) {
+		if event, err = l.ledger.FindFailedEvent(state, key); event.GetCallContext() != nil {
+			result = l.ledger.FindResult(state, key).GetState().GetResult()
+			event.CallContext.CallIds = result.GetCallIds()
+		}
+	}):
 		return nil, errTermEnded
 	case err != nil:
 		return nil, err
-	case event == nil || event.IsReplayed == nil && config.Clock.Now().Sub(time.Unix(0, event.ArrivalUnixNs)) > l.GetResultRetention():
+	case event == nil || mayHaveExpiredReplay(event, result, config.Clock.Now().Add(-l.GetResultRetention())):
 		return nil, status.Errorf(codes.NotFound, "function %q has no event for invocation %q; an event is kept if its invocation has failed, for as long as the result",
 			key.Function, key.InvocationID)
 	}
 	return event, config.Endpoint.WaitToSend(ctx, transport.ClassBulk, len(event.Event))
+}
+
+// mayHaveExpiredReplay applies to the events whose replays are not all recorded: an earlier release recorded none, and
+// a caller repeats a call without a record. The replay completed after result, and is kept if that was after retainedSince.
+func mayHaveExpiredReplay(event *wire.FailedEvent, result *wire.Result, retainedSince time.Time) bool {
+	earliestCompletionUnixNs := max(event.ArrivalUnixNs, result.GetStartedUnixNs()+result.GetHandlerTimeNs())
+	return (event.IsReplayed == nil || event.CallContext != nil) && earliestCompletionUnixNs < retainedSince.UnixNano()
 }
 
 func (s *server) MarkReplayed(ctx context.Context, request *wire.MarkReplayedRequest) (*wire.Empty, error) {
