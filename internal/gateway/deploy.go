@@ -86,7 +86,9 @@ func (g *Gateway) commitVersion(r *http.Request, requestHash []byte, prepare pre
 	if err != nil {
 		return description, err
 	}
-	version, err := g.catalog.CommitDeploy(ctx, &wire.CommitDeployRequest{IntentId: intent.Id, Version: built.Version, BaseGeneration: base.GetGeneration()})
+	version, err := g.catalog.CommitDeploy(ctx, &wire.CommitDeployRequest{
+		IntentId: intent.Id, Version: built.Version, BaseGeneration: base.GetGeneration(), UploadStores: built.UploadStores,
+	})
 	if err != nil {
 		return description, err
 	}

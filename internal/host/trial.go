@@ -57,3 +57,7 @@ type discardingUploader struct{}
 
 func (discardingUploader) Put(context.Context, chunk.Hash, []byte) error { return nil }
 func (discardingUploader) Flush(context.Context) (int64, error)          { return 0, nil }
+
+func (discardingUploader) ConfirmChunks(context.Context, chunk.Source) ([]string, error) {
+	return nil, nil
+}

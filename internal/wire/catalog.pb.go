@@ -270,8 +270,10 @@ type CommitDeployRequest struct {
 	BaseManifest []byte `protobuf:"bytes,3,opt,name=base_manifest,json=baseManifest,proto3" json:"base_manifest,omitempty"`
 	// If set, the commit is Aborted unless this generation is current.
 	BaseGeneration uint64 `protobuf:"varint,4,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// BuildResponse.upload_stores. The commit is Aborted if those that have left the stores may hold every copy of a chunk.
+	UploadStores  []string `protobuf:"bytes,5,rep,name=upload_stores,json=uploadStores,proto3" json:"upload_stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitDeployRequest) Reset() {
@@ -330,6 +332,13 @@ func (x *CommitDeployRequest) GetBaseGeneration() uint64 {
 		return x.BaseGeneration
 	}
 	return 0
+}
+
+func (x *CommitDeployRequest) GetUploadStores() []string {
+	if x != nil {
+		return x.UploadStores
+	}
+	return nil
 }
 
 type VersionKey struct {
@@ -765,12 +774,13 @@ const file_catalog_proto_rawDesc = "" +
 	"\frequest_hash\x18\x02 \x01(\fR\vrequestHash\"\\\n" +
 	"\fDeployIntent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
-	"\x10deployed_version\x18\x02 \x01(\v2\x11.burst.v1.VersionR\x0fdeployedVersion\"\xad\x01\n" +
+	"\x10deployed_version\x18\x02 \x01(\v2\x11.burst.v1.VersionR\x0fdeployedVersion\"\xd2\x01\n" +
 	"\x13CommitDeployRequest\x12\x1b\n" +
 	"\tintent_id\x18\x01 \x01(\x04R\bintentId\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12#\n" +
 	"\rbase_manifest\x18\x03 \x01(\fR\fbaseManifest\x12'\n" +
-	"\x0fbase_generation\x18\x04 \x01(\x04R\x0ebaseGeneration\"D\n" +
+	"\x0fbase_generation\x18\x04 \x01(\x04R\x0ebaseGeneration\x12#\n" +
+	"\rupload_stores\x18\x05 \x03(\tR\fuploadStores\"D\n" +
 	"\n" +
 	"VersionKey\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1a\n" +

@@ -406,8 +406,10 @@ type BuildResponse struct {
 	// Complete but for generation and created_unix_ms.
 	Version *Version `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Stored bytes that the origin did not have before.
-	NewBytes      uint64       `protobuf:"varint,2,opt,name=new_bytes,json=newBytes,proto3" json:"new_bytes,omitempty"`
-	Report        *BuildReport `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	NewBytes uint64       `protobuf:"varint,2,opt,name=new_bytes,json=newBytes,proto3" json:"new_bytes,omitempty"`
+	Report   *BuildReport `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	// The names in the list of stores for which every chunk was confirmed as durable.
+	UploadStores  []string `protobuf:"bytes,4,rep,name=upload_stores,json=uploadStores,proto3" json:"upload_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *BuildResponse) GetNewBytes() uint64 {
 func (x *BuildResponse) GetReport() *BuildReport {
 	if x != nil {
 		return x.Report
+	}
+	return nil
+}
+
+func (x *BuildResponse) GetUploadStores() []string {
+	if x != nil {
+		return x.UploadStores
 	}
 	return nil
 }
@@ -637,11 +646,12 @@ const file_host_proto_rawDesc = "" +
 	"\fBuildRequest\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.burst.v1.BuildSpecH\x00R\x04spec\x12\x18\n" +
 	"\x06bundle\x18\x02 \x01(\fH\x00R\x06bundleB\x06\n" +
-	"\x04part\"\x88\x01\n" +
+	"\x04part\"\xad\x01\n" +
 	"\rBuildResponse\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x1b\n" +
 	"\tnew_bytes\x18\x02 \x01(\x04R\bnewBytes\x12-\n" +
-	"\x06report\x18\x03 \x01(\v2\x15.burst.v1.BuildReportR\x06report\"\xc4\x01\n" +
+	"\x06report\x18\x03 \x01(\v2\x15.burst.v1.BuildReportR\x06report\x12#\n" +
+	"\rupload_stores\x18\x04 \x03(\tR\fuploadStores\"\xc4\x01\n" +
 	"\vBuildReport\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\fR\x06output\x12-\n" +
 	"\x12closed_connections\x18\x02 \x03(\tR\x11closedConnections\x12,\n" +

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -43,6 +44,8 @@ type Uploader struct {
 	newBytes atomic.Int64
 	// slowStores holds the names of stores whose last attempt failed or was hedged.
 	slowStores sync.Map
+	// storeNames is the list of stores from before the first chunk of seen.
+	storeNames []string
 
 	mu         sync.Mutex
 	seen       map[chunk.Hash]struct{}
@@ -53,7 +56,9 @@ type Uploader struct {
 
 // NewUploader returns an uploader for one snapshot or working set.
 func NewUploader(endpoint *transport.Endpoint, router StoreLister) *Uploader {
-	return &Uploader{endpoint: endpoint, router: router, slots: semaphore.NewWeighted(uploadConcurrency), seen: map[chunk.Hash]struct{}{}}
+	return &Uploader{
+		endpoint: endpoint, router: router, slots: semaphore.NewWeighted(uploadConcurrency), storeNames: listNames(router.Stores()), seen: map[chunk.Hash]struct{}{},
+	}
 }
 
 // Put queues a chunk, and blocks while too many are in flight. It fails once any upload has failed.
@@ -82,6 +87,32 @@ func (u *Uploader) Flush(ctx context.Context) (newBytes int64, err error) {
 	}
 	u.slots.Release(uploadConcurrency)
 	return u.newBytes.Load(), u.recordError(nil)
+}
+
+// ConfirmChunks returns the names of the current stores once every chunk is durable on them. If the list has changed, it
+// uploads from source what they lack: the drain of a store waits only for the chunks of committed versions.
+// It follows Flush, and must not overlap another call.
+func (u *Uploader) ConfirmChunks(ctx context.Context, source chunk.Source) (storeNames []string, err error) {
+	for {
+		if storeNames = listNames(u.router.Stores()); slices.Equal(storeNames, u.storeNames) {
+			return storeNames, nil
+		}
+		hashes := slices.Collect(maps.Keys(u.seen))
+		u.storeNames = storeNames
+		clear(u.seen)
+		for _, hash := range hashes {
+			stored, err := source.Get(ctx, hash)
+			if err != nil {
+				return nil, fmt.Errorf("upload chunk %s again: %w", hash, err)
+			}
+			if err := u.Put(ctx, hash, stored); err != nil {
+				return nil, err
+			}
+		}
+		if _, err := u.Flush(ctx); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // recordError keeps the first error and returns it.

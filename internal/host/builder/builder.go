@@ -46,6 +46,7 @@ var ErrBusy = errors.New("too many builds are queued on this host")
 type Uploader interface {
 	chunk.Sink
 	Flush(ctx context.Context) (newBytes int64, err error)
+	ConfirmChunks(ctx context.Context, source chunk.Source) (storeNames []string, err error)
 }
 
 // Config configures a Builder.
@@ -247,7 +248,11 @@ func (b *build) uploadAndRecord(ctx context.Context, response *wire.BuildRespons
 			return err
 		}
 		newBytes, err := uploader.Flush(ctx)
+		if err != nil {
+			return err
+		}
 		response.NewBytes = uint64(newBytes)
+		response.UploadStores, err = uploader.ConfirmChunks(ctx, b.spool)
 		return err
 	})
 	return group.Wait()

@@ -71,6 +71,8 @@ func (d diskDelivery) Put(ctx context.Context, hash chunk.Hash, stored []byte) e
 
 func (diskDelivery) Flush(context.Context) (int64, error) { return 0, nil }
 
+func (diskDelivery) ConfirmChunks(context.Context, chunk.Source) ([]string, error) { return nil, nil }
+
 func evictFromPageCache(b *testing.B, directory string) {
 	require.NoError(b, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
 		file, err := os.Open(path)

@@ -32,6 +32,9 @@ func (s server) CommitDeploy(ctx context.Context, request *wire.CommitDeployRequ
 	if byteCount := proto.Size(request.Version); byteCount > maxVersionBytes {
 		return nil, status.Errorf(codes.InvalidArgument, "commit deploy: the version's description has %d bytes, above the limit of %d", byteCount, maxVersionBytes)
 	}
+	if err := s.checkUploadStores(ctx, request); err != nil {
+		return nil, err
+	}
 	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_CommitDeploy{CommitDeploy: request}}
 	result, err := s.commitAndPropagate(ctx, request.Version.Function, command)
 	return result.version, err

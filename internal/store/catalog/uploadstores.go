@@ -1,0 +1,37 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// uploadQuorum is the number of stores that have a chunk when its upload is acknowledged, if that many are listed.
+const uploadQuorum = 2
+
+// checkUploadStores refuses a version whose chunks may all be on stores that left after its upload. Their drains
+// did not wait for it. A drain that ends later does, because it needs this store's audit with the new list of stores.
+func (s *Service) checkUploadStores(ctx context.Context, request *wire.CommitDeployRequest) error {
+	stores := s.config.Router.Stores()
+	removedNames := slices.DeleteFunc(slices.Clone(request.UploadStores), func(name string) bool {
+		return slices.ContainsFunc(stores, func(store *wire.Store) bool { return store.Name == name })
+	})
+	if len(removedNames) == 0 || len(removedNames) < min(uploadQuorum, len(request.UploadStores)) {
+		return nil
+	}
+	if len(stores) == 0 {
+		return status.Error(codes.Unavailable, "commit deploy: the list of stores is not known yet")
+	}
+	return s.readLatestState(ctx, func(state *state) error {
+		if state.intents.rows[request.IntentId].GetCommittedVersion() != nil { // The request is a repeat.
+			return nil
+		}
+		return status.Errorf(codes.Aborted, "%s left the stores after the upload of function %q, so chunks may be missing; deploy it again",
+			strings.Join(removedNames, ", "), request.Version.Function)
+	})
+}
