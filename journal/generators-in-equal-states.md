@@ -6,7 +6,7 @@ Found by an independent tester (a model) of the clients.
 
 **Cause.** Each renewed generator got its own seed.
 
-**Fix.** Python's and NumPy's generators are grouped by a hash of their state at the snapshot, and each group gets one seed. For Go, Java, .NET and Ruby, which had the same fault,
+**Fix.** Python's and NumPy's generators are grouped by a hash of their state at the snapshot, and each group gets one seed. For Go, Java and .NET, which had the same fault,
 the capture compares the states that a copy fills, and the restore program copies the first over the equal ones. That also keeps Python's equal for [an early thread](draws-before-reseeding.md).
 States of fewer than 6 bytes, or with fewer than 4 distinct ones, are left out: the unused seeds of Java's threads are all 0, and must not become one seed.
 
@@ -14,4 +14,6 @@ States of fewer than 6 bytes, or with fewer than 4 distinct ones, are left out: 
 
 **Tests.** `TestPythonGeneratorsInEqualStatesStayEqualInACopy`, its variants for NumPy and Go, and `TestGeneratorsInEqualStatesStayEqualInEachRuntime` fail without the fix.
 
-**Left.** Generators of one seed at different positions become independent.
+**Left.** Generators of one seed at different positions become independent. So do Ruby's equal ones: the same fix [corrupted strings](ruby-freed-generators.md) there and was undone
+(`TestRubyGeneratorsInEqualStatesStayEqualInACopy` is an expected failure). An independent tester (a model) of the fix found two more cases, for which no fix was attempted.
+Garbage counts toward the 1,024 pages, so a live pair diverged in Java and .NET after 3,000 discarded generators of one seed. And the bytes that Go's `Rand.Read` has left over are not copied if there are fewer than 6.

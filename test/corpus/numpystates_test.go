@@ -45,9 +45,22 @@ def handler(event, context):
 
 func TestGeneratorsInEqualStatesStayEqualInEachRuntime(t *testing.T) {
 	t.Parallel()
-	for name, language := range map[string]*suite{"java": java, "dotnet": dotnet, "ruby": ruby} {
+	for name, language := range map[string]*suite{"java": java, "dotnet": dotnet} {
 		t.Run(name, func(t *testing.T) { checkEqualSeeds(t, language.newFunction(t, "equal_seeds")) })
 	}
+}
+
+func TestRubyGeneratorsInEqualStatesStayEqualInACopy(t *testing.T) {
+	t.Parallel()
+	draws := decodeJSON[[3]int64](t, ruby.newFunction(t, "equal_seeds").takeSnapshot()().call("0"))
+	require.NotEqual(t, draws[0], draws[2])
+	knownfailure.Expect(t, "Ruby's generators in equal states diverge", func(t require.TestingT) { require.Equal(t, draws[0], draws[1]) })
+}
+
+func TestRubyCopiesKeepStringsInTheMemoryOfFreedGenerators(t *testing.T) {
+	t.Parallel()
+	corruptCount := decodeJSON[int](t, ruby.newFunction(t, "freed_generators").takeSnapshot()().call("0"))
+	require.Zero(t, corruptCount)
 }
 
 func TestCopiesDeriveTheSameDataFromASeedSequenceAgain(t *testing.T) {

@@ -154,8 +154,7 @@ func (o *libcObserver) finish(process StoppedProcess) (renewed []Span, callSites
 		callSites = o.listInterpreterGenerators(mappings)
 	}
 	if len(o.ruby.code) > 0 {
-		spans, unknownCount := o.ruby.resetGenerators(process, mappings)
-		renewed, callSites = spans, append(callSites, describeUnknownSeeds("Ruby's Random", unknownCount)...)
+		callSites = append(callSites, describeUnknownSeeds("Ruby's Random", o.ruby.resetGenerators(process, mappings))...)
 	}
 	for _, mapping := range mappings {
 		if hasVariableSeed && isLibc(mapping) && mapping.Perms.Write {

@@ -2,7 +2,6 @@ package entropy
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"os"
 	"path"
@@ -69,10 +68,9 @@ func (r *rubySeeds) isSupplied(memory *os.File, seed uint64) bool {
 }
 
 // resetGenerators finds each generator by its next, which points into the state before it. It returns the number of
-// those whose seed has an unknown origin. Equal states would diverge after a reset, so it returns them for renewal.
-func (r *rubySeeds) resetGenerators(process StoppedProcess, mappings []*procfs.ProcMap) (renewed []Span, unknownCount int) {
+// those whose seed has an unknown origin.
+func (r *rubySeeds) resetGenerators(process StoppedProcess, mappings []*procfs.ProcMap) (unknownCount int) {
 	memory := process.Memory
-	spansByState := map[[sha256.Size]byte][]Span{}
 	scanAnonymousWords(process, mappings, 2, func(address uint64, words []uint64) {
 		state := address - rubyStateBytes
 		usedBytes, left := words[0]-state, uint64(uint32(words[1]))
@@ -88,19 +86,9 @@ func (r *rubySeeds) resetGenerators(process StoppedProcess, mappings []*procfs.P
 			}
 			unknownCount++
 		}
-		digest := sha256.Sum256(readBytes(memory, state, rubyStateBytes))
-		spansByState[digest] = append(spansByState[digest], Span{state, rubyStateBytes})
+		_, _ = memory.WriteAt(make([]byte, 8), int64(address)) // was just read
 	})
-	for _, spans := range spansByState {
-		if len(spans) > 1 && len(renewed)+len(spans) <= maxRubySeedCount {
-			renewed = append(renewed, spans...)
-			continue
-		}
-		for _, span := range spans {
-			_, _ = memory.WriteAt(make([]byte, 8), int64(span.Address+span.Length)) // next was just read
-		}
-	}
-	return renewed, unknownCount
+	return unknownCount
 }
 
 // readRubyInteger returns the low 64 bits of a Fixnum, or of a Bignum's magnitude.

@@ -38,6 +38,14 @@ PROGRAMS = {
     generators = [seed, seed, seed + 1].map { |value| Random.new(value) }
     ->(_step) { generators.map { |generator| generator.rand(2**60) } }
   end,
+  # The strings reuse the generators' memory, whose last fields remain in their unused capacity.
+  "freed_generators" => lambda do
+    1000.times { Random.new(42).rand }
+    GC.start
+    row = "id,name,amount,currency,created_at"
+    pages = Array.new(1000) { 70.times.with_object(+"") { |_, page| page << row } }
+    ->(_step) { pages.count { |page| page != row * 70 } }
+  end,
   "thread_generators" => lambda do
     generator = Thread.new { rand && Random.new.tap(&:rand) }.value
     ->(_step) { { "Kernel#rand" => rand(2**60), "Random" => generator.rand(2**60) } }
