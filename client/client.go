@@ -200,7 +200,8 @@ func (c *Client) isTLSExpected(ctx context.Context, endpoint string) bool {
 		response.Body.Close()
 	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return err == nil || isUntrusted
+	// An HTTP/2 transport pools connections by host and port, so it may have sent the request over a cleartext one.
+	return err == nil && response.TLS != nil || isUntrusted
 }
 
 // isTemporaryStatus reports whether another try may succeed. A gateway that is cut off from the

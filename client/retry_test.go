@@ -85,21 +85,27 @@ func TestTokenWithALineBreakIsRefused(t *testing.T) {
 }
 
 func TestInvokeFailsIfEveryCleartextEndpointExpectsTLS(t *testing.T) {
+	errCleartextReused := errors.New("the transport answers over its pooled cleartext connection")
 	untrustedErr := &tls.CertificateVerificationError{Err: errors.New("unknown authority")}
 	for name, test := range map[string]struct {
 		tlsErrors    map[string]error
 		isSuccessful bool
 	}{
-		"both expect TLS":     {map[string]error{"second": untrustedErr}, false},
-		"one expects TLS":     {map[string]error{"second": io.ErrUnexpectedEOF}, true},
-		"neither expects TLS": {map[string]error{"first": tls.RecordHeaderError{}, "second": errConnectionRefused}, true},
+		"both expect TLS":      {map[string]error{"second": untrustedErr}, false},
+		"one expects TLS":      {map[string]error{"second": io.ErrUnexpectedEOF}, true},
+		"cleartext connection": {map[string]error{"first": errCleartextReused, "second": errCleartextReused}, true},
+		"neither expects TLS":  {map[string]error{"first": tls.RecordHeaderError{}, "second": errConnectionRefused}, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			outageEnd := time.Now().Add(time.Minute)
 			_, err := newFakeClient(t, func(request *http.Request) (*http.Response, error) {
 				if request.URL.Scheme == "https" {
 					require.Empty(t, request.Header.Get("Authorization"))
-					if err := test.tlsErrors[request.URL.Hostname()]; err != nil {
+					if err := test.tlsErrors[request.URL.Hostname()]; err == nil {
+						response := newResponse(request, http.StatusOK, "")
+						response.TLS = &tls.ConnectionState{HandshakeComplete: true}
+						return response, nil
+					} else if !errors.Is(err, errCleartextReused) {
 						return nil, err
 					}
 				} else if time.Now().Before(outageEnd) {
