@@ -12,4 +12,4 @@
 
 **Test.** `TestReplaysAndTheCallerShareTheTriesOfACall` failed without the fix.
 
-**Cost.** Replaying an earlier try by its ID only shows the next try. `--failed` includes the last one. Calls in a chain that an earlier release began have no such sequence, and keep separate replays.
+**Cost.** Replaying an earlier try by its ID only shows the next try. `--failed` includes the last one. Calls in a chain that an earlier release began have [no such sequence](replay-of-an-earlier-releases-call.md).

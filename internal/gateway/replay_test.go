@@ -45,6 +45,32 @@ func TestReplayOfAnEarlierReleaseCountsUnlessItsEventIsLost(t *testing.T) {
 	}
 }
 
+// sparseShard knows only the invocation id.
+type sparseShard struct {
+	constantShard
+	id string
+}
+
+func (s sparseShard) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCall, replies chan<- *wire.InvocationState) (cancel func()) {
+	state := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION}
+	if call.Get.InvocationId == s.id {
+		state.Status = wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED
+	}
+	replies <- state
+	return func() {}
+}
+
+func TestLaterTryOfAnEarlierReleasesCallIsFound(t *testing.T) {
+	const series = "call-0123456789abcdef0123456789abcdef"
+	for suffix, expected := range map[string]bool{"-1-2": true, "-2-1": true, "-2-0": true, "-16-1": true, "-1-1": false, "-1-0": false, "-0-1": false} {
+		shard := sparseShard{id: series + suffix}
+		g := &Gateway{invoker: invoker.New(invoker.Config{Router: shard, Ledger: shard})}
+		laterID, err := g.findLaterLegacyTry(t.Context(), "payment", series+"-1-1")
+		require.NoError(t, err)
+		require.Equal(t, expected, laterID == shard.id, suffix)
+	}
+}
+
 func TestUnprefixedReplayOfAURLsRequestIsRecognized(t *testing.T) {
 	const urlEvent = `{"version": "2.0", "requestContext": {"requestId": "url:1"}}`
 	for _, test := range []struct {
