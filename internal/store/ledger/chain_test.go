@@ -97,3 +97,14 @@ func TestRetryAfterARestoreKeepsItsChainIDAcrossAnExpiry(t *testing.T) {
 		require.Equal(t, expected, actual)
 	})
 }
+
+func TestNamedCallThatIsSubmittedDirectlyAfterARestoreKeepsItsChainID(t *testing.T) {
+	shard := newCallerShard()
+	shard.advanceTime(2 * retention)
+	restored := shard.copyThroughBackup(t)
+	expected := shard.runInvocation(t, &wire.CallContext{ChainId: &wire.ChainID{RootPeriod: 1}}, 1).ChainId.String()
+	actual := restored.findChainID(t, 1)
+	knownfailure.Expect(t, "A named call that is submitted directly after a restore makes its calls under new IDs", func(t require.TestingT) {
+		require.Equal(t, expected, actual)
+	})
+}
