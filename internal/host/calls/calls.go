@@ -83,6 +83,9 @@ type Caller interface {
 	GetStall() Stall
 	// MeasureStall is GetStall after asking about the unanswered calls, which may take maxMeasureTime.
 	MeasureStall(ctx context.Context) Stall
+	// FindHeldCallee returns nil unless the host of an unanswered callee runs no handler for it, as during an outage of the origin.
+	// waitForRelease returns once that or ctx has ended, and may follow Close.
+	FindHeldCallee(ctx context.Context) (waitForRelease func())
 	// HasOpenCall reports whether the sandbox still waits for an answer.
 	HasOpenCall() bool
 	// Close ends the open calls, and returns the value of wire.CompleteRequest.CallIds.

@@ -21,7 +21,11 @@ type fakeCaller struct {
 	stall       calls.Stall
 	hasOpenCall bool
 	isMeasured  atomic.Bool
+	// waitForRelease is nil unless a callee is held.
+	waitForRelease func()
 }
+
+func (c *fakeCaller) FindHeldCallee(context.Context) func() { return c.waitForRelease }
 
 func (c *fakeCaller) HasOpenCall() bool { return c.hasOpenCall }
 func (*fakeCaller) Close() []string     { return []string{"call-1"} }
@@ -56,6 +60,24 @@ func TestSandboxThatMayHoldCallsIsNotReused(t *testing.T) {
 			require.Equal(t, test.functionError != "", len(f.outcomes[0].CallIds) > 0, "%+v", test)
 		})
 	}
+}
+
+func TestRerunAtTheStallLimitWaitsForAHeldCallee(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		go f.Run(t.Context())
+		held, releaseCallee := context.WithCancel(t.Context())
+		defer releaseCallee()
+		caller := &fakeCaller{stall: calls.Stall{IsAtLimit: true}, waitForRelease: func() { <-held.Done() }}
+		caller.isMeasured.Store(true)
+		f.caller, f.functionError = caller, runtimeapi.ErrorTypeTimeout
+		f.release(newRequest("a"))
+		finishRuns()
+		require.Empty(t, f.outcomes)
+		require.Zero(t, f.pool.GetCounts().Running)
+		releaseCallee()
+		finishRuns()
+		require.NotEmpty(t, f.outcomes[0].PlatformError)
+	})
 }
 
 // The fake sandbox's answer is no valid response of a function URL.

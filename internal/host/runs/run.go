@@ -58,7 +58,12 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	output := t.config.Logs.OpenStream(request)
 	caller := t.config.NewCaller(request)
 	result, err := t.invokeHandler(ctx, r, request, slot, caller, output.Append)
+	var waitForCallee func()
 	if err != nil {
+		// This run counts as held once its clock is gone. Searching before that keeps two runs from waiting for each other.
+		if caller != nil && caller.GetStall().IsAtLimit {
+			waitForCallee = caller.FindHeldCallee(ctx)
+		}
 		r.clock.Store(nil)
 	}
 	var callIDs []string
@@ -94,6 +99,10 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 		// because an unfetchable page also kills the version's sandboxes that do not need it.
 		if r.startedUnixNs.Load() != 0 && request.Attempt > request.RetryCount+1 && t.config.WaitForOrigin != nil {
 			t.config.WaitForOrigin(ctx, request.Version)
+		}
+		// Each rerun would use an attempt to wait for the same callee.
+		if waitForCallee != nil {
+			waitForCallee()
 		}
 		return outcome
 	}
