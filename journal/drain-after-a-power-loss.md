@@ -1,45 +1,65 @@
-# A lost store of five could not be drained after a power loss
+# A lost store of five cannot be drained after a power loss
+
+This bug is open. A fix with fences (318aafa) was built and undone.
 
 **Found by** an independent tester (a model) of the operator's tools. Five stores were killed, and four returned. The status advised
 `burst drain` of the fifth, which failed with 503 at every repeat, in 4 of 4 runs. An upgrade with one lost store ended the same way. Four stores worked.
+No data is lost, and the manual's other remedies end the outage.
 
-**Cause.** A drain needs the catalog and the directory, which have up to five voters. A restarted replica could skip a silent store only
-among four. With five, the design relied on three replicas that had not restarted, and after a power loss there are none.
+**Cause.** A drain needs the catalog and the directory, which have up to five voters. After a crash, a replica can skip a silent store only
+among four. With five, the design relies on three replicas that have not restarted, and after a power loss there are none.
 
 Skipping is unsafe by itself. A paused leader Z holds X's acknowledgement of a write. X loses it, and polls A, B and C, which lack the write.
 Z resumes and commits with A, while X, B and C elect a leader without the write. A forgotten vote gives two leaders of one term in the same way.
 
-| Option | Why not, or why |
+| Option | Why not |
 | --- | --- |
 | Four voters | Two stores that are down would stop the catalog, and an upgraded cluster starts with five. Not built. |
 | The drain tells each store to skip the lost one | It trusts a claim about a store that may run, and could fork the directory. Not built. |
 | Adopt a term above all answers | The term of a silent candidate has no bound. Not built. |
 | A leader ends its term whenever a voter restarts | An election of the catalog at every restart. Not built. |
-| The other three voters fence the silent one | Chosen. |
+| The other three voters fence the silent one | Built and undone. |
 
-**Fix.** X names Z in its poll. A voter that finds Z silent too ignores Z's Raft messages from then on, and says so in its answer. X starts when all
-three have, in the same configuration of five voters with no change in their logs. A fence ends when Z has answered a later poll, before which it ends any term
-that it leads or campaigns in. A quorum that counts X's forgotten promise needs a third voter. That voter's promise either preceded its answer, which then covers it,
-or is never given. The silence only decides when to try, so safety depends on no timeout.
+## The failed attempt
 
-Two consequences were found while writing down that argument:
+X named Z in its poll. A voter that found Z silent too ignored Z's Raft messages from then on, and said so in its answer. X started when all
+three had, in the same configuration of five voters. A fence ended when Z had answered a later poll, before which Z ended any term that it led or
+campaigned in. The argument was that a quorum that counts X's forgotten promise needs a third voter, whose promise either preceded its answer or is never given.
 
-- A voter that restarts forgets its fence, so a recovering replica takes over the fences in the answers to its poll.
-- A run can now start without its witness, so an orderly shutdown proves nothing for a group that is placed on five stores. The fence covers that case.
+Fences were in memory, so a restarted voter took them over from the answers to its own poll. A run could now start without its witness, so an
+orderly shutdown no longer proved a disk in a group that was placed on five stores.
 
-The status advises `burst drain` only while both groups have a leader.
+The drain worked, and three new simulations passed 600 to 1,200 seeds each. Another independent tester (a model) then showed two
+counterexamples on real processes. The parent commit passed both.
 
-**Tests.** Each part was removed in turn.
+**An acknowledged write was lost.** `POST /v1/changes` returned the same ID twice. It took one rolled-back disk, a paused leader, restarts and several cut links.
 
-| Removed | Fails |
-| --- | --- |
-| The skip | `TestSimulationOfADrainAfterAPowerLoss`, with five, six and seven stores |
-| Ignoring the store; ending its term; taking fences over | `TestSimulationOfAPausedLeaderWithAForgottenAcknowledgement`, each with a lost acknowledged write |
-| The exception for witnesses | `TestSimulationTrustsNoWitnessThatAFenceMayHaveReplaced` |
-| The condition of the advice | `TestSimulationAdvisesNoDrainThatCannotCommit` |
+1. Z holds X's acknowledgement of a write, and is paused. X is rolled back. B and C answer its poll before it names Z. A fences Z.
+2. A restarts and forgets the fence. X, the only store that knows of it, is silent, so B, C and Z fence X, and A starts. Z still counts X's acknowledgement, and commits with A.
+3. X reaches B and C, which fence Z. X counts the answer of A's earlier run, starts, and elects a leader without the write.
 
-`TestSimulationWithAPausedVoter` draws such faults for three to seven stores. It passed 600 seeds, and the first two tests 800 and 1,200.
-`TestLostStoreOfFiveDrainsAfterAPowerLoss` is the tester's case on real processes.
+The wrong guess was that a restarted voter always learns its fences again. It can skip the one store that knows them.
 
-**Cost.** Four more fields in a poll. A fenced store rejoins the two groups up to 0.5 s later. While a change of their voters is
-unfinished, or two stores are missing, they still wait for the other remedies of the manual.
+**Orderly restarts stopped the catalog and the directory.** The witness was disabled by a *placement* of five. A fence needed five *voters*, of which three
+found the same store silent. In between, a replica that had been stopped with SIGTERM waited without a timeout:
+
+- A fifth store joined four and died before it voted. After two restarts, neither group had a leader.
+- One link between two of five stores was cut. Neither of the two rejoined after its restart, so stopping a third stopped the catalog.
+
+## The patch that was not taken
+
+The tester proposed three more rules:
+
+- A leader or candidate that newly fences a store ends its term, so that it counts no earlier promise of that store.
+- An orderly shutdown proves a disk if the witness and one other voter have seen no run in between. A run with fences skips only one store.
+- A replica that holds a fence records no witness. Without this, the second rule reopens the loss.
+
+With them, the tester's cases and the drain passed. But nobody had shown the combined rules to be safe, the simulations had missed both counterexamples,
+and the old bug is milder: an outage that has two remedies. So the fences were undone.
+
+## What remains
+
+- The status advises `burst drain` only while the catalog and the directory have leaders (`TestSimulationAdvisesNoDrainThatCannotCommit`).
+- The manual says when the drain cannot commit, and what to do first.
+- `TestSimulationWithAPausedVoter` pauses a voter across restarts and a lost disk, with three to seven stores.
+- `TestLostStoreOfFiveDrainsAfterAPowerLoss` is the expected failure.

@@ -1679,16 +1679,8 @@ type RecoveryPoll struct {
 	Committed *LogPosition `protobuf:"bytes,9,opt,name=committed,proto3" json:"committed,omitempty"`
 	// In an answer: the replica has applied a history without that entry.
 	LacksCommitted bool `protobuf:"varint,10,opt,name=lacks_committed,json=lacksCommitted,proto3" json:"lacks_committed,omitempty"`
-	// As has_four_voters.
-	HasFiveVoters bool `protobuf:"varint,11,opt,name=has_five_voters,json=hasFiveVoters,proto3" json:"has_five_voters,omitempty"`
-	// In a poll: the only store whose answer the replica lacks, which the receiver fences if it finds it silent too.
-	SilentStoreId uint64 `protobuf:"fixed64,12,opt,name=silent_store_id,json=silentStoreId,proto3" json:"silent_store_id,omitempty"`
-	// In an answer: the stores whose Raft messages the replica ignores until they have answered a later poll.
-	FencedStoreIds []uint64 `protobuf:"fixed64,13,rep,packed,name=fenced_store_ids,json=fencedStoreIds,proto3" json:"fenced_store_ids,omitempty"`
-	// Set in a poll to a fenced store, which repeats it once it has given up any earlier candidacy or leadership.
-	FenceNonce    uint64 `protobuf:"fixed64,14,opt,name=fence_nonce,json=fenceNonce,proto3" json:"fence_nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryPoll) Reset() {
@@ -1782,34 +1774,6 @@ func (x *RecoveryPoll) GetLacksCommitted() bool {
 		return x.LacksCommitted
 	}
 	return false
-}
-
-func (x *RecoveryPoll) GetHasFiveVoters() bool {
-	if x != nil {
-		return x.HasFiveVoters
-	}
-	return false
-}
-
-func (x *RecoveryPoll) GetSilentStoreId() uint64 {
-	if x != nil {
-		return x.SilentStoreId
-	}
-	return 0
-}
-
-func (x *RecoveryPoll) GetFencedStoreIds() []uint64 {
-	if x != nil {
-		return x.FencedStoreIds
-	}
-	return nil
-}
-
-func (x *RecoveryPoll) GetFenceNonce() uint64 {
-	if x != nil {
-		return x.FenceNonce
-	}
-	return 0
 }
 
 // SnapshotPart is one message of a snapshot stream: a header, any number of records, and an end mark.
@@ -2516,7 +2480,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04poll\x18\x04 \x01(\v2\x16.burst.v1.RecoveryPollR\x04poll\x127\n" +
 	"\vpoll_answer\x18\x05 \x01(\v2\x16.burst.v1.RecoveryPollR\n" +
 	"pollAnswer\x12%\n" +
-	"\x0eends_fragments\x18\x06 \x01(\bR\rendsFragments\"\xee\x03\n" +
+	"\x0eends_fragments\x18\x06 \x01(\bR\rendsFragments\"\xd3\x02\n" +
 	"\fRecoveryPoll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2528,12 +2492,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x0epending_voters\x18\b \x03(\x06R\rpendingVoters\x123\n" +
 	"\tcommitted\x18\t \x01(\v2\x15.burst.v1.LogPositionR\tcommitted\x12'\n" +
 	"\x0flacks_committed\x18\n" +
-	" \x01(\bR\x0elacksCommitted\x12&\n" +
-	"\x0fhas_five_voters\x18\v \x01(\bR\rhasFiveVoters\x12&\n" +
-	"\x0fsilent_store_id\x18\f \x01(\x06R\rsilentStoreId\x12(\n" +
-	"\x10fenced_store_ids\x18\r \x03(\x06R\x0efencedStoreIds\x12\x1f\n" +
-	"\vfence_nonce\x18\x0e \x01(\x06R\n" +
-	"fenceNonce\"s\n" +
+	" \x01(\bR\x0elacksCommitted\"s\n" +
 	"\fSnapshotPart\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.burst.v1.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x17\n" +

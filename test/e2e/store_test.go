@@ -165,26 +165,3 @@ func TestLostStoreOfFiveDrainsAlthoughAnotherHasCrashed(t *testing.T) {
 		require.Equal(t, expected, c.invoke(t, "unique", id, "{}").Body)
 	}
 }
-
-func TestLostStoreOfFiveDrainsAfterAPowerLoss(t *testing.T) {
-	c := startCluster(t, localcluster.Options{Hosts: 2, Stores: 5})
-	c.waitFullyReplicated(t) // The catalog and the directory start with three voters.
-	c.deployPython(t, "unique", uniqueResultSource)
-	results := map[string][]byte{}
-	for index := range 40 {
-		id := fmt.Sprint("id-", index)
-		results[id] = c.invoke(t, "unique", id, "{}").Body
-	}
-	c.waitFullyReplicated(t)
-	for index := range 5 {
-		require.NoError(t, c.Kill(t.Context(), fmt.Sprint("store-", index)))
-	}
-	for index := 1; index < 5; index++ {
-		require.NoError(t, c.Restart(t.Context(), fmt.Sprint("store-", index)))
-	}
-	c.waitForStatus(t, hasProblem("run `burst drain store-0`"))
-	runCommand(t, c.newCommand(t, "drain", "store-0", "--timeout", waitTimeout.String()))
-	for id, expected := range results {
-		require.Equal(t, expected, c.invoke(t, "unique", id, "{}").Body)
-	}
-}

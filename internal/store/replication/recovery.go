@@ -90,22 +90,11 @@ func (r *replica) tickRecovery() {
 		targetIDs = slices.Sorted(maps.Keys(r.engine.peers)) // All of the placement may be new to the group.
 	}
 	for _, id := range targetIDs {
-		if !r.fences.storeIDs[id] && (isRepollDue || r.recovery.answers[id] == nil) {
-			r.sendPoll(id, 0)
+		if isRepollDue || r.recovery.answers[id] == nil {
+			r.engine.peers[id].link.send(&wire.GroupMessage{Group: r.groupID, Poll: r.describe(r.recovery.nonce)})
 		}
 	}
-	for _, id := range r.listFencedStores() {
-		r.sendPoll(id, r.fences.nonce)
-	}
 	r.evaluateAnswers()
-}
-
-func (r *replica) sendPoll(receiverID, fenceNonce uint64) {
-	if receiver := r.engine.peers[receiverID]; receiver != nil {
-		poll := r.describe(r.recovery.nonce)
-		poll.SilentStoreId, poll.FenceNonce = r.findStoreToFence(), fenceNonce
-		receiver.link.send(&wire.GroupMessage{Group: r.groupID, Poll: poll})
-	}
 }
 
 // listPollTargets returns the other stores that vote in the group or are about to. A removed store counts as
@@ -148,7 +137,6 @@ func (r *replica) getAnsweredPosition() position {
 func (r *replica) answerPoll(sender *peer, poll *wire.RecoveryPoll) {
 	r.processReady()
 	r.recovery.observeReplicas(r.replicas)
-	r.applyFenceRequests(sender, poll)
 	if r.isLeader() {
 		matchIndex := r.getProgress()[sender.id].Match
 		if matchTerm, _ := r.Term(matchIndex); poll.LastIndex < matchIndex || poll.LastTerm < matchTerm {
@@ -157,8 +145,7 @@ func (r *replica) answerPoll(sender *peer, poll *wire.RecoveryPoll) {
 	}
 	answer := r.describe(poll.Nonce)
 	last := r.getAnsweredPosition()
-	answer.LastTerm, answer.LastIndex, answer.HasFourVoters = last.term, last.index, r.hasVoterCount(4)
-	answer.HasFiveVoters, answer.FencedStoreIds, answer.FenceNonce = r.hasVoterCount(fencingVoterCount), r.listFencedStores(), poll.FenceNonce
+	answer.LastTerm, answer.LastIndex, answer.HasFourVoters = last.term, last.index, r.hasFourVoters()
 	answer.LacksCommitted = lacksEntry(r.applier.state.Load(), poll.Committed)
 	sender.link.send(&wire.GroupMessage{Group: r.groupID, PollAnswer: answer})
 }
@@ -167,15 +154,9 @@ func (r *replica) answerPoll(sender *peer, poll *wire.RecoveryPoll) {
 // acknowledged. Raft lowers a follower's match index only when a term begins.
 func (r *replica) restartTerm(followerID uint64) {
 	r.logger.Warn("a follower has lost acknowledged entries; starting a new term", "follower", r.engine.peers[followerID].name)
-	r.endTerm()
-	r.campaign()
-}
-
-// endTerm makes a leader or a candidate a follower in the next term. Raft accepts a response only from a member of the
-// group, and both roles imply that this replica is one.
-func (r *replica) endTerm() {
-	r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &r.engine.storeID, Term: new(r.getTerm() + 1)})
+	r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &followerID, Term: new(r.getTerm() + 1)})
 	r.processReady()
+	r.campaign()
 }
 
 func (r *replica) receiveAnswer(sender *peer, answer *wire.RecoveryPoll) {
@@ -184,7 +165,6 @@ func (r *replica) receiveAnswer(sender *peer, answer *wire.RecoveryPoll) {
 			r.keepLostCommit(sender.name, math.MaxUint64)
 		}
 		r.recovery.answers[sender.id] = answer
-		r.updateFences(sender, answer)
 		r.recovery.observeReplicas(answer.Replicas)
 		r.evaluateAnswers()
 	}
@@ -199,8 +179,8 @@ func (r *replica) listAwaitedStores() []uint64 {
 }
 
 // canSkip reports whether the replica is safe without the answers of silent stores. It is if it only replaces them.
-// For one store it is also safe if its disk is proven, if the others have fenced that store, or if the group has four
-// voters: two quorums of three then share a store besides this one.
+// For one store it is also safe if its disk is proven, or if the group has four voters: two quorums of three then
+// share a store besides this one.
 func (r *replica) canSkip(silentIDs []uint64) bool {
 	if slices.ContainsFunc(silentIDs, func(id uint64) bool { return !r.engine.peers[id].isSuspected() }) {
 		return false
@@ -212,7 +192,7 @@ func (r *replica) canSkip(silentIDs []uint64) bool {
 	others := subtract(r.recovery.newestReplicas.Voters, []uint64{r.engine.storeID, silentID})
 	isQuorumRedundant := len(r.getPlacement()) == 4 && len(others) == 2 &&
 		!slices.ContainsFunc(others, func(id uint64) bool { return !r.recovery.answers[id].GetHasFourVoters() })
-	return isQuorumRedundant || r.isFencedByOthers(silentID) || r.isDiskProven(silentID)
+	return isQuorumRedundant || r.isDiskProven(silentID)
 }
 
 // isReplacementOf reports whether the silent stores are leaving, and a majority of the voters shows that this replica
@@ -230,9 +210,9 @@ func (r *replica) isReplacementOf(silentIDs []uint64) bool {
 		!slices.ContainsFunc(silentIDs, func(id uint64) bool { return isActive(findEntry(r.engine.directory, id)) })
 }
 
-// hasVoterCount reports whether the group has count voters and the log holds no further change of them.
-func (r *replica) hasVoterCount(count int) bool {
-	return len(r.replicas.GetVoters()) == count && r.replicas.Index == r.recovery.newestReplicas.Index && r.pendingInstallCount == 0 && len(r.listPendingVoters()) == 0
+// hasFourVoters reports whether the group has four voters and the log holds no further change of them.
+func (r *replica) hasFourVoters() bool {
+	return len(r.replicas.GetVoters()) == 4 && r.replicas.Index == r.recovery.newestReplicas.Index && r.pendingInstallCount == 0 && len(r.listPendingVoters()) == 0
 }
 
 // listPendingVoters returns the voters of the configurations that are in the synced log and not applied. One

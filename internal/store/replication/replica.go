@@ -58,7 +58,6 @@ type replica struct {
 	emptyAppends map[uint64]*raftpb.Message
 
 	recovery   recovery
-	fences     fences
 	election   election
 	comparison comparison
 	leadership *leadership
@@ -76,7 +75,6 @@ func newReplica(e *engine, groupID uint32, machine StateMachine) *replica {
 		logger:       e.config.Logger.With("group", groupID),
 		hardState:    &raftpb.HardState{},
 		comparison:   newComparison(),
-		fences:       newFences(),
 		emptyAppends: map[uint64]*raftpb.Message{},
 	}
 	readMessage(e.db, makeGroupKey(kindHardState, groupID), r.hardState)
@@ -158,7 +156,7 @@ func (r *replica) step(message *raftpb.Message) {
 // receive handles a Raft message from a peer.
 func (r *replica) receive(sender *peer, message *raftpb.Message) {
 	switch {
-	case r.raw == nil || r.fences.storeIDs[sender.id] || !r.filterForRecovery(message) || !r.filterForElection(sender, message) || !r.filterForSpace(message):
+	case r.raw == nil || !r.filterForRecovery(message) || !r.filterForElection(sender, message) || !r.filterForSpace(message):
 	case message.GetSnapshot().GetMetadata().GetIndex() > r.appliedIndex:
 		r.startSnapshotFetch(sender, message)
 	default: // Raft answers any other MsgSnap with its commit index.

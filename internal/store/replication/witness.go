@@ -47,9 +47,6 @@ func (r *replica) isDiskProven(silentID uint64) bool {
 	if r.recovery.answers[witnessID] == nil || e.peers[witnessID] == nil || e.lastShutdown.DirectoryVersion != e.directory.Version {
 		return false
 	}
-	if r.canUseFences() { // An earlier run may have started while the witness was fenced.
-		return false
-	}
 	// A run does start without a witness that is no longer active, or that is one of four voters. Both
 	// matter only after a change of the directory. Its quorum includes a member that answers here, unless the
 	// change was in this store's log at the shutdown.

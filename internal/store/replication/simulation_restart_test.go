@@ -1,0 +1,109 @@
+package replication
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/knownfailure"
+	"github.com/burst-runtime/burst/internal/router"
+)
+
+func (s *simulation) restartAll(stores ...*simulatedStore) {
+	for _, store := range stores {
+		s.stop(store, false)
+	}
+	for _, store := range stores {
+		s.start(store)
+	}
+}
+
+func (s *simulation) setCutBetween(store *simulatedStore, isCut bool, others ...*simulatedStore) {
+	for _, other := range others {
+		s.isCut[store.index][other.index], s.isCut[other.index][store.index] = isCut, isCut
+	}
+}
+
+// listCatalogVoters returns the catalog's placement, whose first store leads it in a settled cluster.
+func (s *simulation) listCatalogVoters() (voters []*simulatedStore) {
+	for _, id := range s.members[0].engine.replicas[router.CatalogGroup].getPlacement() {
+		voters = append(voters, s.stores[slices.IndexFunc(s.stores, func(store *simulatedStore) bool { return getStoreID(store.endpoint.Name()) == id })])
+	}
+	return voters
+}
+
+func TestLostStoreOfFiveDrainsAfterAPowerLoss(t *testing.T) {
+	s := &simulation{world: newWorld(t, 0)}
+	s.startCluster(5)
+	lost, survivors := s.members[0], s.members[1:]
+	s.stop(lost, false)
+	s.restartAll(survivors...)
+	s.runUntil("the stores have read their disks", func() bool {
+		return !slices.ContainsFunc(survivors, func(store *simulatedStore) bool { return store.engine == nil })
+	})
+	for range 2 * simulatedDeadTicks / 10 {
+		for _, store := range survivors {
+			_, _ = store.engine.submitRemoval(lost.endpoint.Name(), 0, true) // Only the directory's leader accepts it.
+		}
+		s.run(10)
+	}
+	e := survivors[0].engine
+	knownfailure.Expect(t, "a lost store of five cannot be drained after a power loss", func(t require.TestingT) {
+		require.True(t, e.hasControlLeaders(), "expected leaders of the catalog and the directory")
+		require.False(t, isActive(findEntry(e.directory, getStoreID(lost.endpoint.Name()))), "expected that the drain has begun")
+	})
+}
+
+func TestSimulationAdvisesNoDrainThatCannotCommit(t *testing.T) {
+	runSeeds(t, 1, func(s *simulation, _ uint64) {
+		s.startCluster(5)
+		s.stop(s.members[0], false)
+		s.stop(s.members[1], false)
+		s.restartAll(s.members[2:]...)
+		s.run(stableTicks)
+		problems := strings.Join(s.members[2].engine.listProblems(), "\n")
+		require.Contains(s.t, problems, "Start store-0")
+		require.NotContains(s.t, problems, "burst drain")
+	})
+}
+
+// pauseAcrossRestarts pauses a voter of the catalog while the other stores restart, one of them with an old or empty disk.
+func (s *simulation) pauseAcrossRestarts() {
+	s.settle()
+	voters := s.listCatalogVoters()
+	paused := voters[s.random.IntN(2)*s.random.IntN(len(voters))]
+	others := slices.DeleteFunc(s.shuffleMembers(), func(store *simulatedStore) bool { return store == paused })
+	oldDisk := []*vfs.MemFS{vfs.NewCrashableMem(), others[0].disk.CrashClone(vfs.CrashCloneCfg{})}[s.random.IntN(2)]
+	s.runBriefly()
+	s.setCutBetween(paused, true, others[1:]...)
+	s.run(s.random.IntN(8))
+	s.setCutAround(paused, true, true)
+	paused.isPaused = true
+	s.stop(others[0], false)
+	others[0].disk = oldDisk
+	s.restartAll(others[:1+s.random.IntN(len(others))]...)
+	s.run(maxOutageTicks + s.random.IntN(maxOutageTicks))
+	paused.isPaused = false
+	for _, index := range s.random.Perm(len(others)) {
+		s.setCutBetween(paused, false, others[index])
+		if s.random.IntN(4) == 0 {
+			s.restartAll(others[index])
+		}
+		s.runBriefly()
+	}
+}
+
+func TestSimulationWithAPausedVoter(t *testing.T) {
+	runSeeds(t, *simulationCount/4, func(s *simulation, seed uint64) {
+		s.addStore()
+		s.startCluster([]int{5, 6, 7, 5, 4, 3}[seed%6])
+		for range 3 {
+			s.pauseAcrossRestarts()
+		}
+		s.canLoseData, s.lossKindCount = false, 10
+		s.runFaults(simulatedFaultCount / 2)
+	})
+}
