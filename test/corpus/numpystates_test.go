@@ -59,8 +59,10 @@ func TestRubyGeneratorsInEqualStatesStayEqualInACopy(t *testing.T) {
 
 func TestRubyCopiesKeepStringsInTheMemoryOfFreedGenerators(t *testing.T) {
 	t.Parallel()
-	corruptCount := decodeJSON[int](t, ruby.newFunction(t, "freed_generators").takeSnapshot()().call("0"))
-	require.Zero(t, corruptCount)
+	for _, program := range []string{"freed_generators", "overlapped_generators"} {
+		corruptCount := decodeJSON[int](t, ruby.newFunction(t, program).takeSnapshot()().call("0"))
+		require.Zero(t, corruptCount, program)
+	}
 }
 
 func TestCopiesDeriveTheSameDataFromASeedSequenceAgain(t *testing.T) {
@@ -101,6 +103,21 @@ root = SeedSequence(random.getrandbits(64))
 def handler(event, context): return default_rng(root.spawn(1)[0]).random()`).takeSnapshot()
 	first, second := restore().call("0"), restore().call("0")
 	knownfailure.Expect(t, "a seed sequence with computed entropy counts as constant", func(t require.TestingT) { require.NotEqual(t, first, second) })
+}
+
+func TestRubyCopiesRenewGeneratorsAtEachPosition(t *testing.T) {
+	t.Parallel()
+	requireUniqueDrawsFrom(t, ruby.newFunction(t, "generator_positions"), fewCopyCount)
+}
+
+func TestDotnetCopiesRenewAnUnusedSubclassOfRandom(t *testing.T) {
+	t.Parallel()
+	restore := dotnet.newFunction(t, "unused_subclass").takeSnapshot()
+	first, second := decodeJSON[[4]int64](t, restore().call("0")), decodeJSON[[4]int64](t, restore().call("0"))
+	require.NotEqual(t, first[0], second[0], "clock seed")
+	require.Equal(t, first[0], first[1], "equal seeds")
+	require.NotEqual(t, first[2], second[2], "no seed")
+	require.Equal(t, first[3], second[3], "constant seed")
 }
 
 func TestCopiesRenewNumpySeedSequencesAndCachedDeviates(t *testing.T) {

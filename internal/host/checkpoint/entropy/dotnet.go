@@ -18,6 +18,7 @@ const (
 	// maxStateZeroCount tells random bytes from pointers and small numbers.
 	maxStateZeroCount = 5
 	stackSearchBytes  = 1024
+	addressBitCount   = 47
 )
 
 // xoshiroBaseSizes has the instance sizes of XoshiroImpl, of its abstract base class and of Object.
@@ -59,7 +60,6 @@ func hasBaseSizes(memory io.ReaderAt, table uint64, sizes []uint32) bool {
 func findXoshiroStates(process StoppedProcess, mappings []*procfs.ProcMap, table uint64) (renewed []Span) {
 	isGenerator := map[uint64]bool{table: true, 0: false}
 	scanAnonymousWords(process, mappings, 1+generatorSeedBytes/8, func(address uint64, words []uint64) {
-		const addressBitCount = 47
 		if words[0]%8 != 0 || words[0]>>addressBitCount != 0 || countZeroBytes(words[1:]) > maxStateZeroCount {
 			return
 		}

@@ -71,8 +71,8 @@ func (s subtractiveState) rewind(lastIndex int, keys map[subtractiveKey]bool, ma
 	return stepCount, false
 }
 
-// findSubtractiveStates returns the state of each generator whose seed is not constant.
-func findSubtractiveStates(process StoppedProcess, mappings []*procfs.ProcMap) (renewed []Span) {
+// findSubtractiveStates returns the state of each generator whose seed is not constant, or its seed if it has no state yet.
+func findSubtractiveStates(process StoppedProcess, mappings []*procfs.ProcMap, xoshiroTable uint64) (renewed []Span) {
 	listKeys := sync.OnceValue(func() map[subtractiveKey]bool {
 		keys := map[subtractiveKey]bool{}
 		for _, seed := range listDotnetSeeds(process.Constants) {
@@ -100,7 +100,41 @@ func findSubtractiveStates(process StoppedProcess, mappings []*procfs.ProcMap) (
 			renewed = append(renewed, Span{array + dotnetElementOffset + 4, 4 * subtractiveLength})
 		}
 	})
+	for _, span := range findUnusedSubclassSeeds(process, mappings, xoshiroTable) {
+		if state := newSubtractiveState(int32(readWord(process.Memory, span.Address))); !listKeys()[state.getKey()] {
+			renewed = append(renewed, span)
+		}
+	}
 	return renewed
+}
+
+// findUnusedSubclassSeeds returns the seeds of the subclasses of Random that will create their array at their first draw.
+// The first field of such a Random points to this object, whose class has the base class of xoshiroTable:
+//
+//	class CompatDerivedImpl { Random _parent; int _seed; /* 4 bytes of padding */ int[] _seedArray; int _inext; int _inextp; }
+//
+// A span includes the padding, because equal spans of 4 bytes do not stay equal in a copy.
+func findUnusedSubclassSeeds(process StoppedProcess, mappings []*procfs.ProcMap, xoshiroTable uint64) (seeds []Span) {
+	const objectWords, seedOffset = 5, 16
+	if xoshiroTable == 0 {
+		return nil
+	}
+	memory, baseTable, isDerivedTable := process.Memory, readWord(process.Memory, xoshiroTable+parentOffset), map[uint64]bool{xoshiroTable: false}
+	scanAnonymousWords(process, mappings, objectWords, func(address uint64, words []uint64) {
+		table, parent := words[0], words[1]
+		if words[3]|words[4] != 0 || words[2] > math.MaxUint32 || table == 0 || parent == 0 || (table|parent)%8 != 0 || (table|parent)>>addressBitCount != 0 {
+			return
+		}
+		isDerived, isKnown := isDerivedTable[table]
+		if !isKnown && len(isDerivedTable) < maxValueCount {
+			isDerived = readWord(memory, table+parentOffset) == baseTable && hasBaseSizes(memory, table, []uint32{8 + 8*objectWords, 24, 24})
+			isDerivedTable[table] = isDerived
+		}
+		if isDerived && len(seeds) < maxValueCount && readWord(memory, parent+8) == address {
+			seeds = append(seeds, Span{address + seedOffset, 8})
+		}
+	})
+	return seeds
 }
 
 // listDotnetSeeds returns the seeds that count as constant: the small ones, the function's Constants, and the

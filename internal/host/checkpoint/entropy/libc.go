@@ -172,7 +172,7 @@ func (o *libcObserver) finish(process StoppedProcess) (renewed []Span, callSites
 			callSites = append(callSites, CallSite{Location: unobservedJavaGenerators})
 		}
 		if name == dotnetRuntimeFile {
-			spans, unknown := limitUnknownSeeds("System.Random", findSubtractiveStates(process, mappings))
+			spans, unknown := limitUnknownSeeds("System.Random", findSubtractiveStates(process, mappings, o.xoshiroTable))
 			renewed, callSites = slices.Concat(renewed, spans, findXoshiroStates(process, mappings, o.xoshiroTable)), append(callSites, unknown...)
 		}
 		if !unreportedFile.MatchString(mapping.Pathname) {

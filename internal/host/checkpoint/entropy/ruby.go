@@ -74,8 +74,11 @@ func (r *rubySeeds) resetGenerators(process StoppedProcess, mappings []*procfs.P
 	scanAnonymousWords(process, mappings, 2, func(address uint64, words []uint64) {
 		state := address - rubyStateBytes
 		usedBytes, left := words[0]-state, uint64(uint32(words[1]))
-		// An empty list's head that is followed by 1 has the same two fields, but no random bytes before them.
-		if usedBytes > rubyStateBytes || usedBytes/4+left != rubyStateLength+1 || bytes.Count(readBytes(memory, state, rubyStateBytes), []byte{0}) > maxRubyZeroCount {
+		if usedBytes > rubyStateBytes || usedBytes/4+left != rubyStateLength+1 {
+			return
+		}
+		// The same two fields are in an empty list's head that is followed by 1, and in a string that reuses a generator's memory.
+		if content := readBytes(memory, state, rubyStateBytes); bytes.Count(content, []byte{0}) > maxRubyZeroCount || !isTwisterState(content) {
 			return
 		}
 		seed := readWord(memory, state-8)
@@ -89,6 +92,17 @@ func (r *rubySeeds) resetGenerators(process StoppedProcess, mappings []*procfs.P
 		_, _ = memory.WriteAt(make([]byte, 8), int64(address)) // was just read
 	})
 	return unknownCount
+}
+
+// isTwisterState reports whether content is a state of MT19937 as init_by_array, init_genrand or a twist leaves it.
+// Each of the three conditions holds for other data with a probability of at most 2^-31.
+func isTwisterState(content []byte) bool {
+	const upperBit, multiplier, matrix, twistDistance = 1 << 31, 1812433253, 0x9908b0df, 397
+	getWord := func(index int) uint32 { return binary.LittleEndian.Uint32(content[4*index:]) }
+	first := getWord(0)
+	// The last word also depends on the upper bit of its previous value, which is shifted to bit 30.
+	twistError := getWord(rubyStateLength-1) ^ getWord(twistDistance-1) ^ first>>1 ^ (first&1)*matrix
+	return first == upperBit || getWord(1) == multiplier*(first^first>>30)+1 || twistError&^(upperBit>>1) == 0
 }
 
 // readRubyInteger returns the low 64 bits of a Fixnum, or of a Bignum's magnitude.

@@ -13,6 +13,7 @@ Func<int, object> handler = Environment.GetEnvironmentVariable("_HANDLER") switc
     "random" => NewDraw(),
     "clock_seed" => NewVariableSeeds(),
     "equal_seeds" => NewEqualSeeds(),
+    "unused_subclass" => NewUnusedSubclasses(),
     "trace_ids" => NewTraceIds(),
     "constant_seeds" => NewConstantSeeds(),
     "large_objects" => AllocateLargeObjects,
@@ -55,6 +56,15 @@ static Func<int, object> NewEqualSeeds()
     var seed = (int)(DateTime.UtcNow.Ticks % 1_000_000_000);
     Random[] generators = [new(seed), new(seed), new(seed + 1)];
     return _ => generators.Select(generator => generator.NextInt64()).ToArray();
+}
+
+// Step 9, which initialization runs, draws nothing.
+static Func<int, object> NewUnusedSubclasses()
+{
+    var seed = 0x1122_3300 + (int)(DateTime.UtcNow.Ticks % 255) + 1;
+    Random[] generators = [new DerivedRandom(seed), new DerivedRandom(seed), new DerivedRandom(), new DerivedRandom(-1_900_000_000)];
+    GC.Collect();
+    return step => generators.Take(step == 9 ? 0 : 4).Select(generator => generator.NextInt64()).ToArray();
 }
 
 // The handler returns the hours since initialization. With step 1 it first waits for timers as long as the client's timeout.

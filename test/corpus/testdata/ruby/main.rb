@@ -46,6 +46,23 @@ PROGRAMS = {
     pages = Array.new(1000) { 70.times.with_object(+"") { |_, page| page << row } }
     ->(_step) { pages.count { |page| page != row * 70 } }
   end,
+  # Each string ends in the first byte of a freed generator's next, which about 1 in 4,096 leave unchanged.
+  "overlapped_generators" => lambda do
+    text = "1".ljust(2505, "0") # with an odd first byte, the former seed is a large Fixnum
+    generators = Array.new(30_000) { Random.new.tap(&:rand) }
+    generators.clear
+    GC.start
+    pages = Array.new(30_000) { String.new(capacity: 2519) << text }
+    ->(_step) { pages.count { |page| page != text } }
+  end,
+  "generator_positions" => lambda do
+    generators = [0, 1, 623, 624, 625, 1248, 5000].flat_map do |word_count|
+      originals = [Random.new, Random.new(Time.now.to_i), Random.new(SecureRandom.random_number(2**200))]
+      originals.each { |generator| generator.bytes(4 * word_count) }
+      originals + originals.map(&:dup) + Marshal.load(Marshal.dump(originals))
+    end
+    ->(_step) { generators.each_with_index.to_h { |generator, index| [index, generator.rand(2**60)] } }
+  end,
   "thread_generators" => lambda do
     generator = Thread.new { rand && Random.new.tap(&:rand) }.value
     ->(_step) { { "Kernel#rand" => rand(2**60), "Random" => generator.rand(2**60) } }
