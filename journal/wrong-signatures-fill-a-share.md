@@ -40,4 +40,4 @@ The same tester found that a stalled upload which was aborted for memory got 408
 
 **Tests.** `TestOnlyAnOldUploadWithAValidSignatureSuspendsDisplacement`, `TestResponseDoesNotWaitForABodyThatCannotBeDiscarded` and `TestOnlyAReadThatTheLimiterAbortsReportsNoMemory`.
 
-**Cost.** During a flood, each slow valid upload that ends lets its function's signed requests be refused for up to a second.
+**Cost.** During a flood, each slow valid upload that ends lets its function's signed requests be refused for up to a second. [A later fix](valid-uploads-suspend-displacement.md) shortens that.

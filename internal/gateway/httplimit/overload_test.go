@@ -13,6 +13,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// startUploads starts count uploads for function f, a millisecond apart.
+func startUploads(t *testing.T, limiter *Limiter, count int) {
+	for range count {
+		time.Sleep(time.Millisecond)
+		startUpload(t, limiter, "f", false)
+	}
+}
+
 func TestOnlyAnOldUploadWithAValidSignatureSuspendsDisplacement(t *testing.T) {
 	for name, test := range map[string]struct {
 		function         string
@@ -26,19 +34,39 @@ func TestOnlyAnOldUploadWithAValidSignatureSuspendsDisplacement(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				limiter := New(uploadLimits)
-				startUploads := func(count int) {
-					for range count {
-						time.Sleep(time.Millisecond)
-						startUpload(t, limiter, "f", false)
-					}
-				}
-				startUploads(test.olderUploadCount)
+				startUploads(t, limiter, test.olderUploadCount)
 				valid := limiter.Admit(Account{Class: ClassSigned, Name: test.function}, nil, 0)
-				startUploads(200)
+				startUploads(t, limiter, 200)
 				ConfirmSignature(context.WithValue(t.Context(), leaseKey{}, valid))
 				require.Equal(t, test.isSuspended, startUpload(t, limiter, "f", false) == nil)
 				time.Sleep(displacementBackoff)
 				require.NotNil(t, startUpload(t, limiter, "f", false))
+			})
+		})
+	}
+}
+
+func TestOnlyAnOldUploadWithAWrongSignatureResumesDisplacement(t *testing.T) {
+	for name, test := range map[string]struct {
+		function         string
+		olderUploadCount int
+		isResumed        bool
+	}{
+		"oldest upload":    {"f", 0, true},
+		"young upload":     {"f", 100, false},
+		"another function": {"other", 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				limiter := New(uploadLimits)
+				valid := limiter.Admit(Account{Class: ClassSigned, Name: "f"}, nil, 0)
+				startUploads(t, limiter, test.olderUploadCount)
+				wrong := limiter.Admit(Account{Class: ClassSigned, Name: test.function}, nil, 0)
+				startUploads(t, limiter, 200)
+				ConfirmSignature(context.WithValue(t.Context(), leaseKey{}, valid))
+				require.Nil(t, startUpload(t, limiter, "f", false))
+				RejectSignature(context.WithValue(t.Context(), leaseKey{}, wrong))
+				require.Equal(t, test.isResumed, startUpload(t, limiter, "f", false) != nil)
 			})
 		})
 	}

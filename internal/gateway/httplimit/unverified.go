@@ -67,18 +67,37 @@ func ConfirmSignature(ctx context.Context) {
 	if !l.hasRefused {
 		return
 	}
+	if now := time.Now(); e.isOlderThanMostUploadsLocked() {
+		maps.DeleteFunc(l.backoffEnds, func(_ Account, end time.Time) bool { return now.After(end) })
+		l.backoffEnds[e.account] = now.Add(displacementBackoff)
+	}
+}
+
+// RejectSignature reports that the request of ctx has failed its authorization. If it is older than most uploads of its account,
+// it ends the backoff that ConfirmSignature began: the latest sample decides.
+func RejectSignature(ctx context.Context) {
+	e, isLimited := ctx.Value(leaseKey{}).(*Lease)
+	if !isLimited {
+		return
+	}
+	l := e.limiter
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Now().Before(l.backoffEnds[e.account]) && e.isOlderThanMostUploadsLocked() {
+		delete(l.backoffEnds, e.account)
+	}
+}
+
+func (e *Lease) isOlderThanMostUploadsLocked() bool {
 	var uploadCount, youngerCount int
-	for element := l.uploads.Front(); element != nil; element = element.Next() {
+	for element := e.limiter.uploads.Front(); element != nil; element = element.Next() {
 		if other := element.Value.(*Lease); other.account == e.account {
 			if uploadCount++; other.start > e.start {
 				youngerCount++
 			}
 		}
 	}
-	if now := time.Now(); 2*youngerCount > uploadCount {
-		maps.DeleteFunc(l.backoffEnds, func(_ Account, end time.Time) bool { return now.After(end) })
-		l.backoffEnds[e.account] = now.Add(displacementBackoff)
-	}
+	return 2*youngerCount > uploadCount
 }
 
 // displaceUploadsLocked aborts unverified uploads that hold byteCount bytes, and reports whether there were such. They stay charged

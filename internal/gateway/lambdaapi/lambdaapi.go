@@ -85,10 +85,11 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 	defer event.Release()
 	request.payloadHash = [sha256.Size]byte(event.Hash())
 	grant, err := findGrant(request)
-	if err != nil {
-		return err
+	if err == nil {
+		err = checkGrant(grant, request)
 	}
-	if err := checkGrant(grant, request); err != nil {
+	if err != nil {
+		httplimit.RejectSignature(r.Context())
 		return err
 	}
 	httplimit.ConfirmSignature(r.Context())
