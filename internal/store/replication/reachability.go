@@ -83,8 +83,16 @@ func (e *engine) listUnreachableStores() (stores []*wire.Store) {
 	return stores
 }
 
-func describeUnreachableStores(name string, report *wire.StoreReport) (problems []string) {
+// describeUnreachableStores omits the links of a store that is removed and evacuated, because the cluster needs nothing from it.
+func (e *engine) describeUnreachableStores(name string, report *wire.StoreReport) (problems []string) {
+	isRetired := func(name string) bool {
+		entry := findEntry(e.directory, getStoreID(name))
+		return !isExpected(entry) && entry.GetIsEvacuated()
+	}
 	for _, store := range report.GetUnreachableStores() {
+		if isRetired(name) || isRetired(store.Name) {
+			continue
+		}
 		problems = append(problems, fmt.Sprintf("%s cannot connect to %s at %s, although a link between them works. Check the firewalls, and --advertise of %[2]s", name, store.Name, store.Address))
 	}
 	return problems

@@ -3,6 +3,9 @@ package replication_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -43,6 +46,31 @@ func TestStoreWithConnectionsInOneDirectionLeadsNothing(t *testing.T) {
 			setFailed(false)
 			c.WaitFullyReplicated()
 			c.requireAll(1, savedValue)
+		})
+	}
+}
+
+func TestFailedLinksOfARemovedAndEvacuatedStoreAreNoProblem(t *testing.T) {
+	t.Parallel()
+	for name, isInbound := range map[string]bool{"inbound": true, "outbound": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, replicationtest.Config{StoreCount: 4, ShardCount: 3}, useShortTimeout)
+			for _, other := range []int{1, 2, 3} {
+				from, to := c.Store(0), c.Store(other)
+				if isInbound {
+					from, to = to, from
+				}
+				from.Endpoint.SetIsolatedFrom(to.Endpoint.Address(), true)
+				defer from.Endpoint.SetIsolatedFrom(to.Endpoint.Address(), false)
+			}
+			c.WaitForStatus("store 0 leads nothing, and the cause is named", func(status *wire.StoreClusterStatus) bool {
+				return status.Stores[0].LeaderCount == 0 && reportsProblem(status, "cannot connect to")
+			})
+			require.NoError(t, replication.RemoveStore(t.Context(), c.routes, "store-0"))
+			c.WaitForStatus("store 0 is evacuated, and no problem remains", func(status *wire.StoreClusterStatus) bool {
+				return status.Stores[0].Entry.IsEvacuated && status.FullyReplicated && len(status.Problems) == 0
+			})
 		})
 	}
 }
