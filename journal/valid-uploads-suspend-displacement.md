@@ -25,3 +25,5 @@ The last two rows have no failed signature, so the new rule does not run in them
 
 **Cost.** Wrong signatures within a valid overload cost 5 to 13% of its goodput (third row). Requests are still refused between a valid old upload and the next wrong one,
 and for the whole second if the flood never finishes a body.
+
+What remains is the expected failure `TestSignedRequestFindsRoomInAFloodAfterASlowValidUpload`.

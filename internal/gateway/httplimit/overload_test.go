@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 // startUploads starts count uploads for function f, a millisecond apart.
@@ -70,6 +72,20 @@ func TestOnlyAnOldUploadWithAWrongSignatureResumesDisplacement(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Until one of the later uploads has failed its signature, they look like an overload by valid ones.
+func TestSignedRequestFindsRoomInAFloodAfterASlowValidUpload(t *testing.T) {
+	var isAdmitted bool
+	synctest.Test(t, func(t *testing.T) {
+		limiter := New(uploadLimits)
+		valid := limiter.Admit(Account{Class: ClassSigned, Name: "f"}, nil, 0)
+		startUploads(t, limiter, 200)
+		require.NotNil(t, startUpload(t, limiter, "f", false))
+		ConfirmSignature(context.WithValue(t.Context(), leaseKey{}, valid))
+		isAdmitted = startUpload(t, limiter, "f", false) != nil
+	})
+	knownfailure.Expect(t, "unverified uploads refuse a signed request after a slow valid upload", func(t require.TestingT) { require.True(t, isAdmitted) })
 }
 
 func TestOnlyAReadThatTheLimiterAbortsReportsNoMemory(t *testing.T) {
