@@ -3,10 +3,13 @@
 package corpus
 
 import (
+	"encoding/json"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
@@ -108,6 +111,44 @@ def handler(event, context): return default_rng(root.spawn(1)[0]).random()`).tak
 func TestRubyCopiesRenewGeneratorsAtEachPosition(t *testing.T) {
 	t.Parallel()
 	requireUniqueDrawsFrom(t, ruby.newFunction(t, "generator_positions"), fewCopyCount)
+}
+
+func TestRubyCopiesRenewDuplicatesOfAGenerator(t *testing.T) {
+	t.Parallel()
+	restore := ruby.newFunction(t, "duplicated_generator").takeSnapshot()
+	first, second := decodeJSON[[3]int64](t, restore().call("0")), decodeJSON[[3]int64](t, restore().call("0"))
+	knownfailure.Expect(t, "duplicates of a Ruby generator repeat in every copy", func(t require.TestingT) {
+		for index, method := range []string{"dup", "clone", "Marshal.dump"} {
+			require.NotEqual(t, first[index], second[index], method)
+		}
+	})
+}
+
+// The bug can crash the process at any step from the snapshot on, so each of those steps is an assertion.
+func TestRubyCopiesRenewAGeneratorThatAThreadIsDrawingFrom(t *testing.T) {
+	t.Parallel()
+	f, ctx := ruby.newFunction(t, "drawing_thread"), t.Context()
+	knownfailure.ExpectIntermittent(t, "a Ruby thread that draws during the snapshot crashes or repeats", func(t require.TestingT) {
+		_, err := manager.Snapshot(ctx, f.directory, f.spec)
+		require.NoError(t, err)
+		image, err := manager.OpenImage(f.directory, os.DirFS(f.directory))
+		require.NoError(t, err)
+		defer image.Close()
+		drawInCopy := func() (values []int64) {
+			restored, err := image.Restore(ctx)
+			require.NoError(t, err)
+			defer restored.Kill()
+			result, err := restored.Invoke(ctx, runtimeapi.Invocation{ID: "id-1", Event: []byte("0"), Timeout: waitTimeout})
+			require.NoError(t, err)
+			require.Empty(t, result.FunctionError, "%s", result.Body)
+			require.NoError(t, json.Unmarshal(result.Body, &values))
+			require.NotEmpty(t, values)
+			return values
+		}
+		first, second := drawInCopy(), drawInCopy()
+		index := min(len(first), len(second)) - 1
+		require.NotEqual(t, first[index], second[index])
+	})
 }
 
 func TestDotnetCopiesRenewAnUnusedSubclassOfRandom(t *testing.T) {

@@ -63,6 +63,21 @@ PROGRAMS = {
     end
     ->(_step) { generators.each_with_index.to_h { |generator, index| [index, generator.rand(2**60)] } }
   end,
+  "duplicated_generator" => lambda do
+    generator = Random.new
+    ->(_step) { [generator.dup, generator.clone, Marshal.load(Marshal.dump(generator))].map { |copy| copy.rand(2**60) } }
+  end,
+  # The handler waits for 10 more values, so the last one is drawn entirely after the restore.
+  "drawing_thread" => lambda do
+    generator, values = Random.new, []
+    Thread.new { loop { values << generator.bytes(100_000).unpack1("q") } }
+    sleep 0.05
+    lambda do |_step|
+      value_count = values.size + 10
+      sleep 0.01 while values.size < value_count
+      values.first(value_count)
+    end
+  end,
   "thread_generators" => lambda do
     generator = Thread.new { rand && Random.new.tap(&:rand) }.value
     ->(_step) { { "Kernel#rand" => rand(2**60), "Random" => generator.rand(2**60) } }

@@ -1,0 +1,15 @@
+# A Ruby thread that draws during the snapshot crashes or repeats
+
+Found by an independent tester (a model) of the renewal of generators. **Open: no fix was attempted,** for lack of time.
+
+**Symptom.** Initialization starts a thread that calls `R.bytes(100_000)` in a loop. Of 32 deploys on Ruby 3.1 and 3.4, 23 failed with a segmentation fault or an abort,
+6 succeeded and drew the same values in all four copies, and 3 were correct. Loops of `shuffle` and `rand` crash too, and so does 8b4118d.
+A thread that sleeps between draws was correct in 6 of 6 deploys, and a busy thread that draws nothing in 4 of 4.
+
+**Cause** (from reading, not traced). The capture sets `next` to NULL after the thread has passed Ruby's check, so the thread dereferences NULL.
+If it is stopped in the twist, or between the updates of `left` and `next`, the scan does not recognize the generator, or the thread overwrites the NULL.
+
+**Fix ideas.** Resume the threads and stop them again while one is inside Ruby's generator code, and refuse the deploy if that does not end.
+Filling the state words instead of resetting `next` would remove the crash, but the scan could still miss the generator.
+
+**Test.** `TestRubyCopiesRenewAGeneratorThatAThreadIsDrawingFrom` is expected to fail in most runs. It is skipped with either outcome, also if the snapshot crashes.
