@@ -69,6 +69,8 @@ type fixture struct {
 	isFull        atomic.Bool
 	gate          chan struct{}
 	runCount      atomic.Int64
+
+	dropsNextAcknowledgement atomic.Bool
 }
 
 type echoSandbox struct {
@@ -140,7 +142,15 @@ func (f *fixture) startHost() {
 		StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
 	})
 	f.tb.Cleanup(f.runs.Close)
-	f.client.RegisterStream(wire.RunsService, transport.RunStreamOptions, f.runs.ServeStream)
+	f.client.RegisterStream(wire.RunsService, transport.RunStreamOptions, func(stream *transport.Stream) {
+		peer := &runs.Peer{Sender: stream}
+		_ = transport.ReceiveBatches(stream, func(batch *wire.RunCommands) {
+			if len(batch.AcknowledgedIds) > 0 && f.dropsNextAcknowledgement.Swap(false) {
+				batch.AcknowledgedIds = nil
+			}
+			f.runs.ExecuteCommands(peer, batch)
+		})
+	})
 	transporttest.Start(f.tb, f.client.Serve)
 }
 
@@ -322,6 +332,24 @@ func TestNewLeaderAdoptsRunsAndRerunsFromStoredEvents(t *testing.T) {
 		state := f.get(fmt.Sprint(index), waitTimeout)
 		require.True(t, bytes.Equal(buildEvent(index), f.readBody(fmt.Sprint(index), state)))
 		require.EqualValues(t, 2, state.GetResult().GetAttempt())
+	}
+}
+
+// The old leader dies between the commit and its acknowledgement, so the new one has no release to repeat.
+func TestNewLeaderAcknowledgesAnOutcomeThatHasCommitted(t *testing.T) {
+	for _, resultBytes := range []int{1, 4 * wire.SmallPayloadBytes} {
+		t.Run(fmt.Sprint(resultBytes), func(t *testing.T) {
+			f := startFixture(t, 0, 0)
+			close(f.gate)
+			f.dropsNextAcknowledgement.Store(true)
+			require.Equal(t, statusCompleted, f.submit("a", make([]byte, resultBytes), true).Status)
+			require.Eventually(t, func() bool { return !f.dropsNextAcknowledgement.Load() }, waitTimeout, pollInterval)
+			f.cluster.Kill(f.cluster.Leader(f.router.ShardFor(testFunction, "a")))
+			require.Eventually(t, func() bool {
+				_, unacknowledgedCount := f.runs.CountRuns()
+				return unacknowledgedCount == 0
+			}, waitTimeout, pollInterval)
+		})
 	}
 }
 

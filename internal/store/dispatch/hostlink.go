@@ -201,6 +201,10 @@ func (s *Service) sweepLinks() {
 		if link.stream != nil && link.isDetour {
 			detourCount++
 		}
+		// A host may hold an outcome that the previous leader has committed but not acknowledged. No release claims that one.
+		if link.stream != nil && s.hasNewLeader {
+			s.sendProbe(link)
+		}
 		if !link.hasRuns {
 			continue
 		}
@@ -212,5 +216,6 @@ func (s *Service) sweepLinks() {
 			s.startDialing(link, 0, true)
 		}
 	}
+	s.hasNewLeader = false
 	s.detouredHosts.Set(float64(detourCount))
 }

@@ -103,7 +103,7 @@ func (s *Service) sendStoredEvent(link *hostLink, r *release) {
 }
 
 // commitOutcome drops the outcome of a shard that this store does not lead. The host sends it again when the
-// next leader repeats a release.
+// next leader claims the shard.
 func (s *Service) commitOutcome(stream *transport.Stream, outcome *wire.CompleteRequest) {
 	key := outcomeKey{stream, outcome.Id}
 	l := s.findLeader(outcome.Run.GetShard())

@@ -93,8 +93,10 @@ type Service struct {
 	budget   *bytebudget.Budget
 	gateways map[*gatewayStream]struct{}
 	// hosts is keyed by epoch. sweepTime is the clock of their failure detectors.
-	hosts        map[uint64]*hostLink
-	sweepTime    time.Time
+	hosts     map[uint64]*hostLink
+	sweepTime time.Time
+	// hasNewLeader is set if a shard's leadership has begun since the last sweep of hosts.
+	hasNewLeader bool
 	largeResults map[outcomeKey]*largeResult
 	// resultQueues is keyed by function.
 	resultQueues map[string]*resultQueue

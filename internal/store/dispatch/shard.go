@@ -52,6 +52,7 @@ func (s *shard) Lead(ctx context.Context, group *replication.Group, term uint64)
 			MaxAttempts: uint32(s.service.config.MaxAttempts),
 		})
 		s.service.leaders.Store(s.groupID, l)
+		s.service.hasNewLeader = true
 	})
 	l.advanceTime()
 	s.service.loop.post(func() {
