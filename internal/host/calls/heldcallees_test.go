@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -32,4 +33,16 @@ func TestOnlyACalleeThatItsHostHoldsDelaysTheRerun(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCalleeOfAnAbandonedCallDelaysTheRerun(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.startDelay = 10 * time.Minute
+		run := f.startRun(t, 0, nil)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		invoke(ctx, run)
+		require.True(t, run.MeasureStall(t.Context()).HasAbandonedCall)
+		require.NotNil(t, run.FindHeldCallee(t.Context()))
+	})
 }

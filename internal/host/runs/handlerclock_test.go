@@ -63,13 +63,22 @@ func TestSandboxThatMayHoldCallsIsNotReused(t *testing.T) {
 }
 
 func TestRerunAtTheStallLimitWaitsForAHeldCallee(t *testing.T) {
+	checkRerunWaitsForCallee(t, calls.Stall{IsAtLimit: true}, runtimeapi.ErrorTypeTimeout)
+}
+
+func TestRerunBelowTheStallLimitWaitsForAHeldCallee(t *testing.T) {
+	checkRerunWaitsForCallee(t, calls.Stall{HasAbandonedCall: true}, "TimeoutError")
+	checkRerunWaitsForCallee(t, calls.Stall{HasStalledOpenCall: true}, "TimeoutError")
+}
+
+func checkRerunWaitsForCallee(t *testing.T, stall calls.Stall, functionError string) {
 	runWithTable(t, func(t *testing.T, f *fixture) {
 		go f.Run(t.Context())
 		held, releaseCallee := context.WithCancel(t.Context())
 		defer releaseCallee()
-		caller := &fakeCaller{stall: calls.Stall{IsAtLimit: true}, waitForRelease: func() { <-held.Done() }}
+		caller := &fakeCaller{stall: stall, waitForRelease: func() { <-held.Done() }}
 		caller.isMeasured.Store(true)
-		f.caller, f.functionError = caller, runtimeapi.ErrorTypeTimeout
+		f.caller, f.functionError = caller, functionError
 		f.release(newRequest("a"))
 		finishRuns()
 		require.Empty(t, f.outcomes)

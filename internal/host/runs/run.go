@@ -61,7 +61,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	var waitForCallee func()
 	if err != nil {
 		// This run counts as held once its clock is gone. Searching before that keeps two runs from waiting for each other.
-		if caller != nil && caller.GetStall().IsAtLimit {
+		if caller != nil {
 			waitForCallee = caller.FindHeldCallee(ctx)
 		}
 		r.clock.Store(nil)
