@@ -137,8 +137,58 @@ func TestRepeatsOfAFailedCalleeChargeOnce(t *testing.T) {
 	require.LessOrEqual(t, len(requestIDs["/payment"]), attemptCount, "only a rerun may run payment again")
 	require.Len(t, slices.Compact(requestIDs["/payment"]), 1)
 	require.GreaterOrEqual(t, len(requestIDs["/order"]), 3)
+	orderAttemptCount := 0
+	for _, suffix := range []string{"", "-r1", "-r2"} {
+		count, err := strconv.Atoi(readHeader("order", requestID+suffix).Get(api.HeaderAttempt))
+		require.NoError(t, err)
+		orderAttemptCount += count
+	}
+	require.LessOrEqual(t, len(requestIDs["/order"]), orderAttemptCount, "only a rerun may run a try of order again")
 	require.Len(t, slices.Compact(requestIDs["/order"]), 1)
 	require.NotEmpty(t, readHeader("order", requestIDs["/order"][0]).Get(api.HeaderFunctionError), "the first result is unchanged")
+}
+
+// order charges through payment, and fails in all four tries that checkout makes. The replay of the last one runs order.
+func TestReplayOfTheLastTryKeepsItsRequestIDAndItsCalls(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	var isOrderFixed atomic.Bool
+	var mu sync.Mutex
+	requestIDs := map[string][]string{}
+	witness := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		requestIDs[r.URL.Path] = append(requestIDs[r.URL.Path], r.URL.RawQuery)
+		if r.URL.Path == "/order" && !isOrderFixed.Load() {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+	}))
+	t.Cleanup(witness.Close)
+	listRequestIDs := func(function string) []string {
+		mu.Lock()
+		defer mu.Unlock()
+		return slices.Clone(requestIDs["/"+function])
+	}
+	startCheckout(t, cluster, witness)
+	require.NotEmpty(t, cluster.waitForInvocation(t, "checkout", "order-1").FunctionError)
+	requestID := listRequestIDs("order")[0]
+	isOrderFixed.Store(true)
+	runCommand(t, cluster.newCommand(t, "replay", "order", "--failed"))
+
+	require.NotEmpty(t, cluster.waitForInvocation(t, "order", requestID+"-r3").FunctionError)
+	require.Empty(t, cluster.waitForInvocation(t, "order", requestID+"-r4").FunctionError)
+	require.Equal(t, []string{requestID}, slices.Compact(listRequestIDs("order")))
+	chargeIDs := listRequestIDs("payment")
+	require.LessOrEqual(t, len(chargeIDs), cluster.waitForInvocation(t, "payment", chargeIDs[0]).Attempt, "only a rerun may run payment again")
+	require.Len(t, slices.Compact(chargeIDs), 1)
+}
+
+func (c *testCluster) waitForInvocation(t *testing.T, function, id string) (invocation *client.Invocation) {
+	require.Eventually(t, func() bool {
+		var err error
+		invocation, err = c.client.Get(t.Context(), function, id, time.Second)
+		return err == nil && invocation.Completed
+	}, waitTimeout, pollInterval)
+	return invocation
 }
 
 // payment fails until its third try, which a replay submits. checkout makes its second call only after that.
@@ -177,28 +227,20 @@ def handler(event, context):
 		deployment.AllowInvoke, deployment.TimeoutMs = callees, 600_000
 		cluster.deploy(t, deployment)
 	}
-	waitForResult := func(function, id string) (invocation *client.Invocation) {
-		require.Eventually(t, func() bool {
-			var err error
-			invocation, err = cluster.client.Get(t.Context(), function, id, time.Second)
-			return err == nil && invocation.Completed
-		}, waitTimeout, pollInterval)
-		return invocation
-	}
 	submitCheckout(t, cluster)
 	require.Eventually(t, func() bool { return len(requestIDs) > 0 }, waitTimeout, pollInterval)
 	requestID := <-requestIDs
 	replayFailures := func() { runCommand(t, cluster.newCommand(t, "replay", "payment", "--failed")) }
-	require.NotEmpty(t, waitForResult("payment", requestID).FunctionError)
+	require.NotEmpty(t, cluster.waitForInvocation(t, "payment", requestID).FunctionError)
 	replayFailures()
-	require.NotEmpty(t, waitForResult("payment", requestID+"-r1").FunctionError)
+	require.NotEmpty(t, cluster.waitForInvocation(t, "payment", requestID+"-r1").FunctionError)
 	isProviderUp.Store(true)
 	replayFailures()
 	close(isReplayed)
-	require.JSONEq(t, `"charged"`, string(waitForResult("checkout", "order-1").Body))
+	require.JSONEq(t, `"charged"`, string(cluster.waitForInvocation(t, "checkout", "order-1").Body))
 	replayFailures()
 
-	charge := waitForResult("payment", requestID+"-r2")
+	charge := cluster.waitForInvocation(t, "payment", requestID+"-r2")
 	require.Empty(t, charge.FunctionError)
 	require.LessOrEqual(t, int(chargeCount.Load()), charge.Attempt, "only a rerun may charge again")
 	_, err := cluster.client.Get(newContext(t), "payment", requestID+"-r3", 0)
