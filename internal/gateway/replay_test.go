@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -69,6 +70,18 @@ func TestLaterTryOfAnEarlierReleasesCallIsFound(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, laterID == shard.id, suffix)
 	}
+}
+
+// Before cluster version 5, a series derives from the caller's invocation ID, which differs in each try of a nested caller.
+func TestLaterTryOfAnEarlierReleasesNestedCallIsFound(t *testing.T) {
+	const failedID = "call-0123456789abcdef0123456789abcdef-0-0"
+	shard := sparseShard{id: "call-fedcba9876543210fedcba9876543210-0-0"}
+	g := &Gateway{invoker: invoker.New(invoker.Config{Router: shard, Ledger: shard})}
+	laterID, err := g.findLaterLegacyTry(t.Context(), "payment", failedID)
+	require.NoError(t, err)
+	knownfailure.Expect(t, "each failed try of an earlier release's nested call is replayed", func(t require.TestingT) {
+		require.Equal(t, shard.id, laterID)
+	})
 }
 
 func TestUnprefixedReplayOfAURLsRequestIsRecognized(t *testing.T) {

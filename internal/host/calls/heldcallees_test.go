@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -44,5 +45,21 @@ func TestCalleeOfAnAbandonedCallDelaysTheRerun(t *testing.T) {
 		invoke(ctx, run)
 		require.True(t, run.MeasureStall(t.Context()).HasAbandonedCall)
 		require.NotNil(t, run.FindHeldCallee(t.Context()))
+	})
+}
+
+// The invocation that fills the cap is held, so each rerun of this caller uses an attempt on the same wait.
+func TestCallAtAStalledCapDelaysTheRerun(t *testing.T) {
+	isRerunDelayed := false
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_STALLED_CAP)
+		run := f.startRun(t, 0, nil)
+		go invoke(t.Context(), run)
+		time.Sleep(maxStall + time.Second)
+		require.True(t, run.MeasureStall(t.Context()).IsAtLimit)
+		isRerunDelayed = run.FindHeldCallee(t.Context()) != nil
+	})
+	knownfailure.Expect(t, "one outage of the origin uses all attempts of a caller that waits at a cap", func(t require.TestingT) {
+		require.True(t, isRerunDelayed)
 	})
 }
