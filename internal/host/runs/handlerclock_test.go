@@ -11,6 +11,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/urlresponse"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -197,4 +198,24 @@ func TestErrorOfAHandlerThatMayHaveStoppedWaitingIsDoubted(t *testing.T) {
 			require.Equal(t, test.isSaved, f.outcomes[0].Result != nil, "%+v", test)
 		})
 	}
+}
+
+// The calls of this callee wait for the platform throughout, and the measured stall stops at its limit.
+func TestHandlerTimeExcludesAStallBeyondItsLimit(t *testing.T) {
+	const stallLimit, excessStall = 7 * time.Second, 3 * time.Second
+	var calleeTime time.Duration
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		go f.Run(t.Context())
+		f.caller = &fakeCaller{stall: calls.Stall{Duration: stallLimit, IsAtLimit: true, HasStalledOpenCall: true}}
+		request := newRequest("a")
+		request.CallDepth = 1
+		f.release(request)
+		time.Sleep(stallLimit + excessStall)
+		calleeTime = f.GetHandlerTime(t.Context(), &wire.HandlerTimeRequest{Function: "f", InvocationId: "a"})
+		require.Positive(t, calleeTime)
+		finishRuns()
+	})
+	knownfailure.Expect(t, "a callee's wait beyond the stall limit counts against its caller's timeout", func(t require.TestingT) {
+		require.Less(t, calleeTime, excessStall)
+	})
 }
