@@ -8,6 +8,6 @@
 
 **Fix.** Every run that ends with a platform error searches its unanswered calls, which include the abandoned ones.
 
-**Test.** `TestRerunBelowTheStallLimitWaitsForAHeldCallee` failed without the fix. `TestCalleeOfAnAbandonedCallDelaysTheRerun` covers the search.
+**Test.** `TestRerunBelowTheStallLimitWaitsForAHeldCallee` failed without the fix. `TestCalleeOfAnAbandonedCallDelaysTheRerun` covers the search. In the tester's outage of 450 s, all three callers now succeed, at attempt 5.
 
 **Cost.** A run that fails with unanswered calls keeps its slot for up to 2 s more. A callee is not held during its own first two attempts, about 30 s, so a caller whose call times out after a few seconds can still use all its attempts. No fix was attempted for that.

@@ -1,6 +1,6 @@
 # The first of three callers saves `Sandbox.Timeout` in a long outage of the origin (open)
 
-**Found by** a developer (a model) who reran an independent tester's script on four busy cores. It showed in one run, for three of three orders. The tester's two runs did not show it.
+**Found by** a developer (a model) who reran an independent tester's script on four busy cores. It showed for three of three orders, and for one of three without the [fix for call timeouts](caller-with-a-call-timeout-in-an-origin-outage.md). The tester's two runs did not show it.
 
 **Symptom.** Three callers in a chain, each with `--timeout 3s`, waited for a `payment` whose pages S3 refused. After 127 s the first saved `Sandbox.Timeout` at attempt 2, when its callee ended at the limit of a minute.
 
