@@ -124,29 +124,34 @@ func TestRubyCopiesRenewDuplicatesOfAGenerator(t *testing.T) {
 	})
 }
 
-// The bug can crash the process at any step from the snapshot on, so each of those steps is an assertion.
+// invokeTwoCopies reports errors to t instead of f.t, for known issues that can crash the process from the snapshot on.
+func invokeTwoCopies[T any](t require.TestingT, f *function) (first, second T) {
+	ctx := f.t.Context()
+	_, err := manager.Snapshot(ctx, f.directory, f.spec)
+	require.NoError(t, err)
+	image, err := manager.OpenImage(f.directory, os.DirFS(f.directory))
+	require.NoError(t, err)
+	defer image.Close()
+	invokeCopy := func() (value T) {
+		restored, err := image.Restore(ctx)
+		require.NoError(t, err)
+		defer restored.Kill()
+		result, err := restored.Invoke(ctx, runtimeapi.Invocation{ID: "id-1", Event: []byte("0"), Timeout: waitTimeout})
+		require.NoError(t, err)
+		require.Empty(t, result.FunctionError, "%s\n%.200s", result.Body, result.LogTail)
+		require.NoError(t, json.Unmarshal(result.Body, &value))
+		return value
+	}
+	return invokeCopy(), invokeCopy()
+}
+
 func TestRubyCopiesRenewAGeneratorThatAThreadIsDrawingFrom(t *testing.T) {
 	t.Parallel()
-	f, ctx := ruby.newFunction(t, "drawing_thread"), t.Context()
+	f := ruby.newFunction(t, "drawing_thread")
 	knownfailure.ExpectIntermittent(t, "a Ruby thread that draws during the snapshot crashes or repeats", func(t require.TestingT) {
-		_, err := manager.Snapshot(ctx, f.directory, f.spec)
-		require.NoError(t, err)
-		image, err := manager.OpenImage(f.directory, os.DirFS(f.directory))
-		require.NoError(t, err)
-		defer image.Close()
-		drawInCopy := func() (values []int64) {
-			restored, err := image.Restore(ctx)
-			require.NoError(t, err)
-			defer restored.Kill()
-			result, err := restored.Invoke(ctx, runtimeapi.Invocation{ID: "id-1", Event: []byte("0"), Timeout: waitTimeout})
-			require.NoError(t, err)
-			require.Empty(t, result.FunctionError, "%s", result.Body)
-			require.NoError(t, json.Unmarshal(result.Body, &values))
-			require.NotEmpty(t, values)
-			return values
-		}
-		first, second := drawInCopy(), drawInCopy()
+		first, second := invokeTwoCopies[[]int64](t, f)
 		index := min(len(first), len(second)) - 1
+		require.Positive(t, index)
 		require.NotEqual(t, first[index], second[index])
 	})
 }
@@ -159,6 +164,16 @@ func TestDotnetCopiesRenewAnUnusedSubclassOfRandom(t *testing.T) {
 	require.Equal(t, first[0], first[1], "equal seeds")
 	require.NotEqual(t, first[2], second[2], "no seed")
 	require.Equal(t, first[3], second[3], "constant seed")
+}
+
+func TestDotnetCopiesRenewAnUnusedSubclassWithoutTheThreadPool(t *testing.T) {
+	t.Parallel()
+	require.NotEmpty(t, dotnet.newFunction(t, "subclass_without_thread_pool").boot().call("0"))
+	f := dotnet.newFunction(t, "subclass_without_thread_pool")
+	knownfailure.ExpectIntermittent(t, "a .NET function without an unseeded generator crashes or repeats", func(t require.TestingT) {
+		first, second := invokeTwoCopies[int64](t, f)
+		require.NotEqual(t, first, second)
+	})
 }
 
 func TestCopiesRenewNumpySeedSequencesAndCachedDeviates(t *testing.T) {

@@ -2,8 +2,16 @@
 
 using System.Collections.Concurrent;
 using System.Diagnostics;
+using System.Net;
+using System.Net.Sockets;
 using System.Security.Cryptography;
+using System.Text;
 using System.Text.Json;
+
+if (Environment.GetEnvironmentVariable("_HANDLER") == "subclass_without_thread_pool")
+{
+    ServeWithoutThreadPool(new DerivedRandom(0x1122_3300 + (int)(DateTime.UtcNow.Ticks % 255) + 1));
+}
 
 var id = "";
 Func<int, object> handler = Environment.GetEnvironmentVariable("_HANDLER") switch
@@ -49,6 +57,31 @@ while (true)
     var result = handler(int.Parse(await invocation.Content.ReadAsStringAsync()));
     using var reply = await client.PostAsync($"{baseUrl}/invocation/{id}/response", new StringContent(JsonSerializer.Serialize(result)));
     reply.EnsureSuccessStatusCode();
+}
+
+// HttpClient starts the thread pool, which creates a generator without a seed. A blocking socket does not.
+static void ServeWithoutThreadPool(Random generator)
+{
+    using var socket = new Socket(AddressFamily.InterNetwork, SocketType.Stream, ProtocolType.Tcp);
+    socket.Connect(IPEndPoint.Parse(Environment.GetEnvironmentVariable("AWS_LAMBDA_RUNTIME_API")!));
+    using var reader = new StreamReader(new NetworkStream(socket));
+    Dictionary<string, string> SendRequest(string method, string path, string body)
+    {
+        socket.Send(Encoding.ASCII.GetBytes($"{method} /2018-06-01/runtime/invocation/{path} HTTP/1.1\r\nHost: runtime\r\nContent-Length: {body.Length}\r\n\r\n{body}"));
+        var headers = new Dictionary<string, string>(StringComparer.OrdinalIgnoreCase);
+        reader.ReadLine();
+        while (reader.ReadLine()!.Split(": ", 2) is [var name, var value])
+        {
+            headers[name] = value;
+        }
+        reader.ReadBlock(new char[int.Parse(headers["Content-Length"])]);
+        return headers;
+    }
+    while (true)
+    {
+        var requestId = SendRequest("GET", "next", "")["Lambda-Runtime-Aws-Request-Id"];
+        SendRequest("POST", $"{requestId}/response", generator.NextInt64().ToString());
+    }
 }
 
 static Func<int, object> NewEqualSeeds()
