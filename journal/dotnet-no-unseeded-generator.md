@@ -4,7 +4,7 @@ Found by a developer (a model) while writing a test for what the [renewal of unu
 **Open: no fix has been applied.** One was tried for the corruption, and there was no time to have it tested independently. None was attempted for the subclass.
 
 **Symptom.** A function that polls through a blocking socket, and so never starts the thread pool, works in a fresh process. Its copies aborted with
-`stack smashing detected` in 29 of 30 runs. 8b4118d aborts too. Clients on `HttpClient`, such as AWS's, start the thread pool, which creates an unseeded generator.
+`stack smashing detected` in 29 of 30 runs, and had a segmentation fault in the other. 8b4118d aborts too. Clients on `HttpClient`, such as AWS's, start the thread pool, which creates an unseeded generator.
 
 **Cause.** `findXoshiroStates` starts with `map[uint64]bool{table: true, 0: false}`. If no `XoshiroImpl` has been observed, `table` is 0, and Go assigns the variable key last.
 Each zero word before 32 bytes with few zeros then counts as a generator, and every copy overwrites those bytes. A diagnostic build listed dozens of such spans in the C heap.

@@ -68,6 +68,15 @@ func TestRubyCopiesKeepStringsInTheMemoryOfFreedGenerators(t *testing.T) {
 	}
 }
 
+func TestRubyCopiesKeepStringsInTheSplitMemoryOfFreedGenerators(t *testing.T) {
+	t.Parallel()
+	f := ruby.newFunction(t, "split_generators")
+	knownfailure.ExpectIntermittent(t, "the reset of a freed Ruby generator zeroes the last byte of a string", func(t require.TestingT) {
+		first, second := invokeTwoCopies[int](t, f)
+		require.Zero(t, first+second, "corrupt strings")
+	})
+}
+
 func TestCopiesDeriveTheSameDataFromASeedSequenceAgain(t *testing.T) {
 	t.Parallel()
 	runWithEachNumpy(t, func(language *suite) {

@@ -55,6 +55,25 @@ PROGRAMS = {
     pages = Array.new(30_000) { String.new(capacity: 2519) << text }
     ->(_step) { pages.count { |page| page != text } }
   end,
+  # A string whose buffer holds a freed generator's next is filled up to its first byte, with that byte's value.
+  "split_generators" => lambda do
+    generators = Array.new(60_000) { Random.new(Time.now.to_i) }
+    generators.clear
+    GC.start
+    pairs = Array.new(30_000) { [String.new(capacity: 2519), String.new(capacity: 2519)] }
+    File.open("/proc/self/mem") do |memory|
+      buffer = String.new(capacity: 4000)
+      pairs.each do |_, page|
+        address = [page].pack("p").unpack1("Q")
+        memory.pread(2512, address, buffer)
+        offset = (56..2488).step(16).find { |candidate| buffer.unpack1("Q", offset: candidate) == address + candidate }
+        (offset + 1).times { page << ((address + offset) & 255) } if offset
+      end
+    end
+    count_trailing_zeros = -> { pairs.count { |_, page| page.getbyte(-1)&.zero? } }
+    initial_count = count_trailing_zeros.call
+    ->(_step) { count_trailing_zeros.call - initial_count }
+  end,
   "generator_positions" => lambda do
     generators = [0, 1, 623, 624, 625, 1248, 5000].flat_map do |word_count|
       originals = [Random.new, Random.new(Time.now.to_i), Random.new(SecureRandom.random_number(2**200))]
