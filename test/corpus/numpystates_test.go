@@ -55,8 +55,10 @@ func TestGeneratorsInEqualStatesStayEqualInEachRuntime(t *testing.T) {
 
 func TestRubyGeneratorsInEqualStatesStayEqualInACopy(t *testing.T) {
 	t.Parallel()
-	draws := decodeJSON[[3]int64](t, ruby.newFunction(t, "equal_seeds").takeSnapshot()().call("0"))
+	restore := ruby.newFunction(t, "equal_seeds").takeSnapshot()
+	draws := decodeJSON[[3]int64](t, restore().call("0"))
 	require.NotEqual(t, draws[0], draws[2])
+	require.NotEqual(t, draws[0], decodeJSON[[3]int64](t, restore().call("0"))[0])
 	knownfailure.Expect(t, "Ruby's generators in equal states diverge", func(t require.TestingT) { require.Equal(t, draws[0], draws[1]) })
 }
 
@@ -175,14 +177,16 @@ func TestDotnetCopiesRenewAnUnusedSubclassOfRandom(t *testing.T) {
 	require.Equal(t, first[3], second[3], "constant seed")
 }
 
+func TestDotnetCopiesRunWithoutAnUnseededGenerator(t *testing.T) {
+	t.Parallel()
+	first, second := invokeTwoCopies[int64](t, dotnet.newFunction(t, "subclass_without_thread_pool"))
+	require.Positive(t, min(first, second))
+}
+
 func TestDotnetCopiesRenewAnUnusedSubclassWithoutTheThreadPool(t *testing.T) {
 	t.Parallel()
-	require.NotEmpty(t, dotnet.newFunction(t, "subclass_without_thread_pool").boot().call("0"))
-	f := dotnet.newFunction(t, "subclass_without_thread_pool")
-	knownfailure.ExpectIntermittent(t, "a .NET function without an unseeded generator crashes or repeats", func(t require.TestingT) {
-		first, second := invokeTwoCopies[int64](t, f)
-		require.NotEqual(t, first, second)
-	})
+	restore := dotnet.newFunction(t, "subclass_without_thread_pool").takeSnapshot()
+	expectRepeatedDraw(t, "an unused subclass of Random repeats in a .NET function without an unseeded generator", restore)
 }
 
 func TestCopiesRenewNumpySeedSequencesAndCachedDeviates(t *testing.T) {

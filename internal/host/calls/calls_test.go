@@ -37,6 +37,8 @@ type fakeCluster struct {
 	refusal      *wire.InvocationState
 	startDelay   time.Duration
 	isHostPaused bool
+	// isUnassigned reports no host for an accepted call.
+	isUnassigned bool
 	acceptedAt   map[string]time.Time
 }
 
@@ -77,7 +79,11 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 		replies <- result
 		return func() {}
 	}
-	replies <- &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, HostAddress: "host-2"}
+	accepted := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED}
+	if !f.isUnassigned {
+		accepted.HostAddress = "host-2"
+	}
+	replies <- accepted
 	timer := time.AfterFunc(remaining, func() { replies <- result })
 	return func() { timer.Stop() }
 }

@@ -63,3 +63,19 @@ func TestCallAtAStalledCapDelaysTheRerun(t *testing.T) {
 		require.True(t, isRerunDelayed)
 	})
 }
+
+// A callee that cannot start during an outage returns to its queue, so no host holds it.
+func TestCalleeThatCannotStartDelaysTheRerun(t *testing.T) {
+	isRerunDelayed := false
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		f.startDelay, f.isUnassigned = 10*time.Minute, true
+		run := f.startRun(t, 0, nil)
+		go invoke(t.Context(), run)
+		time.Sleep(maxStall + time.Second)
+		require.True(t, run.MeasureStall(t.Context()).IsAtLimit)
+		isRerunDelayed = run.FindHeldCallee(t.Context()) != nil
+	})
+	knownfailure.Expect(t, "one outage of the origin uses all attempts of a caller whose callee cannot start", func(t require.TestingT) {
+		require.True(t, isRerunDelayed)
+	})
+}

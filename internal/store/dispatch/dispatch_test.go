@@ -71,6 +71,8 @@ type fixture struct {
 	runCount      atomic.Int64
 
 	dropsNextAcknowledgement atomic.Bool
+	// functionError must be set before the gate opens.
+	functionError string
 }
 
 type echoSandbox struct {
@@ -91,7 +93,7 @@ func (s *echoSandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocati
 	invocation.OnDelivered(time.Now())
 	select {
 	case <-s.fixture.gate:
-		return runtimeapi.Result{Body: invocation.Event, EnteredAt: time.Now(), Reusable: true}, nil
+		return runtimeapi.Result{Body: invocation.Event, FunctionError: s.fixture.functionError, EnteredAt: time.Now(), Reusable: true}, nil
 	case <-ctx.Done():
 		return runtimeapi.Result{}, ctx.Err()
 	}

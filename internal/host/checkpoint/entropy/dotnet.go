@@ -58,7 +58,7 @@ func hasBaseSizes(memory io.ReaderAt, table uint64, sizes []uint32) bool {
 // findXoshiroStates returns the state of each object with this method table, which may be 0, and of the generators
 // from which Activity draws trace and span IDs.
 func findXoshiroStates(process StoppedProcess, mappings []*procfs.ProcMap, table uint64) (renewed []Span) {
-	isGenerator := map[uint64]bool{table: true, 0: false}
+	isGenerator := map[uint64]bool{0: false, table: table != 0}
 	scanAnonymousWords(process, mappings, 1+generatorSeedBytes/8, func(address uint64, words []uint64) {
 		if words[0]%8 != 0 || words[0]>>addressBitCount != 0 || countZeroBytes(words[1:]) > maxStateZeroCount {
 			return
