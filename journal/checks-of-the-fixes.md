@@ -14,8 +14,32 @@ Independent testers (models) ran unchanged binaries as separate processes. Each 
 | 18cb0f2 | Clients and runtimes; the operator's tools | 6; 4 |
 | e497dbc | The fixes of calls, with an upgrade from 18cb0f2; of seeds and sandboxes | 3; 4, six of the seven in those fixes |
 | e497dbc | The fixes of stores, S3 and the client, with upgrades from 18cb0f2 | 0 |
+| 8b4118d | The core, with 152 faults: no lost or changed result; clients; the operator's tools | 4; 3; 3 |
+| de440bd | The core and calls, with 308 faults and 144,317 requests: no lost result; clients; the operator's tools | 5; 4; 6 |
+| d1dd51c | The fixes of runtime clients, uploads and the verifier | 3 |
+| 819665d | The fixes of random state | 6, all regressions |
+| 33084ec | The fixes of drains and scrubs | 1 |
+| 2adc804 | The fixes of calls, with 100 faults; the fences of voters, which were then undone | 6; 2 |
+| 7b04c42 | The fixes of repair, uploads and equal generators, whose Ruby part was then undone | 4 |
+| 66987c7 | The fixes of Ruby and .NET | 3, none a regression |
+| dd6a90c | The fixes of replays and deploys, with 29 faults and 5,601 uses of IDs: no violation | 5, and a weakened test |
 
-No tester has seen the commits after e497dbc. Collection ran only with a shorter grace or with aged listings, and the daily scrub of disks not at all.
+Collection ran only with a shorter grace or with aged listings, and the daily scrub of disks not at all. Nobody has run AWS's Java SDK, cgroup v2, or a .NET snapshot that was really 12 hours old.
+
+About a quarter of the finds since 8b4118d were regressions of its fixes, most of them in random state and in calls. Each wave of testers found some in the previous wave's fixes.
+
+## The first testers' scripts
+
+At 66987c7, 151 of the 163 scripts that had shown a bug in 21284de passed.
+
+| Scripts | Outcome |
+| --- | --- |
+| A short seed; rollbacks and small caches against the origin bound; a known ID under overload | These four still show their known issues. |
+| A rollback without a change ID that a proxy delays | It still undoes a later deploy. The manual tells plain HTTP clients to send an ID. |
+| Three with identical parallel calls, which are now refused | With numbered payloads the bugs are gone. One also needed a shorter timeout and more retries. |
+| Four whose set-up fails: three of drains, and one of a grown cluster | With an adapted set-up the bugs are gone, except for the known issue of old flags. The full store's write never blocked, so that path did not run. |
+
+Of the nine cluster scripts for the bugs of 2f3ee6b, seven passed at 22dae3e. One passed once its set-up restarted the first store to grow, and one needs a rolling upgrade.
 
 ## What the fixes cost together
 
@@ -43,16 +67,15 @@ The same comparison of 18cb0f2 with 7629d4b decides nothing: the processors wait
 
 ## Leads that nobody has followed
 
-- A store with bad sectors was `healthy`, yet lacked chunks after a power cut, on a build with shorter timers. Repaired chunks may be appended behind an unreadable header.
-- A restore onto a live cluster's S3 prefix has no owner until it starts, so the source may collect its chunks. `burst restore` has no deadline.
-- The rerun of an error after the deadline has no bound on attempts, and twice ended in `Platform.AttemptsExhausted` under load. A short client timeout during a wait for space may do the same.
-- A store that was paused while another raised its retention may keep the lower value, which matters if that one then goes down and the third restarts.
-- A host that is excluded after two failures may strand an invocation that no other host has memory for.
-- With cgroup v1, a machine-wide OOM kill may be blamed on a sandbox whose page cache had reached its limit. With v2, the headroom ignores `memory.high`.
-- A stranger may fill one function's share of signed Lambda requests. Unread deploy bodies may fill a shared HTTP/2 window while the catalog is down.
+- Replaying a root after its named callee has expired may charge under a new key.
+- A deploy trusts the list of the store that confirms its chunks. With a stale list and a commit that is delayed until three drains have ended, both checks pass.
+- With six stores and one down, a drain and three orderly restarts stopped the catalog.
+- When the only function lost its manifests on every store, all hosts withdrew, and its invocations stayed unfinished for the 120 s that they were watched.
+- Sixteen workers with calls of 5 MB kept a function with a timeout of 3 s going for 172 s and three attempts.
+- One `store:fill-disk` on six stores caused 8 s of 503s, which 11 more did not repeat.
+- A .NET 8 thread that loops on `GC.Collect` made initialization time out.
 - `TestCallerTimesOutOnlyWhileItsCalleeRuns` probably failed once under load. a29feac removes a likely cause, which was not reproduced.
 - A function error runs again if its host paused for 250 ms, so a test that expects the first attempt can fail on a starved machine.
-- `burst bench merge` gives every outside crash the rerun goal of a silent one, 3 s in place of 300 ms.
 
 ## A set-up that failed by chance
 
