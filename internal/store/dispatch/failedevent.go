@@ -23,7 +23,7 @@ func (s *server) ReadFailedEvent(ctx context.Context, request *wire.GetRequest) 
 	var result *wire.Result
 	switch {
 	case !l.readState(func(state kv.Reader) {
-		if event, err = l.ledger.FindFailedEvent(state, key); event.GetCallContext() != nil {
+		if event, err = l.ledger.FindFailedEvent(state, key); event.GetCallContext().GetRequestId() != "" {
 			result = l.ledger.FindResult(state, key).GetState().GetResult()
 			event.CallContext.CallIds = result.GetCallIds()
 		}
@@ -42,7 +42,7 @@ func (s *server) ReadFailedEvent(ctx context.Context, request *wire.GetRequest) 
 // a caller repeats a call without a record. The replay completed after result, and is kept if that was after retainedSince.
 func mayHaveExpiredReplay(event *wire.FailedEvent, result *wire.Result, retainedSince time.Time) bool {
 	earliestCompletionUnixNs := max(event.ArrivalUnixNs, result.GetStartedUnixNs()+result.GetHandlerTimeNs())
-	return (event.IsReplayed == nil || event.CallContext != nil) && earliestCompletionUnixNs < retainedSince.UnixNano()
+	return (event.IsReplayed == nil || event.CallContext.GetRequestId() != "") && earliestCompletionUnixNs < retainedSince.UnixNano()
 }
 
 func (s *server) MarkReplayed(ctx context.Context, request *wire.MarkReplayedRequest) (*wire.Empty, error) {

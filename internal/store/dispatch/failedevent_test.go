@@ -17,6 +17,7 @@ func TestEventIsWithheldOnceAnUnrecordedReplayMayHaveExpired(t *testing.T) {
 		expected bool
 	}{
 		"recorded replays":         {&wire.FailedEvent{ArrivalUnixNs: 10, IsReplayed: new(false)}, nil, false},
+		"only a chain ID":          {&wire.FailedEvent{ArrivalUnixNs: 10, IsReplayed: new(false), CallContext: &wire.CallContext{}}, nil, false},
 		"earlier release, old":     {&wire.FailedEvent{ArrivalUnixNs: 10}, nil, true},
 		"earlier release, recent":  {&wire.FailedEvent{ArrivalUnixNs: 110}, nil, false},
 		"call, old":                {call, &wire.Result{StartedUnixNs: 20, HandlerTimeNs: 5}, true},

@@ -22,9 +22,13 @@ func IsFailure(result *wire.Result) bool {
 func (w *bucketWriter) keepFailedEvent(record *wire.LedgerRecord, tracksReplay bool) {
 	event, _ := ReadEvent(w.state, GetRecordKey(record)) // every record has one
 	failed := &wire.FailedEvent{Event: event, ClientContext: record.ClientContext, IsAsync: record.IsAsync, ArrivalUnixNs: record.ArrivalUnixNs}
-	// The caller may repeat a synchronous call, so a replay is one of several tries, of which another may succeed.
-	if requestID := record.CallContext.GetRequestId(); requestID != "" && !record.IsAsync {
-		failed.CallContext = &wire.CallContext{RequestId: requestID, ChainId: record.CallContext.ChainId}
+	if record.CallContext != nil {
+		// A replay continues the chain, so a named callee whose result has expired makes its calls under the same IDs.
+		failed.CallContext = &wire.CallContext{ChainId: record.CallContext.ChainId}
+		// The caller may repeat a synchronous call, so a replay is one of several tries, of which another may succeed.
+		if !record.IsAsync {
+			failed.CallContext.RequestId = record.CallContext.RequestId
+		}
 	}
 	if tracksReplay {
 		failed.IsReplayed = new(false)
