@@ -4,8 +4,12 @@ package upgrade
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"os"
+	"regexp"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -15,6 +19,11 @@ import (
 	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/examples"
 )
+
+// lagging is the store that is down until the upgrade.
+const lagging = "store-2"
+
+var rerunMetricPattern = regexp.MustCompile(`(?m)^burst_ledger_reruns_total\{.*cause="(\w+)".*\} (\d+)$`)
 
 // A store that lags at the upgrade applies a release's commands with this binary. It must reach the very state that
 // the others reached with the release's.
@@ -28,10 +37,12 @@ func (c *testCluster) writeScopedChangesAndRetries(t *testing.T, released build,
 	scoped := append(slices.Clone(c.environment), "BURST_TOKEN="+token.Secret)
 	released.run(t, c.environment, "update", d.Function, "--allow-invoke", "other")
 	released.run(t, scoped, "update", d.Function, "--async-retries", "1", "--async-retry-delay", "1s")
+	rerunCount := c.countFaultReruns(t)
 	sentAt := time.Now()
 	c.sendEvent(t, d.Function, "retried", "[]")
-	// A pause of the host adds an attempt too, but only a retry waits for its delay.
-	require.GreaterOrEqual(t, c.invoke(t, client.Request{Function: d.Function, ID: "retried", Event: []byte("[]")}).Attempt, 2)
+	attempt := c.invoke(t, client.Request{Function: d.Function, ID: "retried", Event: []byte("[]")}).Attempt
+	require.GreaterOrEqual(t, attempt, 2)
+	require.LessOrEqual(t, attempt, 2+c.countFaultReruns(t)-rerunCount, "only a fault, such as a pause of the host, may add an attempt to the one retry")
 	require.GreaterOrEqual(t, time.Since(sentAt), time.Second)
 	released.run(t, c.environment, "replay", d.Function, "retried")
 	released.run(t, scoped, "update", d.Function, "--allow-invoke", "")
@@ -43,9 +54,33 @@ func (c *testCluster) writeScopedChangesAndRetries(t *testing.T, released build,
 	released.run(t, c.environment, "token", "revoke", fmt.Sprint(token.ID))
 }
 
+// countFaultReruns returns the number of reruns that the running stores have begun, without the retries of function errors.
+func (c *testCluster) countFaultReruns(t *testing.T) (rerunCount int) {
+	for _, node := range c.ListNodes() {
+		if node.Name == lagging || !slices.Contains(node.Roles, api.RoleStore) {
+			continue
+		}
+		request, err := http.NewRequestWithContext(newContext(t), http.MethodGet, node.MetricsURL, nil)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+c.ClientConfig().Token)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		metrics, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		for _, match := range rerunMetricPattern.FindAllStringSubmatch(string(metrics), -1) {
+			if match[1] != "async_retry" {
+				count, _ := strconv.Atoi(match[2]) // the pattern admits only digits
+				rerunCount += count
+			}
+		}
+	}
+	return rerunCount
+}
+
 func checkCommandsHaveTheSameEffect(t *testing.T, released build) {
 	t.Parallel()
-	const lagging = "store-2"
 	c := released.startCluster(t, t.TempDir(), "--hosts", "2")
 	require.NoError(t, c.Kill(t.Context(), lagging))
 	c.deployExample(t, released, examples.SeatHold, 1)
