@@ -6,13 +6,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 // startUploads starts count uploads for function f, a millisecond apart.
@@ -21,6 +20,16 @@ func startUploads(t *testing.T, limiter *Limiter, count int) {
 		time.Sleep(time.Millisecond)
 		startUpload(t, limiter, "f", false)
 	}
+}
+
+// isDisplacementSuspended starts an upload for function f, and reports whether all but the newest sixteenth of the uploads stay.
+func isDisplacementSuspended(t *testing.T, limiter *Limiter) bool {
+	var leases []*Lease
+	for element := limiter.uploads.Front(); element != nil; element = element.Next() {
+		leases = append(leases, element.Value.(*Lease))
+	}
+	require.NotNil(t, startUpload(t, limiter, "f", false))
+	return !slices.ContainsFunc(leases[:len(leases)*15/16], func(lease *Lease) bool { return lease.isDisplaced.Load() })
 }
 
 func TestOnlyAnOldUploadWithAValidSignatureSuspendsDisplacement(t *testing.T) {
@@ -40,9 +49,9 @@ func TestOnlyAnOldUploadWithAValidSignatureSuspendsDisplacement(t *testing.T) {
 				valid := limiter.Admit(Account{Class: ClassSigned, Name: test.function}, nil, 0)
 				startUploads(t, limiter, 200)
 				ConfirmSignature(context.WithValue(t.Context(), leaseKey{}, valid))
-				require.Equal(t, test.isSuspended, startUpload(t, limiter, "f", false) == nil)
+				require.Equal(t, test.isSuspended, isDisplacementSuspended(t, limiter))
 				time.Sleep(displacementBackoff)
-				require.NotNil(t, startUpload(t, limiter, "f", false))
+				require.False(t, isDisplacementSuspended(t, limiter))
 			})
 		})
 	}
@@ -66,9 +75,9 @@ func TestOnlyAnOldUploadWithAWrongSignatureResumesDisplacement(t *testing.T) {
 				wrong := limiter.Admit(Account{Class: ClassSigned, Name: test.function}, nil, 0)
 				startUploads(t, limiter, 200)
 				ConfirmSignature(context.WithValue(t.Context(), leaseKey{}, valid))
-				require.Nil(t, startUpload(t, limiter, "f", false))
+				require.True(t, isDisplacementSuspended(t, limiter))
 				RejectSignature(context.WithValue(t.Context(), leaseKey{}, wrong))
-				require.Equal(t, test.isResumed, startUpload(t, limiter, "f", false) != nil)
+				require.Equal(t, test.isResumed, !isDisplacementSuspended(t, limiter))
 			})
 		})
 	}
@@ -76,16 +85,17 @@ func TestOnlyAnOldUploadWithAWrongSignatureResumesDisplacement(t *testing.T) {
 
 // Until one of the later uploads has failed its signature, they look like an overload by valid ones.
 func TestSignedRequestFindsRoomInAFloodAfterASlowValidUpload(t *testing.T) {
-	var isAdmitted bool
 	synctest.Test(t, func(t *testing.T) {
 		limiter := New(uploadLimits)
 		valid := limiter.Admit(Account{Class: ClassSigned, Name: "f"}, nil, 0)
 		startUploads(t, limiter, 200)
 		require.NotNil(t, startUpload(t, limiter, "f", false))
 		ConfirmSignature(context.WithValue(t.Context(), leaseKey{}, valid))
-		isAdmitted = startUpload(t, limiter, "f", false) != nil
+		signed := startUpload(t, limiter, "f", false)
+		require.NotNil(t, signed)
+		startUploads(t, limiter, 5)
+		require.NoError(t, signed.finish())
 	})
-	knownfailure.Expect(t, "unverified uploads refuse a signed request after a slow valid upload", func(t require.TestingT) { require.True(t, isAdmitted) })
 }
 
 func TestOnlyAReadThatTheLimiterAbortsReportsNoMemory(t *testing.T) {

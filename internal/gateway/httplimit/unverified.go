@@ -11,8 +11,12 @@ import (
 // overdraftDivisor bounds the displaced requests whose handlers have not returned yet, as a share of Limits.RequestBytes.
 const overdraftDivisor = 16
 
-// displacementBackoff is how long an account's requests displace nothing after one of its old uploads has proved its signature.
+// displacementBackoff is how long an account's requests displace only the newest uploads after one of its old uploads has proved its signature.
 const displacementBackoff = time.Second
+
+// The newest displaceableDivisor'th of the uploads can be displaced, or the newest backoffDisplaceableDivisor'th during a backoff.
+// That share bounds both the time that a new request has for its body, and the goodput that an overload by valid uploads loses.
+const displaceableDivisor, backoffDisplaceableDivisor = 2, 16
 
 // unverifiedBody is the body of a ClassSigned request. From its first read to its last, the request is in Limiter.uploads.
 type unverifiedBody struct {
@@ -103,11 +107,12 @@ func (e *Lease) isOlderThanMostUploadsLocked() bool {
 // displaceUploadsLocked aborts unverified uploads that hold byteCount bytes, and reports whether there were such. They stay charged
 // until their handlers return.
 //
-// It skips accounts that hold less than account. It also skips the older half of the uploads, so that those finish under any
+// It skips accounts that hold less than account. It also skips the older uploads, so that those finish under any
 // overload. The others go oldest first, which gives each new request the most time to prove its signature.
 func (l *Limiter) displaceUploadsLocked(account Account, byteCount int64) bool {
+	divisor := int64(displaceableDivisor)
 	if time.Now().Before(l.backoffEnds[account]) {
-		return false
+		divisor = backoffDisplaceableDivisor
 	}
 	var candidates []*Lease
 	var candidateBytes int64
@@ -118,7 +123,7 @@ func (l *Limiter) displaceUploadsLocked(account Account, byteCount int64) bool {
 		}
 	}
 	var skippedBytes, displacedBytes int64
-	for len(candidates) > 0 && 2*skippedBytes < candidateBytes {
+	for len(candidates) > 0 && candidateBytes-skippedBytes > candidateBytes/divisor {
 		candidates, skippedBytes = candidates[1:], skippedBytes+candidates[0].byteCount
 	}
 	if candidateBytes-skippedBytes < byteCount {
