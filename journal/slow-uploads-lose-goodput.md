@@ -1,6 +1,6 @@
 # Slow uploads lose goodput above the limit of stalled requests
 
-**Open.** Found by an independent tester (a model) of mixed faults.
+**Found by** an independent tester (a model) of mixed faults.
 
 **Symptom.** Valid HTTP/2 uploads of 8 kB that take 1.6 s each, for 6 s, with the default limits:
 
@@ -14,8 +14,29 @@ The others get a retryable 500. Nothing that was accepted is lost.
 **Cause.** `Limits.StalledBytes` is at most 128 MiB, and a request is charged at least 32 KiB, so about 4,000 can wait for their clients. Above that,
 `abortStalledRequests` ends those that have waited longest. When all uploads take equally long, those are the ones about to finish, so none finishes while the overload lasts.
 
-**Test.** `TestSlowUploadsKeepTheirGoodputAboveTheLimitOfStalledRequests` is an expected failure, on a simulated clock with room for 64 requests. At 30 uploads a second, all 180 are served.
-At 60 a second, 64 of 360 are, which is what the limit holds when the load ends.
+**Fix.** `stallPolicy` exempts the oldest stalled requests, up to a sixteenth of the limit. If one of them makes progress after a wait that would have had it aborted, the clients
+are slow and not gone, and half of the limit is exempt. That lasts for twice the mean of such waits, at least 4 s, and covers no request that has waited longer than that.
+Requests with and without a token have separate state.
 
-**No fix was attempted.** Aborting the newest requests would serve these uploads, but would let clients that never finish keep the whole limit. A fix has to tell the two
-apart, for example by whether an account's old uploads complete.
+Valid uploads served by separate processes, in runs of 6 s on three cores of a shared machine, one figure for each run:
+
+| Uploads a second | Before | After |
+| --- | --- | --- |
+| 2,000 | 12,000, 12,000 | 12,000, 12,000 |
+| 3,500 | 3,958, 3,958 | 15,779, 15,495 |
+| 5,000 | 3,954 | 13,823, 13,695 |
+| 200, and 2,200 that never finish | 1,200 | 1,200, 1,200 |
+| The same, right after the overload | 1,200, 1,200 | 1,118, 1,099 |
+
+| Attempt | Result |
+| --- | --- |
+| Abort the newest | On paper: clients that never finish keep the whole limit. |
+| Abort at random | On paper: at four times the limit, 8% of the goodput remains. |
+| Always exempt half, for waits of up to 4 s | Built. It served 16,000 in the second row, but 528 in the last, and uploads of over 4 s still collapsed. |
+| Take every exempt request that outlasts an aborted one as evidence | Built. The exemption caused the aborts that prolonged it, so the last row stayed at 524 and 531. |
+
+**Tests**, on a simulated clock. `TestSlowUploadsKeepTheirGoodputAboveTheLimitOfStalledRequests` fails without the fix, and `TestSlowUploadsKeepAShareOfTheirGoodputUnderAnyOverload` has further loads.
+`TestUploadsThatNeverFinishLeaveRoomForSlowOnes` fails if half is always exempt, and `TestExemptionEndsWhenAnOverloadTurnsIntoAFlood` with the last attempt.
+
+**Cost.** Clients that never finish can hold a sixteenth of the limit until the read timeout of 30 s. If they hold all of it when an overload begins, the larger exemption starts that much later.
+While it lasts, other stalled requests have half as long, and a sender can start it by finishing slow uploads. Under heavy overload, goodput tends to half of what the limit could hold, and to less if many uploads never finish.

@@ -5,15 +5,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 // abortableWriter fails the reads of a request's body when a read deadline is set.
@@ -26,45 +23,142 @@ func (w abortableWriter) SetReadDeadline(time.Time) error {
 	return w.client.CloseWithError(os.ErrDeadlineExceeded)
 }
 
-// countServedUploads starts uploadsPerSweep uploads in each of sweepCount sweep intervals, on a simulated clock. Each takes
-// 1.65 s, so that none ends at the instant of a sweep. The limiter has room for 64 stalled requests.
-func countServedUploads(t *testing.T, uploadsPerSweep, sweepCount int) int {
-	var servedCount atomic.Int64
-	synctest.Test(t, func(t *testing.T) {
-		limiter := New(Limits{RequestBytes: 4096 * requestBytes, StalledBytes: 64 * requestBytes, ConnectionCount: 4096})
-		go limiter.Run(t.Context())
-		time.Sleep(sweepInterval / 4)
-		var uploads sync.WaitGroup
-		for range sweepCount {
-			for range uploadsPerSweep {
-				lease := limiter.Admit(Account{Class: ClassToken}, nil, 0)
-				if lease == nil {
-					continue
-				}
-				body, client := io.Pipe()
-				time.AfterFunc(1650*time.Millisecond, func() { _ = client.Close() })
-				uploads.Go(func() {
-					defer lease.Release()
-					lease.Serve(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-						if _, err := io.ReadAll(r.Body); err == nil {
-							servedCount.Add(1)
-						}
-					}), abortableWriter{client: client}, httptest.NewRequest(http.MethodPost, "/", body))
-				})
-			}
-			time.Sleep(sweepInterval)
+// An upload's duration is no multiple of sweepInterval, so none ends at the instant of a sweep.
+const (
+	uploadDuration = 1650 * time.Millisecond
+	readTimeout    = 30*time.Second + sweepInterval/2
+)
+
+// stallLimits has room for 64 stalled requests.
+var stallLimits = Limits{RequestBytes: 4096 * requestBytes, StalledBytes: 64 * requestBytes, ConnectionCount: 4096}
+
+// uploadLoad starts uploadsPerSweep uploads in each sweep interval. They fail if duration reaches readTimeout.
+type uploadLoad struct {
+	class           Class
+	uploadsPerSweep int
+	duration        time.Duration
+}
+
+// serveUpload reports whether one upload is admitted and read whole.
+func (load uploadLoad) serveUpload(limiter *Limiter) (isServed bool) {
+	lease := limiter.Admit(Account{Class: load.class}, nil, 0)
+	if lease == nil {
+		return false
+	}
+	defer lease.Release()
+	body, client := io.Pipe()
+	var readErr error
+	if load.duration >= readTimeout {
+		readErr = os.ErrDeadlineExceeded
+	}
+	time.AfterFunc(load.duration, func() { _ = client.CloseWithError(readErr) })
+	lease.Serve(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if _, err := io.ReadAll(r.Body); err == nil {
+			ConfirmSignature(r.Context())
+			isServed = true
 		}
-		uploads.Wait()
+	}), abortableWriter{client: client}, httptest.NewRequest(http.MethodPost, "/", body))
+	return isServed
+}
+
+// startLimiter returns between two sweeps.
+func startLimiter(t *testing.T, limits Limits) *Limiter {
+	limiter := New(limits)
+	go limiter.Run(t.Context())
+	time.Sleep(sweepInterval / 4)
+	return limiter
+}
+
+// applyLoads starts uploads for sweepCount sweep intervals, at least a microsecond apart, and returns a counter of those served.
+func applyLoads(limiter *Limiter, sweepCount int, loads ...uploadLoad) *atomic.Int64 {
+	servedCount := new(atomic.Int64)
+	for range sweepCount {
+		intervalEnd := time.After(sweepInterval)
+		for _, load := range loads {
+			for range load.uploadsPerSweep {
+				go func() {
+					if load.serveUpload(limiter) {
+						servedCount.Add(1)
+					}
+				}()
+				time.Sleep(time.Microsecond)
+			}
+		}
+		<-intervalEnd
+	}
+	return servedCount
+}
+
+// countServedUploads applies loads to a new Limiter, on a simulated clock.
+func countServedUploads(t *testing.T, limits Limits, sweepCount int, loads ...uploadLoad) int {
+	var servedCount *atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		servedCount = applyLoads(startLimiter(t, limits), sweepCount, loads...)
+		time.Sleep(readTimeout)
 	})
 	return int(servedCount.Load())
 }
 
 func TestSlowUploadsKeepTheirGoodputAboveTheLimitOfStalledRequests(t *testing.T) {
 	const sweepCount = 60
-	baselineCount := countServedUploads(t, 3, sweepCount)
+	baselineCount := countServedUploads(t, stallLimits, sweepCount, uploadLoad{ClassToken, 3, uploadDuration})
 	require.Equal(t, 3*sweepCount, baselineCount, "uploads served below StalledBytes")
-	overloadCount := countServedUploads(t, 6, sweepCount)
-	knownfailure.Expect(t, "slow uploads lose goodput above the limit of stalled requests", func(t require.TestingT) {
-		require.GreaterOrEqual(t, overloadCount, baselineCount, "uploads served at twice the rate")
+	overloadCount := countServedUploads(t, stallLimits, sweepCount, uploadLoad{ClassToken, 6, uploadDuration})
+	require.GreaterOrEqual(t, overloadCount, baselineCount, "uploads served at twice the rate")
+}
+
+func TestUploadsThatNeverFinishLeaveRoomForSlowOnes(t *testing.T) {
+	const sweepCount = 400 // longer than readTimeout
+	for name, loads := range map[string]struct{ abandoned, valid uploadLoad }{
+		"some with a token":    {uploadLoad{ClassToken, 1, readTimeout}, uploadLoad{ClassToken, 15, uploadDuration}},
+		"many without a token": {uploadLoad{ClassAnonymous, 30, readTimeout}, uploadLoad{ClassToken, 15, uploadDuration}},
+		"many with a token":    {uploadLoad{ClassToken, 15, readTimeout}, uploadLoad{ClassToken, 1, uploadDuration}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			limits := stallLimits
+			limits.StalledBytes *= 4
+			require.Equal(t, loads.valid.uploadsPerSweep*sweepCount, countServedUploads(t, limits, sweepCount, loads.abandoned, loads.valid))
+		})
+	}
+}
+
+func TestSlowUploadsKeepAShareOfTheirGoodputUnderAnyOverload(t *testing.T) {
+	const sweepCount = 300
+	for name, test := range map[string]struct {
+		loads    []uploadLoad
+		minShare float64
+	}{
+		"ten times the limit":  {[]uploadLoad{{ClassToken, 40, uploadDuration}}, 0.5},
+		"without a token":      {[]uploadLoad{{ClassAnonymous, 10, uploadDuration}}, 0.5},
+		"above minExemptWait":  {[]uploadLoad{{ClassToken, 2, minExemptWait + uploadDuration}}, 0.5},
+		"a sixth never finish": {[]uploadLoad{{ClassToken, 5, uploadDuration}, {ClassToken, 1, readTimeout}}, 0.25},
+	} {
+		t.Run(name, func(t *testing.T) {
+			capacityCount := float64(64 * sweepCount * sweepInterval / test.loads[0].duration)
+			require.GreaterOrEqual(t, countServedUploads(t, stallLimits, sweepCount, test.loads...), int(test.minShare*capacityCount))
+		})
+	}
+}
+
+// The later load fits unless half of the limit is exempt, so its aborts must not prolong the exemption.
+func TestExemptionEndsWhenAnOverloadTurnsIntoAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sweepCount = 100
+		limits := stallLimits
+		limits.StalledBytes *= 4
+		limiter := startLimiter(t, limits)
+		flood := []uploadLoad{{ClassToken, 13, readTimeout}, {ClassToken, 1, uploadDuration}}
+		applyLoads(limiter, sweepCount, uploadLoad{ClassToken, 24, uploadDuration})
+		applyLoads(limiter, sweepCount, flood...)
+		servedCount := applyLoads(limiter, sweepCount, flood...)
+		time.Sleep(readTimeout)
+		require.EqualValues(t, sweepCount, servedCount.Load())
 	})
+}
+
+// One upload starts each microsecond, and none lasts long enough to be stalled.
+func TestValidSignedUploadsKeepTheirGoodputAboveTheirShare(t *testing.T) {
+	const shareCount, roundCount, uploadsPerRound = 128, 10, 400
+	load := uploadLoad{ClassSigned, roundCount * uploadsPerRound, uploadsPerRound*time.Microsecond - time.Nanosecond}
+	require.GreaterOrEqual(t, countServedUploads(t, uploadLimits, 1, load), roundCount*shareCount*9/10)
 }

@@ -4,8 +4,8 @@
 //
 //   - A request is charged from its headers until its handler returns. A class of requests and an account within it together
 //     hold at most twice what remains free, so one account gets half of the memory and one class two thirds.
-//   - A signed request that does not fit displaces uploads whose signature cannot be checked yet, unless their account's old ones prove valid.
-//   - Requests that wait for their client share a smaller limit. Above it, those that have waited longest are aborted.
+//   - A signed request that does not fit displaces uploads whose signature cannot be checked yet: only the newest, while its account's old ones prove valid.
+//   - Requests that wait for their client share a smaller limit. Above it, those that have waited longest are aborted, except a share of the oldest.
 //   - At the limit of connections, those that have had no request for longest are closed.
 //   - At the limit of buffers, the connections with the largest are closed.
 //
@@ -59,10 +59,12 @@ type Limiter struct {
 	bytesByAccount map[Account]int64
 	// uploads has the *Lease of each ClassSigned request that is reading its body, oldest first.
 	uploads list.List
-	// backoffEnds has the time until which an account's requests displace nothing. Only a valid signature adds an entry.
+	// backoffEnds has the time until which an account's requests displace only the newest uploads. Only a valid signature adds an entry.
 	backoffEnds map[Account]time.Time
 	// hasRefused is set if a request did not fit since the last sweep.
 	hasRefused bool
+	// Requests with a token have a policy of their own, which the public cannot influence.
+	tokenStalls, publicStalls stallPolicy
 
 	connsMu     sync.Mutex // guards conns
 	conns       map[*Conn]struct{}

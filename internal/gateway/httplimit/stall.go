@@ -7,7 +7,6 @@ import (
 	"math"
 	"net/http"
 	"os"
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -22,6 +21,7 @@ const (
 type transfer struct {
 	// waitStart is zero outside a read or write. Otherwise it is the present, less the time waited since the last progress.
 	waitStart atomic.Int64
+	hasFailed atomic.Bool
 	waitedNs  int64
 	byteCount int
 }
@@ -29,11 +29,20 @@ type transfer struct {
 func (t *transfer) run(move func([]byte) (int, error), buffer []byte) (int, error) {
 	t.waitStart.Store(getUptime() - t.waitedNs)
 	byteCount, err := move(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		t.hasFailed.Store(true)
+	}
 	t.waitedNs = getUptime() - t.waitStart.Swap(0)
 	if t.byteCount += byteCount; t.byteCount >= progressBytes {
 		t.byteCount, t.waitedNs = 0, 0
 	}
 	return byteCount, err
+}
+
+// hasProgressedSince reports whether a wait that was under way at uptime has ended without an error.
+func (t *transfer) hasProgressedSince(uptime int64) bool {
+	waitStart := t.waitStart.Load()
+	return (waitStart == 0 || waitStart >= uptime) && !t.hasFailed.Load()
 }
 
 // abortedReadError is the timeout of a read that abortStalledRequests has ended.
@@ -77,50 +86,45 @@ type stall struct {
 func (l *Limiter) abortStalledRequests() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	now := getUptime()
+	l.tokenStalls.beginSweep(now)
+	l.publicStalls.beginSweep(now)
 	// A slow reader of a large response is aborted only if its memory is needed.
-	maxChargedBytes, cutoff := int64(math.MaxInt64), getUptime()-int64(stallTime)
+	maxChargedBytes, cutoff := int64(math.MaxInt64), now-int64(stallTime)
 	if l.hasRefused || l.heldBytes > l.limits.RequestBytes*2/3 {
 		maxChargedBytes = l.limits.RequestBytes / 4
 	}
 	if l.hasRefused {
-		cutoff, l.hasRefused = getUptime()-int64(sweepInterval), false
+		cutoff, l.hasRefused = now-int64(sweepInterval), false
 	}
 	if l.heldBytes <= min(maxChargedBytes, l.limits.StalledBytes) {
 		return
 	}
-	var stalls []stall
+	stallsByToken := map[bool][]stall{}
 	for lease := range l.leases {
-		writeStart := lease.writes.waitStart.Load()
+		writeStart, hasToken := lease.writes.waitStart.Load(), lease.account.Class.hasToken()
 		if start := cmp.Or(writeStart, lease.reads.waitStart.Load()); start != 0 && start < cutoff {
-			stalls = append(stalls, stall{lease, start, writeStart != 0})
+			stallsByToken[hasToken] = append(stallsByToken[hasToken], stall{lease, start, writeStart != 0})
 		}
 	}
-	slices.SortFunc(stalls, func(a, b stall) int {
-		return cmp.Or(compareTrust(b.account.Class.hasToken(), a.account.Class.hasToken()), cmp.Compare(b.waitStart, a.waitStart))
-	})
-	var chargedBytes, memoryBytes int64
-	for _, s := range stalls {
-		chargedBytes, memoryBytes = chargedBytes+s.byteCount, memoryBytes+s.memoryBytes
-		if chargedBytes <= maxChargedBytes && memoryBytes <= l.limits.StalledBytes {
-			continue
-		}
-		// These fail only on a closed connection.
-		if controller := http.NewResponseController(s.writer.Load()); s.isWrite {
-			_ = controller.SetWriteDeadline(time.Unix(1, 0))
-		} else {
-			s.isReadAborted.Store(true)
-			_ = controller.SetReadDeadline(time.Unix(1, 0))
-		}
-	}
+	budget := stallBudget{maxChargedBytes, l.limits.StalledBytes}
+	l.tokenStalls.abortExcess(stallsByToken[true], &budget)
+	l.publicStalls.abortExcess(stallsByToken[false], &budget)
 }
 
-// compareTrust orders what has shown no token before what has.
-func compareTrust(firstHasToken, secondHasToken bool) int {
-	switch {
-	case firstHasToken == secondHasToken:
-		return 0
-	case firstHasToken:
-		return 1
+func (s stall) getTransfer() *transfer {
+	if s.isWrite {
+		return &s.writes
 	}
-	return -1
+	return &s.reads
+}
+
+// abortTransfer ignores errors, because setting a deadline fails only on a closed connection.
+func (s stall) abortTransfer() {
+	if controller := http.NewResponseController(s.writer.Load()); s.isWrite {
+		_ = controller.SetWriteDeadline(time.Unix(1, 0))
+	} else {
+		s.isReadAborted.Store(true)
+		_ = controller.SetReadDeadline(time.Unix(1, 0))
+	}
 }
