@@ -136,7 +136,7 @@ func (l *lease) recordProgress(byteCount int) {
 func (l *lease) endTransfer() bool {
 	l.isTransferEnded = true
 	if !l.isHeld {
-		return true
+		return !l.isEvicted
 	}
 	l.budget.mu.Lock()
 	defer l.budget.mu.Unlock()

@@ -38,3 +38,18 @@ func TestOnlySlowTransfersOfLargerAccountsAreEvicted(t *testing.T) {
 		require.EqualValues(t, 100-4-10-10-20, budget.freeBytes)
 	})
 }
+
+// An upload is released before its transfer ends if it is shed, as it is when its buffer must grow after its eviction.
+func TestReleasedTransferReportsItsEviction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := newMemoryBudget(100)
+		evicted, requester := &lease{budget: budget, abort: func() {}}, &lease{budget: budget}
+		require.True(t, evicted.resize(40))
+		time.Sleep(2 * slowTransferTime)
+		require.True(t, requester.resize(40))
+		evicted.release()
+		requester.release()
+		require.False(t, evicted.endTransfer())
+		require.True(t, requester.endTransfer())
+	})
+}
