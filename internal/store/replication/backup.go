@@ -131,7 +131,7 @@ func fillDatabase(ctx context.Context, config Config, name string, input io.Read
 		}
 	}
 	// Only this write makes the records part of a state. The first start deletes the unused ones.
-	initializeDatabase(db, makeFirstDirectory(config.Stores, header.ShardCount, header.BackupId^amendmentHash<<1), getStoreID(name), states)
+	initializeDatabase(db, makeFirstDirectory(config.Stores, header.ShardCount, header.BackupId^amendmentHash<<1), name, states)
 	return nil
 }
 

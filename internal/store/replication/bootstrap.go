@@ -205,10 +205,11 @@ func (d *discovery) evaluateRestoredRound(targets []*wire.Store, answers []*wire
 
 // finish saves the directory and returns the engine that runs under it.
 func (d *discovery) finish(ctx context.Context, db *database) *engine {
+	name := d.node.config.Endpoint.Name()
 	if d.isEmpty {
-		initializeDatabase(db, d.directory, getStoreID(d.node.config.Endpoint.Name()), nil)
+		initializeDatabase(db, d.directory, name, nil)
 	} else {
-		db.write(pebble.Sync, func(batch *pebble.Batch) { writeMessage(batch, directoryKey, d.directory) })
+		db.write(pebble.Sync, func(batch *pebble.Batch) { writeMembership(batch, d.directory, name) })
 	}
 	d.node.directory.Store(d.directory)
 	d.node.config.Endpoint.SetClusterID(getClusterID(d.directory))
@@ -308,18 +309,18 @@ func makeFirstDirectory(stores []*wire.Store, shardCount uint32, backupID uint64
 // initializeDatabase saves the first directory of an empty store. An initial store also gets the first state
 // of its groups: the one in restored, or an empty one. For a wiped initial store that is a rollback to the
 // beginning, which recovery handles.
-func initializeDatabase(db *database, directory *wire.StoreDirectory, storeID uint64, restored map[uint32]*wire.AppliedState) {
+func initializeDatabase(db *database, directory *wire.StoreDirectory, name string, restored map[uint32]*wire.AppliedState) {
 	db.write(pebble.Sync, func(batch *pebble.Batch) {
 		for groupID, placement := range directory.Placements {
 			state := restored[groupID]
 			if directory.Identity.BackupId == 0 || groupID == router.DirectoryGroup {
 				state = &wire.AppliedState{Index: 1, Term: 1}
 			}
-			if directory.Version == 1 && state != nil && slices.Contains(placement.StoreIds, storeID) {
+			if directory.Version == 1 && state != nil && slices.Contains(placement.StoreIds, getStoreID(name)) {
 				writeFirstState(batch, groupID, placement, state)
 			}
 		}
-		writeMessage(batch, directoryKey, directory)
+		writeMembership(batch, directory, name)
 		mustSucceed(batch.Set(joiningKey, binary.BigEndian.AppendUint64(nil, drawID()), nil))
 	})
 }

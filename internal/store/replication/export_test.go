@@ -99,6 +99,16 @@ func RemoveClusterID(disk vfs.FS) error {
 	return db.close()
 }
 
+// RemoveStoreName makes a stopped store's disk one from below cluster version 5, which has no name.
+func RemoveStoreName(disk vfs.FS) error {
+	db, err := openDatabase(context.Background(), makeOfflineConfig(disk))
+	if err != nil {
+		return err
+	}
+	db.write(pebble.Sync, func(batch *pebble.Batch) { mustSucceed(batch.Delete(storeNameKey, nil)) })
+	return db.close()
+}
+
 // HasCompactedLog reports whether a group has compacted its stored log to less than MaxLogBytes.
 func (n *Node) HasCompactedLog(groupID uint32) bool {
 	var isCompacted bool

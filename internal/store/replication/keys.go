@@ -13,6 +13,7 @@ const (
 	kindHardState = 'h' // group -> raftpb.HardState
 	kindJoining   = 'j' // -> a random ID from a start with an empty disk until the store is active, then nothing
 	kindLog       = 'l' // group, index -> term, entry type, data
+	kindStoreName = 'n' // -> the name of this disk's store
 	kindShutdown  = 'o' // -> wire.ShutdownRecord
 	kindRetention = 'r' // -> wire.StoreReport with only result_retentions_ns
 	kindRecord    = 's' // group, generation, state machine key -> value
@@ -25,6 +26,7 @@ var (
 	shutdownKey  = []byte{kindShutdown}
 	retentionKey = []byte{kindRetention}
 	formatKey    = []byte{kindFormat}
+	storeNameKey = []byte{kindStoreName}
 )
 
 func makeGroupKey(kind byte, groupID uint32) []byte {

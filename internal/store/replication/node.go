@@ -91,6 +91,9 @@ func (n *Node) Run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, db.close()) }()
 
+	if err := checkStoreName(db, n.config.Endpoint.Name(), n.config.DataDirectory); err != nil {
+		return err
+	}
 	discovery := n.startDiscovery(db)
 	if err := discovery.run(ctx); ctx.Err() != nil {
 		return nil
