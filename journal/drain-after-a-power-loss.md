@@ -57,6 +57,15 @@ The tester proposed three more rules:
 With them, the tester's cases and the drain passed. But nobody had shown the combined rules to be safe, the simulations had missed both counterexamples,
 and the old bug is milder: an outage that has two remedies. So the fences were undone.
 
+## Orderly restarts during a drain
+
+With one of six stores down, the drain of a running store and three orderly restarts stopped the catalog in 3 of 3 runs on real processes. The status named the missing store, and its start
+ended the outage within a second. When the missing store was the drained one, five restarts did no harm, in 2 of 2 runs.
+
+The drain assigns a replica of the directory to the sixth store, which cannot start it without the missing store's answer. That store therefore cannot show that it has acknowledged no change of
+the directory, and without that no witness proves a disk. Its empty replica is no evidence, because its disk may have been wiped. So the stores wait, as they do after a crash. The manual, which allows a restart only
+in a fully replicated cluster, now names this case. `TestSimulationOfOrderlyRestartsDuringADrainWithAMissingStore` checks the advice and the recovery.
+
 ## What remains
 
 - The status advises `burst drain` only while the catalog and the directory have leaders (`TestSimulationAdvisesNoDrainThatCannotCommit`).

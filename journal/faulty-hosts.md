@@ -24,6 +24,12 @@ Making it strict from the first failure would leave the reruns of an ordinary cr
 host. It is therefore strict from a host's second failure, and by address, because a crash changes the epoch. A new shard
 leader starts that count again.
 
+### The only function has lost its chunks
+
+With the origin deleted on every store and empty caches, no host has a version that it can restore, so all withdraw, and accepted invocations wait. That is left so, because nothing
+shows that the hosts work. The status names the missing chunks and the remedy. On real processes, a withdrawn host still built: a deploy of another function, and in a second run a
+deletion and a new deploy of the same one, each took 4 s. The new version answered 1 s later, and the waiting invocations saved `Platform.AttemptsExhausted` with "chunk not found" 6 s after that.
+
 ## One name, two processes
 
 A registration ended the previous epoch of its name, on the assumption that this process was dead. Two live processes ended

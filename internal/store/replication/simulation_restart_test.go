@@ -107,3 +107,28 @@ func TestSimulationWithAPausedVoter(t *testing.T) {
 		s.runFaults(simulatedFaultCount / 2)
 	})
 }
+
+// The drain assigns a replica of the directory to a store that cannot start it without the missing store's answer.
+func TestSimulationOfOrderlyRestartsDuringADrainWithAMissingStore(t *testing.T) {
+	runSeeds(t, 2, func(s *simulation, _ uint64) {
+		s.startCluster(6)
+		voters := slices.DeleteFunc(s.shuffleMembers(), func(store *simulatedStore) bool { return !store.engine.replicas[router.DirectoryGroup].isHeld() })
+		successor := s.members[slices.IndexFunc(s.members, func(store *simulatedStore) bool { return !slices.Contains(voters, store) })]
+		missing, drained := voters[0], voters[1]
+		s.stop(missing, false)
+		s.requestRemoval(drained, false)
+		s.run(stableTicks / 2)
+		require.False(s.t, successor.engine.isDirectorySettled())
+		for _, store := range voters[2:] {
+			s.stop(store, true)
+			s.start(store)
+		}
+		s.runUntil("the status names the missing store", func() bool {
+			e := voters[2].engine
+			return e != nil && strings.Contains(strings.Join(e.listProblems(), "\n"), "Start "+missing.endpoint.Name())
+		})
+		missing.disk = vfs.NewCrashableMem()
+		s.start(missing)
+		s.runUntilRemoved([]*simulatedStore{drained})
+	})
+}
