@@ -24,5 +24,4 @@ with a pause of 40 s, and with SIGKILL in place of the pause. The fixed build ke
 **Cost.** One field in the build's response and in the commit. A deploy during which the list changes asks for every chunk once more. Hosts of earlier releases report
 no list and get no check.
 
-**Not covered**, from reading the code and not reproduced: the confirmation trusts the list of the store that coordinates it. If that store still has the old list
-while the host has the new one, and the commit is then delayed until the drains have ended, both checks pass.
+The comparison of lists had [three gaps](rejoined-stores-lost-a-deploy.md).

@@ -575,9 +575,11 @@ func (x *Member) GetCanHideCpuFeatures() bool {
 
 // Store is one store node.
 type Store struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// In a list of members, the value in StoreDirectory.rejoin_versions.
+	RejoinVersion uint64 `protobuf:"varint,3,opt,name=rejoin_version,json=rejoinVersion,proto3" json:"rejoin_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +626,13 @@ func (x *Store) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Store) GetRejoinVersion() uint64 {
+	if x != nil {
+		return x.RejoinVersion
+	}
+	return 0
 }
 
 // RunID identifies one assignment of an invocation to a host.
@@ -1013,10 +1022,11 @@ const file_common_proto_rawDesc = "" +
 	"\bhttp_url\x18\b \x01(\tR\ahttpUrl\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x121\n" +
 	"\x15can_hide_cpu_features\x18\n" +
-	" \x01(\bR\x12canHideCpuFeatures\"5\n" +
+	" \x01(\bR\x12canHideCpuFeatures\"\\\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"~\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
+	"\x0erejoin_version\x18\x03 \x01(\x04R\rrejoinVersion\"~\n" +
 	"\x05RunID\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +

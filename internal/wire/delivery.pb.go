@@ -649,8 +649,11 @@ func (x *ClaimVerdict) GetHolders() []string {
 }
 
 type HashList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hashes        []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Hashes []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	// In a request of Retain, ListMemberKeys of the caller's stores. A store with another list answers Unavailable,
+	// unless its origin is a bucket. Empty means any list.
+	Stores        []string `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +691,13 @@ func (*HashList) Descriptor() ([]byte, []int) {
 func (x *HashList) GetHashes() []byte {
 	if x != nil {
 		return x.Hashes
+	}
+	return nil
+}
+
+func (x *HashList) GetStores() []string {
+	if x != nil {
+		return x.Stores
 	}
 	return nil
 }
@@ -806,9 +816,11 @@ func (x *PullReplicasRequest) GetSourceAddress() string {
 }
 
 type ChunkBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hashes        []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
-	Stored        [][]byte               `protobuf:"bytes,2,rep,name=stored,proto3" json:"stored,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Hashes []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	Stored [][]byte               `protobuf:"bytes,2,rep,name=stored,proto3" json:"stored,omitempty"`
+	// In a request of Upload, as HashList.stores.
+	Stores        []string `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +865,13 @@ func (x *ChunkBatch) GetHashes() []byte {
 func (x *ChunkBatch) GetStored() [][]byte {
 	if x != nil {
 		return x.Stored
+	}
+	return nil
+}
+
+func (x *ChunkBatch) GetStores() []string {
+	if x != nil {
+		return x.Stores
 	}
 	return nil
 }
@@ -1241,9 +1260,10 @@ const file_delivery_proto_rawDesc = "" +
 	"\arevoked\x18\x05 \x01(\v2\x16.burst.v1.ClaimVerdictR\arevoked\"B\n" +
 	"\fClaimVerdict\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x18\n" +
-	"\aholders\x18\x02 \x03(\tR\aholders\"\"\n" +
+	"\aholders\x18\x02 \x03(\tR\aholders\":\n" +
 	"\bHashList\x12\x16\n" +
-	"\x06hashes\x18\x01 \x01(\fR\x06hashes\"D\n" +
+	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x16\n" +
+	"\x06stores\x18\x02 \x03(\tR\x06stores\"D\n" +
 	"\x12FindMissingRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x16\n" +
 	"\x06retain\x18\x02 \x01(\bR\x06retain\"u\n" +
@@ -1251,11 +1271,12 @@ const file_delivery_proto_rawDesc = "" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x1f\n" +
 	"\vsource_name\x18\x02 \x01(\tR\n" +
 	"sourceName\x12%\n" +
-	"\x0esource_address\x18\x03 \x01(\tR\rsourceAddress\"<\n" +
+	"\x0esource_address\x18\x03 \x01(\tR\rsourceAddress\"T\n" +
 	"\n" +
 	"ChunkBatch\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x16\n" +
-	"\x06stored\x18\x02 \x03(\fR\x06stored\"c\n" +
+	"\x06stored\x18\x02 \x03(\fR\x06stored\x12\x16\n" +
+	"\x06stores\x18\x03 \x03(\tR\x06stores\"c\n" +
 	"\tReadCount\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x1d\n" +
 	"\n" +

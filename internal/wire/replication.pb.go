@@ -235,9 +235,11 @@ type StoreDirectory struct {
 	// The random ID of a cluster whose identity has no nonce. Its first leader of cluster version 4 commits it.
 	AssignedClusterId uint64 `protobuf:"fixed64,6,opt,name=assigned_cluster_id,json=assignedClusterId,proto3" json:"assigned_cluster_id,omitempty"`
 	// Every store has saved assigned_cluster_id, so a disk without it is not accepted.
-	IsIdRequired  bool `protobuf:"varint,8,opt,name=is_id_required,json=isIdRequired,proto3" json:"is_id_required,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsIdRequired bool `protobuf:"varint,8,opt,name=is_id_required,json=isIdRequired,proto3" json:"is_id_required,omitempty"`
+	// By name, the version in which a store that had left the members last became one. Cluster version 5.
+	RejoinVersions map[string]uint64 `protobuf:"bytes,9,rep,name=rejoin_versions,json=rejoinVersions,proto3" json:"rejoin_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreDirectory) Reset() {
@@ -317,6 +319,13 @@ func (x *StoreDirectory) GetIsIdRequired() bool {
 		return x.IsIdRequired
 	}
 	return false
+}
+
+func (x *StoreDirectory) GetRejoinVersions() map[string]uint64 {
+	if x != nil {
+		return x.RejoinVersions
+	}
+	return nil
 }
 
 // StoreRemoval is the outcome of an administrative change that drains a store.
@@ -2337,7 +2346,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15ConnectionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa3\x04\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbd\x05\n" +
 	"\x0eStoreDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\bidentity\x18\x02 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12.\n" +
@@ -2347,13 +2356,17 @@ const file_replication_proto_rawDesc = "" +
 	"placements\x12B\n" +
 	"\bremovals\x18\x05 \x03(\v2&.burst.v1.StoreDirectory.RemovalsEntryR\bremovals\x12.\n" +
 	"\x13assigned_cluster_id\x18\x06 \x01(\x06R\x11assignedClusterId\x12$\n" +
-	"\x0eis_id_required\x18\b \x01(\bR\fisIdRequired\x1aW\n" +
+	"\x0eis_id_required\x18\b \x01(\bR\fisIdRequired\x12U\n" +
+	"\x0frejoin_versions\x18\t \x03(\v2,.burst.v1.StoreDirectory.RejoinVersionsEntryR\x0erejoinVersions\x1aW\n" +
 	"\x0fPlacementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.burst.v1.GroupPlacementR\x05value:\x028\x01\x1aS\n" +
 	"\rRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.burst.v1.StoreRemovalR\x05value:\x028\x01\"J\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.burst.v1.StoreRemovalR\x05value:\x028\x01\x1aA\n" +
+	"\x13RejoinVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"J\n" +
 	"\fStoreRemoval\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x04R\bchangeId\x12\x1d\n" +
 	"\n" +
@@ -2566,7 +2579,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_replication_proto_goTypes = []any{
 	(StoreState)(0),             // 0: burst.v1.StoreState
 	(*WatchLeadersRequest)(nil), // 1: burst.v1.WatchLeadersRequest
@@ -2602,71 +2615,73 @@ var file_replication_proto_goTypes = []any{
 	nil,                         // 31: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
 	nil,                         // 32: burst.v1.StoreDirectory.PlacementsEntry
 	nil,                         // 33: burst.v1.StoreDirectory.RemovalsEntry
-	nil,                         // 34: burst.v1.StateChecksum.BucketsEntry
-	nil,                         // 35: burst.v1.ShutdownRecord.WitnessesEntry
-	nil,                         // 36: burst.v1.StoreReport.ResultRetentionsNsEntry
-	(*Store)(nil),               // 37: burst.v1.Store
-	(*StoreSpace)(nil),          // 38: burst.v1.StoreSpace
-	(*Empty)(nil),               // 39: burst.v1.Empty
+	nil,                         // 34: burst.v1.StoreDirectory.RejoinVersionsEntry
+	nil,                         // 35: burst.v1.StateChecksum.BucketsEntry
+	nil,                         // 36: burst.v1.ShutdownRecord.WitnessesEntry
+	nil,                         // 37: burst.v1.StoreReport.ResultRetentionsNsEntry
+	(*Store)(nil),               // 38: burst.v1.Store
+	(*StoreSpace)(nil),          // 39: burst.v1.StoreSpace
+	(*Empty)(nil),               // 40: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	37, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	38, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
 	30, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
 	31, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	37, // 3: burst.v1.LeaderAnnouncement.removed_stores:type_name -> burst.v1.Store
+	38, // 3: burst.v1.LeaderAnnouncement.removed_stores:type_name -> burst.v1.Store
 	5,  // 4: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
 	6,  // 5: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
 	32, // 6: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
 	33, // 7: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
-	0,  // 8: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
-	8,  // 9: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
-	11, // 10: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
-	10, // 11: burst.v1.AppliedState.term_starts:type_name -> burst.v1.LogPosition
-	34, // 12: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
-	14, // 13: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
-	3,  // 14: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
-	20, // 15: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
-	16, // 16: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
-	37, // 17: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
-	3,  // 18: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
-	35, // 19: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
-	18, // 20: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
-	17, // 21: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
-	19, // 22: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	38, // 23: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
-	38, // 24: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
-	37, // 25: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
-	36, // 26: burst.v1.StoreReport.result_retentions_ns:type_name -> burst.v1.StoreReport.ResultRetentionsNsEntry
-	12, // 27: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
-	21, // 28: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	21, // 29: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	8,  // 30: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	10, // 31: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
-	23, // 32: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	9,  // 33: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	14, // 34: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
-	28, // 35: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	29, // 36: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	6,  // 37: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	7,  // 38: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	4,  // 39: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	1,  // 40: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	39, // 41: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	39, // 42: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	39, // 43: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	26, // 44: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	25, // 45: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 46: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	39, // 47: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	3,  // 48: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	27, // 49: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	39, // 50: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	22, // 51: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	46, // [46:52] is the sub-list for method output_type
-	40, // [40:46] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	34, // 8: burst.v1.StoreDirectory.rejoin_versions:type_name -> burst.v1.StoreDirectory.RejoinVersionsEntry
+	0,  // 9: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
+	8,  // 10: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
+	11, // 11: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
+	10, // 12: burst.v1.AppliedState.term_starts:type_name -> burst.v1.LogPosition
+	35, // 13: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
+	14, // 14: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
+	3,  // 15: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
+	20, // 16: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	16, // 17: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
+	38, // 18: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	3,  // 19: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
+	36, // 20: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
+	18, // 21: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
+	17, // 22: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
+	19, // 23: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	39, // 24: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
+	39, // 25: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
+	38, // 26: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
+	37, // 27: burst.v1.StoreReport.result_retentions_ns:type_name -> burst.v1.StoreReport.ResultRetentionsNsEntry
+	12, // 28: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
+	21, // 29: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	21, // 30: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	8,  // 31: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	10, // 32: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
+	23, // 33: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	9,  // 34: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	14, // 35: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
+	28, // 36: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	29, // 37: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	6,  // 38: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	7,  // 39: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	4,  // 40: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	1,  // 41: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	40, // 42: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	40, // 43: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	40, // 44: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	26, // 45: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	25, // 46: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 47: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	40, // 48: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	3,  // 49: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	27, // 50: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	40, // 51: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	22, // 52: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	47, // [47:53] is the sub-list for method output_type
+	41, // [41:47] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2683,7 +2698,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -152,7 +152,7 @@ func (b *bucket) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
 	stored, err := b.readAnyKey(ctx, hash)
 	if errors.Is(err, chunk.ErrNotFound) {
 		if copied, copyErr := NewReplicaSource(b.config.Endpoint, foreignStores{b}).Get(ctx, hash); copyErr == nil {
-			if stored, err = copied, b.upload(ctx, []storedChunk{{hash: hash, stored: copied}}); err == nil {
+			if stored, err = copied, b.upload(ctx, nil, []storedChunk{{hash: hash, stored: copied}}); err == nil {
 				b.damaged.Remove(hash)
 			}
 		}
@@ -244,7 +244,7 @@ func (b *bucket) forEachKey(ctx context.Context, hashes []chunk.Hash, visit func
 }
 
 // retain reads each object, so that an upload replaces a corrupt one, and one that cannot be read to its end.
-func (b *bucket) retain(ctx context.Context, hashes []chunk.Hash) ([]chunk.Hash, error) {
+func (b *bucket) retain(ctx context.Context, _ []string, hashes []chunk.Hash) ([]chunk.Hash, error) {
 	isPresent := make([]bool, len(hashes))
 	err := b.forEachKey(ctx, hashes, func(ctx context.Context, index int, key string) error {
 		stored, err := b.readChunk(ctx, key, hashes[index])
@@ -265,7 +265,7 @@ func (b *bucket) retain(ctx context.Context, hashes []chunk.Hash) ([]chunk.Hash,
 	return missing, err
 }
 
-func (b *bucket) upload(ctx context.Context, chunks []storedChunk) error {
+func (b *bucket) upload(ctx context.Context, _ []string, chunks []storedChunk) error {
 	return b.forEachKey(ctx, listHashes(chunks), func(ctx context.Context, index int, key string) error {
 		return b.putObject(ctx, key, chunks[index].stored)
 	})

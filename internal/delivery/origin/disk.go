@@ -129,18 +129,18 @@ func (d *disk) findMissingOn(ctx context.Context, store *wire.Store, hashes []ch
 	return chunk.SplitHashes(missing.Hashes)
 }
 
-func (d *disk) retain(ctx context.Context, hashes []chunk.Hash) ([]chunk.Hash, error) {
+func (d *disk) retain(ctx context.Context, storeNames []string, hashes []chunk.Hash) ([]chunk.Hash, error) {
 	chunks := make([]storedChunk, len(hashes))
 	for index, hash := range hashes {
 		chunks[index].hash = hash
 	}
-	return d.callReplicas(ctx, chunks, func(ctx context.Context, store *wire.Store, share []storedChunk) ([]chunk.Hash, error) {
+	return d.callReplicas(ctx, storeNames, chunks, func(ctx context.Context, store *wire.Store, share []storedChunk) ([]chunk.Hash, error) {
 		return d.findMissingOn(ctx, store, listHashes(share), true)
 	})
 }
 
-func (d *disk) upload(ctx context.Context, chunks []storedChunk) error {
-	_, err := d.callReplicas(ctx, chunks, func(ctx context.Context, store *wire.Store, share []storedChunk) ([]chunk.Hash, error) {
+func (d *disk) upload(ctx context.Context, storeNames []string, chunks []storedChunk) error {
+	_, err := d.callReplicas(ctx, storeNames, chunks, func(ctx context.Context, store *wire.Store, share []storedChunk) ([]chunk.Hash, error) {
 		return nil, d.writeTo(ctx, store, share)
 	})
 	return err

@@ -28,11 +28,15 @@ type replicaResult struct {
 }
 
 // callReplicas calls every replica of chunks, and returns the chunks that fewer than a majority of their
-// replicas have. It fails unless a majority of every chunk's replicas answers.
-func (d *disk) callReplicas(ctx context.Context, chunks []storedChunk, call replicaCall) ([]chunk.Hash, error) {
+// replicas have. It fails unless a majority of every chunk's replicas answers, or if storeNames is set and differs from this
+// store's list, because a deploy is committed for its host's list.
+func (d *disk) callReplicas(ctx context.Context, storeNames []string, chunks []storedChunk, call replicaCall) ([]chunk.Hash, error) {
 	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
 	defer cancel()
 	stores := d.config.Router.Stores()
+	if ownNames := wire.ListMemberKeys(stores); len(storeNames) > 0 && !slices.Equal(storeNames, ownNames) {
+		return nil, status.Errorf(codes.Unavailable, "the caller lists the stores %v, and this store lists %v", storeNames, ownNames)
+	}
 	shares := map[*wire.Store][]storedChunk{}
 	for _, shared := range chunks {
 		for _, store := range getReplicaSet(stores, shared.hash) {

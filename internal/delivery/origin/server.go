@@ -72,7 +72,7 @@ func (s *server) Retain(ctx context.Context, request *wire.HashList) (*wire.Hash
 		return nil, err
 	}
 	defer s.retainSlots.Release(1)
-	missing, err := s.service.backend.retain(ctx, hashes)
+	missing, err := s.service.backend.retain(ctx, request.Stores, hashes)
 	return &wire.HashList{Hashes: chunk.JoinHashes(missing)}, err
 }
 
@@ -96,7 +96,7 @@ func (s *server) Upload(stream wire.Origin_UploadServer) error {
 	if err != nil {
 		return err
 	}
-	if err := s.service.backend.upload(stream.Context(), chunks); err != nil {
+	if err := s.service.backend.upload(stream.Context(), batch.Stores, chunks); err != nil {
 		return err
 	}
 	return stream.SendAndClose(&wire.Empty{})

@@ -81,9 +81,9 @@ type backend interface {
 	checkReadable() error
 	// Get reads a chunk from any replica.
 	chunk.Source
-	// retain implements Origin.Retain, and upload implements Origin.Upload for verified chunks.
-	retain(ctx context.Context, hashes []chunk.Hash) (missing []chunk.Hash, err error)
-	upload(ctx context.Context, chunks []storedChunk) error
+	// retain implements Origin.Retain, and upload implements Origin.Upload for verified chunks. storeNames is the caller's list of stores.
+	retain(ctx context.Context, storeNames []string, hashes []chunk.Hash) (missing []chunk.Hash, err error)
+	upload(ctx context.Context, storeNames []string, chunks []storedChunk) error
 	// sweep deletes this store's share of the chunks that marker finds to be garbage.
 	sweep(ctx context.Context, marker *marker) error
 	// getGeneration returns a value that changes whenever the backend may have lost chunks. advanceGeneration changes it.

@@ -46,6 +46,8 @@ type Uploader struct {
 	slowStores sync.Map
 	// storeNames is the list of stores from before the first chunk of seen.
 	storeNames []string
+	// hasUsedOtherList is set if a chunk of seen may have been acknowledged for another list than storeNames.
+	hasUsedOtherList atomic.Bool
 
 	mu         sync.Mutex
 	seen       map[chunk.Hash]struct{}
@@ -57,7 +59,7 @@ type Uploader struct {
 // NewUploader returns an uploader for one snapshot or working set.
 func NewUploader(endpoint *transport.Endpoint, router StoreLister) *Uploader {
 	return &Uploader{
-		endpoint: endpoint, router: router, slots: semaphore.NewWeighted(uploadConcurrency), storeNames: listNames(router.Stores()), seen: map[chunk.Hash]struct{}{},
+		endpoint: endpoint, router: router, slots: semaphore.NewWeighted(uploadConcurrency), storeNames: wire.ListMemberKeys(router.Stores()), seen: map[chunk.Hash]struct{}{},
 	}
 }
 
@@ -89,12 +91,12 @@ func (u *Uploader) Flush(ctx context.Context) (newBytes int64, err error) {
 	return u.newBytes.Load(), u.recordError(nil)
 }
 
-// ConfirmChunks returns the names of the current stores once every chunk is durable on them. If the list has changed, it
+// ConfirmChunks returns wire.ListMemberKeys of the current stores once every chunk is durable on them. If the list has changed, it
 // uploads from source what they lack: the drain of a store waits only for the chunks of committed versions.
 // It follows Flush, and must not overlap another call.
 func (u *Uploader) ConfirmChunks(ctx context.Context, source chunk.Source) (storeNames []string, err error) {
 	for {
-		if storeNames = listNames(u.router.Stores()); slices.Equal(storeNames, u.storeNames) {
+		if storeNames = wire.ListMemberKeys(u.router.Stores()); !u.hasUsedOtherList.Swap(false) && slices.Equal(storeNames, u.storeNames) {
 			return storeNames, nil
 		}
 		hashes := slices.Collect(maps.Keys(u.seen))
@@ -146,9 +148,9 @@ func (u *Uploader) startBatch(ctx context.Context) {
 func (u *Uploader) uploadBatch(ctx context.Context, batch []storedChunk) error {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
-	hashes := &wire.HashList{Hashes: chunk.JoinHashes(listHashes(batch))}
-	missing, err := callAnyStore(ctx, u, func(ctx context.Context, client wire.OriginClient) (*wire.HashList, error) {
-		return client.Retain(ctx, hashes)
+	hashes := chunk.JoinHashes(listHashes(batch))
+	missing, err := callAnyStore(ctx, u, func(ctx context.Context, client wire.OriginClient, storeNames []string) (*wire.HashList, error) {
+		return client.Retain(ctx, &wire.HashList{Hashes: hashes, Stores: storeNames})
 	})
 	if err != nil {
 		return err
@@ -159,8 +161,8 @@ func (u *Uploader) uploadBatch(ctx context.Context, batch []storedChunk) error {
 	}
 	message, byteCount := encodeBatch(slices.DeleteFunc(batch, func(queued storedChunk) bool { return !slices.Contains(missingHashes, queued.hash) }))
 	u.newBytes.Add(int64(byteCount))
-	_, err = callAnyStore(ctx, u, func(ctx context.Context, client wire.OriginClient) (*wire.Empty, error) {
-		return u.sendBatch(ctx, client, message, byteCount)
+	_, err = callAnyStore(ctx, u, func(ctx context.Context, client wire.OriginClient, storeNames []string) (*wire.Empty, error) {
+		return u.sendBatch(ctx, client, &wire.ChunkBatch{Hashes: message.Hashes, Stored: message.Stored, Stores: storeNames}, byteCount)
 	})
 	return err
 }
@@ -182,8 +184,8 @@ func (u *Uploader) sendBatch(ctx context.Context, client wire.OriginClient, batc
 }
 
 // callAnyStore makes an idempotent call on one store after another, until an attempt succeeds, ctx ends,
-// or most stores have refused it for good. Each store has at most one attempt open.
-func callAnyStore[Reply any](ctx context.Context, u *Uploader, call func(context.Context, wire.OriginClient) (*Reply, error)) (*Reply, error) {
+// or most stores have refused it for good. Each store has at most one attempt open. Each attempt gets wire.ListMemberKeys of the current stores.
+func callAnyStore[Reply any](ctx context.Context, u *Uploader, call func(context.Context, wire.OriginClient, []string) (*Reply, error)) (*Reply, error) {
 	type outcome struct {
 		store string
 		reply *Reply
@@ -196,11 +198,15 @@ func callAnyStore[Reply any](ctx context.Context, u *Uploader, call func(context
 	isDenied := map[string]bool{}
 	delays := retry.NewBackoff(minUploadRetryDelay, maxUploadRetryDelay)
 	for ctx.Err() == nil {
-		store := u.selectStore(isOpen)
+		stores := u.router.Stores()
+		store, storeNames := u.selectStore(stores, isOpen), wire.ListMemberKeys(stores)
+		if !slices.Equal(storeNames, u.storeNames) {
+			u.hasUsedOtherList.Store(true)
+		}
 		if store != nil {
 			isOpen[store.Name] = true
 			go func() {
-				reply, err := call(ctx, newBulkClient(u.endpoint, store))
+				reply, err := call(ctx, newBulkClient(u.endpoint, store), storeNames)
 				select {
 				case outcomes <- outcome{store.Name, reply, err}:
 				case <-ctx.Done():
@@ -232,8 +238,7 @@ func callAnyStore[Reply any](ctx context.Context, u *Uploader, call func(context
 }
 
 // selectStore returns a random store without an open attempt, or nil. It prefers those not known to be slow.
-func (u *Uploader) selectStore(isOpen map[string]bool) (selected *wire.Store) {
-	stores := u.router.Stores()
+func (u *Uploader) selectStore(stores []*wire.Store, isOpen map[string]bool) (selected *wire.Store) {
 	for _, index := range rand.Perm(len(stores)) {
 		if isOpen[stores[index].Name] {
 			continue

@@ -17,10 +17,8 @@ const uploadQuorum = 2
 // checkUploadStores refuses a version whose chunks may all be on stores that left after its upload. Their drains
 // did not wait for it. A drain that ends later does, because it needs this store's audit with the new list of stores.
 func (s *Service) checkUploadStores(ctx context.Context, request *wire.CommitDeployRequest) error {
-	stores := s.config.Router.Stores()
-	removedNames := slices.DeleteFunc(slices.Clone(request.UploadStores), func(name string) bool {
-		return slices.ContainsFunc(stores, func(store *wire.Store) bool { return store.Name == name })
-	})
+	stores := wire.ListMemberKeys(s.config.Router.Stores())
+	removedNames := slices.DeleteFunc(slices.Clone(request.UploadStores), func(name string) bool { return slices.Contains(stores, name) })
 	if len(removedNames) == 0 || len(removedNames) < min(uploadQuorum, len(request.UploadStores)) {
 		return nil
 	}

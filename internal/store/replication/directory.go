@@ -59,7 +59,7 @@ func listActiveIDs(directory *wire.StoreDirectory) []uint64 {
 func listMembers(directory *wire.StoreDirectory) (members []*wire.Store) {
 	for _, entry := range directory.Entries {
 		if isMember(entry) {
-			members = append(members, &wire.Store{Name: entry.Name, Address: entry.Address})
+			members = append(members, &wire.Store{Name: entry.Name, Address: entry.Address, RejoinVersion: directory.RejoinVersions[entry.Name]})
 		}
 	}
 	return members
@@ -69,7 +69,12 @@ func listMembers(directory *wire.StoreDirectory) (members []*wire.Store) {
 func makeNextDirectory(directory *wire.StoreDirectory, entries ...*wire.StoreEntry) *wire.StoreDirectory {
 	next := &wire.StoreDirectory{Version: directory.Version + 1, Identity: directory.Identity, Entries: slices.Concat(entries, directory.Entries)}
 	next.Removals, next.AssignedClusterId = maps.Clone(directory.Removals), directory.AssignedClusterId
-	next.IsIdRequired = directory.IsIdRequired
+	next.IsIdRequired, next.RejoinVersions = directory.IsIdRequired, maps.Clone(directory.RejoinVersions)
+	for _, entry := range entries {
+		if old := findEntry(directory, getStoreID(entry.Name)); old != nil && !isMember(old) && isMember(entry) {
+			proto.Merge(next, &wire.StoreDirectory{RejoinVersions: map[string]uint64{entry.Name: next.Version}})
+		}
+	}
 	slices.SortStableFunc(next.Entries, func(a, b *wire.StoreEntry) int { return strings.Compare(a.Name, b.Name) })
 	next.Entries = slices.CompactFunc(next.Entries, func(a, b *wire.StoreEntry) bool { return a.Name == b.Name })
 	next.Placements = planPlacements(directory.Placements, directory.Identity.ShardCount, listActiveIDs(next))

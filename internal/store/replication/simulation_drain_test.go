@@ -107,3 +107,35 @@ func TestSimulationOfAStoreThatIsWipedDuringItsDrain(t *testing.T) {
 		require.False(s.t, isExpected(findEntry(store.engine.directory, store.engine.storeID)), "the drain was undone")
 	})
 }
+
+func TestSimulationOfAStoreThatJoinsAgainAnnouncesANewMemberKey(t *testing.T) {
+	runSeeds(t, 2, func(s *simulation, _ uint64) {
+		s.startCluster(len(s.stores))
+		listKeys := func(store *simulatedStore) []string {
+			return wire.ListMemberKeys(store.engine.makeAnnouncement().Stores)
+		}
+		rejoined := s.stores[0]
+		earlierKeys := listKeys(rejoined)
+		for range 2 {
+			s.requestRemoval(rejoined, false)
+			s.runUntilRemoved([]*simulatedStore{rejoined})
+			s.stop(rejoined, false)
+			rejoined.disk = vfs.NewCrashableMem()
+			s.start(rejoined)
+			s.runUntil("every store lists it again", func() bool {
+				return !slices.ContainsFunc(s.stores, func(store *simulatedStore) bool {
+					return store.engine == nil || len(listKeys(store)) < len(s.stores) || !store.engine.isFullyReplicated()
+				})
+			})
+			keys := listKeys(rejoined)
+			for _, store := range s.stores {
+				require.Equal(s.t, keys, listKeys(store))
+			}
+			require.Equal(s.t, keys, wire.ListMemberKeys(listMembers(makeNextDirectory(rejoined.engine.directory))), "a later directory keeps the keys")
+			newKeys := slices.DeleteFunc(keys, func(key string) bool { return slices.Contains(earlierKeys, key) })
+			require.Len(s.t, newKeys, 1)
+			require.Contains(s.t, newKeys[0], rejoined.endpoint.Name())
+			earlierKeys = append(earlierKeys, newKeys...)
+		}
+	})
+}

@@ -61,6 +61,8 @@ type Node struct {
 	Metrics   *prometheus.Registry
 	// Stop ends the store and closes its connections.
 	Stop func()
+	// RejoinVersion is the value of wire.Store.RejoinVersion that Restart lists.
+	RejoinVersion uint64
 }
 
 type catalog struct {
@@ -130,7 +132,7 @@ func (c *Cluster) Restart(index int) {
 	c.RestartUnlisted(index)
 	endpoint := c.Nodes[index].Endpoint
 	stores := c.listOtherStores(endpoint.Name())
-	stores = slices.Insert(stores, min(index, len(stores)), &wire.Store{Name: endpoint.Name(), Address: endpoint.Address()})
+	stores = slices.Insert(stores, min(index, len(stores)), &wire.Store{Name: endpoint.Name(), Address: endpoint.Address(), RejoinVersion: c.Nodes[index].RejoinVersion})
 	c.stores.Store(&stores)
 }
 
