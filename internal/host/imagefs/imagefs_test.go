@@ -196,14 +196,21 @@ func TestVolumeMatchesDirectory(t *testing.T) {
 	require.Equal(t, listTypes(os.DirFS(f.directory)), listTypes(volume))
 }
 
+// The kernel may reclaim a page between the two accesses, and the page of a symbolic link can be neither locked nor
+// observed. A missing cache causes requests on every new mount, and reclaiming only on a few.
 func TestWarmAccessSendsNoRequest(t *testing.T) {
-	f := newFixture(t, 0)
-	volume := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f)})
 	const script = "cksum memory root/link && root/link && ls root/lib && test ! -e root/absent"
-	runShell(t, volume.Directory(), script)
-	expected := f.getCount("burst_image_requests_total")
-	runShell(t, volume.Directory(), script)
-	require.Equal(t, expected, f.getCount("burst_image_requests_total"))
+	const maxMountCount = 5
+	var requestCounts []int
+	for len(requestCounts) < maxMountCount && !slices.Contains(requestCounts, 0) {
+		f := newFixture(t, 0)
+		volume := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f)})
+		runShell(t, volume.Directory(), script)
+		coldCount := f.getCount("burst_image_requests_total")
+		runShell(t, volume.Directory(), script)
+		requestCounts = append(requestCounts, f.getCount("burst_image_requests_total")-coldCount)
+	}
+	require.Contains(t, requestCounts, 0, "the requests of the second access on each mount")
 }
 
 func TestVolumesAreNotListedAndCloseRemovesThem(t *testing.T) {
