@@ -14,6 +14,6 @@ States of fewer than 6 bytes, or with fewer than 4 distinct ones, are left out: 
 
 **Tests.** `TestPythonGeneratorsInEqualStatesStayEqualInACopy`, its variants for NumPy and Go, and `TestGeneratorsInEqualStatesStayEqualInEachRuntime` fail without the fix.
 
-**Left.** Generators of one seed at different positions become independent. So do Ruby's equal ones: the same fix [corrupted strings](ruby-freed-generators.md) there and was undone
-(`TestRubyGeneratorsInEqualStatesStayEqualInACopy` is an expected failure). An independent tester (a model) of the fix found two more cases, for which no fix was attempted.
+**Left.** Generators of one seed at different positions become independent. In Ruby the same fix [corrupted strings](ruby-freed-generators.md) and was undone,
+until generators were [found through their owners](ruby-split-freed-generators.md). An independent tester (a model) of the fix found two more cases, for which no fix was attempted.
 Garbage counts toward the 1,024 pages, so a live pair diverged in Java and .NET after 3,000 discarded generators of one seed. And the bytes that Go's `Rand.Read` has left over are not copied if there are fewer than 6.

@@ -1,6 +1,6 @@
 # Duplicates of a Ruby generator repeat in every copy
 
-Found by an independent tester (a model) of the renewal of generators. **Open: no fix was attempted,** for lack of time.
+Found by an independent tester (a model) of the renewal of generators.
 
 **Symptom.** With `R = Random.new` in initialization, a handler's `R.dup.rand` gave one value in four copies, on Ruby 3.1, 3.4 and 4.0.
 So did `clone` and `Marshal.load(Marshal.dump(R))`. After `R.rand` in the same copy, the values differed. 8b4118d repeats too.
@@ -8,7 +8,10 @@ So did `clone` and `Marshal.load(Marshal.dump(R))`. After `R.rand` in the same c
 **Cause** (from reading, not traced). `resetGenerators` only sets the generator's `next` to NULL, so that Ruby seeds it at its next draw.
 `initialize_copy` and `marshal_dump` do not check `next`. They copy the old state, and `next` is computed again from `left`.
 
-**Fix idea.** Fill the state words in each copy, as for Java and .NET, instead of resetting `next`. That write is larger,
-so it must first be certain that the memory is not a [freed generator](ruby-freed-generators.md).
+**Fix.** Each copy fills the state of a generator that has [a live owner](ruby-split-freed-generators.md), which also keeps equal states equal. The seed becomes a random Fixnum too:
+otherwise `old = srand(42)` and then `srand(old)` in a handler would give every copy one sequence. Generators beyond 12,500 get the old reset instead of a refusal.
 
-**Test.** `TestRubyCopiesRenewDuplicatesOfAGenerator` is expected to fail.
+**Cost.** Two system calls in a restore for each generator. `Random.new(R.seed)` no longer replays a renewed `R`, because the restore program cannot compute a state from a seed
+(`TestRubySeedReproducesARenewedGenerator`, an expected failure).
+
+**Tests.** `TestRubyCopiesRenewDuplicatesOfAGenerator`, `TestRubyGeneratorsInEqualStatesStayEqualInACopy`, `TestRubyCopiesRenewTheSeedsThatAHandlerReads` and `TestRubyCopiesRenewMoreGeneratorsThanTheyFill`.

@@ -1,6 +1,6 @@
 # A Ruby thread that draws during the snapshot crashes or repeats
 
-Found by an independent tester (a model) of the renewal of generators. **Open: no fix was attempted,** for lack of time.
+Found by an independent tester (a model) of the renewal of generators.
 
 **Symptom.** Initialization starts a thread that calls `R.bytes(100_000)` in a loop. Of 32 deploys on Ruby 3.1 and 3.4, 23 failed with a segmentation fault or an abort,
 6 succeeded and drew the same values in all four copies, and 3 were correct. Loops of `shuffle` and `rand` crash too, and so does 8b4118d.
@@ -9,7 +9,8 @@ A thread that sleeps between draws was correct in 6 of 6 deploys, and a busy thr
 **Cause** (from reading, not traced). The capture sets `next` to NULL after the thread has passed Ruby's check, so the thread dereferences NULL.
 If it is stopped in the twist, or between the updates of `left` and `next`, the scan does not recognize the generator, or the thread overwrites the NULL.
 
-**Fix ideas.** Resume the threads and stop them again while one is inside Ruby's generator code, and refuse the deploy if that does not end.
-Filling the state words instead of resetting `next` would remove the crash, but the scan could still miss the generator.
+**Fix.** A generator is [found through its owner](ruby-split-freed-generators.md), whatever its content, and each copy [fills its state](ruby-duplicated-generators.md). `next` and `left` stay as they are.
 
-**Test.** `TestRubyCopiesRenewAGeneratorThatAThreadIsDrawingFrom` is expected to fail in most runs. It is skipped with either outcome, also if the snapshot crashes.
+**Left.** The generators that still get the reset: the default ones of other Ractors, and those beyond 12,500.
+
+**Test.** `TestRubyCopiesRenewAGeneratorThatAThreadIsDrawingFrom`.

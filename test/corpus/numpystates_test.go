@@ -59,7 +59,7 @@ func TestRubyGeneratorsInEqualStatesStayEqualInACopy(t *testing.T) {
 	draws := decodeJSON[[3]int64](t, restore().call("0"))
 	require.NotEqual(t, draws[0], draws[2])
 	require.NotEqual(t, draws[0], decodeJSON[[3]int64](t, restore().call("0"))[0])
-	knownfailure.Expect(t, "Ruby's generators in equal states diverge", func(t require.TestingT) { require.Equal(t, draws[0], draws[1]) })
+	require.Equal(t, draws[0], draws[1])
 }
 
 func TestRubyCopiesKeepStringsInTheMemoryOfFreedGenerators(t *testing.T) {
@@ -73,10 +73,8 @@ func TestRubyCopiesKeepStringsInTheMemoryOfFreedGenerators(t *testing.T) {
 func TestRubyCopiesKeepStringsInTheSplitMemoryOfFreedGenerators(t *testing.T) {
 	t.Parallel()
 	f := ruby.newFunction(t, "split_generators")
-	knownfailure.ExpectIntermittent(t, "the reset of a freed Ruby generator zeroes the last byte of a string", func(t require.TestingT) {
-		first, second := invokeTwoCopies[int](t, f)
-		require.Zero(t, first+second, "corrupt strings")
-	})
+	first, second := invokeTwoCopies[int](t, f)
+	require.Zero(t, first+second, "corrupt strings")
 }
 
 func TestCopiesDeriveTheSameDataFromASeedSequenceAgain(t *testing.T) {
@@ -128,11 +126,9 @@ func TestRubyCopiesRenewDuplicatesOfAGenerator(t *testing.T) {
 	t.Parallel()
 	restore := ruby.newFunction(t, "duplicated_generator").takeSnapshot()
 	first, second := decodeJSON[[3]int64](t, restore().call("0")), decodeJSON[[3]int64](t, restore().call("0"))
-	knownfailure.Expect(t, "duplicates of a Ruby generator repeat in every copy", func(t require.TestingT) {
-		for index, method := range []string{"dup", "clone", "Marshal.dump"} {
-			require.NotEqual(t, first[index], second[index], method)
-		}
-	})
+	for index, method := range []string{"dup", "clone", "Marshal.dump"} {
+		require.NotEqual(t, first[index], second[index], method)
+	}
 }
 
 // invokeTwoCopies reports errors to t instead of f.t, for known issues that can crash the process from the snapshot on.
@@ -159,12 +155,36 @@ func invokeTwoCopies[T any](t require.TestingT, f *function) (first, second T) {
 func TestRubyCopiesRenewAGeneratorThatAThreadIsDrawingFrom(t *testing.T) {
 	t.Parallel()
 	f := ruby.newFunction(t, "drawing_thread")
-	knownfailure.ExpectIntermittent(t, "a Ruby thread that draws during the snapshot crashes or repeats", func(t require.TestingT) {
-		first, second := invokeTwoCopies[[]int64](t, f)
-		index := min(len(first), len(second)) - 1
-		require.Positive(t, index)
-		require.NotEqual(t, first[index], second[index])
-	})
+	first, second := invokeTwoCopies[[]int64](t, f)
+	index := min(len(first), len(second)) - 1
+	require.Positive(t, index)
+	require.NotEqual(t, first[index], second[index])
+}
+
+func TestRubyCopiesRenewTheSeedsThatAHandlerReads(t *testing.T) {
+	t.Parallel()
+	requireUniqueDrawsFrom(t, ruby.newFunction(t, "restored_seed"), fewCopyCount)
+}
+
+func TestRubyCopiesRenewTheDefaultGeneratorOfAnotherRactor(t *testing.T) {
+	t.Parallel()
+	requireUniqueDrawsFrom(t, ruby.newFunction(t, "ractor_generator"), fewCopyCount)
+}
+
+func TestRubyCopiesRenewMoreGeneratorsThanTheyFill(t *testing.T) {
+	t.Parallel()
+	restore := ruby.newFunction(t, "many_generators").takeSnapshot()
+	first, second := decodeJSON[[]int64](t, restore().call("0")), decodeJSON[[]int64](t, restore().call("0"))
+	require.Len(t, first, 30_000)
+	for index := range first {
+		require.NotEqual(t, first[index], second[index], index)
+	}
+}
+
+func TestRubySeedReproducesARenewedGenerator(t *testing.T) {
+	t.Parallel()
+	draws := decodeJSON[[2]int64](t, ruby.newFunction(t, "replayed_seed").takeSnapshot()().call("0"))
+	knownfailure.Expect(t, "the seed of a renewed Ruby generator does not reproduce its values", func(t require.TestingT) { require.Equal(t, draws[0], draws[1]) })
 }
 
 func TestDotnetCopiesRenewAnUnusedSubclassOfRandom(t *testing.T) {

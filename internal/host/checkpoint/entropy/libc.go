@@ -154,7 +154,8 @@ func (o *libcObserver) finish(process StoppedProcess) (renewed []Span, callSites
 		callSites = o.listInterpreterGenerators(mappings)
 	}
 	if len(o.ruby.code) > 0 {
-		callSites = append(callSites, describeUnknownSeeds("Ruby's Random", o.ruby.resetGenerators(process, mappings))...)
+		spans, unknownCount := o.ruby.renewGenerators(process, mappings)
+		renewed, callSites = spans, append(callSites, describeUnknownSeeds("Ruby's Random", unknownCount)...)
 	}
 	for _, mapping := range mappings {
 		if hasVariableSeed && isLibc(mapping) && mapping.Perms.Write {

@@ -23,12 +23,16 @@ const (
 	rubySeedBytes    = 16
 	rubyStateLength  = 624
 	rubyStateBytes   = 4 * rubyStateLength
+	rubyStateOffset  = 8
+	rubyNextOffset   = rubyStateOffset + rubyStateBytes
 	rubyFixnumFlag   = 1
 	rubyDigitsOffset = 16 // in a Bignum
 	maxRubyZeroCount = 64 // a state has 10 zero bytes on average
 	heapBlockBytes   = 1 << 20
 	// maxRubySeedCount bounds the chance that a constant Bignum matches a supplied seed.
 	maxRubySeedCount = 1024
+	// maxRubyStorageKeyCount bounds the comparisons for each scanned word.
+	maxRubyStorageKeyCount = 64
 )
 
 // IsRubyInterpreter reports whether file is Ruby's executable or shared library.
@@ -44,7 +48,7 @@ type rubySeeds struct {
 }
 
 func (r *rubySeeds) isSeedRequest(returnAddress uint64, registers unix.PtraceRegs) bool {
-	return registers.Rsi == rubySeedBytes && slices.ContainsFunc(r.code, func(mapping *procfs.ProcMap) bool { return contains(mapping, returnAddress) })
+	return registers.Rsi == rubySeedBytes && isMapped(r.code, returnAddress)
 }
 
 // supplySeed lets the function run once secondWords is full. Such a seed has an unknown origin, and is renewed too.
@@ -67,31 +71,44 @@ func (r *rubySeeds) isSupplied(memory *os.File, seed uint64) bool {
 	})
 }
 
-// resetGenerators finds each generator by its next, which points into the state before it. It returns the number of
-// those whose seed has an unknown origin.
-func (r *rubySeeds) resetGenerators(process StoppedProcess, mappings []*procfs.ProcMap) (unknownCount int) {
+// renewGenerators returns the memory that each copy fills, and the number of generators whose seed has an unknown origin.
+func (r *rubySeeds) renewGenerators(process StoppedProcess, mappings []*procfs.ProcMap) (renewed []Span, unknownCount int) {
 	memory := process.Memory
-	scanAnonymousWords(process, mappings, 2, func(address uint64, words []uint64) {
-		state := address - rubyStateBytes
-		usedBytes, left := words[0]-state, uint64(uint32(words[1]))
-		if usedBytes > rubyStateBytes || usedBytes/4+left != rubyStateLength+1 {
-			return
-		}
-		// The same two fields are in an empty list's head that is followed by 1, and in a string that reuses a generator's memory.
-		if content := readBytes(memory, state, rubyStateBytes); bytes.Count(content, []byte{0}) > maxRubyZeroCount || !isTwisterState(content) {
-			return
-		}
-		seed := readWord(memory, state-8)
+	live, unverified := findRubyGenerators(process, mappings)
+	for index, generator := range slices.Concat(live, unverified) {
+		seed := readWord(memory, generator)
 		value := readRubyInteger(memory, seed)
 		if !r.isSupplied(memory, seed) && !isClockReading(int64(value)) {
 			if process.Constants.containsNumber(value) {
-				return
+				continue
 			}
 			unknownCount++
 		}
-		_, _ = memory.WriteAt(make([]byte, 8), int64(address)) // was just read
-	})
-	return unknownCount
+		if index >= len(live) || len(renewed) >= maxGeneratorCount {
+			_, _ = memory.WriteAt(make([]byte, 8), int64(generator+rubyNextOffset)) // was just read
+			continue
+		}
+		// A handler may restore the seed that srand returns, so each copy gets its own, as a positive Fixnum.
+		// Its initial bytes come from the state, so that only equal states get equal seeds.
+		const randomSeedBytes = 6
+		state := generator + rubyStateOffset
+		_, _ = memory.WriteAt(slices.Concat([]byte{rubyFixnumFlag}, readBytes(memory, state+4, randomSeedBytes), []byte{0}), int64(generator)) // was just read
+		renewed = append(renewed, Span{generator + 1, randomSeedBytes}, Span{state, rubyStateBytes})
+	}
+	return renewed, unknownCount
+}
+
+// isSeededRubyGenerator reports whether next points into the state, as it does at every instruction of a draw.
+func isSeededRubyGenerator(memory *os.File, generator uint64) bool {
+	return isAlignedPointer(generator) && readWord(memory, generator+rubyNextOffset)-(generator+rubyStateOffset) <= rubyStateBytes
+}
+
+// hasRubyGeneratorContent reports whether state, next and left are as they are between draws.
+func hasRubyGeneratorContent(memory *os.File, generator uint64) bool {
+	state := generator + rubyStateOffset
+	usedBytes, left := readWord(memory, generator+rubyNextOffset)-state, uint64(uint32(readWord(memory, generator+rubyNextOffset+8)))
+	content := readBytes(memory, state, rubyStateBytes)
+	return usedBytes/4+left == rubyStateLength+1 && bytes.Count(content, []byte{0}) <= maxRubyZeroCount && isTwisterState(content)
 }
 
 // isTwisterState reports whether content is a state of MT19937 as init_by_array, init_genrand or a twist leaves it.

@@ -97,6 +97,29 @@ PROGRAMS = {
       values.first(value_count)
     end
   end,
+  "restored_seed" => lambda do
+    rand
+    generator = Random.new
+    lambda do |_step|
+      srand(srand + 1)
+      generator = Random.new(generator.seed + 1)
+      { "srand" => rand(2**60), "Random#seed" => generator.rand(2**60) }
+    end
+  end,
+  "replayed_seed" => lambda do
+    generator = Random.new
+    ->(_step) { [generator, Random.new(generator.seed)].map { |source| source.rand(2**60) } }
+  end,
+  "ractor_generator" => lambda do
+    ractor = Ractor.new { loop { Ractor.receive.send(rand(2**60)) } }
+    draw = ->(_step) { ractor.send(Ractor.current) && { "rand" => Ractor.receive } }
+    draw.tap { draw.call(0) }
+  end,
+  "many_generators" => lambda do
+    start = Time.now.to_i * 1_000_000
+    generators = Array.new(30_000) { |index| Random.new(start + index) }
+    ->(_step) { generators.map { |generator| generator.rand(2**60) } }
+  end,
   "thread_generators" => lambda do
     generator = Thread.new { rand && Random.new.tap(&:rand) }.value
     ->(_step) { { "Kernel#rand" => rand(2**60), "Random" => generator.rand(2**60) } }
