@@ -10,6 +10,6 @@
 
 **Options.** Exempting the wait from the limit would keep the callers' slots for the whole outage, and needs a new field between hosts.
 
-**Test.** `TestRerunAtTheStallLimitWaitsForAHeldCallee` failed without the fix. `TestOnlyACalleeThatItsHostHoldsDelaysTheRerun` covers the condition.
+**Test.** `TestRerunAtTheStallLimitWaitsForAHeldCallee` failed without the fix. `TestCalleeThatItsHostHoldsDelaysTheRerun` covers the condition, which a [later fix](caller-of-a-callee-that-cannot-start.md) has widened.
 
 **Cost.** Two requests a second for each waiting caller. A caller whose callee is running when its minute ends still uses that attempt, so each level of a chain can cost its callers another one.

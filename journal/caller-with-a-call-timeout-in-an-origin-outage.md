@@ -8,6 +8,8 @@
 
 **Fix.** Every run that ends with a platform error searches its unanswered calls, which include the abandoned ones.
 
-**Test.** `TestRerunBelowTheStallLimitWaitsForAHeldCallee` failed without the fix. `TestCalleeOfAnAbandonedCallDelaysTheRerun` covers the search. In the tester's outage of 450 s, all three callers now succeed, at attempt 5.
+**Test.** `TestRerunBelowTheStallLimitWaitsForAHeldCallee` failed without the fix. In the tester's outage of 450 s, all three callers then succeeded, at attempt 5.
 
-**Cost.** A run that fails with unanswered calls keeps its slot for up to 2 s more. A callee is not held during its own first two attempts, about 30 s, so a caller whose call times out after a few seconds can still use all its attempts. No fix was attempted for that.
+**Shorter timeouts.** A callee was not held during its own first two attempts, about 30 s, so a caller whose call timed out after a few seconds still used all its attempts.
+The rerun now [waits for the callee's result](caller-of-a-callee-that-cannot-start.md). In an outage of 30 s on separate processes, 12 of 12 orders with call timeouts of 2 s saved an error before that change.
+With it all succeeded, at attempt 1 or 2.

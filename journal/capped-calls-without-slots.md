@@ -54,5 +54,10 @@ until the refusals have shown whose wait it was. The case above now fails 0 of 5
 
 **Cost.** A timeout at a healthy cap comes 0.9 s late, and a call that is accepted in that time can still succeed. A stall can excuse up to 0.9 s that was the caller's own. One new enum value between nodes.
 
-**Left.** A handler that gives up on the call by its own timer within those first refusals keeps its error, since no later refusal reaches it
-(`TestFirstRefusalAtAStalledCapNamesTheStall`, an expected failure). A pause that ends before any check has noticed it counts as well.
+**A handler that gave up within those first refusals** kept its error, since no later refusal reached it. A shard cannot name the stall in its first refusal, because it has 50 ms to decide and a host has 100 ms to answer.
+So the host now sends [probes](caller-at-a-cap-in-an-origin-outage.md) for up to 0.9 s after such a handler has failed, and a stalled cap makes it run again, on its first four attempts. Its calls are closed before that, so none is accepted meanwhile.
+`TestCallThatIsAbandonedAfterItsFirstRefusalsGetsTheVerdict` and `TestErrorAfterACallAtAStalledCapIsDoubted` replace an expected failure that demanded the verdict in the first refusal.
+On separate processes, a call timeout of 90 ms saved its error in 3 of 3 runs before the fix. A first version probed only after a refusal that named the cap, and still failed 2 of 3. With a probe after every wait under 250 ms too, 0 of 3 failed.
+At a healthy cap that stays full, such an error comes 0.9 s late, and keeps its slot for that time.
+
+**Left.** A pause that ends before any check has noticed it counts as the caller's own wait.

@@ -18,8 +18,16 @@ The first failure is reported at once, because an unfetchable page also kills th
 the case above returned the right result at attempt 3, 1.4 s after an outage of 3 minutes, during which the version's other invocations succeeded.
 
 **Cost.** An invocation of that version that fails twice for any other reason also waits for the outage, and a drain of its host waits with it. Each waiting run asks the stores every 2 s.
-Several outages in a row, or objects that return one by one, still use an attempt each.
 
-**Not fixed: repeated outages.** On separate processes, a handler read seven files, each with one unavailable object, and those returned one by one about 21 s apart.
-The fifth saved `Platform.AttemptsExhausted`. `TestRepeatedOriginOutagesDoNotExhaustTheAttempts` is expected to fail. No fix was built. One needs a second counter in the
-ledger's record, because the attempt number must still rise with each run, and it gives up the bound on a handler's repeated effects.
+## Repeated outages
+
+**How it showed.** On separate processes, a handler read seven files, each with one unavailable object, and those returned one by one about 21 s apart. The fifth saved `Platform.AttemptsExhausted`.
+
+**Cause.** One number both counted the runs and limited the failures.
+
+**Fix.** The record counts the runs whose report waited for the end of an outage, and the limit leaves them out. The attempt number still rises with each run. Each such run needs an outage of its own, which the
+host has seen begin and end, so a function that kills its hosts or cannot start still ends after six attempts.
+
+**Test.** `TestRepeatedOriginOutagesDoNotExhaustTheAttempts`. It replaces an expected failure of that name in `host/runs`, which demanded a report after which the attempt number would not have risen.
+
+**Cost.** A handler's effects repeat once for each outage, without a fixed bound. One field in the ledger's record and one in its command, within cluster version 5. An outage that ends between a run's failure and the host's check still counts.

@@ -67,11 +67,11 @@ func (t *outageTest) checkVersion(ctx context.Context, version *wire.Version) er
 
 // waitForOrigin returns when the origin answers for the last chunk of version whose fetch has failed, or ctx ends.
 // It does not block the version, whose other invocations may not read that chunk.
-func (t *outageTest) waitForOrigin(ctx context.Context, version *wire.Version) {
-	for {
+func (t *outageTest) waitForOrigin(ctx context.Context, version *wire.Version) (hasWaited bool) {
+	for ; ; hasWaited = true {
 		failedChunk, found := t.getLastFailedChunk(chunk.Hash(version.Manifest))
 		if !found || t.checkOrigin(ctx, failedChunk) == nil || !clock.Sleep(ctx, originPollInterval) {
-			return
+			return hasWaited
 		}
 	}
 }

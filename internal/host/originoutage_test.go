@@ -79,7 +79,8 @@ func TestWaitForOriginEndsWithTheOutageOrItsContext(t *testing.T) {
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
 			defer cancel()
-			waiter.waitForOrigin(ctx, &wire.Version{Manifest: make([]byte, chunk.HashSize)})
+			hasWaited := waiter.waitForOrigin(ctx, &wire.Version{Manifest: make([]byte, chunk.HashSize)})
+			require.Equal(t, test.expectedWait > 0, hasWaited, "%+v", test)
 			require.Equal(t, test.expectedWait, time.Since(startedAt), "%+v", test)
 		})
 	}

@@ -93,7 +93,7 @@ func (x *HandlerTimeRequest) GetIsTokenHolder() bool {
 
 type HandlerTime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The time that has counted against the timeout of the invocation's run on this host. It is zero without a run.
+	// The time of the invocation's run on this host, without its waits for the platform. It is zero without a run.
 	DurationNs    int64 `protobuf:"varint,1,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -160,6 +160,8 @@ const (
 	WaitCause_WAIT_CAUSE_SPACE WaitCause = 2
 	// An invocation that fills the function's cap waits for the platform, and may have done so during the last refusals.
 	WaitCause_WAIT_CAUSE_STALLED_CAP WaitCause = 3
+	// Only for a probe: its sender must not wait, because space and a token are free, or the holders of the tokens may wait for it.
+	WaitCause_WAIT_CAUSE_NONE WaitCause = 4
 )
 
 // Enum value maps for WaitCause.
@@ -169,12 +171,14 @@ var (
 		1: "WAIT_CAUSE_SETTINGS",
 		2: "WAIT_CAUSE_SPACE",
 		3: "WAIT_CAUSE_STALLED_CAP",
+		4: "WAIT_CAUSE_NONE",
 	}
 	WaitCause_value = map[string]int32{
 		"WAIT_CAUSE_UNSPECIFIED": 0,
 		"WAIT_CAUSE_SETTINGS":    1,
 		"WAIT_CAUSE_SPACE":       2,
 		"WAIT_CAUSE_STALLED_CAP": 3,
+		"WAIT_CAUSE_NONE":        4,
 	}
 )
 
@@ -462,8 +466,10 @@ type SubmitRequest struct {
 	CallDepth         uint32       `protobuf:"varint,31,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
 	RootArrivalUnixNs int64        `protobuf:"varint,32,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
 	CallContext       *CallContext `protobuf:"bytes,33,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Makes a lookup a probe for a call by this function: the refusal's wait_cause says what that call would wait for.
+	ProbingFunction string `protobuf:"bytes,34,opt,name=probing_function,json=probingFunction,proto3" json:"probing_function,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -627,6 +633,13 @@ func (x *SubmitRequest) GetCallContext() *CallContext {
 		return x.CallContext
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetProbingFunction() string {
+	if x != nil {
+		return x.ProbingFunction
+	}
+	return ""
 }
 
 type GetFunctionURLRequest struct {
@@ -1462,7 +1475,9 @@ type InvocationState struct {
 	// The host of an unfinished invocation that has a slot. It is absent from the answer that accepts it.
 	HostAddress string `protobuf:"bytes,21,opt,name=host_address,json=hostAddress,proto3" json:"host_address,omitempty"`
 	// Set with a function error: CallContext.caller_round of the request that was accepted. Since cluster version 5.
-	CallerRound   uint64 `protobuf:"fixed64,22,opt,name=caller_round,json=callerRound,proto3" json:"caller_round,omitempty"`
+	CallerRound uint64 `protobuf:"fixed64,22,opt,name=caller_round,json=callerRound,proto3" json:"caller_round,omitempty"`
+	// LedgerRecord.call_depth of an unfinished invocation that needs no token. It is absent from the answer that accepts it.
+	CallDepth     uint32 `protobuf:"varint,30,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1570,6 +1585,13 @@ func (x *InvocationState) GetHostAddress() string {
 func (x *InvocationState) GetCallerRound() uint64 {
 	if x != nil {
 		return x.CallerRound
+	}
+	return 0
+}
+
+func (x *InvocationState) GetCallDepth() uint32 {
+	if x != nil {
+		return x.CallDepth
 	}
 	return 0
 }
@@ -2245,8 +2267,10 @@ type LedgerRecord struct {
 	// The arrival time of the first invocation in the chain of calls. It is zero in that one, and in the records of earlier releases.
 	RootArrivalUnixNs int64        `protobuf:"varint,31,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
 	CallContext       *CallContext `protobuf:"bytes,32,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The runs that have failed in an outage of the origin. attempt includes them, and its limit does not. Since cluster version 5.
+	ExemptAttemptCount uint32 `protobuf:"varint,40,opt,name=exempt_attempt_count,json=exemptAttemptCount,proto3" json:"exempt_attempt_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LedgerRecord) Reset() {
@@ -2424,6 +2448,13 @@ func (x *LedgerRecord) GetCallContext() *CallContext {
 		return x.CallContext
 	}
 	return nil
+}
+
+func (x *LedgerRecord) GetExemptAttemptCount() uint32 {
+	if x != nil {
+		return x.ExemptAttemptCount
+	}
+	return 0
 }
 
 // FailedEvent is what a replay needs.
@@ -3012,9 +3043,11 @@ type LedgerCommand_Move struct {
 	// Set for a rerun whose handler has failed: the invocation gives up its token, and runs again at this time.
 	RetryUnixNs int64 `protobuf:"varint,5,opt,name=retry_unix_ns,json=retryUnixNs,proto3" json:"retry_unix_ns,omitempty"`
 	// Replaces those of the record if retry_unix_ns is set. Since cluster version 4.
-	CallIds       []string `protobuf:"bytes,6,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallIds []string `protobuf:"bytes,6,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
+	// Set with rerun to increment LedgerRecord.exempt_attempt_count. Since cluster version 5.
+	IsAttemptExempt bool `protobuf:"varint,7,opt,name=is_attempt_exempt,json=isAttemptExempt,proto3" json:"is_attempt_exempt,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LedgerCommand_Move) Reset() {
@@ -3087,6 +3120,13 @@ func (x *LedgerCommand_Move) GetCallIds() []string {
 		return x.CallIds
 	}
 	return nil
+}
+
+func (x *LedgerCommand_Move) GetIsAttemptExempt() bool {
+	if x != nil {
+		return x.IsAttemptExempt
+	}
+	return false
 }
 
 type LedgerCommand_Complete struct {
@@ -3414,7 +3454,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x15.burst.v1.LedgerReplyR\areplies\"W\n" +
 	"\vLedgerReply\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xc9\x05\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xf4\x05\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -3437,7 +3477,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"call_depth\x18\x1f \x01(\rR\tcallDepth\x12/\n" +
 	"\x14root_arrival_unix_ns\x18  \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
-	"\fcall_context\x18! \x01(\v2\x15.burst.v1.CallContextR\vcallContext\"I\n" +
+	"\fcall_context\x18! \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x12)\n" +
+	"\x10probing_function\x18\" \x01(\tR\x0fprobingFunction\"I\n" +
 	"\x15GetFunctionURLRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\"U\n" +
@@ -3509,7 +3550,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0flast_error_type\x18\x05 \x01(\tR\rlastErrorType\x12-\n" +
 	"\x13last_failure_age_ms\x18\x06 \x01(\rR\x10lastFailureAgeMs\x12.\n" +
 	"\x13slot_success_counts\x18\a \x03(\rR\x11slotSuccessCounts\x12.\n" +
-	"\x13slot_failure_counts\x18\b \x03(\rR\x11slotFailureCounts\"\xdc\x03\n" +
+	"\x13slot_failure_counts\x18\b \x03(\rR\x11slotFailureCounts\"\xfb\x03\n" +
 	"\x0fInvocationState\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.burst.v1.InvocationStatusR\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12(\n" +
@@ -3524,7 +3565,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"wait_cause\x18\x14 \x01(\x0e2\x13.burst.v1.WaitCauseR\twaitCause\x12!\n" +
 	"\fhost_address\x18\x15 \x01(\tR\vhostAddress\x12!\n" +
-	"\fcaller_round\x18\x16 \x01(\x06R\vcallerRound\"q\n" +
+	"\fcaller_round\x18\x16 \x01(\x06R\vcallerRound\x12\x1d\n" +
+	"\n" +
+	"call_depth\x18\x1e \x01(\rR\tcallDepth\"q\n" +
 	"\x12SetFunctionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x18\n" +
@@ -3577,7 +3620,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\x86\x06\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xb8\x06\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -3607,7 +3650,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\bcall_ids\x18\x18 \x03(\tR\acallIds\x12!\n" +
 	"\fis_anonymous\x18\x1e \x01(\bR\visAnonymous\x12/\n" +
 	"\x14root_arrival_unix_ns\x18\x1f \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
-	"\fcall_context\x18  \x01(\v2\x15.burst.v1.CallContextR\vcallContext\"\xfd\x01\n" +
+	"\fcall_context\x18  \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x120\n" +
+	"\x14exempt_attempt_count\x18( \x01(\rR\x12exemptAttemptCount\"\xfd\x01\n" +
 	"\vFailedEvent\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
 	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +
@@ -3632,7 +3676,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xd9\f\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\x85\r\n" +
 	"\rLedgerCommand\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
 	"\x04move\x18\x02 \x01(\v2\x1c.burst.v1.LedgerCommand.MoveH\x00R\x04move\x12>\n" +
@@ -3648,14 +3692,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05event\x18\x02 \x01(\fR\x05event\x12'\n" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x125\n" +
 	"\vcaller_kind\x18\b \x01(\x0e2\x14.burst.v1.CallerKindR\n" +
-	"callerKind\x1a\xd0\x01\n" +
+	"callerKind\x1a\xfc\x01\n" +
 	"\x04Move\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x04slot\x18\x02 \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x12\x14\n" +
 	"\x05rerun\x18\x03 \x01(\bR\x05rerun\x12&\n" +
 	"\x0fstarted_unix_ns\x18\x04 \x01(\x03R\rstartedUnixNs\x12\"\n" +
 	"\rretry_unix_ns\x18\x05 \x01(\x03R\vretryUnixNs\x12\x19\n" +
-	"\bcall_ids\x18\x06 \x03(\tR\acallIds\x1a\xdd\x01\n" +
+	"\bcall_ids\x18\x06 \x03(\tR\acallIds\x12*\n" +
+	"\x11is_attempt_exempt\x18\a \x01(\bR\x0fisAttemptExempt\x1a\xdd\x01\n" +
 	"\bComplete\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x06result\x18\x02 \x01(\v2\x10.burst.v1.ResultR\x06result\x12\x1b\n" +
@@ -3696,12 +3741,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1cINVOCATION_STATUS_NOT_LEADER\x10\b\x12 \n" +
 	"\x1cINVOCATION_STATUS_TERM_ENDED\x10\t\x12\x1a\n" +
 	"\x16INVOCATION_STATUS_SHED\x10\n" +
-	"*r\n" +
+	"*\x87\x01\n" +
 	"\tWaitCause\x12\x1a\n" +
 	"\x16WAIT_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13WAIT_CAUSE_SETTINGS\x10\x01\x12\x14\n" +
 	"\x10WAIT_CAUSE_SPACE\x10\x02\x12\x1a\n" +
-	"\x16WAIT_CAUSE_STALLED_CAP\x10\x032\xf8\x05\n" +
+	"\x16WAIT_CAUSE_STALLED_CAP\x10\x03\x12\x13\n" +
+	"\x0fWAIT_CAUSE_NONE\x10\x042\xf8\x05\n" +
 	"\x06Ledger\x12M\n" +
 	"\x0fListInvocations\x12 .burst.v1.ListInvocationsRequest\x1a\x18.burst.v1.InvocationList\x12G\n" +
 	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12>\n" +

@@ -317,15 +317,16 @@ type ReleaseRequest struct {
 	// The value of Lambda-Runtime-Trace-Id.
 	TraceId string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
 	// From the record. The IDs and the depth of the handler's calls to other functions follow from them.
-	CallDepth         uint32       `protobuf:"varint,20,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
-	RetryCount        uint32       `protobuf:"varint,21,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
-	ArrivalUnixNs     int64        `protobuf:"varint,22,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
-	CallIds           []string     `protobuf:"bytes,23,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
-	RootArrivalUnixNs int64        `protobuf:"varint,24,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
-	CallContext       *CallContext `protobuf:"bytes,25,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
-	EventHash         []byte       `protobuf:"bytes,26,opt,name=event_hash,json=eventHash,proto3" json:"event_hash,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	CallDepth          uint32       `protobuf:"varint,20,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	RetryCount         uint32       `protobuf:"varint,21,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
+	ArrivalUnixNs      int64        `protobuf:"varint,22,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
+	CallIds            []string     `protobuf:"bytes,23,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
+	RootArrivalUnixNs  int64        `protobuf:"varint,24,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
+	CallContext        *CallContext `protobuf:"bytes,25,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
+	EventHash          []byte       `protobuf:"bytes,26,opt,name=event_hash,json=eventHash,proto3" json:"event_hash,omitempty"`
+	ExemptAttemptCount uint32       `protobuf:"varint,30,opt,name=exempt_attempt_count,json=exemptAttemptCount,proto3" json:"exempt_attempt_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReleaseRequest) Reset() {
@@ -484,6 +485,13 @@ func (x *ReleaseRequest) GetEventHash() []byte {
 	return nil
 }
 
+func (x *ReleaseRequest) GetExemptAttemptCount() uint32 {
+	if x != nil {
+		return x.ExemptAttemptCount
+	}
+	return 0
+}
+
 type ReleaseResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status ReleaseStatus          `protobuf:"varint,1,opt,name=status,proto3,enum=burst.v1.ReleaseStatus" json:"status,omitempty"`
@@ -565,9 +573,12 @@ type CompleteRequest struct {
 	ReservationId uint64 `protobuf:"fixed64,20,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
 	// Set with a function error: the IDs at which a retry or repeat of the invocation continues its calls, even if
 	// results have expired.
-	CallIds       []string `protobuf:"bytes,21,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallIds []string `protobuf:"bytes,21,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
+	// Set with platform_error if the host has held this report until an outage of the origin ended. The run does not count
+	// against the limit of attempts.
+	HasWaitedForOrigin bool `protobuf:"varint,22,opt,name=has_waited_for_origin,json=hasWaitedForOrigin,proto3" json:"has_waited_for_origin,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CompleteRequest) Reset() {
@@ -663,6 +674,13 @@ func (x *CompleteRequest) GetCallIds() []string {
 	return nil
 }
 
+func (x *CompleteRequest) GetHasWaitedForOrigin() bool {
+	if x != nil {
+		return x.HasWaitedForOrigin
+	}
+	return false
+}
+
 var File_runs_proto protoreflect.FileDescriptor
 
 const file_runs_proto_rawDesc = "" +
@@ -689,7 +707,7 @@ const file_runs_proto_rawDesc = "" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfc\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xae\x05\n" +
 	"\x0eReleaseRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -713,11 +731,12 @@ const file_runs_proto_rawDesc = "" +
 	"\x14root_arrival_unix_ns\x18\x18 \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
 	"\fcall_context\x18\x19 \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x12\x1d\n" +
 	"\n" +
-	"event_hash\x18\x1a \x01(\fR\teventHash\"\x83\x01\n" +
+	"event_hash\x18\x1a \x01(\fR\teventHash\x120\n" +
+	"\x14exempt_attempt_count\x18\x1e \x01(\rR\x12exemptAttemptCount\"\x83\x01\n" +
 	"\x0fReleaseResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.burst.v1.ReleaseStatusR\x06status\x12&\n" +
 	"\x0fstarted_unix_ns\x18\x02 \x01(\x03R\rstartedUnixNs\x12\x17\n" +
-	"\acall_id\x18\x03 \x01(\x04R\x06callId\"\xca\x02\n" +
+	"\acall_id\x18\x03 \x01(\x04R\x06callId\"\xfd\x02\n" +
 	"\x0fCompleteRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x1d\n" +
 	"\n" +
@@ -728,7 +747,8 @@ const file_runs_proto_rawDesc = "" +
 	"\x02id\x18\x06 \x01(\x04R\x02id\x12.\n" +
 	"\x13withheld_body_bytes\x18\a \x01(\rR\x11withheldBodyBytes\x12%\n" +
 	"\x0ereservation_id\x18\x14 \x01(\x06R\rreservationId\x12\x19\n" +
-	"\bcall_ids\x18\x15 \x03(\tR\acallIds*\xc8\x01\n" +
+	"\bcall_ids\x18\x15 \x03(\tR\acallIds\x121\n" +
+	"\x15has_waited_for_origin\x18\x16 \x01(\bR\x12hasWaitedForOrigin*\xc8\x01\n" +
 	"\rReleaseStatus\x12\x1e\n" +
 	"\x1aRELEASE_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16RELEASE_STATUS_RUNNING\x10\x01\x12\x1b\n" +

@@ -4,7 +4,7 @@
 // A call's invocation ID is a function of its caller's invocation and of what it asks for (series.go, repeats.go). A
 // rerun that makes the same call therefore joins the first one, or gets its saved result. The host submits the call
 // to the callee's shard as a gateway would, so no gateway's failure concerns it. The time that a call waits for the
-// platform does not count against the caller's timeout (stall.go).
+// platform does not count against the caller's timeout (stall.go), and delays its rerun (heldcallees.go).
 package calls
 
 import (
@@ -83,21 +83,24 @@ type Caller interface {
 	GetStall() Stall
 	// MeasureStall is GetStall after asking about the unanswered calls, which may take maxMeasureTime.
 	MeasureStall(ctx context.Context) Stall
-	// FindHeldCallee returns nil unless the host of an unanswered callee runs no handler for it, as during an outage of the origin.
-	// waitForRelease returns once that or ctx has ended, and may follow Close.
-	FindHeldCallee(ctx context.Context) (waitForRelease func())
 	// HasOpenCall reports whether the sandbox still waits for an answer.
 	HasOpenCall() bool
 	// Close ends the open calls, and returns the value of wire.CompleteRequest.CallIds.
 	Close() (callIDs []string)
+	// HasCallAtStalledCap follows Close. It reports whether the wait of an unanswered call proves to have been mostly a stall
+	// at a cap, which may take CapVerdictDelay.
+	HasCallAtStalledCap(ctx context.Context) bool
+	// WaitForCallees follows Close. It returns once the platform would not delay the unanswered calls in a rerun, or ctx ends.
+	WaitForCallees(ctx context.Context)
 }
 
 // caller is one run of an invocation.
 type caller struct {
 	*Server
 	// ctx ends with the run.
-	ctx    context.Context
-	cancel context.CancelFunc
+	ctx      context.Context
+	cancel   context.CancelFunc
+	function string
 	// identity is equal in every run of the invocation, and whenever its caller repeats it after a failure or after its
 	// result has expired. wire.ChainID tells apart other uses of the ID, which the result of a call may have outlasted.
 	// Earlier releases used the root's arrival time, which a client's retry after a restore changes.
@@ -112,6 +115,8 @@ type caller struct {
 	getMux    func() *http.ServeMux
 	openCount atomic.Int32
 	stalls    stallMeter
+	// unanswered is set by Close.
+	unanswered []unansweredCall
 	// repeats is nil in a chain of calls that an earlier release has begun, and usedIDs in every other.
 	repeats *repeats
 	usedIDs *usedIDs
@@ -129,7 +134,7 @@ func (s *Server) NewCaller(release *wire.ReleaseRequest) Caller {
 	rootArrivalUnixNs := cmp.Or(release.RootArrivalUnixNs, release.ArrivalUnixNs)
 	c := &caller{
 		Server: s, identity: fmt.Sprintf("%s %q %d", release.Run.Function, GetRequestID(release), rootArrivalUnixNs), rootArrivalUnixNs: rootArrivalUnixNs,
-		config: release.Version.Config, depth: release.CallDepth, retryCount: release.RetryCount,
+		function: release.Run.Function, config: release.Version.Config, depth: release.CallDepth, retryCount: release.RetryCount,
 		payloadBytes: semaphore.NewWeighted(maxPayloadBytes), series: map[fingerprint]*series{},
 	}
 	if release.CallContext != nil {
@@ -153,6 +158,7 @@ func (c *caller) ServeHTTP(w http.ResponseWriter, r *http.Request) { c.getMux().
 func (c *caller) HasOpenCall() bool { return c.openCount.Load() > 0 }
 
 func (c *caller) Close() []string {
+	c.unanswered = c.stalls.listUnansweredCalls()
 	c.cancel()
 	if c.repeats != nil {
 		return c.repeats.listNextIDs()

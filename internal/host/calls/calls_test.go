@@ -39,6 +39,7 @@ type fakeCluster struct {
 	isHostPaused bool
 	// isUnassigned reports no host for an accepted call.
 	isUnassigned bool
+	calleeDepth  uint32
 	acceptedAt   map[string]time.Time
 }
 
@@ -68,6 +69,9 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 	case f.refusal != nil:
 		replies <- f.refusal
 		return func() {}
+	case call.Submit.IsLookupOnly:
+		replies <- buildRefusal(wire.WaitCause_WAIT_CAUSE_NONE)
+		return func() {}
 	default:
 		f.acceptedAt[id] = time.Now()
 	}
@@ -79,7 +83,7 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 		replies <- result
 		return func() {}
 	}
-	accepted := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED}
+	accepted := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, CallDepth: f.calleeDepth}
 	if !f.isUnassigned {
 		accepted.HostAddress = "host-2"
 	}

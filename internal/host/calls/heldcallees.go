@@ -2,43 +2,137 @@ package calls
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const heldCalleePollInterval = time.Second
+// A rerun would use an attempt to wait for the same calls. So the host continues the waits of a run that the platform has
+// failed, without a sandbox or a slot: for an accepted call until its result, and for a refused one until space and a token are
+// free. As in the run, only the functions' own time counts against the caller's timeout, which ends the wait.
+const (
+	heldCalleePollInterval = time.Second
+	// probeInterval is as short as the delay of a refused call, so that the next token is kept from new arrivals.
+	probeInterval = 150 * time.Millisecond
+	// maxCyclicWait bounds a wait that can be part of a deadlock: one at a cap, or for an invocation that is no deeper than its caller.
+	maxCyclicWait = time.Hour
+)
 
-func (c *caller) FindHeldCallee(ctx context.Context) (waitForRelease func()) {
-	c.stalls.mu.Lock()
-	waits := slices.Collect(maps.Values(c.stalls.waits))
-	c.stalls.mu.Unlock()
-	searchCtx, cancel := context.WithTimeout(ctx, maxMeasureTime)
+// unansweredCall is a call that was open or abandoned when its run ended.
+type unansweredCall struct {
+	waitKey
+	isAsync bool
+	// needsCapVerdict is set if WAIT_CAUSE_STALLED_CAP would make most of its wait a stall, or if the wait was too short to tell.
+	needsCapVerdict bool
+}
+
+func (m *stallMeter) listUnansweredCalls() (calls []unansweredCall) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	for _, w := range m.waits {
+		duration := w.getDurationLocked(now)
+		needsCapVerdict := duration < minOpenCallStall || w.isAtCapLocked(now) && 2*(w.stall+w.unconfirmedTime) > duration
+		calls = append(calls, unansweredCall{w.key, w.isAsync, needsCapVerdict})
+	}
+	return calls
+}
+
+// probeCall returns nil if the callee's shard does not answer.
+func (c *caller) probeCall(ctx context.Context, key waitKey) *wire.InvocationState {
+	return c.invoker.ProbeCall(ctx, c.function, invoker.Request{Function: key.function, ID: key.id, CallDepth: c.depth + 1})
+}
+
+func (c *caller) HasCallAtStalledCap(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, CapVerdictDelay)
 	defer cancel()
-	for _, w := range waits {
-		if !w.isAsync && searchCtx.Err() == nil && c.isCalleeHeld(searchCtx, w.key) {
-			return func() {
-				for isHeld := true; isHeld; {
-					isHeld = clock.Sleep(ctx, heldCalleePollInterval) && c.isCalleeHeld(ctx, w.key)
-				}
+	// The calls of one function share its cap.
+	pending := map[string]waitKey{}
+	for _, call := range c.unanswered {
+		if call.needsCapVerdict {
+			pending[call.function] = call.waitKey
+		}
+	}
+	for {
+		for function, key := range pending {
+			switch state := c.probeCall(ctx, key); {
+			case state == nil:
+			case state.WaitCause == wire.WaitCause_WAIT_CAUSE_STALLED_CAP:
+				return true
+			case state.WaitCause == wire.WaitCause_WAIT_CAUSE_NONE, state.Status != wire.InvocationStatus_INVOCATION_STATUS_REFUSED:
+				delete(pending, function)
+			}
+		}
+		if len(pending) == 0 || !clock.Sleep(ctx, probeInterval) {
+			return false
+		}
+	}
+}
+
+// rerunDelay is shared by the unanswered calls of a run, so that their limits do not add up.
+type rerunDelay struct {
+	*caller
+	timeout time.Duration
+	// answeredAt is when a shard last named the cause of a wait, and stalledAt when that was not a cap whose holders run.
+	startedAt, answeredAt, stalledAt time.Time
+}
+
+func (c *caller) WaitForCallees(ctx context.Context) {
+	now := time.Now()
+	delay := rerunDelay{caller: c, timeout: time.Duration(c.config.TimeoutMs) * time.Millisecond, startedAt: now, answeredAt: now, stalledAt: now}
+	for _, call := range c.unanswered {
+		for delay.isCallHeld(ctx, call) {
+			if !clock.Sleep(ctx, probeInterval) {
+				return
 			}
 		}
 	}
-	return nil
 }
 
-// isCalleeHeld reports whether the callee is assigned to a host that answers, but runs no handler for it. A callee that waits
-// for a slot or is unreachable is not held, because its caller's rerun may end that wait.
-func (c *caller) isCalleeHeld(ctx context.Context, key waitKey) bool {
+func (d *rerunDelay) isCallHeld(ctx context.Context, call unansweredCall) bool {
+	resultWait := heldCalleePollInterval
+	if call.isAsync {
+		resultWait = 0
+	}
+	switch state, err := d.invoker.Get(ctx, call.function, call.id, resultWait); {
+	case err != nil:
+		return d.mayWaitForShard()
+	case state.Status == wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION:
+		return d.isAdmissionHeld(ctx, call.waitKey)
+	default:
+		return state.Result == nil && !call.isAsync && d.isCalleeHeld(ctx, call.waitKey, state)
+	}
+}
+
+// mayWaitForShard is false after maxStall, because this host may be cut off, and the rerun moves to another.
+func (d *rerunDelay) mayWaitForShard() bool { return time.Since(d.answeredAt) < maxStall }
+
+func (d *rerunDelay) isAdmissionHeld(ctx context.Context, key waitKey) bool {
+	state := d.probeCall(ctx, key)
+	switch cause, now := state.GetWaitCause(), time.Now(); {
+	case cause == wire.WaitCause_WAIT_CAUSE_NONE, state.GetStatus() == wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION:
+		return false
+	case cause == wire.WaitCause_WAIT_CAUSE_UNSPECIFIED:
+		return d.mayWaitForShard()
+	case cause == wire.WaitCause_WAIT_CAUSE_SETTINGS:
+		d.answeredAt = now
+		return now.Sub(d.stalledAt) < d.timeout+CapVerdictDelay
+	case cause == wire.WaitCause_WAIT_CAUSE_SPACE:
+		d.answeredAt, d.stalledAt = now, now
+		return clock.Sleep(ctx, heldCalleePollInterval)
+	default:
+		d.answeredAt, d.stalledAt = now, now
+		return now.Sub(d.startedAt) < maxCyclicWait
+	}
+}
+
+func (d *rerunDelay) isCalleeHeld(ctx context.Context, key waitKey, state *wire.InvocationState) bool {
+	d.answeredAt, d.stalledAt = time.Now(), time.Now()
 	ctx, cancel := context.WithTimeout(ctx, maxMeasureTime)
 	defer cancel()
-	state, err := c.invoker.Get(ctx, key.function, key.id, 0)
-	if err != nil || state.Result != nil || state.HostAddress == "" {
-		return false
-	}
-	answer, err := c.getHandlerTime(ctx, state.HostAddress, &wire.HandlerTimeRequest{Function: key.function, InvocationId: key.id, CallerDepth: c.depth})
-	return err == nil && answer.DurationNs == 0
+	// The time is zero if the callee's host does not answer. The callee then ends there or runs again.
+	calleeTime, _ := d.readCalleeTime(ctx, key, state, d.timeout)
+	return calleeTime < d.timeout && (state.CallDepth > d.depth || time.Since(d.startedAt) < maxCyclicWait)
 }

@@ -7,75 +7,73 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-func TestOnlyACalleeThatItsHostHoldsDelaysTheRerun(t *testing.T) {
-	const outageTime = 10 * time.Minute
-	for name, configure := range map[string]func(*fakeCluster){
-		"held":        func(*fakeCluster) {},
-		"unreachable": func(f *fakeCluster) { f.isHostPaused = true },
-		"refused":     func(f *fakeCluster) { f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_UNSPECIFIED) },
-		"running":     func(f *fakeCluster) { f.startDelay = maxStall - calleeTime/2 },
-	} {
+const outageTime = 10 * time.Minute
+
+// checkRerunDelay ends a run with an open call, and one with an abandoned call. Each rerun must be due at expectedDelay after
+// the call. Refusals end after outageTime unless expectedDelay is longer.
+func checkRerunDelay(t *testing.T, invocationType string, expectedDelay time.Duration, configure func(*fakeCluster)) {
+	t.Helper()
+	const runTime = 500 * time.Millisecond
+	for _, callTimeout := range []time.Duration{runTime / 2, time.Hour} {
 		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
-			f.startDelay = outageTime
 			configure(f)
-			run, startedAt := f.startRun(t, 0, nil), time.Now()
-			go invoke(t.Context(), run)
-			time.Sleep(maxStall)
-			waitForRelease := run.FindHeldCallee(t.Context())
-			run.Close()
-			require.Equal(t, name == "held", waitForRelease != nil, name)
-			if waitForRelease != nil {
-				waitForRelease()
-				require.WithinRange(t, time.Now(), startedAt.Add(outageTime), startedAt.Add(outageTime+2*heldCalleePollInterval))
+			run, startedAt, isRefused := f.startRun(t, 0, nil), time.Now(), f.refusal != nil
+			if expectedDelay <= outageTime {
+				defer time.AfterFunc(outageTime, func() { f.update(func() { f.refusal = nil }) }).Stop()
 			}
+			ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+			defer cancel()
+			go sendCall(ctx, run, invocationType)
+			time.Sleep(runTime)
+			run.Close()
+			run.WaitForCallees(t.Context())
+			require.WithinRange(t, time.Now(), startedAt.Add(expectedDelay), startedAt.Add(expectedDelay+heldCalleePollInterval+maxMeasureTime))
+			require.Equal(t, isRefused, len(f.listAcceptedIDs()) == 0, "only a handler may submit a call")
 		})
 	}
 }
 
-func TestCalleeOfAnAbandonedCallDelaysTheRerun(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
-		f.startDelay = 10 * time.Minute
-		run := f.startRun(t, 0, nil)
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		defer cancel()
-		invoke(ctx, run)
-		require.True(t, run.MeasureStall(t.Context()).HasAbandonedCall)
-		require.NotNil(t, run.FindHeldCallee(t.Context()))
-	})
-}
-
-// The invocation that fills the cap is held, so each rerun of this caller uses an attempt on the same wait.
-func TestCallAtAStalledCapDelaysTheRerun(t *testing.T) {
-	isRerunDelayed := false
-	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
-		f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_STALLED_CAP)
-		run := f.startRun(t, 0, nil)
-		go invoke(t.Context(), run)
-		time.Sleep(maxStall + time.Second)
-		require.True(t, run.MeasureStall(t.Context()).IsAtLimit)
-		isRerunDelayed = run.FindHeldCallee(t.Context()) != nil
-	})
-	knownfailure.Expect(t, "one outage of the origin uses all attempts of a caller that waits at a cap", func(t require.TestingT) {
-		require.True(t, isRerunDelayed)
-	})
+func TestCalleeThatItsHostHoldsDelaysTheRerun(t *testing.T) {
+	for _, isHostPaused := range []bool{false, true} {
+		checkRerunDelay(t, "", outageTime+calleeTime, func(f *fakeCluster) { f.startDelay, f.isHostPaused = outageTime, isHostPaused })
+	}
 }
 
 // A callee that cannot start during an outage returns to its queue, so no host holds it.
 func TestCalleeThatCannotStartDelaysTheRerun(t *testing.T) {
-	isRerunDelayed := false
-	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
-		f.startDelay, f.isUnassigned = 10*time.Minute, true
-		run := f.startRun(t, 0, nil)
-		go invoke(t.Context(), run)
-		time.Sleep(maxStall + time.Second)
-		require.True(t, run.MeasureStall(t.Context()).IsAtLimit)
-		isRerunDelayed = run.FindHeldCallee(t.Context()) != nil
-	})
-	knownfailure.Expect(t, "one outage of the origin uses all attempts of a caller whose callee cannot start", func(t require.TestingT) {
-		require.True(t, isRerunDelayed)
+	const startDelay = maxCyclicWait + outageTime
+	checkRerunDelay(t, "", startDelay+calleeTime, func(f *fakeCluster) { f.startDelay, f.isUnassigned, f.calleeDepth = startDelay, true, 1 })
+}
+
+func TestCallAtAStalledCapDelaysTheRerun(t *testing.T) {
+	for _, invocationType := range []string{"", "Event"} {
+		checkRerunDelay(t, invocationType, outageTime, func(f *fakeCluster) { f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_STALLED_CAP) })
+	}
+}
+
+func TestCallThatWaitsForSpaceDelaysTheRerun(t *testing.T) {
+	checkRerunDelay(t, "", outageTime, func(f *fakeCluster) { f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_SPACE) })
+}
+
+func TestRerunDelayIsLimitedIfItCanBeADeadlock(t *testing.T) {
+	checkRerunDelay(t, "", maxCyclicWait, func(f *fakeCluster) { f.startDelay = 2 * maxCyclicWait })
+	checkRerunDelay(t, "", maxCyclicWait, func(f *fakeCluster) { f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_STALLED_CAP) })
+}
+
+func TestRerunDelayIsLimitedIfItsCauseIsUnknown(t *testing.T) {
+	checkRerunDelay(t, "", maxStall, func(f *fakeCluster) { f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_UNSPECIFIED) })
+}
+
+func TestCallersTimeoutLimitsTheFunctionsOwnPartOfARerunDelay(t *testing.T) {
+	const callerTimeout = 3 * time.Second
+	checkRerunDelay(t, "", callerTimeout+CapVerdictDelay, func(f *fakeCluster) { f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_SETTINGS) })
+	checkRerunDelay(t, "", callerTimeout, func(f *fakeCluster) {
+		startedAt := time.Now()
+		f.startDelay, f.server.getHandlerTime = outageTime, func(context.Context, string, *wire.HandlerTimeRequest) (*wire.HandlerTime, error) {
+			return &wire.HandlerTime{DurationNs: int64(time.Since(startedAt))}, nil
+		}
 	})
 }

@@ -37,7 +37,8 @@ const CapVerdictDelay = 900 * time.Millisecond
 
 // Stall is the time that the calls of a run have waited for the platform. Parallel waits count once.
 type Stall struct {
-	Duration time.Duration
+	// Duration extends the run's timeout, and Excess is the rest.
+	Duration, Excess time.Duration
 	// IsAtLimit is set if Duration has reached its limit.
 	IsAtLimit bool
 	// HasAbandonedCall is set if the handler has given up on a call whose wait was mostly a stall.
@@ -172,6 +173,11 @@ func (w *wait) getDurationLocked(now time.Time) time.Duration {
 	return now.Sub(w.startedAt)
 }
 
+// isAtCapLocked reports whether the wait ends in unconfirmedTime. A try that is not refused within minOpenCallStall has been accepted.
+func (w *wait) isAtCapLocked(now time.Time) bool {
+	return w.unconfirmedTime > 0 && w.startedAt.Add(w.getDurationLocked(now)).Sub(w.refusedUntil) < minOpenCallStall
+}
+
 func (w *wait) updateStallLocked(now time.Time) {
 	w.stall = max(0, w.getDurationLocked(now)-w.excludedTime-w.calleeTime-callOverhead)
 }
@@ -183,14 +189,13 @@ func (c *caller) GetStall() (stall Stall) {
 	total, limit := m.settled, maxStall+m.spaceTime
 	for _, w := range m.waits {
 		total = max(total, w.initialStall+w.stall)
-		// A try that is not refused within minOpenCallStall has been accepted.
-		stall.HasCallAtCap = stall.HasCallAtCap || w.tryCount > 0 && w.unconfirmedTime > 0 && time.Since(w.refusedUntil) < minOpenCallStall
+		stall.HasCallAtCap = stall.HasCallAtCap || w.tryCount > 0 && w.isAtCapLocked(time.Now())
 		if 2*w.stall > w.getDurationLocked(time.Now()) {
 			stall.HasAbandonedCall = stall.HasAbandonedCall || w.tryCount == 0
 			stall.HasStalledOpenCall = stall.HasStalledOpenCall || w.tryCount > 0 && w.stall >= minOpenCallStall
 		}
 	}
-	stall.Duration, stall.IsAtLimit = min(total, limit), total >= limit
+	stall.Duration, stall.Excess, stall.IsAtLimit = min(total, limit), max(total-limit, 0), total >= limit
 	return stall
 }
 
@@ -221,7 +226,9 @@ func (c *caller) measureWait(ctx context.Context, w *wait) {
 	var calleeTime time.Duration
 	isKnown := false
 	if hasCallee && !isFinal {
-		calleeTime, isKnown = c.readCalleeTime(ctx, w.key, duration)
+		if state, err := c.invoker.Get(ctx, w.key.function, w.key.id, 0); err == nil {
+			calleeTime, isKnown = c.readCalleeTime(ctx, w.key, state, duration)
+		}
 	}
 	c.stalls.mu.Lock()
 	defer c.stalls.mu.Unlock()
@@ -238,10 +245,8 @@ func (c *caller) measureWait(ctx context.Context, w *wait) {
 }
 
 // readCalleeTime returns the part of waitTime that is the callee's own.
-func (c *caller) readCalleeTime(ctx context.Context, key waitKey, waitTime time.Duration) (_ time.Duration, isKnown bool) {
-	switch state, err := c.invoker.Get(ctx, key.function, key.id, 0); {
-	case err != nil:
-		return 0, false
+func (c *caller) readCalleeTime(ctx context.Context, key waitKey, state *wire.InvocationState, waitTime time.Duration) (_ time.Duration, isKnown bool) {
+	switch {
 	case state.Result.GetHandlerTimeNs() > 0:
 		return time.Duration(state.Result.HandlerTimeNs), true
 	case state.Result != nil, state.WaitCause == wire.WaitCause_WAIT_CAUSE_SETTINGS:

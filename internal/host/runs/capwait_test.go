@@ -39,3 +39,22 @@ func TestTimeoutWaitsForTheVerdictOnACap(t *testing.T) {
 		})
 	}
 }
+
+func TestErrorAfterACallAtAStalledCapIsDoubted(t *testing.T) {
+	for _, test := range []struct {
+		functionError               string
+		attempt, exemptAttemptCount uint32
+		isSaved                     bool
+	}{{"TimeoutError", 1, 0, false}, {"TimeoutError", 5, 0, true}, {"TimeoutError", 5, 1, false}, {"", 1, 0, true}} {
+		runWithTable(t, func(t *testing.T, f *fixture) {
+			go f.Run(t.Context())
+			f.caller, f.functionError = &fakeCaller{hasCallAtStalledCap: true}, test.functionError
+			request := newRequest("a")
+			request.Attempt, request.ExemptAttemptCount = test.attempt, test.exemptAttemptCount
+			request.Version.Config.TimeoutMs = uint32(2 * handlerTime.Milliseconds())
+			f.release(request)
+			finishRuns()
+			require.Equal(t, test.isSaved, f.outcomes[0].Result != nil, "%+v", test)
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -19,24 +20,35 @@ type handlerClock struct {
 	function, invocationID string
 	callDepth              uint32
 	startedAt              time.Time
-	// getHostStall returns the time for which this host has kept the sandbox from running.
-	getHostStall func() time.Duration
+	// stoppedAt is nil until the handler has ended.
+	stoppedAt atomic.Pointer[time.Time]
+	// getPageStall and getSuspension return the times for which this host has kept the sandbox from running.
+	getPageStall, getSuspension func() time.Duration
 	// caller is nil if the function may make no calls.
 	caller calls.Caller
 	// hasAbandonedCall is measured when the timeout is due. The end of the sandbox abandons its open calls too.
 	hasAbandonedCall atomic.Bool
 }
 
-// getStall returns the platform's part of the time since startedAt.
-func (c *handlerClock) getStall() time.Duration {
+// stop keeps the time that the host takes to judge a failure out of the handler's time.
+func (c *handlerClock) stop() { c.stoppedAt.Store(new(time.Now())) }
+
+func (c *handlerClock) getCallStall() calls.Stall {
 	if c.caller == nil {
-		return c.getHostStall()
+		return calls.Stall{}
 	}
-	return c.getHostStall() + c.caller.GetStall().Duration
+	return c.caller.GetStall()
 }
 
+// getStall returns the platform's part of the time since startedAt, as far as it extends the run's timeout.
+func (c *handlerClock) getStall() time.Duration {
+	return c.getSuspension() + min(c.getPageStall(), maxPageStall) + c.getCallStall().Duration
+}
+
+// getHandlerTime returns the time that counts against the run's callers. It excludes stalls beyond their limits too.
 func (c *handlerClock) getHandlerTime() time.Duration {
-	return max(time.Since(c.startedAt)-c.getStall(), time.Nanosecond)
+	elapsed, callStall := cmp.Or(c.stoppedAt.Load(), new(time.Now())).Sub(c.startedAt), c.getCallStall()
+	return max(elapsed-c.getSuspension()-c.getPageStall()-callStall.Duration-callStall.Excess, time.Nanosecond)
 }
 
 // measureStall asks about the unanswered calls of a handler whose timeout is due. For a call at a cap, it first waits for

@@ -11,7 +11,6 @@ import (
 
 	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/urlresponse"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -19,14 +18,20 @@ import (
 // fakeCaller knows its stall once it has been measured.
 type fakeCaller struct {
 	http.Handler
-	stall       calls.Stall
-	hasOpenCall bool
-	isMeasured  atomic.Bool
+	stall                            calls.Stall
+	hasOpenCall, hasCallAtStalledCap bool
+	isMeasured                       atomic.Bool
 	// waitForRelease is nil unless a callee is held.
 	waitForRelease func()
 }
 
-func (c *fakeCaller) FindHeldCallee(context.Context) func() { return c.waitForRelease }
+func (c *fakeCaller) WaitForCallees(context.Context) {
+	if c.waitForRelease != nil {
+		c.waitForRelease()
+	}
+}
+
+func (c *fakeCaller) HasCallAtStalledCap(context.Context) bool { return c.hasCallAtStalledCap }
 
 func (c *fakeCaller) HasOpenCall() bool { return c.hasOpenCall }
 func (*fakeCaller) Close() []string     { return []string{"call-1"} }
@@ -200,13 +205,13 @@ func TestErrorOfAHandlerThatMayHaveStoppedWaitingIsDoubted(t *testing.T) {
 	}
 }
 
-// The calls of this callee wait for the platform throughout, and the measured stall stops at its limit.
+// The calls of this callee wait for the platform throughout.
 func TestHandlerTimeExcludesAStallBeyondItsLimit(t *testing.T) {
 	const stallLimit, excessStall = 7 * time.Second, 3 * time.Second
 	var calleeTime time.Duration
 	runWithTable(t, func(t *testing.T, f *fixture) {
 		go f.Run(t.Context())
-		f.caller = &fakeCaller{stall: calls.Stall{Duration: stallLimit, IsAtLimit: true, HasStalledOpenCall: true}}
+		f.caller = &fakeCaller{stall: calls.Stall{Duration: stallLimit, Excess: excessStall, IsAtLimit: true, HasStalledOpenCall: true}}
 		request := newRequest("a")
 		request.CallDepth = 1
 		f.release(request)
@@ -215,7 +220,18 @@ func TestHandlerTimeExcludesAStallBeyondItsLimit(t *testing.T) {
 		require.Positive(t, calleeTime)
 		finishRuns()
 	})
-	knownfailure.Expect(t, "a callee's wait beyond the stall limit counts against its caller's timeout", func(t require.TestingT) {
-		require.Less(t, calleeTime, excessStall)
+	require.Less(t, calleeTime, excessStall)
+}
+
+func TestHandlerTimeExcludesAPageStallBeyondItsLimit(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		go f.Run(t.Context())
+		request := newRequest("a")
+		request.CallDepth, f.extraHandlerTime = 1, handlerTime
+		f.release(request)
+		f.update(func() { f.pageStall = 2*handlerTime - time.Second })
+		finishRuns()
+		finishRuns()
+		require.EqualValues(t, time.Second, f.outcomes[0].Result.HandlerTimeNs)
 	})
 }

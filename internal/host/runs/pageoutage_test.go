@@ -46,11 +46,14 @@ func runDuringOutage(t *testing.T, hasStarted bool, attempt, retryCount uint32) 
 		lease := membership.State{Epoch: epoch, Valid: true}
 		f.Table = runs.New(runs.Config[*fakeSandbox]{
 			Name: "host-1", Slots: f.pool, Logger: slog.New(slog.DiscardHandler), SelfTest: outageSelfTest{f},
-			WaitForOrigin: func(context.Context, *wire.Version) { <-outage.Done() },
-			GetLease:      func() membership.State { return lease },
-			CanRun:        func(*wire.Version) bool { return true },
-			NewCaller:     func(*wire.ReleaseRequest) calls.Caller { return nil },
-			StageSeconds:  prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
+			WaitForOrigin: func(context.Context, *wire.Version) bool {
+				<-outage.Done()
+				return true
+			},
+			GetLease:     func() membership.State { return lease },
+			CanRun:       func(*wire.Version) bool { return true },
+			NewCaller:    func(*wire.ReleaseRequest) calls.Caller { return nil },
+			StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
 		})
 		defer f.Close()
 		defer endOutage()
@@ -79,13 +82,14 @@ func TestStartThatFailsDuringAnOutageUsesNoAttempt(t *testing.T) {
 	require.False(t, isDelayed)
 }
 
-// Each reported failure of a handler uses an attempt, and the last attempt saves Platform.AttemptsExhausted.
+// A failure that is reported without HasWaitedForOrigin counts against the limit of attempts.
 func TestPageFetchThatFailsInAHandlerWaitsForTheEndOfAnOutage(t *testing.T) {
 	for retryCount := range uint32(3) {
 		for attempt := uint32(1); attempt < 6; attempt++ {
 			outcome, isDelayed := runDuringOutage(t, true, retryCount+attempt, retryCount)
 			require.False(t, outcome.IsHostFault, "the attempt number must count every run of the handler")
 			require.Equal(t, attempt > 1, isDelayed, "attempt %d after %d retries", attempt, retryCount)
+			require.Equal(t, isDelayed, outcome.HasWaitedForOrigin)
 		}
 	}
 }

@@ -26,8 +26,8 @@ const (
 	// A handler can watch its deadline, which no stall moves. Its error is the platform's if stalls
 	// took one lateErrorStallDivisor-th of the timeout or more, and more than was left of it.
 	lateErrorStallDivisor = 10
-	// maxDoubtedAttempt is the last attempt, without asynchronous retries, whose error is the platform's on mere suspicion. An error that
-	// every attempt has is the function's, and a host that pauses often must not turn it into Platform.AttemptsExhausted.
+	// maxDoubtedAttempt is the last attempt, without asynchronous retries and exempt ones, whose error is the platform's on mere suspicion.
+	// An error that every attempt has is the function's, and a host that pauses often must not turn it into Platform.AttemptsExhausted.
 	maxDoubtedAttempt = 4
 )
 
@@ -58,17 +58,16 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	output := t.config.Logs.OpenStream(request)
 	caller := t.config.NewCaller(request)
 	result, err := t.invokeHandler(ctx, r, request, slot, caller, output.Append)
-	var waitForCallee func()
-	if err != nil {
-		// This run counts as held once its clock is gone. Searching before that keeps two runs from waiting for each other.
-		if caller != nil {
-			waitForCallee = caller.FindHeldCallee(ctx)
-		}
-		r.clock.Store(nil)
-	}
 	var callIDs []string
 	if caller != nil {
+		// Close comes first, so that no open call of a failed handler is accepted during the wait for the verdict.
 		callIDs = caller.Close()
+		if failure := result.getFailure(); err == nil && failure != "" && isAttemptDoubted(request) && caller.HasCallAtStalledCap(ctx) {
+			err = fmt.Errorf("the function failed with %s after a call had waited at a cap that a stalled invocation fills", failure)
+		}
+	}
+	if err != nil {
+		r.clock.Store(nil)
 	}
 	if result.BecameIdle == nil {
 		output.Close(result.FunctionError, err)
@@ -95,14 +94,14 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 			t.config.Logger.Warn("run failed", "function", request.Run.Function, "invocation", request.Run.InvocationId, "error", err)
 		}
 		outcome.PlatformError = strings.ToValidUTF8(err.Error(), "\uFFFD")
-		// A handler that has begun uses an attempt, so its rerun waits for the end of an outage. The first rerun does not,
+		// A rerun repeats the effects of a handler that has begun, so it waits for the end of an outage. The first rerun does not,
 		// because an unfetchable page also kills the version's sandboxes that do not need it.
 		if r.startedUnixNs.Load() != 0 && request.Attempt > request.RetryCount+1 && t.config.WaitForOrigin != nil {
-			t.config.WaitForOrigin(ctx, request.Version)
+			outcome.HasWaitedForOrigin = t.config.WaitForOrigin(ctx, request.Version)
 		}
 		// Each rerun would use an attempt to wait for the same callee.
-		if waitForCallee != nil {
-			waitForCallee()
+		if caller != nil {
+			caller.WaitForCallees(ctx)
 		}
 		return outcome
 	}
@@ -133,6 +132,12 @@ type handlerResult struct {
 	httpError string
 }
 
+func (r handlerResult) getFailure() string { return cmp.Or(r.FunctionError, r.httpError) }
+
+func isAttemptDoubted(request *wire.ReleaseRequest) bool {
+	return request.Attempt <= maxDoubtedAttempt+request.RetryCount+request.ExemptAttemptCount
+}
+
 func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Claim[S], caller calls.Caller, onOutput func([]byte)) (handlerResult, error) {
 	sandbox, err := t.waitForSandbox(ctx, r, slot)
 	if err != nil {
@@ -140,11 +145,11 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	}
 	restoredAt, initialStall := time.Now(), sandbox.StallTime()
 	t.observeStage("release_to_restored", restoredAt.Sub(r.releasedAt))
-	getPageStall := func() time.Duration { return min(sandbox.StallTime()-initialStall, maxPageStall) }
 	initialSuspension, initialPause := t.suspension.advance(), t.suspension.getLongTotal()
 	clock := &handlerClock{
 		function: request.Run.Function, invocationID: request.Run.InvocationId, callDepth: request.CallDepth, startedAt: restoredAt, caller: caller,
-		getHostStall: func() time.Duration { return getPageStall() + t.suspension.advance() - initialSuspension },
+		getPageStall:  func() time.Duration { return sandbox.StallTime() - initialStall },
+		getSuspension: func() time.Duration { return t.suspension.advance() - initialSuspension },
 	}
 	r.clock.Store(clock)
 	timeout := time.Duration(request.Version.GetConfig().GetTimeoutMs()) * time.Millisecond
@@ -167,7 +172,8 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	if result.Result, err = sandbox.Invoke(ctx, invocation); err == nil && result.FunctionError == "" {
 		result.httpError = urlresponse.DescribeFailure(request.Run.InvocationId, result.Body)
 	}
-	failure := cmp.Or(result.FunctionError, result.httpError)
+	clock.stop()
+	failure := result.getFailure()
 	// The SDK may still hold calls, which it would send under the identity of the sandbox's next invocation.
 	if caller != nil && (failure != "" || caller.HasOpenCall()) {
 		result.Reusable = false
@@ -178,10 +184,10 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	switch {
 	case err != nil || failure == "":
 	case result.FunctionError == runtimeapi.ErrorTypeTimeout:
-		if getPageStall() == maxPageStall {
+		if clock.getPageStall() >= maxPageStall {
 			err = fmt.Errorf("the function timed out after waiting for pages for %s or more", maxPageStall)
 		}
-	case request.Attempt > maxDoubtedAttempt+request.RetryCount:
+	case !isAttemptDoubted(request):
 	case sandbox.HasAbandonedDelayedBytes(restoredAt):
 		err = fmt.Errorf("the function failed with %s after it had given up on a connection that the host had delayed", failure)
 	case time.Since(result.DeliveredAt)+clock.getStall() >= invocation.Timeout && clock.getStall() >= invocation.Timeout/lateErrorStallDivisor:

@@ -63,7 +63,7 @@ type Config[S Sandbox] struct {
 	CanRun   func(*wire.Version) bool
 	SelfTest SelfTest
 	// WaitForOrigin returns once no outage of the origin withholds a chunk that the version has failed to fetch. It may be nil.
-	WaitForOrigin func(context.Context, *wire.Version)
+	WaitForOrigin func(context.Context, *wire.Version) (hasWaited bool)
 	// NewCaller returns nil if the run may make no calls.
 	NewCaller func(*wire.ReleaseRequest) calls.Caller
 	Clock     *clock.Clock

@@ -57,7 +57,7 @@ func (s *fakeSandbox) Invoke(_ context.Context, invocation runtimeapi.Invocation
 	deliveredAt := time.Now()
 	invocation.OnDelivered(deliveredAt)
 	select {
-	case <-time.After(handlerTime):
+	case <-time.After(handlerTime + s.fixture.extraHandlerTime):
 		return runtimeapi.Result{Body: s.version.Manifest, FunctionError: s.fixture.functionError, DeliveredAt: deliveredAt, EnteredAt: deliveredAt, Reusable: true, BecameIdle: s.fixture.becameIdle}, nil
 	case <-s.exited.Done():
 		return runtimeapi.Result{}, errors.New("sandbox was killed")
@@ -69,6 +69,8 @@ type fixture struct {
 	pool   *slots.Pool[*fakeSandbox]
 	store  *store
 	caller calls.Caller
+	// extraHandlerTime is set before the first release.
+	extraHandlerTime time.Duration
 
 	mutex         sync.Mutex
 	lease         membership.State

@@ -88,6 +88,9 @@ func (l *Ledger) applyMove(state kv.ReadWriter, move *wire.LedgerCommand_Move) O
 	if move.Rerun {
 		record.Attempt++
 	}
+	if move.IsAttemptExempt {
+		record.ExemptAttemptCount++
+	}
 	if move.RetryUnixNs != 0 {
 		record.RetryCount, record.RetryUnixNs, record.NeedsToken = record.RetryCount+1, move.RetryUnixNs, true
 		record.CallIds = move.CallIds

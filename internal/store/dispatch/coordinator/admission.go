@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/store/ledger"
@@ -30,6 +31,7 @@ var (
 	causeCapacity    = refusalCause{"capacity", "no host has a free slot"}
 	causeEvent       = refusalCause{"event", "the offered event did not arrive in time"}
 	causeScheduler   = refusalCause{"scheduler", "no scheduler answered in time"}
+	causeProbe       = refusalCause{"probe", "the request has met a probe for the same invocation ID"}
 )
 
 // waitCauses tells a caller's host how to count the wait after a refusal.
@@ -37,6 +39,7 @@ var waitCauses = map[refusalCause]wire.WaitCause{
 	causeConcurrency: wire.WaitCause_WAIT_CAUSE_SETTINGS,
 	causeStalledCap:  wire.WaitCause_WAIT_CAUSE_STALLED_CAP,
 	causeSpace:       wire.WaitCause_WAIT_CAUSE_SPACE,
+	causeProbe:       wire.WaitCause_WAIT_CAUSE_NONE,
 }
 
 type admissionStage int
@@ -60,8 +63,9 @@ type admission struct {
 	version *wire.Version
 	// maxConcurrency is the cap under which the invocation got its token; zero without a token.
 	maxConcurrency uint32
-	// isIDNew and isLookupOnly come from wire.SubmitRequest.
+	// isIDNew, isLookupOnly and probingFunction come from wire.SubmitRequest.
 	isIDNew, isLookupOnly bool
+	probingFunction       string
 	// eventBytes is the size of the event, offered or sent.
 	eventBytes int
 	// releaseBytes is set while the invocation holds a part of the store's byte budget.
@@ -72,6 +76,9 @@ type admission struct {
 	decisionTimeout time.Duration
 	stopTimer       func() bool
 }
+
+// isProbe reports whether the admission ends in a refusal even if it gets a token.
+func (state *admission) isProbe() bool { return state.probingFunction != "" }
 
 func (inv *invocation) isAtStage(stage admissionStage) bool {
 	return inv.admission != nil && inv.admission.stage == stage
@@ -104,6 +111,7 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 		callerKind:      request.CallerKind,
 		isIDNew:         request.IsIdNew,
 		isLookupOnly:    request.IsLookupOnly,
+		probingFunction: request.ProbingFunction,
 		eventBytes:      max(len(request.Event), int(request.OfferedEventBytes)),
 		decisionTimeout: cmp.Or(time.Duration(request.DecisionTimeoutUs)*time.Microsecond, defaultDecisionTimeout),
 		isOffer:         request.OfferedEventHash != nil,
@@ -155,7 +163,10 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 		c.announceRefusal(inv, stateUnknownFunction)
 	case shortage != "":
 		c.refuseInvocation(inv, causeSpace, &wire.PlaceResponse{RefusalReason: shortage, RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
-	case state.isLookupOnly:
+	case state.isProbe() && slices.Contains(c.config.Ledger.ListCallees(inv.key.Function), state.probingFunction):
+		// The holders of the tokens may be stalled because they wait for the sender.
+		c.refuseInvocation(inv, causeProbe, nil)
+	case state.isLookupOnly && !state.isProbe():
 		c.refuseInvocation(inv, causeGateway, nil)
 	case !inv.isNested && c.isWaitingForCapacity(state.version): // A waiting rerun may need this caller to end.
 		c.refuseInvocation(inv, causeBacklog, nil)
@@ -206,6 +217,10 @@ func (state *admission) endReservation() {
 }
 
 func (c *Coordinator) placeArrival(inv *invocation) {
+	if inv.admission.isProbe() {
+		c.refuseInvocation(inv, causeProbe, nil)
+		return
+	}
 	inv.admission.stage = stagePlacement
 	c.startPlacement(inv, &wire.PlaceRequest{Version: inv.admission.version, CallDepth: inv.admission.draft.CallDepth}, func(call *placement) {
 		switch isRefused := call.getSlot() == nil && !c.mayCallWaitForSlot(inv); {
@@ -258,8 +273,10 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 
 // refuseInvocation prefers the reason and delay in the scheduler's response, which may be nil.
 func (c *Coordinator) refuseInvocation(inv *invocation, cause refusalCause, response *wire.PlaceResponse) {
-	c.refusedCount++
-	c.metrics.refusals.WithLabelValues(cause.label).Inc()
+	if !inv.admission.isProbe() {
+		c.refusedCount++
+		c.metrics.refusals.WithLabelValues(cause.label).Inc()
+	}
 	c.announceRefusal(inv, &wire.InvocationState{
 		Status:        wire.InvocationStatus_INVOCATION_STATUS_REFUSED,
 		WaitCause:     waitCauses[cause],

@@ -89,6 +89,8 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 		RootArrivalUnixNs: record.RootArrivalUnixNs,
 		CallContext:       record.CallContext,
 		EventHash:         record.EventHash,
+
+		ExemptAttemptCount: record.ExemptAttemptCount,
 	}
 	c.env.Release(record.Slot.Address, request, int(record.EventBytes)-len(request.Event), func(response *wire.ReleaseResponse) {
 		if inv.record != record || inv.run.isLeaving {
@@ -178,7 +180,7 @@ func (r *runState) recordFailedAttempt(address string, now time.Time) {
 
 // listExcludedAddresses returns nil after exclusionTimeout, because an excluded host may have recovered.
 func (c *Coordinator) listExcludedAddresses(inv *invocation) []string {
-	nextAttempt := inv.record.Attempt - inv.record.RetryCount
+	nextAttempt := countLimitedAttempts(inv.record)
 	if inv.run.mayHaveRun {
 		nextAttempt++
 	}
@@ -256,6 +258,10 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 	case request.IsHostFault:
 		c.noteFailure(inv, "host_fault")
 		command = c.buildMove(inv, nil, false)
+	case request.HasWaitedForOrigin:
+		c.noteFailure(inv, "platform_error")
+		command = c.buildMove(inv, nil, true)
+		command.GetMove().IsAttemptExempt = true
 	case c.hasExhaustedAttempts(inv.record):
 		command = c.buildFinalError(inv.record, request.PlatformError)
 	default:

@@ -121,6 +121,7 @@ func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 func (c *Coordinator) describeProgress(inv *invocation, record *wire.LedgerRecord) *wire.InvocationState {
 	state := ledger.DescribeRecord(record)
 	if state.HostAddress = record.Slot.GetAddress(); !record.NeedsToken || inv.run.isLeaving {
+		state.CallDepth = record.CallDepth
 		return state
 	}
 	if pool := c.tokenPools[record.Function]; pool == nil || !slices.Contains(pool.waiters, inv) || !c.isCapStalled(pool) {

@@ -7,25 +7,52 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/knownfailure"
+	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// The caller's host corrects its account at the first WAIT_CAUSE_STALLED_CAP, which a handler that gives up earlier never gets.
-func TestFirstRefusalAtAStalledCapNamesTheStall(t *testing.T) {
+// sendProbes returns the cause in the last of four refusals, by which a shard must have noticed a stall.
+func sendProbes(t *testing.T, w *world, probingFunction string) wire.WaitCause {
+	key := ledger.Key{Function: testFunction, InvocationID: "probed"}
+	var reply *wire.InvocationState
+	for range 4 {
+		reply = nil
+		w.findShard(key).getCurrentLeader().coordinator.Submit(
+			&wire.SubmitRequest{Function: key.Function, InvocationId: key.InvocationID, CallDepth: 1, IsLookupOnly: true, ProbingFunction: probingFunction},
+			&Caller{Key: key, EventHash: smallEvent, Reply: func(state *wire.InvocationState) { reply = state }})
+		w.advanceTime(3 * decisionLimit)
+		require.Equal(t, statusRefused, reply.GetStatus())
+	}
+	return reply.WaitCause
+}
+
+func TestProbeNamesTheWaitAtACapAndKeepsNoToken(t *testing.T) {
+	for _, shardCount := range []int{1, 4} {
+		w := newQuietWorld(t, worldConfig{shardCount: shardCount, hostCount: 1, slotCount: 1}, 1, time.Minute)
+		for range 2 * shardCount {
+			require.Equal(t, wire.WaitCause_WAIT_CAUSE_NONE, sendProbes(t, w, "shop"))
+			require.Equal(t, statusCounts{statusAccepted: 1}, w.submitAndDecide(1, smallEvent))
+			require.Equal(t, wire.WaitCause_WAIT_CAUSE_SETTINGS, sendProbes(t, w, "shop"))
+			w.hosts[0].isPaused = true
+			require.Equal(t, wire.WaitCause_WAIT_CAUSE_STALLED_CAP, sendProbes(t, w, "shop"))
+			w.hosts[0].isPaused = false
+			w.advanceTime(time.Minute)
+		}
+	}
+}
+
+// No shard can tell whether the stalled holder waits for the sender of the probe, so the sender's rerun is not delayed.
+func TestProbeOfARecursiveFunctionNamesTheStallAtItsOwnCap(t *testing.T) {
 	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 1}, 1, time.Minute)
-	w.callDepth = 1
+	version := buildVersion(testFunction, 2, 1)
+	version.Config.AllowInvoke = []string{testFunction}
+	w.deployVersion(version)
+	w.advanceTime(decisionLimit)
 	require.Equal(t, statusCounts{statusAccepted: 1}, w.submitAndDecide(1, smallEvent))
 	w.hosts[0].isPaused = true
-	w.advanceTime(time.Second)
-	var causes []wire.WaitCause
-	for range 4 {
-		request := w.submitEvents(1, smallEvent)[0]
-		w.advanceTime(3 * decisionLimit)
-		require.Equal(t, statusRefused, request.getLastReply().GetStatus())
-		causes = append(causes, request.getLastReply().WaitCause)
-	}
-	require.Equal(t, wire.WaitCause_WAIT_CAUSE_STALLED_CAP, causes[len(causes)-1])
-	knownfailure.Expect(t, "A handler that gives up on a call after its first refusals at a stalled cap keeps its error", func(t require.TestingT) {
-		require.NotContains(t, causes, wire.WaitCause_WAIT_CAUSE_SETTINGS)
+	require.Equal(t, wire.WaitCause_WAIT_CAUSE_STALLED_CAP, sendProbes(t, w, "shop"))
+	cause := sendProbes(t, w, testFunction)
+	knownfailure.Expect(t, "an outage can use all attempts of a recursive function that waits at its own cap", func(t require.TestingT) {
+		require.Equal(t, wire.WaitCause_WAIT_CAUSE_STALLED_CAP, cause)
 	})
 }

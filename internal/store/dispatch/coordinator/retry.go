@@ -68,5 +68,10 @@ func (c *Coordinator) resumeWhenDue(inv *invocation) {
 
 // hasExhaustedAttempts reports whether another failure of the platform ends the invocation.
 func (c *Coordinator) hasExhaustedAttempts(record *wire.LedgerRecord) bool {
-	return record.Attempt-record.RetryCount >= c.config.MaxAttempts
+	return countLimitedAttempts(record) >= c.config.MaxAttempts
+}
+
+// countLimitedAttempts counts the attempts to which Config.MaxAttempts applies, including the current one.
+func countLimitedAttempts(record *wire.LedgerRecord) uint32 {
+	return record.Attempt - record.RetryCount - record.ExemptAttemptCount
 }

@@ -62,7 +62,7 @@ func (c *checker) checkRetriesUsed(past *history, result *wire.Result) {
 	if result.FunctionError == simHandlerError && past.record.IsAsync && past.retryCount != api.DefaultAsyncRetries {
 		c.world.failf("%v saved a failure after %d retries", past.record, past.retryCount)
 	}
-	if result.FunctionError == AttemptsExhaustedError && result.Attempt != c.world.config.maxAttempts+past.retryCount {
+	if result.FunctionError == AttemptsExhaustedError && result.Attempt != c.world.config.maxAttempts+past.retryCount+past.outageCount {
 		c.world.failf("%v gave up at attempt %d, after %d retries", past.record, result.Attempt, past.retryCount)
 	}
 }

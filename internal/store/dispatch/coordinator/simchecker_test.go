@@ -57,6 +57,8 @@ type history struct {
 	result *wire.LedgerResult
 	runs   []*simRun
 	retryHistory
+	// outageCount counts the runs that have failed in an outage of the origin.
+	outageCount uint32
 }
 
 // checker tests the promises at every commit, start and reply.
@@ -222,7 +224,7 @@ func (c *checker) checkCompletion(past *history, result *wire.LedgerResult) {
 	c.unfinishedCounts[past.counted]--
 	c.checkRetriesUsed(past, result.State.Result)
 	c.checkRunsEnded(past, result.State.Result.FunctionError == "")
-	if attempt := result.State.Result.Attempt; attempt < uint32(len(past.runs)) || attempt > c.world.config.maxAttempts+past.retryCount {
+	if attempt := result.State.Result.Attempt; attempt < uint32(len(past.runs)) || attempt > c.world.config.maxAttempts+past.retryCount+past.outageCount {
 		c.world.failf("%v completed as attempt %d after %d runs", past.record, attempt, len(past.runs))
 	}
 }

@@ -29,6 +29,8 @@ type simHost struct {
 	// isPaused and stalledSince affect only the answers to GetHandlerTime. stalledSince is zero while handler times advance.
 	isPaused     bool
 	stalledSince time.Duration
+	// outageCount is the number of further runs that fail in an outage of the origin.
+	outageCount uint32
 }
 
 func (w *world) newHost() *simHost {
@@ -114,7 +116,12 @@ func (h *simHost) startRun(request *wire.ReleaseRequest) {
 			return
 		}
 		h.runningCount--
-		if h.world.drawChance(h.world.faults.platformError) {
+		if h.outageCount > 0 {
+			h.outageCount--
+			h.world.checker.getHistory(ledger.GetRunKey(request.Run)).outageCount++
+			run.hasFailed = true
+			report.Result, report.PlatformError, report.HasWaitedForOrigin = nil, "origin unavailable", true
+		} else if h.world.drawChance(h.world.faults.platformError) {
 			run.hasFailed = true
 			report.Result, report.PlatformError = nil, "chunk unavailable"
 		} else if h.world.asyncShare > 0 && h.world.drawChance(0.5) {

@@ -1,0 +1,28 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The leader changes during the outages, so the count must be in the record. Other failures keep their limit.
+func TestRepeatedOriginOutagesDoNotExhaustTheAttempts(t *testing.T) {
+	const outageCount, maxAttempts = 20, 2
+	for platformErrorShare, expected := range map[float64]struct {
+		functionError string
+		attempt       uint32
+	}{0: {"", outageCount + 1}, 1: {AttemptsExhaustedError, outageCount + maxAttempts}} {
+		w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 1, maxAttempts: maxAttempts}, 0, time.Second)
+		w.hosts[0].outageCount, w.faults.platformError = outageCount, platformErrorShare
+		key := w.submitEvents(1, smallEvent)[0].key
+		w.advanceTime(10 * time.Second)
+		w.shards[0].replaceLeader(0)
+		w.advanceTime(10 * time.Minute)
+		read := w.sendRequest(key, nil, false)
+		w.advanceTime(decisionLimit)
+		require.Equal(t, expected.attempt, read.getLastReply().GetResult().GetAttempt())
+		require.Equal(t, expected.functionError, read.getLastReply().Result.FunctionError)
+	}
+}
