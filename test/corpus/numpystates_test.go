@@ -53,6 +53,18 @@ func TestGeneratorsInEqualStatesStayEqualInEachRuntime(t *testing.T) {
 	}
 }
 
+func TestDotnetUnusedSubclassesWithOneSmallSeedStayEqualInACopy(t *testing.T) {
+	t.Parallel()
+	draws := decodeJSON[[2]int64](t, dotnet.newFunction(t, "small_equal_seeds").takeSnapshot()().call("0"))
+	knownfailure.Expect(t, "unused subclasses of Random with one small seed diverge", func(t require.TestingT) { require.Equal(t, draws[0], draws[1]) })
+}
+
+func TestGoBytesLeftOverFromReadStayEqualInACopy(t *testing.T) {
+	t.Parallel()
+	draws := decodeJSON[[2][4]byte](t, golang.newFunction(t, "leftover_bytes").takeSnapshot()().call("1"))
+	knownfailure.Expect(t, "the bytes that Read has left in equal generators diverge", func(t require.TestingT) { require.Equal(t, draws[0], draws[1]) })
+}
+
 func TestRubyGeneratorsInEqualStatesStayEqualInACopy(t *testing.T) {
 	t.Parallel()
 	restore := ruby.newFunction(t, "equal_seeds").takeSnapshot()

@@ -28,6 +28,7 @@ var programs = map[string]func() handler{
 	"variable_seeds":     newVariableSeeds,
 	"constant_seeds":     newConstantSeeds,
 	"equal_seeds":        newEqualSeeds,
+	"leftover_bytes":     newLeftoverBytes,
 	"late_source":        newLateSource,
 	"many_sources":       newManySources,
 	"unknown_seeds":      newUnknownSeeds,

@@ -138,6 +138,24 @@ func newEqualSeeds() handler {
 	}
 }
 
+// newLeftoverBytes leaves 4 of the 7 bytes of one draw in each of two equal generators.
+func newLeftoverBytes() handler {
+	seed := time.Now().UnixNano()
+	generators := []*rand.Rand{rand.New(rand.NewSource(seed)), rand.New(rand.NewSource(seed))}
+	for _, generator := range generators {
+		_, _ = generator.Read(make([]byte, 3))
+	}
+	return func(step int) any {
+		var draws [2][4]byte
+		if step == 1 {
+			for index, generator := range generators {
+				_, _ = generator.Read(draws[index][:])
+			}
+		}
+		return draws
+	}
+}
+
 func newManySources() handler {
 	sources := make([]rand.Source, 25_001)
 	for index := range sources {

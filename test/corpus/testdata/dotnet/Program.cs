@@ -22,6 +22,7 @@ Func<int, object> handler = Environment.GetEnvironmentVariable("_HANDLER") switc
     "clock_seed" => NewVariableSeeds(),
     "equal_seeds" => NewEqualSeeds(),
     "unused_subclass" => NewUnusedSubclasses(),
+    "small_equal_seeds" => NewSmallEqualSeeds(),
     "trace_ids" => NewTraceIds(),
     "constant_seeds" => NewConstantSeeds(),
     "large_objects" => AllocateLargeObjects,
@@ -98,6 +99,15 @@ static Func<int, object> NewUnusedSubclasses()
     Random[] generators = [new DerivedRandom(seed), new DerivedRandom(seed), new DerivedRandom(), new DerivedRandom(-1_900_000_000)];
     GC.Collect();
     return step => generators.Take(step == 9 ? 0 : 4).Select(generator => generator.NextInt64()).ToArray();
+}
+
+// The seed has 2 distinct nonzero bytes, and is no integer literal.
+static Func<int, object> NewSmallEqualSeeds()
+{
+    var seed = int.Parse("D3A7", System.Globalization.NumberStyles.HexNumber);
+    Random[] generators = [new DerivedRandom(seed), new DerivedRandom(seed)];
+    GC.Collect();
+    return step => generators.Take(step == 9 ? 0 : 2).Select(generator => generator.NextInt64()).ToArray();
 }
 
 // The handler returns the hours since initialization. With step 1 it first waits for timers as long as the client's timeout.
