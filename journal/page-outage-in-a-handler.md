@@ -29,5 +29,6 @@ the case above returned the right result at attempt 3, 1.4 s after an outage of 
 host has seen begin and end, so a function that kills its hosts or cannot start still ends after six attempts.
 
 **Test.** `TestRepeatedOriginOutagesDoNotExhaustTheAttempts`. It replaces an expected failure of that name in `host/runs`, which demanded a report after which the attempt number would not have risen.
+On separate processes, each object answered 503 for 22 s from its first request, during 210 s. The invocation saved `Platform.AttemptsExhausted` before the fix, and with it succeeded at attempt 9.
 
 **Cost.** A handler's effects repeat once for each outage, without a fixed bound. One field in the ledger's record and one in its command, within cluster version 5. An outage that ends between a run's failure and the host's check still counts.
