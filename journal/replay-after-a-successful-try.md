@@ -6,8 +6,8 @@
 
 **Cause.** A replay did not depend on the later tries of its call.
 
-**Fix.** [The replay of a try is the next try](replays-of-a-call-overlapped.md), so it gets the saved success. That can expire before the failure, on another shard, and a caller's repeat does not mark the event as replayed. The store therefore withholds the event once its try ended more than the retention ago.
+**Fix.** [The replay of a try is the next try](replays-of-a-call-overlapped.md), so it gets the saved success. That can expire before the failure, on another shard, and a caller's repeat does not mark the event as replayed. The store therefore withheld the event once its try ended more than the retention ago. [A watermark](replay-after-a-longer-retention.md) has replaced that rule.
 
-**Test.** `TestRepeatsOfAFailedCalleeChargeOnce` failed without the fix. It used to expect one more run for each replay. `TestEventIsWithheldOnceAnUnrecordedReplayMayHaveExpired` covers the expiry.
+**Test.** `TestRepeatsOfAFailedCalleeChargeOnce` failed without the fix. It used to expect one more run for each replay. `TestReplayIsRefusedOnceAnUnrecordedTryMayHaveExpired` covers the expiry.
 
-**Cost.** Such a failure can be listed for up to half the retention after its event has become unreadable.
+**Cost.** Such a failure can be listed for up to half the retention after its replay has become impossible.

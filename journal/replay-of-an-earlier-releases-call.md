@@ -12,4 +12,4 @@
 
 **Test.** `TestLaterTryOfAnEarlierReleasesCallIsFound` covers the lookup. The tester's script, which runs both releases, failed without the fix.
 
-**Cost.** Up to 17 reads for the first index of a series, and 16 more for each further one. The replay has a new ID, so a caller whose retry is still to come does not join it, and a later try that has expired is not found.
+**Cost.** Up to 17 reads for the first index of a series, and 16 more for each further one. The replay has a new ID, so a caller whose retry is still to come does not join it. If a later try [may have expired](replay-after-a-longer-retention.md), the replay is refused.

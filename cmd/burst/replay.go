@@ -68,7 +68,7 @@ A replay that fails is a failed invocation of its own.`,
 	return command
 }
 
-// replayInvocations goes on after an invocation without an event, and stops at any other error.
+// replayInvocations goes on after an invocation without an event or with a conflicting try, and stops at any other error.
 func replayInvocations(ctx context.Context, c *client.Client, function string, ids []string) ([]replayDocument, error) {
 	replays := make([]replayDocument, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
@@ -78,7 +78,7 @@ func replayInvocations(ctx context.Context, c *client.Client, function string, i
 			invocation, err := c.Replay(ctx, function, id)
 			if err != nil {
 				replays[index] = replayDocument{FailedID: id, Error: err.Error()}
-				if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Status == http.StatusNotFound {
+				if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && (problem.Status == http.StatusNotFound || problem.Status == http.StatusConflict) {
 					return nil
 				}
 				return err

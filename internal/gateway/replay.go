@@ -2,17 +2,13 @@ package gateway
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
-	"regexp"
-	"strconv"
 	"strings"
 
-	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/urlresponse"
@@ -20,9 +16,6 @@ import (
 )
 
 const replayIDPrefix = "replay-"
-
-// legacyCallIDPattern captures the series, the caller's round and the index of an unnamed call.
-var legacyCallIDPattern = regexp.MustCompile(`^(call-[0-9a-f]{32})-([0-9]{1,2})-([0-9]{1,4})$`)
 
 func (g *Gateway) getFailedEvent(w http.ResponseWriter, r *http.Request) error {
 	failed, err := g.readFailedEvent(r)
@@ -51,9 +44,9 @@ func (g *Gateway) replayInvocation(w http.ResponseWriter, r *http.Request) error
 			id = urlresponse.IDPrefix + id
 		}
 	}
-	if !isReplayed && failed.CallContext == nil && !failed.IsAsync {
-		if laterID, err := g.findLaterLegacyTry(r.Context(), function, r.PathValue("id")); err != nil {
-			return invoker.DescribeUnconfirmed(w, id, err)
+	if !isReplayed {
+		if laterID, err := g.findUnrecordedTry(w, r, failed, id); err != nil {
+			return err
 		} else if laterID != "" {
 			id, isReplayed = laterID, true
 		}
@@ -82,32 +75,6 @@ func formatReplayID(failedID string, failed *wire.FailedEvent) string {
 	// The arrival time tells apart two uses of an ID that has expired in between.
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s", failed.ArrivalUnixNs, failedID))
 	return fmt.Sprintf("%s%x", replayIDPrefix, digest[:16])
-}
-
-// findLaterLegacyTry returns the ID of an identical call that followed the failure of failedID in a chain of calls of a release
-// before cluster version 5, or "". That is the round's next index, or one of a later round, which begins after the successes.
-func (g *Gateway) findLaterLegacyTry(ctx context.Context, function, failedID string) (string, error) {
-	match := legacyCallIDPattern.FindStringSubmatch(failedID)
-	if match == nil {
-		return "", nil
-	}
-	failedRound, _ := strconv.Atoi(match[2]) // the pattern admits only digits
-	failedIndex, _ := strconv.Atoi(match[3])
-	for round := failedRound; round <= api.MaxAsyncRetries; round++ {
-		firstIndex, lastIndex := 0, failedIndex
-		if round == failedRound {
-			firstIndex, lastIndex = failedIndex+1, failedIndex+1
-		}
-		for index := firstIndex; index <= lastIndex; index++ {
-			id := fmt.Sprintf("%s-%d-%d", match[1], round, index)
-			if state, err := g.invoker.Get(ctx, function, id, 0); err != nil {
-				return "", err
-			} else if state.Status != wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION {
-				return id, nil
-			}
-		}
-	}
-	return "", nil
 }
 
 // isURLRequest also recognizes the replay of a URL's request by an earlier release, whose ID lacks the prefix.

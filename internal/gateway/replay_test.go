@@ -1,14 +1,15 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -72,16 +73,38 @@ func TestLaterTryOfAnEarlierReleasesCallIsFound(t *testing.T) {
 	}
 }
 
+// constantLedgerClient answers the queries of checkShardHasNoTry.
+type constantLedgerClient struct {
+	wire.LedgerClient
+	equalID         string
+	watermarkUnixNs int64
+}
+
+func (c constantLedgerClient) FindEqualCall(context.Context, *wire.FindEqualCallRequest, ...grpc.CallOption) (*wire.EqualCall, error) {
+	return &wire.EqualCall{InvocationId: c.equalID}, nil
+}
+
+func (c constantLedgerClient) GetExpiryWatermark(context.Context, *wire.ShardStatusRequest, ...grpc.CallOption) (*wire.ExpiryWatermark, error) {
+	return &wire.ExpiryWatermark{UnixNs: c.watermarkUnixNs}, nil
+}
+
 // Before cluster version 5, a series derives from the caller's invocation ID, which differs in each try of a nested caller.
 func TestLaterTryOfAnEarlierReleasesNestedCallIsFound(t *testing.T) {
 	const failedID = "call-0123456789abcdef0123456789abcdef-0-0"
-	shard := sparseShard{id: "call-fedcba9876543210fedcba9876543210-0-0"}
-	g := &Gateway{invoker: invoker.New(invoker.Config{Router: shard, Ledger: shard})}
-	laterID, err := g.findLaterLegacyTry(t.Context(), "payment", failedID)
-	require.NoError(t, err)
-	knownfailure.Expect(t, "each failed try of an earlier release's nested call is replayed", func(t require.TestingT) {
-		require.Equal(t, shard.id, laterID)
-	})
+	shard := constantLedgerClient{equalID: "call-fedcba9876543210fedcba9876543210-0-0"}
+	require.ErrorContains(t, checkShardHasNoTry(t.Context(), shard, 1, "payment", failedID, &wire.FailedEvent{}), shard.equalID)
+	for _, failed := range []*wire.FailedEvent{{IsAsync: true}, {CallContext: &wire.CallContext{RequestId: failedID}}} {
+		require.NoError(t, checkShardHasNoTry(t.Context(), shard, 1, "payment", failedID, failed))
+	}
+}
+
+func TestReplayIsRefusedOnceAnUnrecordedTryMayHaveExpired(t *testing.T) {
+	checkFailure := func(completionUnixNs int64) error {
+		failed := &wire.FailedEvent{ArrivalUnixNs: 10, EarliestCompletionUnixNs: completionUnixNs}
+		return checkShardHasNoTry(t.Context(), constantLedgerClient{watermarkUnixNs: 100}, 1, "payment", "call-1", failed)
+	}
+	require.ErrorContains(t, checkFailure(99), refusedReplayRemedy)
+	require.NoError(t, checkFailure(100))
 }
 
 func TestUnprefixedReplayOfAURLsRequestIsRecognized(t *testing.T) {

@@ -2111,6 +2111,174 @@ func (x *MarkReplayedRequest) GetArrivalUnixNs() int64 {
 	return 0
 }
 
+// FindEqualCallRequest describes a failed unnamed call.
+type FindEqualCallRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Function string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
+	// The prefix of the IDs in the call's series, which are ignored.
+	Series        string `protobuf:"bytes,3,opt,name=series,proto3" json:"series,omitempty"`
+	EventHash     []byte `protobuf:"bytes,4,opt,name=event_hash,json=eventHash,proto3" json:"event_hash,omitempty"`
+	ArrivalUnixNs int64  `protobuf:"varint,5,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindEqualCallRequest) Reset() {
+	*x = FindEqualCallRequest{}
+	mi := &file_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindEqualCallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindEqualCallRequest) ProtoMessage() {}
+
+func (x *FindEqualCallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindEqualCallRequest.ProtoReflect.Descriptor instead.
+func (*FindEqualCallRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *FindEqualCallRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FindEqualCallRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *FindEqualCallRequest) GetSeries() string {
+	if x != nil {
+		return x.Series
+	}
+	return ""
+}
+
+func (x *FindEqualCallRequest) GetEventHash() []byte {
+	if x != nil {
+		return x.EventHash
+	}
+	return nil
+}
+
+func (x *FindEqualCallRequest) GetArrivalUnixNs() int64 {
+	if x != nil {
+		return x.ArrivalUnixNs
+	}
+	return 0
+}
+
+type EqualCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if there is none.
+	InvocationId  string `protobuf:"bytes,1,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EqualCall) Reset() {
+	*x = EqualCall{}
+	mi := &file_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EqualCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EqualCall) ProtoMessage() {}
+
+func (x *EqualCall) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EqualCall.ProtoReflect.Descriptor instead.
+func (*EqualCall) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *EqualCall) GetInvocationId() string {
+	if x != nil {
+		return x.InvocationId
+	}
+	return ""
+}
+
+type ExpiryWatermark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every result that the shard has deleted was saved before this cluster time.
+	UnixNs        int64 `protobuf:"varint,1,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryWatermark) Reset() {
+	*x = ExpiryWatermark{}
+	mi := &file_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryWatermark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryWatermark) ProtoMessage() {}
+
+func (x *ExpiryWatermark) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryWatermark.ProtoReflect.Descriptor instead.
+func (*ExpiryWatermark) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ExpiryWatermark) GetUnixNs() int64 {
+	if x != nil {
+		return x.UnixNs
+	}
+	return 0
+}
+
 type RecallTokensRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2123,7 +2291,7 @@ type RecallTokensRequest struct {
 
 func (x *RecallTokensRequest) Reset() {
 	*x = RecallTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2303,7 @@ func (x *RecallTokensRequest) String() string {
 func (*RecallTokensRequest) ProtoMessage() {}
 
 func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2316,7 @@ func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallTokensRequest.ProtoReflect.Descriptor instead.
 func (*RecallTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecallTokensRequest) GetShard() uint32 {
@@ -2184,7 +2352,7 @@ type LedgerSlot struct {
 
 func (x *LedgerSlot) Reset() {
 	*x = LedgerSlot{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2364,7 @@ func (x *LedgerSlot) String() string {
 func (*LedgerSlot) ProtoMessage() {}
 
 func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2377,7 @@ func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSlot.ProtoReflect.Descriptor instead.
 func (*LedgerSlot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LedgerSlot) GetAddress() string {
@@ -2275,7 +2443,7 @@ type LedgerRecord struct {
 
 func (x *LedgerRecord) Reset() {
 	*x = LedgerRecord{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2455,7 @@ func (x *LedgerRecord) String() string {
 func (*LedgerRecord) ProtoMessage() {}
 
 func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2468,7 @@ func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRecord.ProtoReflect.Descriptor instead.
 func (*LedgerRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LedgerRecord) GetFunction() string {
@@ -2466,15 +2634,17 @@ type FailedEvent struct {
 	ArrivalUnixNs int64                  `protobuf:"varint,4,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
 	// A replay has been accepted. It is unset if the event was saved before cluster version 4, which marked none.
 	IsReplayed *bool `protobuf:"varint,5,opt,name=is_replayed,json=isReplayed,proto3,oneof" json:"is_replayed,omitempty"`
-	// The request ID and chain ID of a synchronous unnamed call, which its replay keeps. Since cluster version 5.
-	CallContext   *CallContext `protobuf:"bytes,6,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// What a replay keeps: the chain ID, and the request ID of a synchronous unnamed call. Since cluster version 5.
+	CallContext *CallContext `protobuf:"bytes,6,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
+	// A lower bound of the time at which the failure was saved. It is set only in the answer of ReadFailedEvent.
+	EarliestCompletionUnixNs int64 `protobuf:"varint,7,opt,name=earliest_completion_unix_ns,json=earliestCompletionUnixNs,proto3" json:"earliest_completion_unix_ns,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *FailedEvent) Reset() {
 	*x = FailedEvent{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2656,7 @@ func (x *FailedEvent) String() string {
 func (*FailedEvent) ProtoMessage() {}
 
 func (x *FailedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2669,7 @@ func (x *FailedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedEvent.ProtoReflect.Descriptor instead.
 func (*FailedEvent) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FailedEvent) GetEvent() []byte {
@@ -2544,6 +2714,13 @@ func (x *FailedEvent) GetCallContext() *CallContext {
 	return nil
 }
 
+func (x *FailedEvent) GetEarliestCompletionUnixNs() int64 {
+	if x != nil {
+		return x.EarliestCompletionUnixNs
+	}
+	return 0
+}
+
 // LedgerResult is a completed invocation.
 type LedgerResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2555,7 +2732,7 @@ type LedgerResult struct {
 
 func (x *LedgerResult) Reset() {
 	*x = LedgerResult{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2744,7 @@ func (x *LedgerResult) String() string {
 func (*LedgerResult) ProtoMessage() {}
 
 func (x *LedgerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2757,7 @@ func (x *LedgerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerResult.ProtoReflect.Descriptor instead.
 func (*LedgerResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LedgerResult) GetEventHash() []byte {
@@ -2602,13 +2779,15 @@ type LedgerMetadata struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	FormatVersion uint32                   `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Buckets       []*LedgerMetadata_Bucket `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// ExpiryWatermark.unix_ns, or zero if no AdvanceTime with now_unix_ns has deleted a bucket.
+	ExpiryWatermarkUnixNs int64 `protobuf:"varint,3,opt,name=expiry_watermark_unix_ns,json=expiryWatermarkUnixNs,proto3" json:"expiry_watermark_unix_ns,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LedgerMetadata) Reset() {
 	*x = LedgerMetadata{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2799,7 @@ func (x *LedgerMetadata) String() string {
 func (*LedgerMetadata) ProtoMessage() {}
 
 func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2812,7 @@ func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LedgerMetadata) GetFormatVersion() uint32 {
@@ -2650,6 +2829,13 @@ func (x *LedgerMetadata) GetBuckets() []*LedgerMetadata_Bucket {
 	return nil
 }
 
+func (x *LedgerMetadata) GetExpiryWatermarkUnixNs() int64 {
+	if x != nil {
+		return x.ExpiryWatermarkUnixNs
+	}
+	return 0
+}
+
 // LedgerTokenAccount holds every shard's tokens of one function.
 type LedgerTokenAccount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2660,7 +2846,7 @@ type LedgerTokenAccount struct {
 
 func (x *LedgerTokenAccount) Reset() {
 	*x = LedgerTokenAccount{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2858,7 @@ func (x *LedgerTokenAccount) String() string {
 func (*LedgerTokenAccount) ProtoMessage() {}
 
 func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2871,7 @@ func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerTokenAccount.ProtoReflect.Descriptor instead.
 func (*LedgerTokenAccount) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LedgerTokenAccount) GetHoldings() []*TokenHolding {
@@ -2716,7 +2902,7 @@ type LedgerCommand struct {
 
 func (x *LedgerCommand) Reset() {
 	*x = LedgerCommand{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2914,7 @@ func (x *LedgerCommand) String() string {
 func (*LedgerCommand) ProtoMessage() {}
 
 func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2927,7 @@ func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand.ProtoReflect.Descriptor instead.
 func (*LedgerCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LedgerCommand) GetKind() isLedgerCommand_Kind {
@@ -2905,7 +3091,7 @@ type LedgerMetadata_Bucket struct {
 
 func (x *LedgerMetadata_Bucket) Reset() {
 	*x = LedgerMetadata_Bucket{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +3103,7 @@ func (x *LedgerMetadata_Bucket) String() string {
 func (*LedgerMetadata_Bucket) ProtoMessage() {}
 
 func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +3116,7 @@ func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata_Bucket.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata_Bucket) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *LedgerMetadata_Bucket) GetId() uint64 {
@@ -2976,7 +3162,7 @@ type LedgerCommand_Accept struct {
 
 func (x *LedgerCommand_Accept) Reset() {
 	*x = LedgerCommand_Accept{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3174,7 @@ func (x *LedgerCommand_Accept) String() string {
 func (*LedgerCommand_Accept) ProtoMessage() {}
 
 func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3187,7 @@ func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Accept.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Accept) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *LedgerCommand_Accept) GetRecord() *LedgerRecord {
@@ -3052,7 +3238,7 @@ type LedgerCommand_Move struct {
 
 func (x *LedgerCommand_Move) Reset() {
 	*x = LedgerCommand_Move{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3250,7 @@ func (x *LedgerCommand_Move) String() string {
 func (*LedgerCommand_Move) ProtoMessage() {}
 
 func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3263,7 @@ func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Move.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 1}
+	return file_ledger_proto_rawDescGZIP(), []int{35, 1}
 }
 
 func (x *LedgerCommand_Move) GetRun() *RunID {
@@ -3147,7 +3333,7 @@ type LedgerCommand_Complete struct {
 
 func (x *LedgerCommand_Complete) Reset() {
 	*x = LedgerCommand_Complete{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3345,7 @@ func (x *LedgerCommand_Complete) String() string {
 func (*LedgerCommand_Complete) ProtoMessage() {}
 
 func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3358,7 @@ func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Complete.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Complete) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 2}
+	return file_ledger_proto_rawDescGZIP(), []int{35, 2}
 }
 
 func (x *LedgerCommand_Complete) GetRun() *RunID {
@@ -3229,7 +3415,7 @@ type LedgerCommand_Retry struct {
 
 func (x *LedgerCommand_Retry) Reset() {
 	*x = LedgerCommand_Retry{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3427,7 @@ func (x *LedgerCommand_Retry) String() string {
 func (*LedgerCommand_Retry) ProtoMessage() {}
 
 func (x *LedgerCommand_Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3440,7 @@ func (x *LedgerCommand_Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Retry.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Retry) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 3}
+	return file_ledger_proto_rawDescGZIP(), []int{35, 3}
 }
 
 func (x *LedgerCommand_Retry) GetRun() *RunID {
@@ -3289,7 +3475,7 @@ type LedgerCommand_SplitResult struct {
 
 func (x *LedgerCommand_SplitResult) Reset() {
 	*x = LedgerCommand_SplitResult{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3487,7 @@ func (x *LedgerCommand_SplitResult) String() string {
 func (*LedgerCommand_SplitResult) ProtoMessage() {}
 
 func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3500,7 @@ func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_SplitResult.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_SplitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 4}
+	return file_ledger_proto_rawDescGZIP(), []int{35, 4}
 }
 
 func (x *LedgerCommand_SplitResult) GetFunction() string {
@@ -3341,7 +3527,7 @@ type LedgerCommand_GrantTokens struct {
 
 func (x *LedgerCommand_GrantTokens) Reset() {
 	*x = LedgerCommand_GrantTokens{}
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3539,7 @@ func (x *LedgerCommand_GrantTokens) String() string {
 func (*LedgerCommand_GrantTokens) ProtoMessage() {}
 
 func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3552,7 @@ func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_GrantTokens.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_GrantTokens) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 5}
+	return file_ledger_proto_rawDescGZIP(), []int{35, 5}
 }
 
 func (x *LedgerCommand_GrantTokens) GetRequest() *AcquireTokensRequest {
@@ -3385,16 +3571,18 @@ func (x *LedgerCommand_GrantTokens) GetRecalled() []*TokenHolding {
 
 // AdvanceTime carries monotonic time, so that a wrong wall clock cannot expire a result early.
 type LedgerCommand_AdvanceTime struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ElapsedNs     int64                  `protobuf:"varint,1,opt,name=elapsed_ns,json=elapsedNs,proto3" json:"elapsed_ns,omitempty"`
-	RetentionNs   int64                  `protobuf:"varint,2,opt,name=retention_ns,json=retentionNs,proto3" json:"retention_ns,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ElapsedNs   int64                  `protobuf:"varint,1,opt,name=elapsed_ns,json=elapsedNs,proto3" json:"elapsed_ns,omitempty"`
+	RetentionNs int64                  `protobuf:"varint,2,opt,name=retention_ns,json=retentionNs,proto3" json:"retention_ns,omitempty"`
+	// Cluster time after elapsed_ns. It decides no expiry. Since cluster version 5.
+	NowUnixNs     int64 `protobuf:"varint,3,opt,name=now_unix_ns,json=nowUnixNs,proto3" json:"now_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerCommand_AdvanceTime) Reset() {
 	*x = LedgerCommand_AdvanceTime{}
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3594,7 @@ func (x *LedgerCommand_AdvanceTime) String() string {
 func (*LedgerCommand_AdvanceTime) ProtoMessage() {}
 
 func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,7 +3607,7 @@ func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_AdvanceTime.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_AdvanceTime) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 6}
+	return file_ledger_proto_rawDescGZIP(), []int{35, 6}
 }
 
 func (x *LedgerCommand_AdvanceTime) GetElapsedNs() int64 {
@@ -3432,6 +3620,13 @@ func (x *LedgerCommand_AdvanceTime) GetElapsedNs() int64 {
 func (x *LedgerCommand_AdvanceTime) GetRetentionNs() int64 {
 	if x != nil {
 		return x.RetentionNs
+	}
+	return 0
+}
+
+func (x *LedgerCommand_AdvanceTime) GetNowUnixNs() int64 {
+	if x != nil {
+		return x.NowUnixNs
 	}
 	return 0
 }
@@ -3610,7 +3805,18 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12&\n" +
-	"\x0farrival_unix_ns\x18\x04 \x01(\x03R\rarrivalUnixNs\"l\n" +
+	"\x0farrival_unix_ns\x18\x04 \x01(\x03R\rarrivalUnixNs\"\xa7\x01\n" +
+	"\x14FindEqualCallRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x16\n" +
+	"\x06series\x18\x03 \x01(\tR\x06series\x12\x1d\n" +
+	"\n" +
+	"event_hash\x18\x04 \x01(\fR\teventHash\x12&\n" +
+	"\x0farrival_unix_ns\x18\x05 \x01(\x03R\rarrivalUnixNs\"0\n" +
+	"\tEqualCall\x12#\n" +
+	"\rinvocation_id\x18\x01 \x01(\tR\finvocationId\"*\n" +
+	"\x0fExpiryWatermark\x12\x17\n" +
+	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"l\n" +
 	"\x13RecallTokensRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -3651,7 +3857,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\fis_anonymous\x18\x1e \x01(\bR\visAnonymous\x12/\n" +
 	"\x14root_arrival_unix_ns\x18\x1f \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
 	"\fcall_context\x18  \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x120\n" +
-	"\x14exempt_attempt_count\x18( \x01(\rR\x12exemptAttemptCount\"\xfd\x01\n" +
+	"\x14exempt_attempt_count\x18( \x01(\rR\x12exemptAttemptCount\"\xbc\x02\n" +
 	"\vFailedEvent\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
 	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +
@@ -3659,15 +3865,17 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0farrival_unix_ns\x18\x04 \x01(\x03R\rarrivalUnixNs\x12$\n" +
 	"\vis_replayed\x18\x05 \x01(\bH\x00R\n" +
 	"isReplayed\x88\x01\x01\x128\n" +
-	"\fcall_context\x18\x06 \x01(\v2\x15.burst.v1.CallContextR\vcallContextB\x0e\n" +
+	"\fcall_context\x18\x06 \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x12=\n" +
+	"\x1bearliest_completion_unix_ns\x18\a \x01(\x03R\x18earliestCompletionUnixNsB\x0e\n" +
 	"\f_is_replayed\"^\n" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +
 	"event_hash\x18\x01 \x01(\fR\teventHash\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xe3\x01\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\x9c\x02\n" +
 	"\x0eLedgerMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
-	"\abuckets\x18\x02 \x03(\v2\x1f.burst.v1.LedgerMetadata.BucketR\abuckets\x1ao\n" +
+	"\abuckets\x18\x02 \x03(\v2\x1f.burst.v1.LedgerMetadata.BucketR\abuckets\x127\n" +
+	"\x18expiry_watermark_unix_ns\x18\x03 \x01(\x03R\x15expiryWatermarkUnixNs\x1ao\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06age_ns\x18\x02 \x01(\x03R\x05ageNs\x12\x1f\n" +
@@ -3676,7 +3884,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\x85\r\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xa5\r\n" +
 	"\rLedgerCommand\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
 	"\x04move\x18\x02 \x01(\v2\x1c.burst.v1.LedgerCommand.MoveH\x00R\x04move\x12>\n" +
@@ -3718,11 +3926,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x1a{\n" +
 	"\vGrantTokens\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.burst.v1.AcquireTokensRequestR\arequest\x122\n" +
-	"\brecalled\x18\x02 \x03(\v2\x16.burst.v1.TokenHoldingR\brecalled\x1aO\n" +
+	"\brecalled\x18\x02 \x03(\v2\x16.burst.v1.TokenHoldingR\brecalled\x1ao\n" +
 	"\vAdvanceTime\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x12!\n" +
-	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNsB\x06\n" +
+	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x12\x1e\n" +
+	"\vnow_unix_ns\x18\x03 \x01(\x03R\tnowUnixNsB\x06\n" +
 	"\x04kind*k\n" +
 	"\n" +
 	"CallerKind\x12\x1b\n" +
@@ -3747,12 +3956,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\x13WAIT_CAUSE_SETTINGS\x10\x01\x12\x14\n" +
 	"\x10WAIT_CAUSE_SPACE\x10\x02\x12\x1a\n" +
 	"\x16WAIT_CAUSE_STALLED_CAP\x10\x03\x12\x13\n" +
-	"\x0fWAIT_CAUSE_NONE\x10\x042\xf8\x05\n" +
+	"\x0fWAIT_CAUSE_NONE\x10\x042\x8d\a\n" +
 	"\x06Ledger\x12M\n" +
 	"\x0fListInvocations\x12 .burst.v1.ListInvocationsRequest\x1a\x18.burst.v1.InvocationList\x12G\n" +
 	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12>\n" +
 	"\x0fReadFailedEvent\x12\x14.burst.v1.GetRequest\x1a\x15.burst.v1.FailedEvent\x12>\n" +
-	"\fMarkReplayed\x12\x1d.burst.v1.MarkReplayedRequest\x1a\x0f.burst.v1.Empty\x12G\n" +
+	"\fMarkReplayed\x12\x1d.burst.v1.MarkReplayedRequest\x1a\x0f.burst.v1.Empty\x12D\n" +
+	"\rFindEqualCall\x12\x1e.burst.v1.FindEqualCallRequest\x1a\x13.burst.v1.EqualCall\x12M\n" +
+	"\x12GetExpiryWatermark\x12\x1c.burst.v1.ShardStatusRequest\x1a\x19.burst.v1.ExpiryWatermark\x12G\n" +
 	"\x0eGetFunctionURL\x12\x1f.burst.v1.GetFunctionURLRequest\x1a\x14.burst.v1.CurrentURL\x128\n" +
 	"\vGetActivity\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.ActivityReport\x12<\n" +
 	"\vSetFunction\x12\x1c.burst.v1.SetFunctionRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
@@ -3774,7 +3985,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_ledger_proto_goTypes = []any{
 	(CallerKind)(0),                   // 0: burst.v1.CallerKind
 	(InvocationStatus)(0),             // 1: burst.v1.InvocationStatus
@@ -3804,30 +4015,33 @@ var file_ledger_proto_goTypes = []any{
 	(*AcquireTokensRequest)(nil),      // 25: burst.v1.AcquireTokensRequest
 	(*TokenGrant)(nil),                // 26: burst.v1.TokenGrant
 	(*MarkReplayedRequest)(nil),       // 27: burst.v1.MarkReplayedRequest
-	(*RecallTokensRequest)(nil),       // 28: burst.v1.RecallTokensRequest
-	(*LedgerSlot)(nil),                // 29: burst.v1.LedgerSlot
-	(*LedgerRecord)(nil),              // 30: burst.v1.LedgerRecord
-	(*FailedEvent)(nil),               // 31: burst.v1.FailedEvent
-	(*LedgerResult)(nil),              // 32: burst.v1.LedgerResult
-	(*LedgerMetadata)(nil),            // 33: burst.v1.LedgerMetadata
-	(*LedgerTokenAccount)(nil),        // 34: burst.v1.LedgerTokenAccount
-	(*LedgerCommand)(nil),             // 35: burst.v1.LedgerCommand
-	nil,                               // 36: burst.v1.StoreSpace.FunctionBytesEntry
-	nil,                               // 37: burst.v1.ShardStatus.UnfinishedCountsEntry
-	(*LedgerMetadata_Bucket)(nil),     // 38: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),      // 39: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),        // 40: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),    // 41: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_Retry)(nil),       // 42: burst.v1.LedgerCommand.Retry
-	(*LedgerCommand_SplitResult)(nil), // 43: burst.v1.LedgerCommand.SplitResult
-	(*LedgerCommand_GrantTokens)(nil), // 44: burst.v1.LedgerCommand.GrantTokens
-	(*LedgerCommand_AdvanceTime)(nil), // 45: burst.v1.LedgerCommand.AdvanceTime
-	(*CallContext)(nil),               // 46: burst.v1.CallContext
-	(*FunctionURL)(nil),               // 47: burst.v1.FunctionURL
-	(*Result)(nil),                    // 48: burst.v1.Result
-	(*Version)(nil),                   // 49: burst.v1.Version
-	(*RunID)(nil),                     // 50: burst.v1.RunID
-	(*Empty)(nil),                     // 51: burst.v1.Empty
+	(*FindEqualCallRequest)(nil),      // 28: burst.v1.FindEqualCallRequest
+	(*EqualCall)(nil),                 // 29: burst.v1.EqualCall
+	(*ExpiryWatermark)(nil),           // 30: burst.v1.ExpiryWatermark
+	(*RecallTokensRequest)(nil),       // 31: burst.v1.RecallTokensRequest
+	(*LedgerSlot)(nil),                // 32: burst.v1.LedgerSlot
+	(*LedgerRecord)(nil),              // 33: burst.v1.LedgerRecord
+	(*FailedEvent)(nil),               // 34: burst.v1.FailedEvent
+	(*LedgerResult)(nil),              // 35: burst.v1.LedgerResult
+	(*LedgerMetadata)(nil),            // 36: burst.v1.LedgerMetadata
+	(*LedgerTokenAccount)(nil),        // 37: burst.v1.LedgerTokenAccount
+	(*LedgerCommand)(nil),             // 38: burst.v1.LedgerCommand
+	nil,                               // 39: burst.v1.StoreSpace.FunctionBytesEntry
+	nil,                               // 40: burst.v1.ShardStatus.UnfinishedCountsEntry
+	(*LedgerMetadata_Bucket)(nil),     // 41: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),      // 42: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),        // 43: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),    // 44: burst.v1.LedgerCommand.Complete
+	(*LedgerCommand_Retry)(nil),       // 45: burst.v1.LedgerCommand.Retry
+	(*LedgerCommand_SplitResult)(nil), // 46: burst.v1.LedgerCommand.SplitResult
+	(*LedgerCommand_GrantTokens)(nil), // 47: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_AdvanceTime)(nil), // 48: burst.v1.LedgerCommand.AdvanceTime
+	(*CallContext)(nil),               // 49: burst.v1.CallContext
+	(*FunctionURL)(nil),               // 50: burst.v1.FunctionURL
+	(*Result)(nil),                    // 51: burst.v1.Result
+	(*Version)(nil),                   // 52: burst.v1.Version
+	(*RunID)(nil),                     // 53: burst.v1.RunID
+	(*Empty)(nil),                     // 54: burst.v1.Empty
 }
 var file_ledger_proto_depIdxs = []int32{
 	4,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
@@ -3836,68 +4050,72 @@ var file_ledger_proto_depIdxs = []int32{
 	6,  // 3: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
 	20, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
 	0,  // 5: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	46, // 6: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
-	47, // 7: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
-	36, // 8: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
+	49, // 6: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
+	50, // 7: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	39, // 8: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
 	17, // 9: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
 	17, // 10: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
 	19, // 11: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
 	1,  // 12: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	48, // 13: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	51, // 13: burst.v1.InvocationState.result:type_name -> burst.v1.Result
 	11, // 14: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
 	2,  // 15: burst.v1.InvocationState.wait_cause:type_name -> burst.v1.WaitCause
-	49, // 16: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	37, // 17: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	52, // 16: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	40, // 17: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
 	24, // 18: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	49, // 19: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
-	29, // 20: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	46, // 21: burst.v1.LedgerRecord.call_context:type_name -> burst.v1.CallContext
-	46, // 22: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
+	52, // 19: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	32, // 20: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
+	49, // 21: burst.v1.LedgerRecord.call_context:type_name -> burst.v1.CallContext
+	49, // 22: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
 	20, // 23: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	38, // 24: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	41, // 24: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
 	24, // 25: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	39, // 26: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	40, // 27: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	41, // 28: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	42, // 26: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	43, // 27: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	44, // 28: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
 	21, // 29: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	44, // 30: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	45, // 31: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	43, // 32: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	42, // 33: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
+	47, // 30: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	48, // 31: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	46, // 32: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	45, // 33: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
 	27, // 34: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
-	30, // 35: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	33, // 35: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
 	0,  // 36: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	50, // 37: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	29, // 38: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	50, // 39: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	48, // 40: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	50, // 41: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
+	53, // 37: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	32, // 38: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	53, // 39: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	51, // 40: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	53, // 41: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
 	25, // 42: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
 	24, // 43: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
 	15, // 44: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
 	12, // 45: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
 	10, // 46: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
 	27, // 47: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
-	8,  // 48: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	51, // 49: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	21, // 50: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	22, // 51: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	25, // 52: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	28, // 53: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	25, // 54: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
-	16, // 55: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	13, // 56: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	31, // 57: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	51, // 58: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
-	9,  // 59: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	18, // 60: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	51, // 61: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	23, // 62: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	26, // 63: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	24, // 64: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	51, // 65: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
-	55, // [55:66] is the sub-list for method output_type
-	44, // [44:55] is the sub-list for method input_type
+	28, // 48: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
+	22, // 49: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
+	8,  // 50: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	54, // 51: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	21, // 52: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	22, // 53: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	25, // 54: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	31, // 55: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	25, // 56: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
+	16, // 57: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	13, // 58: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	34, // 59: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	54, // 60: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	29, // 61: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
+	30, // 62: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
+	9,  // 63: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	18, // 64: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	54, // 65: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	23, // 66: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	26, // 67: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	24, // 68: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	54, // 69: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	57, // [57:70] is the sub-list for method output_type
+	44, // [44:57] is the sub-list for method input_type
 	44, // [44:44] is the sub-list for extension type_name
 	44, // [44:44] is the sub-list for extension extendee
 	0,  // [0:44] is the sub-list for field type_name
@@ -3909,8 +4127,8 @@ func file_ledger_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_ledger_proto_msgTypes[28].OneofWrappers = []any{}
-	file_ledger_proto_msgTypes[32].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[31].OneofWrappers = []any{}
+	file_ledger_proto_msgTypes[35].OneofWrappers = []any{
 		(*LedgerCommand_Accept_)(nil),
 		(*LedgerCommand_Move_)(nil),
 		(*LedgerCommand_Complete_)(nil),
@@ -3927,7 +4145,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   43,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,17 +19,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ledger_ListInvocations_FullMethodName = "/burst.v1.Ledger/ListInvocations"
-	Ledger_ReadResultPart_FullMethodName  = "/burst.v1.Ledger/ReadResultPart"
-	Ledger_ReadFailedEvent_FullMethodName = "/burst.v1.Ledger/ReadFailedEvent"
-	Ledger_MarkReplayed_FullMethodName    = "/burst.v1.Ledger/MarkReplayed"
-	Ledger_GetFunctionURL_FullMethodName  = "/burst.v1.Ledger/GetFunctionURL"
-	Ledger_GetActivity_FullMethodName     = "/burst.v1.Ledger/GetActivity"
-	Ledger_SetFunction_FullMethodName     = "/burst.v1.Ledger/SetFunction"
-	Ledger_GetShardStatus_FullMethodName  = "/burst.v1.Ledger/GetShardStatus"
-	Ledger_AcquireTokens_FullMethodName   = "/burst.v1.Ledger/AcquireTokens"
-	Ledger_RecallTokens_FullMethodName    = "/burst.v1.Ledger/RecallTokens"
-	Ledger_DeclareTokens_FullMethodName   = "/burst.v1.Ledger/DeclareTokens"
+	Ledger_ListInvocations_FullMethodName    = "/burst.v1.Ledger/ListInvocations"
+	Ledger_ReadResultPart_FullMethodName     = "/burst.v1.Ledger/ReadResultPart"
+	Ledger_ReadFailedEvent_FullMethodName    = "/burst.v1.Ledger/ReadFailedEvent"
+	Ledger_MarkReplayed_FullMethodName       = "/burst.v1.Ledger/MarkReplayed"
+	Ledger_FindEqualCall_FullMethodName      = "/burst.v1.Ledger/FindEqualCall"
+	Ledger_GetExpiryWatermark_FullMethodName = "/burst.v1.Ledger/GetExpiryWatermark"
+	Ledger_GetFunctionURL_FullMethodName     = "/burst.v1.Ledger/GetFunctionURL"
+	Ledger_GetActivity_FullMethodName        = "/burst.v1.Ledger/GetActivity"
+	Ledger_SetFunction_FullMethodName        = "/burst.v1.Ledger/SetFunction"
+	Ledger_GetShardStatus_FullMethodName     = "/burst.v1.Ledger/GetShardStatus"
+	Ledger_AcquireTokens_FullMethodName      = "/burst.v1.Ledger/AcquireTokens"
+	Ledger_RecallTokens_FullMethodName       = "/burst.v1.Ledger/RecallTokens"
+	Ledger_DeclareTokens_FullMethodName      = "/burst.v1.Ledger/DeclareTokens"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -45,6 +47,10 @@ type LedgerClient interface {
 	ReadFailedEvent(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*FailedEvent, error)
 	// MarkReplayed commits FailedEvent.is_replayed.
 	MarkReplayed(ctx context.Context, in *MarkReplayedRequest, opts ...grpc.CallOption) (*Empty, error)
+	// FindEqualCall reads the results of all of a function's unnamed calls in a shard. Since cluster version 5.
+	FindEqualCall(ctx context.Context, in *FindEqualCallRequest, opts ...grpc.CallOption) (*EqualCall, error)
+	// GetExpiryWatermark tells which results a shard may have deleted. Since cluster version 5.
+	GetExpiryWatermark(ctx context.Context, in *ShardStatusRequest, opts ...grpc.CallOption) (*ExpiryWatermark, error)
 	// GetFunctionURL returns the URL settings of a function's current version.
 	GetFunctionURL(ctx context.Context, in *GetFunctionURLRequest, opts ...grpc.CallOption) (*CurrentURL, error)
 	// GetActivity is served by every store, about the results that its leaders committed in the last minute.
@@ -104,6 +110,26 @@ func (c *ledgerClient) MarkReplayed(ctx context.Context, in *MarkReplayedRequest
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Ledger_MarkReplayed_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) FindEqualCall(ctx context.Context, in *FindEqualCallRequest, opts ...grpc.CallOption) (*EqualCall, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EqualCall)
+	err := c.cc.Invoke(ctx, Ledger_FindEqualCall_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) GetExpiryWatermark(ctx context.Context, in *ShardStatusRequest, opts ...grpc.CallOption) (*ExpiryWatermark, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExpiryWatermark)
+	err := c.cc.Invoke(ctx, Ledger_GetExpiryWatermark_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -193,6 +219,10 @@ type LedgerServer interface {
 	ReadFailedEvent(context.Context, *GetRequest) (*FailedEvent, error)
 	// MarkReplayed commits FailedEvent.is_replayed.
 	MarkReplayed(context.Context, *MarkReplayedRequest) (*Empty, error)
+	// FindEqualCall reads the results of all of a function's unnamed calls in a shard. Since cluster version 5.
+	FindEqualCall(context.Context, *FindEqualCallRequest) (*EqualCall, error)
+	// GetExpiryWatermark tells which results a shard may have deleted. Since cluster version 5.
+	GetExpiryWatermark(context.Context, *ShardStatusRequest) (*ExpiryWatermark, error)
 	// GetFunctionURL returns the URL settings of a function's current version.
 	GetFunctionURL(context.Context, *GetFunctionURLRequest) (*CurrentURL, error)
 	// GetActivity is served by every store, about the results that its leaders committed in the last minute.
@@ -229,6 +259,12 @@ func (UnimplementedLedgerServer) ReadFailedEvent(context.Context, *GetRequest) (
 }
 func (UnimplementedLedgerServer) MarkReplayed(context.Context, *MarkReplayedRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method MarkReplayed not implemented")
+}
+func (UnimplementedLedgerServer) FindEqualCall(context.Context, *FindEqualCallRequest) (*EqualCall, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindEqualCall not implemented")
+}
+func (UnimplementedLedgerServer) GetExpiryWatermark(context.Context, *ShardStatusRequest) (*ExpiryWatermark, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetExpiryWatermark not implemented")
 }
 func (UnimplementedLedgerServer) GetFunctionURL(context.Context, *GetFunctionURLRequest) (*CurrentURL, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetFunctionURL not implemented")
@@ -340,6 +376,42 @@ func _Ledger_MarkReplayed_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).MarkReplayed(ctx, req.(*MarkReplayedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_FindEqualCall_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindEqualCallRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).FindEqualCall(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_FindEqualCall_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).FindEqualCall(ctx, req.(*FindEqualCallRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_GetExpiryWatermark_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ShardStatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetExpiryWatermark(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetExpiryWatermark_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetExpiryWatermark(ctx, req.(*ShardStatusRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -492,6 +564,14 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "MarkReplayed",
 			Handler:    _Ledger_MarkReplayed_Handler,
+		},
+		{
+			MethodName: "FindEqualCall",
+			Handler:    _Ledger_FindEqualCall_Handler,
+		},
+		{
+			MethodName: "GetExpiryWatermark",
+			Handler:    _Ledger_GetExpiryWatermark_Handler,
 		},
 		{
 			MethodName: "GetFunctionURL",

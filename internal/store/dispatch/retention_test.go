@@ -6,10 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -57,31 +54,42 @@ func TestNoResultExpiresWhileAStoresRetentionIsUnknown(t *testing.T) {
 	require.Eventually(t, func() bool { return f.get("0", 0).Status != statusCompleted }, time.Minute, shortRetention)
 }
 
-// A later try's success may have expired in another shard, so a replay could run the call again. The bug shows only if
-// the failure outlasts the restart.
-func TestWithheldEventOfACallStaysWithheldUnderALongerRetention(t *testing.T) {
-	retention := 4 * time.Second
+// A gateway refuses to replay a call that ended before the watermark, because a later try may have succeeded and expired.
+func TestExpiryWatermarkOutlastsALongerRetention(t *testing.T) {
+	retention := 500 * time.Millisecond
 	f := startFixture(t, retention, 0, func(store *replicationtest.Store) { store.Config.ResultRetention = retention })
 	f.functionError = "Error"
 	close(f.gate)
 	shard := f.router.ShardFor(testFunction, "call")
-	submit := &wire.SubmitRequest{
-		Shard: shard, Function: testFunction, InvocationId: "call", Wait: true, DecisionTimeoutUs: 2e6, CallDepth: 1, CallContext: &wire.CallContext{RequestId: "call"},
+	runCall := func() (endUnixNs int64) {
+		submit := &wire.SubmitRequest{
+			Shard: shard, Function: testFunction, InvocationId: "call", Wait: true, DecisionTimeoutUs: 2e6, CallDepth: 1, CallContext: &wire.CallContext{RequestId: "call"},
+		}
+		result := f.repeatCall(shard, &wire.LedgerCall{Submit: submit}, true).GetResult()
+		require.Equal(t, f.functionError, result.GetFunctionError())
+		require.Positive(t, result.StartedUnixNs)
+		return result.StartedUnixNs + result.HandlerTimeNs
 	}
-	require.Equal(t, f.functionError, f.repeatCall(shard, &wire.LedgerCall{Submit: submit}, true).GetResult().GetFunctionError())
-	isWithheld := func() bool {
-		_, err := callLedger(f, shard, wire.LedgerClient.ReadFailedEvent, &wire.GetRequest{Shard: shard, Function: testFunction, InvocationId: "call"})
-		return status.Code(err) == codes.NotFound
+	readWatermark := func() int64 {
+		watermark, err := callLedger(f, shard, wire.LedgerClient.GetExpiryWatermark, &wire.ShardStatusRequest{Shard: shard})
+		require.NoError(t, err)
+		return watermark.UnixNs
 	}
-	require.Eventually(t, isWithheld, waitTimeout, pollInterval)
+	require.Zero(t, readWatermark())
+	expiredEndUnixNs := runCall()
+	require.Eventually(t, func() bool { return f.get("call", 0).Status != statusCompleted }, waitTimeout, pollInterval)
 
-	follower := (f.cluster.Leader(shard) + 1) % 3
-	f.cluster.Kill(follower)
+	for index := range 3 {
+		f.cluster.Kill(index)
+	}
 	retention = time.Hour
-	f.cluster.Restart(follower)
-	f.cluster.WaitForStatus("a warning names the difference", func(status *wire.StoreClusterStatus) bool { return len(status.Warnings) == 1 })
-	isStillWithheld := isWithheld()
-	knownfailure.ExpectIntermittent(t, "a longer retention lets a call be replayed after its success has expired", func(t require.TestingT) {
-		require.True(t, isStillWithheld)
-	})
+	for index := range 3 {
+		f.cluster.Restart(index)
+	}
+	require.Greater(t, readWatermark(), expiredEndUnixNs)
+	keptEndUnixNs := runCall()
+	event, err := callLedger(f, shard, wire.LedgerClient.ReadFailedEvent, &wire.GetRequest{Shard: shard, Function: testFunction, InvocationId: "call"})
+	require.NoError(t, err)
+	require.Equal(t, keptEndUnixNs, event.EarliestCompletionUnixNs)
+	require.Less(t, readWatermark(), keptEndUnixNs)
 }

@@ -78,7 +78,7 @@ func (l *leader) advanceTime() {
 			continue
 		}
 		expiryAge := max(l.service.config.ResultRetention, l.group.GetExpiryAge())
-		advance := &wire.LedgerCommand_AdvanceTime{ElapsedNs: int64(interval), RetentionNs: int64(expiryAge)}
+		advance := &wire.LedgerCommand_AdvanceTime{ElapsedNs: int64(interval), RetentionNs: int64(expiryAge), NowUnixNs: l.service.config.Clock.Now().UnixNano()}
 		if err := l.commitCommand(l.ctx, &wire.LedgerCommand{Kind: &wire.LedgerCommand_AdvanceTime_{AdvanceTime: advance}}); err != nil {
 			return
 		}

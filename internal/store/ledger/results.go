@@ -39,6 +39,17 @@ func (l *Ledger) HasResults() bool {
 	return slices.ContainsFunc(l.getBuckets(), (*wire.LedgerMetadata_Bucket).GetHasResults)
 }
 
+// GetExpiryWatermark returns a time before which every deleted result was saved, under whichever retention it has expired.
+func (l *Ledger) GetExpiryWatermark(nowUnixNs int64) (unixNs int64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if oldest := l.metadata.Buckets[0]; oldest.Id > 0 && l.metadata.ExpiryWatermarkUnixNs == 0 {
+		// A release before cluster version 5 has deleted the previous bucket, which was closed when this one was opened.
+		return nowUnixNs - oldest.AgeNs
+	}
+	return l.metadata.ExpiryWatermarkUnixNs
+}
+
 func (l *Ledger) getBuckets() []*wire.LedgerMetadata_Bucket {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
@@ -72,7 +83,7 @@ func (l *Ledger) updateBucket(w *bucketWriter) {
 	buckets[index] = &wire.LedgerMetadata_Bucket{
 		Id: w.bucketID, AgeNs: buckets[index].AgeNs, HasResults: true, ByteCount: buckets[index].ByteCount + int64(w.byteCount),
 	}
-	l.saveMetadata(w.state, &wire.LedgerMetadata{FormatVersion: l.metadata.FormatVersion, Buckets: buckets})
+	l.saveMetadata(w.state, &wire.LedgerMetadata{FormatVersion: l.metadata.FormatVersion, Buckets: buckets, ExpiryWatermarkUnixNs: l.metadata.ExpiryWatermarkUnixNs})
 }
 
 // applyAdvanceTime ages every bucket, deletes the closed ones that have reached the retention time,
@@ -86,6 +97,9 @@ func (l *Ledger) applyAdvanceTime(state kv.ReadWriter, advance *wire.LedgerComma
 		id := metadata.Buckets[0].Id
 		state.DeleteBucket(id)
 		l.deleteUsages(state, id)
+		if advance.NowUnixNs != 0 {
+			metadata.ExpiryWatermarkUnixNs = advance.NowUnixNs - metadata.Buckets[0].AgeNs
+		}
 		metadata.Buckets = metadata.Buckets[1:]
 	}
 	if open := metadata.Buckets[len(metadata.Buckets)-1]; open.AgeNs >= advance.RetentionNs/bucketsPerRetention {
