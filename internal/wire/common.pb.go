@@ -918,8 +918,9 @@ type ChainID struct {
 	// The arrival time of the chain's first invocation, divided by the retention time. It also tells apart two uses after
 	// the restore of a backup that is older than both.
 	RootPeriod int64 `protobuf:"varint,1,opt,name=root_period,json=rootPeriod,proto3" json:"root_period,omitempty"`
-	// The shard's oldest result bucket at the acceptance, which every expiry changes, whatever the clocks say. Only the
-	// chain's first invocation has it, so that a named call is the same whichever chain of that period makes it.
+	// The shard's oldest result bucket at the acceptance, which every expiry changes, whatever the clocks say. It is zero unless
+	// the shard has deleted a result of root_period or a higher one. Only the chain's first invocation has it, so that a named
+	// call is the same whichever chain of that period makes it.
 	OldestBucketId uint64 `protobuf:"varint,2,opt,name=oldest_bucket_id,json=oldestBucketId,proto3" json:"oldest_bucket_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -2781,8 +2781,10 @@ type LedgerMetadata struct {
 	Buckets       []*LedgerMetadata_Bucket `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	// ExpiryWatermark.unix_ns, or zero if no AdvanceTime with now_unix_ns has deleted a bucket.
 	ExpiryWatermarkUnixNs int64 `protobuf:"varint,3,opt,name=expiry_watermark_unix_ns,json=expiryWatermarkUnixNs,proto3" json:"expiry_watermark_unix_ns,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The highest max_root_period of the deleted buckets.
+	MaxExpiredRootPeriod int64 `protobuf:"varint,4,opt,name=max_expired_root_period,json=maxExpiredRootPeriod,proto3" json:"max_expired_root_period,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *LedgerMetadata) Reset() {
@@ -2832,6 +2834,13 @@ func (x *LedgerMetadata) GetBuckets() []*LedgerMetadata_Bucket {
 func (x *LedgerMetadata) GetExpiryWatermarkUnixNs() int64 {
 	if x != nil {
 		return x.ExpiryWatermarkUnixNs
+	}
+	return 0
+}
+
+func (x *LedgerMetadata) GetMaxExpiredRootPeriod() int64 {
+	if x != nil {
+		return x.MaxExpiredRootPeriod
 	}
 	return 0
 }
@@ -3084,7 +3093,9 @@ type LedgerMetadata_Bucket struct {
 	AgeNs      int64 `protobuf:"varint,2,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
 	HasResults bool  `protobuf:"varint,3,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
 	// Keys and values of the results that were saved with use_parts.
-	ByteCount     int64 `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	ByteCount int64 `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// The highest ChainID.root_period of the results. Since cluster version 5.
+	MaxRootPeriod int64 `protobuf:"varint,5,opt,name=max_root_period,json=maxRootPeriod,proto3" json:"max_root_period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3143,6 +3154,13 @@ func (x *LedgerMetadata_Bucket) GetHasResults() bool {
 func (x *LedgerMetadata_Bucket) GetByteCount() int64 {
 	if x != nil {
 		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *LedgerMetadata_Bucket) GetMaxRootPeriod() int64 {
+	if x != nil {
+		return x.MaxRootPeriod
 	}
 	return 0
 }
@@ -3871,18 +3889,20 @@ const file_ledger_proto_rawDesc = "" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +
 	"event_hash\x18\x01 \x01(\fR\teventHash\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\x9c\x02\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xfc\x02\n" +
 	"\x0eLedgerMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
 	"\abuckets\x18\x02 \x03(\v2\x1f.burst.v1.LedgerMetadata.BucketR\abuckets\x127\n" +
-	"\x18expiry_watermark_unix_ns\x18\x03 \x01(\x03R\x15expiryWatermarkUnixNs\x1ao\n" +
+	"\x18expiry_watermark_unix_ns\x18\x03 \x01(\x03R\x15expiryWatermarkUnixNs\x125\n" +
+	"\x17max_expired_root_period\x18\x04 \x01(\x03R\x14maxExpiredRootPeriod\x1a\x97\x01\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06age_ns\x18\x02 \x01(\x03R\x05ageNs\x12\x1f\n" +
 	"\vhas_results\x18\x03 \x01(\bR\n" +
 	"hasResults\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"H\n" +
+	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12&\n" +
+	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
 	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xa5\r\n" +
 	"\rLedgerCommand\x128\n" +

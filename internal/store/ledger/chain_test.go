@@ -89,22 +89,40 @@ func TestRetryAfterARestoreKeepsItsChainID(t *testing.T) {
 
 func TestRetryAfterARestoreKeepsItsChainIDAcrossAnExpiry(t *testing.T) {
 	shard := newCallerShard()
+	shard.findChainID(t, 1)
 	shard.advanceTime(2*retention - time.Hour)
 	restored := shard.copyThroughBackup(t)
 	restored.advanceTime(time.Hour)
-	expected, actual := shard.findChainID(t, 1), restored.findChainID(t, 1)
-	knownfailure.Expect(t, "A retry after a restore can make its calls under new IDs", func(t require.TestingT) {
-		require.Equal(t, expected, actual)
-	})
+	require.Equal(t, shard.findChainID(t, 2), restored.findChainID(t, 2))
 }
 
 func TestNamedCallThatIsSubmittedDirectlyAfterARestoreKeepsItsChainID(t *testing.T) {
 	shard := newCallerShard()
+	shard.findChainID(t, 1)
 	shard.advanceTime(2 * retention)
 	restored := shard.copyThroughBackup(t)
-	expected := shard.runInvocation(t, &wire.CallContext{ChainId: &wire.ChainID{RootPeriod: 1}}, 1).ChainId.String()
-	actual := restored.findChainID(t, 1)
-	knownfailure.Expect(t, "A named call that is submitted directly after a restore makes its calls under new IDs", func(t require.TestingT) {
+	expected := shard.runInvocation(t, &wire.CallContext{ChainId: &wire.ChainID{RootPeriod: 2}}, 1).ChainId.String()
+	require.Equal(t, expected, restored.findChainID(t, 2))
+}
+
+func TestUsesOfAnExpiredIDDifferInAnyOrderOfPeriods(t *testing.T) {
+	shard := newCallerShard()
+	var chainIDs []string
+	for _, rootPeriod := range []int64{5, 6, 5, 6, 2, 2, 9, 3, 9, 10} {
+		chainID := shard.findChainID(t, rootPeriod)
+		require.NotContains(t, chainIDs, chainID)
+		chainIDs = append(chainIDs, chainID)
+		shard.saveResult(&wire.LedgerRecord{Function: "renew", InvocationId: "other"}, "") // This rewrites the metadata.
+		shard.advanceTime(retention * 3 / 2)
+		shard = shard.copyThroughBackup(t)
+	}
+}
+
+func TestRetryAfterARestoreKeepsItsChainIDAcrossPeriods(t *testing.T) {
+	shard := newCallerShard()
+	restored := shard.copyThroughBackup(t)
+	expected, actual := shard.findChainID(t, 1), restored.findChainID(t, 2)
+	knownfailure.Expect(t, "A retry after a restore can make its calls under new IDs", func(t require.TestingT) {
 		require.Equal(t, expected, actual)
 	})
 }

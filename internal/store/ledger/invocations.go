@@ -67,7 +67,10 @@ func (l *Ledger) applyAccept(state kv.ReadWriter, accept *wire.LedgerCommand_Acc
 	}
 	record.Version, record.Assignment, record.Attempt = version, 1, 1
 	if chainID := record.CallContext.GetChainId(); chainID != nil && record.CallDepth == 0 && record.CallContext.RequestId == "" {
-		chainID.OldestBucketId = l.metadata.Buckets[0].Id
+		// The period alone tells this use of the ID from an expired one, unless the clock or the retention has changed.
+		if chainID.RootPeriod <= l.metadata.MaxExpiredRootPeriod {
+			chainID.OldestBucketId = l.metadata.Buckets[0].Id
+		}
 	}
 	state.Set(encodeInvocationKey(tableEvents, key), accept.Event)
 	l.saveRecord(state, key, record)
@@ -118,7 +121,7 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, complete *wire.LedgerCommand
 	if started := cmp.Or(record.FirstStartedUnixNs, complete.Result.GetStartedUnixNs()); started != 0 {
 		result.State.StartLatencyNs = max(0, started-record.ArrivalUnixNs)
 	}
-	w := &bucketWriter{state: state, bucketID: l.metadata.Buckets[len(l.metadata.Buckets)-1].Id}
+	w := &bucketWriter{state: state, bucketID: l.metadata.Buckets[len(l.metadata.Buckets)-1].Id, rootPeriod: record.CallContext.GetChainId().GetRootPeriod()}
 	if complete.UseParts {
 		w.saveInParts(key, result)
 		w.addToListing(record, complete.Result)

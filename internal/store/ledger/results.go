@@ -66,9 +66,10 @@ func (l *Ledger) CountResultBytes() (byteCount int64) {
 
 // bucketWriter adds records to a bucket, and counts their bytes.
 type bucketWriter struct {
-	state     kv.ReadWriter
-	bucketID  uint64
-	byteCount int
+	state      kv.ReadWriter
+	bucketID   uint64
+	byteCount  int
+	rootPeriod int64
 }
 
 func (w *bucketWriter) set(key, value []byte) {
@@ -82,8 +83,12 @@ func (l *Ledger) updateBucket(w *bucketWriter) {
 	index := w.bucketID - buckets[0].Id
 	buckets[index] = &wire.LedgerMetadata_Bucket{
 		Id: w.bucketID, AgeNs: buckets[index].AgeNs, HasResults: true, ByteCount: buckets[index].ByteCount + int64(w.byteCount),
+		MaxRootPeriod: max(buckets[index].MaxRootPeriod, w.rootPeriod),
 	}
-	l.saveMetadata(w.state, &wire.LedgerMetadata{FormatVersion: l.metadata.FormatVersion, Buckets: buckets, ExpiryWatermarkUnixNs: l.metadata.ExpiryWatermarkUnixNs})
+	l.saveMetadata(w.state, &wire.LedgerMetadata{
+		FormatVersion: l.metadata.FormatVersion, Buckets: buckets,
+		ExpiryWatermarkUnixNs: l.metadata.ExpiryWatermarkUnixNs, MaxExpiredRootPeriod: l.metadata.MaxExpiredRootPeriod,
+	})
 }
 
 // applyAdvanceTime ages every bucket, deletes the closed ones that have reached the retention time,
@@ -97,6 +102,7 @@ func (l *Ledger) applyAdvanceTime(state kv.ReadWriter, advance *wire.LedgerComma
 		id := metadata.Buckets[0].Id
 		state.DeleteBucket(id)
 		l.deleteUsages(state, id)
+		metadata.MaxExpiredRootPeriod = max(metadata.MaxExpiredRootPeriod, metadata.Buckets[0].MaxRootPeriod)
 		if advance.NowUnixNs != 0 {
 			metadata.ExpiryWatermarkUnixNs = advance.NowUnixNs - metadata.Buckets[0].AgeNs
 		}
