@@ -24,11 +24,11 @@ const refusedReplayRemedy = "if its side effects are still missing, read its eve
 var legacyCallIDPattern = regexp.MustCompile(`^(call-[0-9a-f]{32})-([0-9]{1,2})-([0-9]{1,4})$`)
 
 // findUnrecordedTry returns the ID of a try that has followed failed without marking it, or "" if replayID may be submitted.
-// A caller's repeat marks no event, and neither did a replay before cluster version 4. It fails if such a try cannot be ruled out.
+// It fails if such a try cannot be ruled out.
 func (g *Gateway) findUnrecordedTry(w http.ResponseWriter, r *http.Request, failed *wire.FailedEvent, replayID string) (string, error) {
 	function, failedID := r.PathValue("function"), r.PathValue("id")
 	legacySeries := getLegacySeries(failedID, failed)
-	if failed.IsReplayed != nil && failed.CallContext.GetRequestId() == "" && legacySeries == "" {
+	if _, isPossible := getUnrecordedTryTime(failedID, failed); !isPossible {
 		return "", nil
 	}
 	state, err := g.invoker.Get(r.Context(), function, replayID, 0)
@@ -50,6 +50,15 @@ func (g *Gateway) findUnrecordedTry(w http.ResponseWriter, r *http.Request, fail
 		}
 	}
 	return "", checks.Wait()
+}
+
+// getUnrecordedTryTime returns a time before the submit of any try that has not marked failed. A caller's repeat marks
+// no event, and neither did a replay before cluster version 4. An interrupted replay leaves only its intent.
+func getUnrecordedTryTime(failedID string, failed *wire.FailedEvent) (earliestUnixNs int64, isPossible bool) {
+	if failed.IsReplayed == nil || failed.CallContext.GetRequestId() != "" || getLegacySeries(failedID, failed) != "" {
+		return failed.EarliestCompletionUnixNs, true
+	}
+	return failed.ReplayIntentUnixNs, failed.ReplayIntentUnixNs != 0
 }
 
 // getLegacySeries returns "" unless failed is a synchronous unnamed call in a chain that began before cluster version 5.
@@ -76,7 +85,7 @@ func checkShardHasNoTry(ctx context.Context, client wire.LedgerClient, shard uin
 		}
 	}
 	watermark, err := client.GetExpiryWatermark(ctx, &wire.ShardStatusRequest{Shard: shard})
-	if err == nil && failed.EarliestCompletionUnixNs < watermark.UnixNs {
+	if earliestUnixNs, _ := getUnrecordedTryTime(failedID, failed); err == nil && earliestUnixNs < watermark.UnixNs {
 		return problem.New(http.StatusNotFound, "invocation %q is not replayed, because a later try may have succeeded and expired; %s", failedID, refusedReplayRemedy)
 	}
 	return err

@@ -100,8 +100,14 @@ func (g *Gateway) hasUnprefixedReplay(r *http.Request, failed *wire.FailedEvent,
 	return !isBodyKnown || urlresponse.DescribeFailure(urlresponse.IDPrefix, state.Result.Body) == "", nil
 }
 
-// submitReplay returns nil once the replay is accepted under id, and the event is marked.
+// submitReplay returns nil once the replay is accepted under id, and the event is marked. The request can end between
+// those two commits, so an intent precedes both.
 func (g *Gateway) submitReplay(w http.ResponseWriter, r *http.Request, failed *wire.FailedEvent, id string) error {
+	if failed.ReplayIntentUnixNs == 0 {
+		if err := g.markReplayed(r, failed, g.Clock.Now().UnixNano()); err != nil {
+			return err
+		}
+	}
 	function, submit := r.PathValue("function"), r.WithContext(r.Context())
 	submit.Body, submit.ContentLength = io.NopCloser(bytes.NewReader(failed.Event)), int64(len(failed.Event))
 	state, err := g.decideRequest(w, submit, invoker.Request{
@@ -113,9 +119,16 @@ func (g *Gateway) submitReplay(w http.ResponseWriter, r *http.Request, failed *w
 	if err := invoker.CheckAccepted(w, function, id, state); err != nil {
 		return err
 	}
-	mark := &wire.MarkReplayedRequest{Function: function, InvocationId: r.PathValue("id"), ArrivalUnixNs: failed.ArrivalUnixNs}
-	mark.Shard = g.Router.ShardFor(function, mark.InvocationId)
-	_, err = g.newShardClient(mark.Shard).MarkReplayed(r.Context(), mark)
+	return g.markReplayed(r, failed, 0)
+}
+
+// markReplayed records only an intent unless intentUnixNs is zero.
+func (g *Gateway) markReplayed(r *http.Request, failed *wire.FailedEvent, intentUnixNs int64) error {
+	mark := &wire.MarkReplayedRequest{
+		Function: r.PathValue("function"), InvocationId: r.PathValue("id"), ArrivalUnixNs: failed.ArrivalUnixNs, IntentUnixNs: intentUnixNs,
+	}
+	mark.Shard = g.Router.ShardFor(mark.Function, mark.InvocationId)
+	_, err := g.newShardClient(mark.Shard).MarkReplayed(r.Context(), mark)
 	return err
 }
 

@@ -107,6 +107,31 @@ func TestReplayIsRefusedOnceAnUnrecordedTryMayHaveExpired(t *testing.T) {
 	require.NoError(t, checkFailure(100))
 }
 
+func TestOnlyEventsThatCanHaveAnUnrecordedTryAreChecked(t *testing.T) {
+	for name, test := range map[string]struct {
+		failed   *wire.FailedEvent
+		expected bool
+	}{
+		"no replay":          {&wire.FailedEvent{IsReplayed: new(false)}, false},
+		"only a chain ID":    {&wire.FailedEvent{IsReplayed: new(false), CallContext: &wire.CallContext{}}, false},
+		"interrupted replay": {&wire.FailedEvent{IsReplayed: new(false), ReplayIntentUnixNs: 50}, true},
+		"call":               {&wire.FailedEvent{IsReplayed: new(false), CallContext: &wire.CallContext{RequestId: "call-1"}}, true},
+		"earlier release":    {&wire.FailedEvent{}, true},
+	} {
+		_, isPossible := getUnrecordedTryTime("order-1", test.failed)
+		require.Equal(t, test.expected, isPossible, name)
+	}
+}
+
+func TestInterruptedReplayIsRefusedOnceItMayHaveExpired(t *testing.T) {
+	checkIntent := func(intentUnixNs int64) error {
+		failed := &wire.FailedEvent{IsReplayed: new(false), EarliestCompletionUnixNs: 10, ReplayIntentUnixNs: intentUnixNs}
+		return checkShardHasNoTry(t.Context(), constantLedgerClient{watermarkUnixNs: 100}, 1, "checkout", "order-1", failed)
+	}
+	require.ErrorContains(t, checkIntent(99), refusedReplayRemedy)
+	require.NoError(t, checkIntent(100))
+}
+
 func TestUnprefixedReplayOfAURLsRequestIsRecognized(t *testing.T) {
 	const urlEvent = `{"version": "2.0", "requestContext": {"requestId": "url:1"}}`
 	for _, test := range []struct {

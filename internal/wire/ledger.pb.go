@@ -2049,6 +2049,8 @@ type MarkReplayedRequest struct {
 	InvocationId string                 `protobuf:"bytes,3,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
 	// From FailedEvent. It tells apart two uses of the ID.
 	ArrivalUnixNs int64 `protobuf:"varint,4,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
+	// If set, it is committed as FailedEvent.replay_intent_unix_ns instead of is_replayed. Since cluster version 5.
+	IntentUnixNs  int64 `protobuf:"varint,5,opt,name=intent_unix_ns,json=intentUnixNs,proto3" json:"intent_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2107,6 +2109,13 @@ func (x *MarkReplayedRequest) GetInvocationId() string {
 func (x *MarkReplayedRequest) GetArrivalUnixNs() int64 {
 	if x != nil {
 		return x.ArrivalUnixNs
+	}
+	return 0
+}
+
+func (x *MarkReplayedRequest) GetIntentUnixNs() int64 {
+	if x != nil {
+		return x.IntentUnixNs
 	}
 	return 0
 }
@@ -2638,8 +2647,10 @@ type FailedEvent struct {
 	CallContext *CallContext `protobuf:"bytes,6,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
 	// A lower bound of the time at which the failure was saved. It is set only in the answer of ReadFailedEvent.
 	EarliestCompletionUnixNs int64 `protobuf:"varint,7,opt,name=earliest_completion_unix_ns,json=earliestCompletionUnixNs,proto3" json:"earliest_completion_unix_ns,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// A cluster time before every submit of the replay, or zero if there has been none. Since cluster version 5.
+	ReplayIntentUnixNs int64 `protobuf:"varint,8,opt,name=replay_intent_unix_ns,json=replayIntentUnixNs,proto3" json:"replay_intent_unix_ns,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FailedEvent) Reset() {
@@ -2717,6 +2728,13 @@ func (x *FailedEvent) GetCallContext() *CallContext {
 func (x *FailedEvent) GetEarliestCompletionUnixNs() int64 {
 	if x != nil {
 		return x.EarliestCompletionUnixNs
+	}
+	return 0
+}
+
+func (x *FailedEvent) GetReplayIntentUnixNs() int64 {
+	if x != nil {
+		return x.ReplayIntentUnixNs
 	}
 	return 0
 }
@@ -3818,12 +3836,13 @@ const file_ledger_proto_rawDesc = "" +
 	"TokenGrant\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12$\n" +
 	"\x0eis_cap_reached\x18\x02 \x01(\bR\fisCapReached\x12,\n" +
-	"\x12has_stalled_holder\x18\x03 \x01(\bR\x10hasStalledHolder\"\x94\x01\n" +
+	"\x12has_stalled_holder\x18\x03 \x01(\bR\x10hasStalledHolder\"\xba\x01\n" +
 	"\x13MarkReplayedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12&\n" +
-	"\x0farrival_unix_ns\x18\x04 \x01(\x03R\rarrivalUnixNs\"\xa7\x01\n" +
+	"\x0farrival_unix_ns\x18\x04 \x01(\x03R\rarrivalUnixNs\x12$\n" +
+	"\x0eintent_unix_ns\x18\x05 \x01(\x03R\fintentUnixNs\"\xa7\x01\n" +
 	"\x14FindEqualCallRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x16\n" +
@@ -3875,7 +3894,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\fis_anonymous\x18\x1e \x01(\bR\visAnonymous\x12/\n" +
 	"\x14root_arrival_unix_ns\x18\x1f \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
 	"\fcall_context\x18  \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x120\n" +
-	"\x14exempt_attempt_count\x18( \x01(\rR\x12exemptAttemptCount\"\xbc\x02\n" +
+	"\x14exempt_attempt_count\x18( \x01(\rR\x12exemptAttemptCount\"\xef\x02\n" +
 	"\vFailedEvent\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
 	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +
@@ -3884,7 +3903,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\vis_replayed\x18\x05 \x01(\bH\x00R\n" +
 	"isReplayed\x88\x01\x01\x128\n" +
 	"\fcall_context\x18\x06 \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x12=\n" +
-	"\x1bearliest_completion_unix_ns\x18\a \x01(\x03R\x18earliestCompletionUnixNsB\x0e\n" +
+	"\x1bearliest_completion_unix_ns\x18\a \x01(\x03R\x18earliestCompletionUnixNs\x121\n" +
+	"\x15replay_intent_unix_ns\x18\b \x01(\x03R\x12replayIntentUnixNsB\x0e\n" +
 	"\f_is_replayed\"^\n" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +

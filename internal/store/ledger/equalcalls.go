@@ -46,6 +46,6 @@ func (l *Ledger) FindEqualCall(ctx context.Context, state kv.Reader, failed *wir
 
 func (l *Ledger) isSupersededFailure(state kv.Getter, id string, failed *wire.FindEqualCallRequest) bool {
 	event, err := l.FindFailedEvent(state, Key{failed.Function, id})
-	return err == nil && event != nil && !event.GetIsReplayed() &&
+	return err == nil && event != nil && !event.GetIsReplayed() && event.ReplayIntentUnixNs == 0 &&
 		cmp.Or(cmp.Compare(event.ArrivalUnixNs, failed.ArrivalUnixNs), cmp.Compare(id, failed.Series)) < 0
 }

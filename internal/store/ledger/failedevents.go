@@ -57,7 +57,11 @@ func (l *Ledger) readFailedEvent(state kv.Getter, key Key) (_ *wire.FailedEvent,
 func (l *Ledger) applyMarkReplayed(state kv.ReadWriter, mark *wire.MarkReplayedRequest) {
 	event, stateKey, err := l.readFailedEvent(state, Key{mark.Function, mark.InvocationId})
 	if err == nil && event != nil && event.ArrivalUnixNs == mark.ArrivalUnixNs {
-		event.IsReplayed = new(true)
+		if mark.IntentUnixNs == 0 {
+			event.IsReplayed = new(true)
+		} else if event.ReplayIntentUnixNs == 0 {
+			event.ReplayIntentUnixNs = mark.IntentUnixNs
+		}
 		state.Set(stateKey, encodeMessage(event))
 	}
 }

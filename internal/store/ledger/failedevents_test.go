@@ -36,6 +36,19 @@ func TestReplayMarksOnlyItsOwnUseOfAnID(t *testing.T) {
 	}
 }
 
+func TestFailedEventKeepsItsFirstReplayIntent(t *testing.T) {
+	shard, key := newCallerShard(), ledger.Key{Function: "renew", InvocationID: "renew-42"}
+	shard.saveResult(&wire.LedgerRecord{Function: key.Function, InvocationId: key.InvocationID}, "KeyError")
+	for _, intentUnixNs := range []int64{50, 70, 0} {
+		mark := &wire.MarkReplayedRequest{Function: key.Function, InvocationId: key.InvocationID, IntentUnixNs: intentUnixNs}
+		shard.ledger.Apply(shard.state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_MarkReplayed{MarkReplayed: mark}})
+		event, err := shard.ledger.FindFailedEvent(shard.state, key)
+		require.NoError(t, err)
+		require.EqualValues(t, 50, event.ReplayIntentUnixNs)
+		require.Equal(t, intentUnixNs == 0, event.GetIsReplayed())
+	}
+}
+
 // A replay can arrive in a later period, and after the result of a named callee has expired. That callee then runs again, and
 // must make its own calls under the same IDs.
 func TestFailedEventKeepsItsChainID(t *testing.T) {
