@@ -3,6 +3,11 @@
 groups:
   - name: burst-promises
     rules:
+      # increase() misses what a process counts before its first scrape. If the process started within
+      # the range, the counter's whole value belongs to that range.
+      - record: instance:burst_uptime:seconds
+        expr: time() - process_start_time_seconds{job="burst"}
+
       # Promise 1: a decision within 50 ms, and no accepted invocation is lost.
       - alert: BurstDecisionsSlow
         expr: |
@@ -50,7 +55,11 @@ groups:
         annotations:
           summary: An accepted invocation has had no result for {{ $value | humanizeDuration }}.
       - alert: BurstAttemptsExhausted
-        expr: sum(increase(burst_ledger_completed_total{outcome="attempts_exhausted"}[10m])) > 0
+        expr: |
+          sum(
+            increase(burst_ledger_completed_total{outcome="attempts_exhausted"}[10m]) > 0
+              or burst_ledger_completed_total{outcome="attempts_exhausted"} and on (instance) instance:burst_uptime:seconds < 10 * 60
+          ) > 0
         labels: {severity: critical}
         annotations:
           summary: An invocation ended in a platform error after its last attempt.
@@ -83,14 +92,22 @@ groups:
 
       # Promise 3: a sandbox runs only verified chunks of one version.
       - alert: BurstChunkHashFailures
-        expr: sum by (instance) (increase(burst_chunk_hash_failures_total[10m])) > 0
+        expr: |
+          sum by (instance) (
+            increase(burst_chunk_hash_failures_total[10m]) > 0
+              or burst_chunk_hash_failures_total and on (instance) instance:burst_uptime:seconds < 10 * 60
+          ) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} discarded chunks that did not match their hash. Check its disk and memory."
 
       # Promise 4: origin reads stay under three times a version's size.
       - alert: BurstOriginReadBudgetExceeded
-        expr: sum(increase(burst_origin_requests_total{verdict="excess_read"}[10m])) > 0
+        expr: |
+          sum(
+            increase(burst_origin_requests_total{verdict="excess_read"}[10m]) > 0
+              or burst_origin_requests_total{verdict="excess_read"} and on (instance) instance:burst_uptime:seconds < 10 * 60
+          ) > 0
         labels: {severity: warning}
         annotations:
           summary: The origin is sending chunks for a third time, because the hosts have lost every copy.
@@ -108,13 +125,16 @@ groups:
   - name: burst-functions
     rules:
       # A series starts at its first count, which increase() alone would miss. It is new only if earlier
-      # scrapes of its store succeeded without it, so neither a missed scrape nor a new Prometheus counts.
+      # scrapes of its store succeeded without it or the store has just started, so neither a missed scrape nor a new Prometheus counts.
       - record: function_outcome:burst_invocations:increase5m
         expr: |
           sum by (function, outcome) (
             (
               (burst_invocations_total unless last_over_time(burst_invocations_total[10m] offset 5m))
-                unless on (instance) (up{job="burst"} unless max_over_time(up{job="burst"}[10m] offset 5m) == 1)
+                unless on (instance) (
+                  up{job="burst"} unless max_over_time(up{job="burst"}[10m] offset 5m) == 1
+                    unless on (instance) instance:burst_uptime:seconds < 5 * 60
+                )
             ) or increase(burst_invocations_total[5m])
           )
       - record: function:burst_invocation_failures:increase5m
@@ -158,15 +178,21 @@ groups:
           summary: Invocations are being refused, with the cause {{ $labels.cause }}.
       - alert: BurstResultSpaceLow
         # Fires at zero, and earlier if the last hour's trend reaches zero within four hours.
+        # A function that has used up its share is refused above zero, which burst_ledger_space_shortage reports.
         expr: |
           burst_ledger_available_bytes == 0
             or (predict_linear(burst_ledger_available_bytes[1h], 4 * 60 * 60) < 0 and burst_ledger_available_bytes offset 1h)
+            or on () max(burst_ledger_space_shortage) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Store {{ $labels.instance }} is running out of room for results. Without it, new invocations get 429.
+          summary: "{{ with $labels.instance }}Store {{ . }}{{ else }}The store that `burst status` names{{ end }} is running out of room for results. Without it, new invocations get 429."
       - alert: BurstLogsDropped
-        expr: sum by (instance, cause) (increase(burst_log_dropped_lines_total[10m])) > 0
+        expr: |
+          sum by (instance, cause) (
+            increase(burst_log_dropped_lines_total[10m]) > 0
+              or burst_log_dropped_lines_total and on (instance) instance:burst_uptime:seconds < 10 * 60
+          ) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} drops handlers' output, with the cause {{ $labels.cause }}."

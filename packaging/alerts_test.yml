@@ -124,3 +124,47 @@ tests:
       - {series: 'burst_cluster_unavailable_nodes{role="store"}', values: 0x9 1 1 1 0x28}
     promql_expr_test:
       - {expr: 'max_over_time(ALERTS{alertstate="firing"}[9m])', eval_time: 9m, exp_samples: []}
+
+  - name: counts from before the first scrape of a process raise alerts, which resolve
+    interval: 1m
+    input_series:
+      - {series: 'up{job="burst", instance="node-0"}', values: 1 0x18 1x15}
+      - {series: 'process_start_time_seconds{job="burst", instance="node-0"}', values: -9000 stale _x18 1190x15}
+      - {series: 'burst_chunk_hash_failures_total{instance="node-0"}', values: 0 stale _x18 20x15}
+      - {series: 'burst_ledger_completed_total{instance="node-0", outcome="attempts_exhausted"}', values: 0 stale _x18 1x15}
+      - {series: 'burst_origin_requests_total{instance="node-0", verdict="excess_read"}', values: 0 stale _x18 1x15}
+      - {series: 'burst_log_dropped_lines_total{instance="node-0", cause="queue_full"}', values: 0 stale _x18 1x15}
+      - {series: 'burst_invocations_total{instance="node-0", function="rare", outcome="function_error"}', values: _x20 3x15}
+      # A restart to the same count shows no counter reset.
+      - {series: 'process_start_time_seconds{job="burst", instance="node-1"}', values: -9000x19 1190x15}
+      - {series: 'burst_chunk_hash_failures_total{instance="node-1"}', values: 20x35}
+      # Neither an old count nor a restart without a count raises an alert.
+      - {series: 'process_start_time_seconds{job="burst", instance="node-2"}', values: -9000x35}
+      - {series: 'burst_chunk_hash_failures_total{instance="node-2"}', values: 20x35}
+      - {series: 'process_start_time_seconds{job="burst", instance="node-3"}', values: -9000x19 1190x15}
+      - {series: 'burst_chunk_hash_failures_total{instance="node-3"}', values: 0x35}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 22m
+        exp_samples:
+          - {labels: '{alertname="BurstChunkHashFailures", instance="node-0"}', value: 1}
+          - {labels: '{alertname="BurstChunkHashFailures", instance="node-1"}', value: 1}
+          - {labels: '{alertname="BurstAttemptsExhausted"}', value: 1}
+          - {labels: '{alertname="BurstOriginReadBudgetExceeded"}', value: 1}
+          - {labels: '{alertname="BurstLogsDropped", instance="node-0"}', value: 1}
+          - {labels: '{alertname="BurstFunctionFailing"}', value: 1}
+      - {expr: ALERTS, eval_time: 31m, exp_samples: []}
+
+  - name: a function that has used up its share of the space raises an alert
+    interval: 15s
+    input_series:
+      - {series: 'burst_ledger_available_bytes{instance="store-0"}', values: 313036x40}
+      - {series: 'burst_ledger_space_shortage{instance="store-0"}', values: 0x40}
+      - {series: 'burst_ledger_space_shortage{instance="store-1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: BurstResultSpaceLow, eval_time: 4m, exp_alerts: []}
+      - alertname: BurstResultSpaceLow
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The store that `burst status` names is running out of room for results. Without it, new invocations get 429."}

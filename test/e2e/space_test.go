@@ -193,6 +193,7 @@ func TestResultQuotaRefusesOnlyNewIDs(t *testing.T) {
 	const event, shortage = `{"bytes": 1000000}`, "--result-quota of 8.0 MiB"
 	c := startCluster(t, localcluster.Options{Hosts: 2, NodeFlags: []string{"--result-quota", "8MiB"}})
 	c.deployPython(t, "padding", paddingSource)
+	require.Zero(t, c.sumSeries(t, api.RoleStore, "burst_ledger_space_shortage"))
 	ids := c.fillResultSpace(t, event, shortage)
 	require.GreaterOrEqual(t, len(ids), 8)
 	for _, id := range ids {
@@ -203,6 +204,7 @@ func TestResultQuotaRefusesOnlyNewIDs(t *testing.T) {
 		response, body := c.sendRequest(t, http.MethodPost, "/v1/functions/padding/invocations", nil, `{"bytes": 4}`)
 		require.Equal(t, http.StatusTooManyRequests, response.StatusCode, "request %d: %s", index, body)
 	}
+	require.Positive(t, c.sumSeries(t, api.RoleStore, "burst_ledger_space_shortage"))
 }
 
 func TestHostDrainsDespiteProblemsOfTheStores(t *testing.T) {

@@ -91,7 +91,17 @@ func (s *Service) registerSpaceMetrics() {
 		})
 	}
 	registerGauge("burst_ledger_result_bytes", "Size of the results in this store's replicas.", (*wire.StoreSpace).GetResultBytes)
-	registerGauge("burst_ledger_available_bytes", "Room on this store before new invocations are refused.", func(space *wire.StoreSpace) int64 {
+	registerGauge("burst_ledger_available_bytes", "Room on this store before all new invocations are refused.", func(space *wire.StoreSpace) int64 {
 		return max(0, countAvailableBytes(space))
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "burst_ledger_space_shortage", Help: "1 while a shard that this store leads refuses a function or a public URL, because any store lacks space.",
+	}, func() float64 {
+		for l := range s.listLeaders {
+			if l.describeShortages() != "" {
+				return 1
+			}
+		}
+		return 0
 	})
 }
