@@ -69,7 +69,8 @@ type Node struct {
 	Down bool `json:"down,omitempty"`
 	// DownSince is when an absent node left, if that is known.
 	DownSince time.Time `json:"down_since,omitzero"`
-	// SupportedVersion is the highest cluster version that a store's binary supports.
+	// SupportedVersion is the highest cluster version that a store's binary supports. If any store has answered,
+	// it is set for exactly the nodes that are or were stores.
 	SupportedVersion uint32 `json:"supported_version,omitempty"`
 
 	// The remaining fields describe hosts.
@@ -85,6 +86,9 @@ type Node struct {
 
 // SpaceProblemPrefix begins the problem that reports a shortage of space for results.
 const SpaceProblemPrefix = "new invocations are refused: "
+
+// MembershipUnknownProblem is among the problems of a status with IsMembershipUnknown.
+const MembershipUnknownProblem = "the gateways, schedulers and hosts are unknown, because the catalog has not answered since this gateway started"
 
 // DrainRequest starts or stops draining a node.
 type DrainRequest struct {

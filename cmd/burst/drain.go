@@ -50,15 +50,12 @@ func drainNode(ctx context.Context, c *client.Client, name string, undo bool) er
 	if err := c.SetDraining(ctx, name, !undo); err != nil || undo {
 		return err
 	}
-	isOnlyHost := slices.ContainsFunc(status.Nodes, func(node api.Node) bool {
-		return node.Name == name && slices.Equal(node.Roles, []string{api.RoleHost})
-	})
-	return waitDrained(ctx, c, name, isOnlyHost)
+	return waitDrained(ctx, c, name)
 }
 
 // waitDrained waits until a node holds no run, result or earlier request and, if it was a store, is one no longer and
-// its data is on three others. If isOnlyHost is set, the cluster's problems matter only while the node's counts are unknown.
-func waitDrained(ctx context.Context, c *client.Client, name string, isOnlyHost bool) error {
+// its data is on three others.
+func waitDrained(ctx context.Context, c *client.Client, name string) error {
 	hasWork := func(node api.Node) bool {
 		return node.Name == name && (!node.Draining || node.BusyCount > 0 || node.RemainingWork != "" || slices.Contains(node.Roles, api.RoleStore))
 	}
@@ -71,10 +68,7 @@ func waitDrained(ctx context.Context, c *client.Client, name string, isOnlyHost 
 		if err != nil {
 			return err
 		}
-		hasCounts := isOnlyHost && slices.ContainsFunc(status.Nodes, func(node api.Node) bool { return node.Name == name && node.HasSession })
-		status.Problems = slices.DeleteFunc(status.Problems, func(problem string) bool {
-			return hasCounts || strings.HasPrefix(problem, api.SpaceProblemPrefix)
-		})
+		status.Problems = listBlockingProblems(status, name)
 		if !slices.ContainsFunc(status.Nodes, hasWork) && len(status.Problems) == 0 {
 			printNotice("%s can be stopped.", name)
 			return nil
@@ -87,4 +81,29 @@ func waitDrained(ctx context.Context, c *client.Client, name string, isOnlyHost 
 		}
 		reportedProblems = status.Problems
 	}
+}
+
+// listBlockingProblems returns the problems for which the drain of the node with the given name waits.
+func listBlockingProblems(status api.Status, name string) []string {
+	if status.IsMembershipUnknown {
+		return []string{api.MembershipUnknownProblem}
+	}
+	index := slices.IndexFunc(status.Nodes, func(node api.Node) bool { return node.Name == name })
+	if index >= 0 && hasNeverBeenStore(status, status.Nodes[index]) && !awaitsHostSession(status, status.Nodes[index]) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(status.Problems), func(problem string) bool { return strings.HasPrefix(problem, api.SpaceProblemPrefix) })
+}
+
+// hasNeverBeenStore is false if no store has answered. Roles cannot decide it, because a store loses its role before its chunks are copied.
+func hasNeverBeenStore(status api.Status, node api.Node) bool {
+	isInStoreDirectory := func(node api.Node) bool { return node.SupportedVersion > 0 }
+	return !isInStoreDirectory(node) && slices.ContainsFunc(status.Nodes, isInStoreDirectory)
+}
+
+// awaitsHostSession reports whether node is a host whose counts are unknown, or a scheduler whose hosts may not have moved yet.
+func awaitsHostSession(status api.Status, node api.Node) bool {
+	return slices.ContainsFunc(status.Nodes, func(host api.Node) bool {
+		return slices.Contains(host.Roles, api.RoleHost) && !host.HasSession && (host.Name == node.Name || slices.Contains(node.Roles, api.RoleScheduler))
+	})
 }

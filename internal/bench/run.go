@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -50,6 +51,9 @@ func Run(ctx context.Context, options Options) (report.Recording, error) {
 	}
 	defer cluster.Close()
 	status, err := cluster.GetStatus(ctx)
+	if status.IsMembershipUnknown {
+		err = errors.New(api.MembershipUnknownProblem)
+	}
 	if err != nil {
 		return report.Recording{}, fmt.Errorf("read cluster status: %w", err)
 	}

@@ -53,6 +53,7 @@ func (g *Gateway) getOverview(_ http.ResponseWriter, r *http.Request) (any, erro
 	defer cancel()
 	s := &sampler{g.newStatusCollector(), api.Overview{Totals: map[string]*api.Totals{}, Hosts: map[string]api.HostOverview{}}}
 	s.listsFunctions, s.getManifest = true, sync.OnceValue(func() []byte { return s.sampleVersion(ctx, function) })
+	s.waitForMembership(ctx)
 	s.startSamples(ctx)
 	var err error
 	if s.overview.Status, err = s.collectStatus(ctx); err != nil {

@@ -69,7 +69,7 @@ func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error)
 	if s.Router.WaitReady(ctx) != nil {
 		return api.Status{}, errNoStore
 	}
-	s.status.IsMembershipUnknown = !s.Members.IsReady()
+	s.waitForMembership(ctx)
 	view, stores := s.Members.View(), s.Router.Stores()
 	for _, member := range slices.Concat(view.Gateways(), view.Schedulers(), view.Hosts()) {
 		describeMember(s.addNode(member.Name), member)
@@ -122,6 +122,15 @@ func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error)
 		s.status.Nodes = append(s.status.Nodes, *s.nodes[name])
 	}
 	return health.AssessStatus(s.status, s.observation), nil
+}
+
+// waitForMembership waits for the first view of a gateway that has just started, and adds a problem if none arrives.
+func (s *statusCollector) waitForMembership(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, inspectTimeout/4) // The queries need the remaining time.
+	defer cancel()
+	if !s.status.IsMembershipUnknown && !s.Members.IsReady() && s.Members.WaitReady(ctx) != nil {
+		s.status.IsMembershipUnknown, s.status.Problems = true, append(s.status.Problems, api.MembershipUnknownProblem)
+	}
 }
 
 // isCutOff reports whether other nodes were queried and none answered.

@@ -121,6 +121,9 @@ func Run(ctx context.Context, options Options) (_ *history.History, err error) {
 func (s *runState) recordHistory(ctx context.Context, witnessAddress string) (*history.History, error) {
 	s.functions = listFunctions(s.runName, s.options.StateMB, witnessAddress)
 	status, err := s.cluster.GetStatus(ctx)
+	if status.IsMembershipUnknown {
+		err = errors.New(api.MembershipUnknownProblem)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read cluster status: %w", err)
 	}

@@ -93,4 +93,5 @@ func TestGatewayThatStartsWithoutAQuorumReportsUnknownMembers(t *testing.T) {
 	status := cluster.waitForStatus(t, func(status api.Status) bool { return status.IsMembershipUnknown })
 	require.True(t, hasFinding(status, "hosts are unknown"), status.Findings)
 	require.False(t, hasFinding(status, "no scheduler is up"), status.Findings)
+	require.Contains(t, status.Problems, api.MembershipUnknownProblem)
 }

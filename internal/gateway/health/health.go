@@ -117,7 +117,7 @@ func (a *assessment) checkStores() {
 
 func (a *assessment) checkCapacity() {
 	if a.IsMembershipUnknown {
-		a.addFinding(api.StateFailing, "the gateways, schedulers and hosts are unknown, because the catalog has not answered since this gateway started")
+		a.addFinding(api.StateFailing, api.MembershipUnknownProblem)
 		return
 	}
 	if len(a.listServing(api.RoleGateway)) == 0 {
