@@ -16,17 +16,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
-func TestDocumentedProxyOutlastsThePagesOwn503AndADeadGateway(t *testing.T) {
+// startDocumentedProxy deploys source as the shop, and returns a client of an nginx with the manual's configuration.
+func startDocumentedProxy(t *testing.T, source string) (*testCluster, *http.Client) {
 	cluster := startCluster(t, localcluster.Options{Hosts: 1, Gateways: 2})
-	deployment := newPythonDeployment(t, "shop", `
-def handler(event, context):
-    return {"statusCode": 503 if event["rawPath"] == "/sold-out" else 200, "body": event["rawPath"]}`)
+	deployment := newPythonDeployment(t, "shop", source)
 	deployment.URL = api.URLPublic
 	cluster.deploy(t, deployment)
 
@@ -41,17 +41,53 @@ def handler(event, context):
 	config := fmt.Sprintf("daemon off; master_process off; pid nginx.pid; events {} http { access_log off; %s }", documented)
 	require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
 	proxy := exec.CommandContext(t.Context(), "nginx", "-e", "stderr", "-p", directory, "-c", configPath)
-	proxy.Dir = directory
+	proxy.Dir, proxy.Stderr = directory, t.Output()
 	require.NoError(t, proxy.Start())
 	t.Cleanup(func() { _ = proxy.Wait() }) // The end of the test kills it.
 
 	// The relative name keeps the path within the limit of a socket address.
 	handle, err := os.Open(directory)
 	require.NoError(t, err)
-	defer handle.Close()
+	t.Cleanup(func() { require.NoError(t, handle.Close()) })
 	browser := &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
 		return net.Dial("unix", fmt.Sprintf("/proc/self/fd/%d/%s", handle.Fd(), filepath.Base(socketPath)))
 	}}}
+	return cluster, browser
+}
+
+func TestDocumentedProxyPassesTheClientsKeyAndALargeCookie(t *testing.T) {
+	_, browser := startDocumentedProxy(t, `
+import uuid
+def handler(event, context):
+    return {"statusCode": 200, "body": str(uuid.uuid4()), "cookies": ["basket=" + "x" * int(event["body"])]}`)
+	postOrder := func(key, cookieLength string) (orderID string) {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			request, err := http.NewRequest(http.MethodPost, "http://tickets.example/", strings.NewReader(cookieLength))
+			require.NoError(t, err)
+			request.Header.Set("Content-Type", "text/plain")
+			if key != "" {
+				request.Header.Set("Idempotency-Key", key)
+			}
+			response, err := browser.Do(request)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			require.Equal(t, http.StatusOK, response.StatusCode)
+			body, err := io.ReadAll(response.Body)
+			require.NoError(t, err)
+			orderID = string(body)
+		}, time.Minute, pollInterval)
+		return orderID
+	}
+	keyedID, unkeyedID := postOrder("order-1", "1"), postOrder("", "1")
+	assert.Equal(t, keyedID, postOrder("order-1", "1"))
+	assert.NotEqual(t, unkeyedID, postOrder("", "1"))
+	assert.NotEmpty(t, postOrder("", "4000"))
+}
+
+func TestDocumentedProxyOutlastsThePagesOwn503AndADeadGateway(t *testing.T) {
+	cluster, browser := startDocumentedProxy(t, `
+def handler(event, context):
+    return {"statusCode": 503 if event["rawPath"] == "/sold-out" else 200, "body": event["rawPath"]}`)
 	getPage := func(path string) string {
 		response, err := browser.Get("http://tickets.example" + path)
 		if err != nil {
