@@ -23,4 +23,4 @@ A chain of calls that an earlier release began has no `CallContext`. It keeps th
 
 **Cost.** Cluster version 5 and node protocol 6. In a repeat, `aws_request_id` is not the invocation ID. A handler that repeats a failed callee no longer makes that callee's successful calls
 run again. A call of a rerun, retry or repeat takes up to three lookups. If several failures expire before the success after them, and no run reported them, the callee runs again under the same
-request ID. A retry's record holds such reports for 1,000 calls, and a failed callee's result for 100.
+request ID. A retry's record holds such reports for 1,000 calls, and [so does](repeat-of-a-callee-with-many-failed-calls.md) a failed callee's result.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -75,4 +76,18 @@ func TestSuccessIsFoundAfterTheFailuresBeforeItHaveExpired(t *testing.T) {
 			require.Equal(t, expectedID, invoke(t.Context(), f.startRun(t, 0, nil)))
 		})
 	}
+}
+
+func TestRepeatKnowsTheFailuresOfOverAThousandCalls(t *testing.T) {
+	release := &wire.ReleaseRequest{Run: &wire.RunID{InvocationId: "batch"}, CallContext: &wire.CallContext{}}
+	first := newRepeats(release)
+	for index := range maxUsedIDCount + 1 {
+		first.recordFailure(formatID(currentIDPrefix+"0-", index), 1)
+	}
+	release.CallContext.CallIds = first.listNextIDs()
+	second := newRepeats(release)
+	require.Equal(t, 2, second.getNextIndex(formatID(currentIDPrefix+"0-", maxUsedIDCount-1)))
+	knownfailure.Expect(t, "a caller with over 1,000 failed calls can run a call again whose success is saved", func(t require.TestingT) {
+		require.Equal(t, 2, second.getNextIndex(formatID(currentIDPrefix+"0-", maxUsedIDCount)))
+	})
 }

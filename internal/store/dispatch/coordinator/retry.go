@@ -37,16 +37,13 @@ func (c *Coordinator) buildRetry(record *wire.LedgerRecord, report *wire.Complet
 	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Move_{Move: move}}
 }
 
-// maxSavedCallIDCount keeps wire.Result.CallIds near the size of a log tail, because replies carry results in batches.
-const maxSavedCallIDCount = 100
-
 // addCallIDs returns the result to save. That of a failed call has what a retry's record would have, because its caller may repeat it.
 func addCallIDs(record *wire.LedgerRecord, report *wire.CompleteRequest) *wire.Result {
 	if record.IsAsync || record.CallContext.GetRequestId() == "" || len(report.CallIds) == 0 {
 		return report.Result
 	}
 	result := proto.CloneOf(report.Result)
-	result.CallIds = report.CallIds[:min(len(report.CallIds), maxSavedCallIDCount)]
+	result.CallIds = report.CallIds
 	return result
 }
 
