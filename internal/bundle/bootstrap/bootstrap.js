@@ -33,6 +33,7 @@ const WARM_UP_REPLY =
 let client;
 let dryHandler;
 let invocation;
+let isHandlerPending = false; // an event has arrived, and its handler has not been called
 let lateCompletion = "context";
 let mayHavePendingCallbacks = true;
 let startErrorPath = "/init/error";
@@ -49,6 +50,15 @@ function exitWithError(error, errorType) {
   }
 }
 
+/** Tells the host if the process is about to exit without calling the handler for its event. */
+function reportSkippedHandler() {
+  if (isHandlerPending) {
+    isHandlerPending = false;
+    client.send(formatPost("/handler/skipped", ""));
+    client.receiveReply();
+  }
+}
+
 /** Ends the process at the process event eventName. An invocation that has its result keeps it. */
 function exitOnEvent(eventName, heading, exitCode, convertToError) {
   process.on(eventName, (thrown) => {
@@ -59,6 +69,7 @@ function exitOnEvent(eventName, heading, exitCode, convertToError) {
       exitWithError(convertToError(thrown));
     }
     try {
+      reportSkippedHandler();
       invocation.fail(convertToError(thrown), heading);
       client.receiveReply();
     } finally {
@@ -81,7 +92,9 @@ async function startInvocation(connection, handler, onSettled) {
   const reply = connection.receiveReply();
   invocation = new Invocation(reply, onSettled);
   if (mayHavePendingCallbacks) {
+    isHandlerPending = true;
     await runPendingCallbacks();
+    isHandlerPending = false;
   }
   mayHavePendingCallbacks = true;
   invocation.start(reply.head.includes("\r\nBurst-Dry-Run: ") ? dryHandler : handler, lateCompletion);
@@ -205,6 +218,7 @@ async function main() {
   exitOnEvent("unhandledRejection", "Unhandled Promise Rejection", 128, (reason) =>
     createPlatformError("Runtime.UnhandledPromiseRejection", reason),
   );
+  process.on("exit", reportSkippedHandler);
   process.on("beforeExit", () => invocation?.finish());
 
   await warmUp();

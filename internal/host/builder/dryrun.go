@@ -38,7 +38,7 @@ func (b *build) newDryRun(volume *imagefs.Volume) runtimeapi.Invocation {
 }
 
 // chooseDryRun returns a function that takes an idle copy as far along the path from an event to the next
-// poll as it can go without running the handler. The function's result does not matter.
+// poll as it can go without running the handler.
 func (b *build) chooseDryRun(ctx context.Context, volume *imagefs.Volume) func(*sandbox.Sandbox) error {
 	invocation := b.newDryRun(volume)
 	switch {
@@ -55,11 +55,24 @@ func (b *build) chooseDryRun(ctx context.Context, volume *imagefs.Volume) func(*
 		if !b.hasKnownClient(process) {
 			return waitSettled(ctx, process, volume)
 		}
-		if _, err := process.Invoke(ctx, invocation); err != nil {
+		result, err := process.Invoke(ctx, invocation)
+		if err != nil {
 			return fmt.Errorf("send a dry run to a restored copy: %w", err)
 		}
+		return checkHandlerReached(result)
+	}
+}
+
+// checkHandlerReached fails the deploy if a copy failed on the path that every event takes. A later error
+// may be that of the dry run's stand-in or of one warm-up event.
+func checkHandlerReached(result runtimeapi.Result) error {
+	if !result.FailedBeforeHandler {
 		return nil
 	}
+	return &sandbox.InitError{Type: result.FunctionError, LogTail: result.LogTail, Message: fmt.Sprintf(
+		"a restored copy failed before it called the handler: %s\nConnections from initialization are closed in a copy: "+
+			"give their clients an error listener, or close them in a before-snapshot hook and reconnect in an after-restore hook",
+		result.Body[:min(len(result.Body), maxErrorObjectBytes)])}
 }
 
 // hasKnownClient reports whether a dry run would reach one of our bootstraps or the Go client. A program

@@ -175,6 +175,9 @@ func (b *build) runWarmup(ctx context.Context, process *sandbox.Sandbox, volume 
 	if err != nil {
 		return fmt.Errorf("run warm-up event %d: %w", index+1, err)
 	}
+	if err := checkHandlerReached(result); err != nil {
+		return err
+	}
 	if result.FunctionError == errorTypeUnmarshal {
 		message := fmt.Sprintf("warm-up event %d is not JSON, so the handler did not run", index+1)
 		return &sandbox.InitError{Type: errorTypeUnmarshal, Message: message, LogTail: result.LogTail}

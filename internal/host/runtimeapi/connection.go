@@ -176,6 +176,9 @@ func (s *Session) route(poll Poll, request *http.Request, body []byte, isTooLarg
 	case "POST /restore/hooks":
 		s.ReportHooksStarted()
 		return replyAccepted
+	case "POST /handler/skipped":
+		s.recordSkippedHandler()
+		return replyAccepted
 	case "POST /init/error", "POST /restore/error":
 		return s.acceptStartError(request.Header.Get(errorTypeHeader), body)
 	}
@@ -219,6 +222,15 @@ func (s *Session) recordEventReceived() {
 	defer s.mu.Unlock()
 	if s.run != nil {
 		s.run.eventConn = nil
+	}
+}
+
+// recordSkippedHandler records that the process is about to exit without calling the handler for the current run.
+func (s *Session) recordSkippedHandler() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.run != nil && s.run.result == nil {
+		s.run.isHandlerSkipped = true
 	}
 }
 

@@ -19,6 +19,10 @@ var (
 	errNotIdle        = errors.New("the process is not waiting for an event")
 )
 
+// ErrStaleSandbox means that a callback left from earlier invocations ended the process before it called the handler.
+// A process's first invocation never has it, so reruns end when they reach a new copy.
+var ErrStaleSandbox = errors.New("the reused sandbox failed before it called the handler")
+
 // pollWait is how long a result waits for the next poll, after which the sandbox is free for the caller's next invocation.
 const pollWait = 250 * time.Millisecond
 
@@ -32,8 +36,9 @@ type run struct {
 
 	result *Result
 	// eventConn carried the event. It is nil once the event has been repeated, or the handler is known to have started.
-	eventConn     net.Conn
-	isPollOverdue bool
+	eventConn        net.Conn
+	isPollOverdue    bool
+	isHandlerSkipped bool
 }
 
 // Invoke sends an event to the process and returns its result once the process
@@ -180,16 +185,27 @@ func (s *Session) beginRun(ctx context.Context, invocation Invocation) (*run, Po
 func (s *Session) finishRun(current *run, cause error, timeout time.Duration) (Result, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.run = nil
-	if current.result != nil {
-		current.result.Reusable = cause == nil
-		return *current.result, nil
+	isReused := s.hasFinishedRun
+	s.run, s.hasFinishedRun = nil, true
+	result, err := current.getResult(cause, timeout)
+	result.FailedBeforeHandler = current.isHandlerSkipped && result.FunctionError != ""
+	if result.FailedBeforeHandler && isReused {
+		return Result{}, fmt.Errorf("%w: %s", ErrStaleSandbox, result.FunctionError)
+	}
+	return result, err
+}
+
+// getResult returns the posted result, or the function error for cause, or cause if it is the platform's failure.
+func (r *run) getResult(cause error, timeout time.Duration) (Result, error) {
+	if r.result != nil {
+		r.result.Reusable = cause == nil
+		return *r.result, nil
 	}
 	if exit, ok := errors.AsType[*exitError](cause); ok {
-		return newErrorResult(ErrorTypeExit, "RequestId: %s Error: %v", current.id, exit), nil
+		return newErrorResult(ErrorTypeExit, "RequestId: %s Error: %v", r.id, exit), nil
 	}
 	if errors.Is(cause, errHandlerTimeout) {
-		return newErrorResult(ErrorTypeTimeout, "RequestId: %s Error: Task timed out after %.2f seconds", current.id, timeout.Seconds()), nil
+		return newErrorResult(ErrorTypeTimeout, "RequestId: %s Error: Task timed out after %.2f seconds", r.id, timeout.Seconds()), nil
 	}
 	return Result{}, cause
 }

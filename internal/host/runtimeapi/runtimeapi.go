@@ -84,6 +84,8 @@ type Result struct {
 	Body []byte
 	// FunctionError is the error type, in printable ASCII; empty on success.
 	FunctionError string
+	// FailedBeforeHandler reports that FunctionError is from a pending callback, which ended the process before it called the handler.
+	FailedBeforeHandler bool
 	// DeliveredAt is when the event was sent to the waiting process.
 	DeliveredAt time.Time
 	// EnteredAt is when the handler was called, if the client reports that. Otherwise

@@ -48,6 +48,7 @@ type Session struct {
 	hasHooks bool  // the function's own after-restore hooks have begun
 	cause    error // why the session ended; nil while it is alive
 
+	hasFinishedRun       bool
 	onRestorePollTimeout func() // see HandleRestorePollTimeout
 }
 

@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"net"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/internal/localcluster"
+)
+
+func TestDeployFailsIfACopyFailsBeforeItsHandler(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	database, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer database.Close()
+	address := database.Addr().String()
+	// The dry run's stand-in fails here, because it prints to sys.__stdout__. No real invocation does.
+	cluster.deployPython(t, "shop", `import io, sys
+sys.stdout = io.TextIOWrapper(sys.stdout.detach())
+def handler(event, context):
+    return "previous"`)
+
+	source := writeFiles(t, map[string]string{"event.json": "{}", "app.mjs": `import { once } from "node:events";
+import { connect } from "node:net";
+const [host, port] = process.env.DATABASE.split(":");
+await once(connect(port, host).on("end", () => eval(process.env.ON_END)).resume(), "connect");
+export const handler = async () => "next";`})
+	for _, test := range []struct {
+		flags    []string
+		expected string
+	}{
+		{[]string{"--env", "ON_END=throw new Error('socket closed')"}, "socket closed"},
+		{[]string{"--env", "ON_END=process.exit(7)"}, "exit status 7"},
+		{[]string{"--env", "ON_END=Promise.reject(1)", "--warmup-event", filepath.Join(source, "event.json")}, "Runtime.UnhandledPromiseRejection"},
+	} {
+		output, err := cluster.newCommand(t, append([]string{
+			"deploy", "shop", source, "--runtime", "nodejs", "--handler", "app.handler", "--env", "DATABASE=" + address, "--allow-egress", address,
+		}, test.flags...)...).CombinedOutput()
+		assert.Error(t, err, test.flags)
+		assert.Contains(t, string(output), "failed before it called the handler")
+		assert.Contains(t, string(output), test.expected)
+		assert.Equal(t, `"previous"`, string(cluster.invoke(t, "shop", "", "{}").Body))
+	}
+}
+
+func TestErrorBetweenInvocationsIsNotTheNextResult(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	// The event loop stops after the outer callback, so the inner one runs when the next event has arrived.
+	deployment := client.Deployment{Function: "shop", Path: writeFiles(t, map[string]string{"app.js": `exports.handler = async (statement) => {
+  setImmediate(() => setImmediate(() => eval(statement)));
+  return statement;
+};`})}
+	deployment.Runtime, deployment.Handler = api.RuntimeNodeJS, "app.handler"
+	cluster.deploy(t, deployment)
+	for range 3 {
+		for _, event := range []string{`"throw new Error()"`, `"Promise.reject(1)"`, `"process.exit(7)"`} {
+			assert.Equal(t, event, string(cluster.invoke(t, "shop", "", event).Body))
+		}
+	}
+}
