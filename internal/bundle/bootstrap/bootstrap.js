@@ -16,6 +16,7 @@ const fillHeap = require("./fill_heap.node");
 const { Invocation } = require("./invocation.js");
 const { loadHandler } = require("./loader.js");
 const { configureLogging, REQUEST_ID } = require("./logging.js");
+const { checkOpenRequests, runPendingCallbacks, startIOTracking, stopIOTracking, waitForIO } = require("./pending-io.js");
 const { findLateCompletion } = require("./reachability.js");
 const { prepareSnapshot, reportDraws, reseed, startTracking } = require("./reseed.js");
 const hooks = require("./snapshot-restore.js");
@@ -76,12 +77,6 @@ function exitOnEvent(eventName, heading, exitCode, convertToError) {
       process.exit(exitCode);
     }
   });
-}
-
-/** Lets the event loop run the overdue timers, poll for I/O and then run the close callbacks. */
-async function runPendingCallbacks() {
-  await new Promise(setImmediate);
-  await new Promise(setImmediate);
 }
 
 /**
@@ -180,8 +175,13 @@ function collectGarbage() {
 
 /** Runs the hooks around the snapshot point, and asks for the first event. */
 async function waitForRestore() {
-  await runHooks(hooks.beforeSnapshotHooks, "Runtime.BeforeSnapshotError");
-  await runPendingCallbacks();
+  let operations = await waitForIO(); // a hook may close a connection, and may await or cancel what remains
+  if (hooks.beforeSnapshotHooks.length > 0) {
+    await runHooks(hooks.beforeSnapshotHooks, "Runtime.BeforeSnapshotError");
+    operations = await waitForIO();
+  }
+  stopIOTracking();
+  checkOpenRequests(operations);
   client.send(formatPost("/init/entropy", reportDraws()));
   client.receiveReply();
   mayHavePendingCallbacks = hasActiveHandle() || hooks.afterRestoreHooks.length > 0;
@@ -223,6 +223,7 @@ async function main() {
 
   await warmUp();
   startTracking();
+  startIOTracking();
   const handler = await loadHandler(process.env.LAMBDA_TASK_ROOT, process.env._HANDLER);
   lateCompletion = findLateCompletion(handler, process.env.LAMBDA_TASK_ROOT);
   // Node.js loads fetch at its first use, which would cost each copy 100 ms.

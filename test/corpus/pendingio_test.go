@@ -1,0 +1,142 @@
+package corpus
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/host/sandbox"
+	"github.com/burst-runtime/burst/internal/knownfailure"
+)
+
+// pendingIOPrelude's query stands for a database client: the bootstrap sees only its socket.
+const pendingIOPrelude = `
+const { once } = require("node:events");
+const { json } = require("node:stream/consumers");
+const { registerBeforeSnapshot } = require("snapshot-restore");
+const url = "https://" + process.env.ADDRESS;
+const [host, port] = process.env.ADDRESS.split(":");
+const connect = () => require("node:tls").connect(Number(port), host).on("error", () => {});
+const query = (socket, path) => new Promise((resolve) => {
+	socket.once("data", (data) => resolve(Number(String(data).slice(-2)))).on("close", () => resolve("closed"));
+	socket.write("GET " + path + " HTTP/1.1\r\nHost: a\r\n\r\n");
+});
+exports.handler = async () => ready;
+`
+
+// addPriceServer gives f a TLS server that answers 95 after the duration in a request's path. /stream never ends its body.
+func addPriceServer(t *testing.T, f *function) (requestCount *atomic.Int32) {
+	requestCount = new(atomic.Int32)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		requestCount.Add(1)
+		delay, _ := time.ParseDuration(r.URL.Path[1:])
+		if r.URL.Path == "/stream" {
+			delay = time.Hour
+			_ = http.NewResponseController(w).Flush()
+		}
+		select {
+		case <-time.After(delay):
+			_, _ = io.WriteString(w, "95")
+		case <-t.Context().Done():
+		}
+	}))
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	address := strings.Replace(server.Listener.Addr().String(), "127.0.0.1", "example.com", 1)
+	f.spec.AllowEgress = []string{address}
+	f.spec.Env = map[string]string{"ADDRESS": address, "SSL_CERT_FILE": "certificate.pem", "NODE_EXTRA_CA_CERTS": "certificate.pem"}
+	return requestCount
+}
+
+func TestSnapshotWaitsForUnawaitedRequests(t *testing.T) {
+	t.Parallel()
+	for name, source := range map[string]string{
+		"fetch":        `const ready = fetch(url + "/300ms").then((response) => response.json()).catch(() => 40);`,
+		"agent":        `const ready = once(require("node:https").get(url + "/300ms"), "response").then(([response]) => json(response));`,
+		"socket":       `const ready = query(connect(), "/300ms");`,
+		"after a file": `const ready = require("node:fs/promises").readFile(__filename).then(() => query(connect(), "/300ms"));`,
+		"after a hash": `const ready = new Promise((resolve) => require("node:crypto").pbkdf2("a", "b", 50000, 32, "sha256", resolve)).then(() => query(connect(), "/0s"));`,
+		"closing hook": `const socket = connect(), ready = query(socket, "/300ms"); registerBeforeSnapshot(() => socket.destroy());`,
+		"in a hook":    `let ready; registerBeforeSnapshot(() => { ready = query(connect(), "/300ms"); });`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := node.newInlineFunction(t, ".js", pendingIOPrelude+source)
+			requestCount := addPriceServer(t, f)
+			restore := f.takeSnapshot()
+			assert.Equal(t, []string{"95", "95"}, []string{restore().call("0"), restore().call("0")})
+			assert.EqualValues(t, 1, requestCount.Load())
+		})
+	}
+}
+
+func TestSnapshotAcceptsEndlessBackgroundWork(t *testing.T) {
+	t.Parallel()
+	for name, source := range map[string]string{
+		"idle connection":        `connect().on("data", () => {});`,
+		"server and timer":       `require("node:net").createServer().listen(8080); setInterval(() => {}, 1);`,
+		"heartbeat":              `const send = () => fetch(url + "/0s").then((response) => response.text()).catch(() => {}).then(() => setTimeout(send, 50)); send();`,
+		"unanswered writes":      `const socket = connect().on("data", () => {}); socket.write("GET /"); setInterval(() => socket.write("a"), 20);`,
+		"overlapping heartbeats": `setInterval(() => fetch(url + "/300ms").then((response) => response.text()).catch(() => {}), 200);`,
+		"event stream":           `fetch(url + "/stream").then((response) => response.text()).catch(() => {});`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := node.newInlineFunction(t, ".js", pendingIOPrelude+"const ready = 95;"+source)
+			addPriceServer(t, f)
+			assert.Equal(t, "95", f.takeSnapshot()().call("0"))
+		})
+	}
+}
+
+func TestSnapshotRefusesAnUnansweredHTTPRequest(t *testing.T) {
+	t.Parallel()
+	f := node.newInlineFunction(t, ".js", pendingIOPrelude+`const ready = once(require("node:https").get(url + "/1h"), "response");`)
+	addPriceServer(t, f)
+	_, err := manager.Snapshot(t.Context(), f.directory, f.spec)
+	for _, expected := range []string{sandbox.ErrorTypeUnsupportedState, f.spec.Env["ADDRESS"], "registerBeforeSnapshot"} {
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+// The server never answers, so the only right outcome is a refusal.
+func TestSnapshotInterruptsNoRequestOfInitialization(t *testing.T) {
+	t.Parallel()
+	for name, newFunction := range map[string]func(*testing.T) *function{
+		"slow query": func(t *testing.T) *function {
+			return node.newInlineFunction(t, ".js", pendingIOPrelude+`const ready = query(connect(), "/1h");`)
+		},
+		"goroutine": func(t *testing.T) *function {
+			return newSuite(bundle.Options{Runtime: bundle.RuntimeProvided}, func(directory string) error {
+				return runCommand("env", "CGO_ENABLED=0", "go", "build", "-o", directory+"/bootstrap", "./testdata/go_pending_request")
+			}).newFunction(t, "")
+		},
+		"python thread": func(t *testing.T) *function {
+			return python.newInlineFunction(t, ".py", `
+import concurrent.futures, http.client, os
+connection = http.client.HTTPSConnection(os.environ["ADDRESS"])
+connection.request("GET", "/1h")
+ready = concurrent.futures.ThreadPoolExecutor().submit(connection.getresponse)
+def handler(event, context): return ready.result().status`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFunction(t)
+			addPriceServer(t, f)
+			_, err := manager.Snapshot(t.Context(), f.directory, f.spec)
+			if err != nil {
+				require.ErrorContains(t, err, f.spec.Env["ADDRESS"])
+			}
+			knownfailure.Expect(t, "the snapshot interrupts a thread's request or a slow query", func(t require.TestingT) { require.Error(t, err) })
+		})
+	}
+}
