@@ -1,0 +1,19 @@
+# An error between two invocations became the result of the second
+
+Found by an independent tester (a model) of the clients.
+
+**Symptom.** Redis closes the connection of a frozen Node.js sandbox whose client has no `error` listener. 10 of 10 following IDs saved
+`Socket closed unexpectedly`, although their handler never ran. An unawaited `fetch` of the previous handler did the same.
+
+**Cause.** The bootstrap runs pending callbacks after it has received the event, and posted their error as that event's.
+
+**Rejected.** Running the callbacks before the poll cannot see what happens during the freeze. Inferring the case from a missing entry time misses
+`process.exit` in an `error` listener, which posts no result.
+
+**Fix.** After [`/handler/skipped`](deploy-of-copies-that-fail-before-the-handler.md), a session that has finished an earlier run returns `ErrStaleSandbox`,
+and the invocation runs again. A new copy still saves the error, so reruns end. The tester's script now has 0 of 10.
+
+**Cost and limits.** One rerun for each stale sandbox. A snapshot with an earlier bootstrap needs a deploy or an update. An error that arrives after the
+handler's entry is still its result, since the handler may have had effects.
+
+**Test.** `TestErrorBetweenInvocationsIsNotTheNextResult` fails with the previous bootstrap.
