@@ -11,9 +11,10 @@ Found by an independent tester (a model) of the clients.
 `process.exit` in an `error` listener, which posts no result.
 
 **Fix.** After [`/handler/skipped`](deploy-of-copies-that-fail-before-the-handler.md), a session that has finished an earlier run returns `ErrStaleSandbox`,
-and the invocation runs again. A new copy still saves the error, so reruns end. The tester's script now has 0 of 10.
+and the invocation runs again. That uses no attempt, because one restart of a database can leave more stale sandboxes than an invocation has attempts.
+A new copy still saves the error, so reruns end. The tester's script now has 0 of 10.
 
 **Cost and limits.** One rerun for each stale sandbox. A snapshot with an earlier bootstrap needs a deploy or an update. An error that arrives after the
 handler's entry is still its result, since the handler may have had effects.
 
-**Test.** `TestErrorBetweenInvocationsIsNotTheNextResult` fails with the previous bootstrap.
+**Tests.** `TestErrorBetweenInvocationsIsNotTheNextResult` fails with the previous bootstrap, and `TestStaleSandboxUsesNoAttempt` if the rerun uses an attempt.

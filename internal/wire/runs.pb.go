@@ -563,7 +563,7 @@ type CompleteRequest struct {
 	Result *Result `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	// Set instead when the platform failed. The sandbox is dead, and the invocation is run again.
 	PlatformError string `protobuf:"bytes,4,opt,name=platform_error,json=platformError,proto3" json:"platform_error,omitempty"`
-	// The handler never received the event, and the host has failed its self-test. That costs no attempt.
+	// The handler never received the event, because of the host or a stale sandbox. That costs no attempt.
 	IsHostFault bool `protobuf:"varint,5,opt,name=is_host_fault,json=isHostFault,proto3" json:"is_host_fault,omitempty"`
 	// Unique in the host's process.
 	Id uint64 `protobuf:"varint,6,opt,name=id,proto3" json:"id,omitempty"`

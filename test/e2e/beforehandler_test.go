@@ -63,3 +63,17 @@ func TestErrorBetweenInvocationsIsNotTheNextResult(t *testing.T) {
 		}
 	}
 }
+
+func TestStaleSandboxUsesNoAttempt(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	deployment := client.Deployment{Function: "shop", Path: writeFiles(t, map[string]string{
+		"app.js": `exports.handler = async () => void setImmediate(() => setImmediate(() => process.exit(7)));`,
+	})}
+	deployment.Runtime, deployment.Handler = api.RuntimeNodeJS, "app.handler"
+	cluster.deploy(t, deployment)
+	for range 10 {
+		invocation := cluster.invoke(t, "shop", "", "{}")
+		require.Equal(t, "null", string(invocation.Body))
+		require.EqualValues(t, 1, invocation.Attempt)
+	}
+}

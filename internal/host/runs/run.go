@@ -74,7 +74,8 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	}
 	// The slot stays taken during the self-test, so a host whose starts fail attracts no more work than it has slots.
 	// Each host can have its own timeouts of a restore poll before its copies work, so those must use no attempt either.
-	isHostFault := err != nil && r.startedUnixNs.Load() == 0 &&
+	// Nor may a stale sandbox, since one restart of a database leaves any number of them.
+	isHostFault := errors.Is(err, runtimeapi.ErrStaleSandbox) || err != nil && r.startedUnixNs.Load() == 0 &&
 		(errors.Is(err, runtimeapi.ErrRestorePollTimeout) || t.config.SelfTest.Test(ctx, request.Version) != nil)
 	isReusable := err == nil && result.Reusable && !request.Version.GetConfig().GetNoReuse()
 	if result.BecameIdle == nil {
