@@ -35,6 +35,8 @@ type Target struct {
 	// RuntimeAPIClient is the process's address on the connection that holds
 	// its unanswered request.
 	RuntimeAPIClient *net.TCPAddr
+	// RuntimeAPIServer is its peer. A connection to another server can have the same local address.
+	RuntimeAPIServer *net.TCPAddr
 	// HasDotnetClient is set if AWS's .NET runtime client has sent that request.
 	HasDotnetClient bool
 	// LogInode identifies the pipe that carries the process's output.

@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -34,8 +35,11 @@ func convertAddress(address unix.Sockaddr, _ error) netip.AddrPort {
 }
 
 func (c *capture) isRuntimeAPI(file *openFile) bool {
-	local, client := convertAddress(unix.Getsockname(file.local)), c.target.RuntimeAPIClient.AddrPort()
-	return local.Port() == client.Port() && local.Addr() == client.Addr().Unmap() && getSocketOption(file, unix.SO_TYPE) == unix.SOCK_STREAM
+	isEqual := func(actual netip.AddrPort, expected *net.TCPAddr) bool {
+		return int(actual.Port()) == expected.Port && actual.Addr() == expected.AddrPort().Addr().Unmap()
+	}
+	return isEqual(convertAddress(unix.Getsockname(file.local)), c.target.RuntimeAPIClient) &&
+		isEqual(convertAddress(unix.Getpeername(file.local)), c.target.RuntimeAPIServer) && getSocketOption(file, unix.SO_TYPE) == unix.SOCK_STREAM
 }
 
 // hasPeer reports whether a socket is connected, is connecting or was connected. UDP has no connections.

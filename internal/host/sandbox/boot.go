@@ -103,7 +103,8 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 		}
 		info.RequiredCPUFeatures = mask.GetVisibleFeatures()
 		target := checkpoint.Target{
-			PID: s.process.PID, RuntimeAPIClient: poll.Conn.RemoteAddr().(*net.TCPAddr), LogInode: logInfo.Sys().(*syscall.Stat_t).Ino, InitialLimits: limits,
+			PID: s.process.PID, LogInode: logInfo.Sys().(*syscall.Stat_t).Ino, InitialLimits: limits,
+			RuntimeAPIClient: poll.Conn.RemoteAddr().(*net.TCPAddr), RuntimeAPIServer: poll.Conn.LocalAddr().(*net.TCPAddr),
 			SeedConstants: constants, HasBootstrap: spec.Runtime != bundle.RuntimeProvided || s.session.HasReportedEntropy(),
 			HasDotnetClient: poll.IsFromDotnetClient, GeneratorStates: s.session.GetGeneratorStates(),
 		}
