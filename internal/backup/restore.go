@@ -127,6 +127,7 @@ func (r *reader) readFrame() error {
 		if r.importer, err = origin.NewImporter(origin.Config{DataDirectory: r.target.DataDirectory, URL: r.target.OriginURL}); err != nil {
 			return err
 		}
+		r.importer.LimitToStore(r.target.Name, r.target.Stores)
 	}
 	return r.importer.Import(r.ctx, r.frame.Chunks)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -28,6 +29,8 @@ type Importer struct {
 	stallTimeout  time.Duration
 	// isPrepared is set once the bucket has the owner objects that precede the first chunk.
 	isPrepared bool
+	// isOmitted, if not nil, selects the chunks that replica does not get.
+	isOmitted func(storedChunk) bool
 }
 
 // NewImporter opens the origin that config's DataDirectory and URL name.
@@ -45,6 +48,12 @@ func NewImporter(config Config) (i *Importer, err error) {
 	return i, nil
 }
 
+// LimitToStore makes Import write to disk only the chunks of which the store with the given name is a replica among stores.
+// Import still verifies the others, and a bucket gets all.
+func (i *Importer) LimitToStore(name string, stores []*wire.Store) {
+	i.isOmitted = func(chunk storedChunk) bool { return !isReplica(stores, name, chunk.hash) }
+}
+
 // Import verifies chunks, and returns when they are durable.
 func (i *Importer) Import(ctx context.Context, batch *wire.ChunkBatch) error {
 	chunks, err := verifyBatch(batch, i.metrics)
@@ -52,6 +61,9 @@ func (i *Importer) Import(ctx context.Context, batch *wire.ChunkBatch) error {
 		return err
 	}
 	if i.bucket == nil {
+		if i.isOmitted != nil {
+			chunks = slices.DeleteFunc(chunks, i.isOmitted)
+		}
 		return i.replica.write(chunks, true)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -80,6 +81,7 @@ var ErrBackupTooLarge = errors.New("the disk lacks space for the backup")
 // Restore fills the empty data directory of the store with the given name from a backup. It uses
 // DataDirectory, Stores, Logger and FileSystem of config. Run it for each initial store in config.Stores, with
 // the same backup, and then start them. An initial store that is left empty copies its groups from the others.
+// Each store gets only its own shards, and the cluster does not start while replicaCount initial stores are empty.
 // amend may change the state of each group, and must be deterministic. amendmentHash identifies its effect, and is
 // part of the cluster's identity, so that stores whose first states differ never form a group.
 // After ErrBackupTooLarge, Restore reads and writes nothing more, but its files stay open and amend may still be running.
@@ -117,7 +119,7 @@ func fillDatabase(ctx context.Context, config Config, name string, input io.Read
 		return err
 	}
 	defer decompressor.Close()
-	header, states, err := importBackup(db, bufio.NewReader(decompressor))
+	header, states, err := importBackup(db, bufio.NewReader(decompressor), name, config.Stores)
 	if err != nil {
 		return fmt.Errorf("restore store %q: read backup: %w", name, err)
 	}
@@ -162,8 +164,9 @@ func hasStore(config Config) (exists bool, err error) {
 	return exists, nil
 }
 
-// importBackup stores the records of a backup and returns the state of each group.
-func importBackup(db *database, input protodelim.Reader) (*wire.BackupHeader, map[uint32]*wire.AppliedState, error) {
+// importBackup reads a whole backup. It stores the records, and returns the state, of the shards that the first directory of stores
+// places on the store with the given name, and of the catalog, which every restore amends to list the tokens and URLs.
+func importBackup(db *database, input protodelim.Reader, name string, stores []*wire.Store) (*wire.BackupHeader, map[uint32]*wire.AppliedState, error) {
 	decoder := protodelim.UnmarshalOptions{MaxSize: transport.MaxMessageSize}
 	header := &wire.BackupHeader{}
 	if err := decoder.UnmarshalFrom(input, header); err != nil {
@@ -171,6 +174,10 @@ func importBackup(db *database, input protodelim.Reader) (*wire.BackupHeader, ma
 	}
 	if header.FormatVersion < clusterversion.Initial || header.FormatVersion > clusterversion.Latest || header.ShardCount > maxShardCount {
 		return nil, nil, fmt.Errorf("%w: version %d with %d shards, expected up to version %d", errUnknownFormat, header.FormatVersion, header.ShardCount, clusterversion.Latest)
+	}
+	placements := makeFirstDirectory(stores, header.ShardCount, header.BackupId).Placements
+	isImported := func(groupID uint32) bool {
+		return groupID == router.CatalogGroup || slices.Contains(placements[groupID].GetStoreIds(), getStoreID(name))
 	}
 	states := map[uint32]*wire.AppliedState{}
 	var current *wire.SnapshotHeader
@@ -190,8 +197,10 @@ func importBackup(db *database, input protodelim.Reader) (*wire.BackupHeader, ma
 		} else if current == nil {
 			return nil, nil, errors.New("records precede their group's header")
 		}
-		if err := importPart(db, current, part.Records); err != nil {
-			return nil, nil, err
+		if isImported(current.Group) {
+			if err := importPart(db, current, part.Records); err != nil {
+				return nil, nil, err
+			}
 		}
 		if part.IsLast {
 			states[current.Group] = current.State
@@ -202,5 +211,6 @@ func importBackup(db *database, input protodelim.Reader) (*wire.BackupHeader, ma
 			return nil, nil, fmt.Errorf("group %d is missing", groupID)
 		}
 	}
+	maps.DeleteFunc(states, func(groupID uint32, _ *wire.AppliedState) bool { return !isImported(groupID) })
 	return header, states, nil
 }

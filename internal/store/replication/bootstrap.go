@@ -40,6 +40,8 @@ type discovery struct {
 	roundCount int
 	// silentNames holds the stores that the last round waited for, and foreignNames those of other clusters.
 	silentNames, foreignNames []string
+	// emptyNames holds the initial stores of a restore that had no data in the last round.
+	emptyNames []string
 }
 
 // startDiscovery publishes the saved directory at once, because stores that wait for each other must all answer.
@@ -61,6 +63,9 @@ func (d *discovery) run(ctx context.Context) error {
 			if len(d.foreignNames) > 0 && (d.isEmpty || isAwaitingID(d.directory)) {
 				config.Logger.Warn("this store waits because the listed stores hold data of different clusters or restores: "+
 					"restore the same backup with the same flags on each, or empty the data directory of the one that is wrong", "stores", d.foreignNames)
+			} else if d.isRestoreIncomplete() {
+				config.Logger.Warn("this restored store waits because each store holds only a part of the backup, and three or more are empty: "+
+					"stop them, and run burst restore on each", "empty", d.emptyNames)
 			} else if isAwaitingID(d.directory) {
 				config.Logger.Warn("this restored store waits for the first start of all stores of the restore", "silent", d.silentNames)
 			} else if d.isEmpty {
@@ -88,7 +93,7 @@ func (d *discovery) evaluateRound(targets []*wire.Store, answers []*wire.StoreDi
 func (d *discovery) selectDirectory(targets []*wire.Store, answers []*wire.StoreDirectory) (isDone bool, err error) {
 	config, name := d.node.config, d.node.config.Endpoint.Name()
 	d.roundCount++
-	d.silentNames, d.foreignNames = nil, nil
+	d.silentNames, d.foreignNames, d.emptyNames = nil, nil, nil
 	if isAwaitingID(d.directory) {
 		return d.evaluateRestoredRound(targets, answers), nil
 	}
@@ -181,6 +186,7 @@ func (d *discovery) evaluateRestoredRound(targets []*wire.Store, answers []*wire
 		case answer == nil:
 			d.silentNames = append(d.silentNames, targets[i].Name)
 		case answer.Version == 0:
+			d.emptyNames = append(d.emptyNames, targets[i].Name)
 		case !haveSameOrigin(d.directory, answer):
 			d.foreignNames = append(d.foreignNames, targets[i].Name)
 		case isAwaitingID(answer):
@@ -195,13 +201,16 @@ func (d *discovery) evaluateRestoredRound(targets []*wire.Store, answers []*wire
 			running, d.foreignNames = append(running, answer), append(d.foreignNames, targets[i].Name)
 		}
 	}
-	if !isFounder || len(d.silentNames)+len(d.foreignNames) > 0 {
+	if !isFounder || len(d.silentNames)+len(d.foreignNames) > 0 || d.isRestoreIncomplete() {
 		return false
 	}
 	first.Identity.Nonce = drawID()
 	d.directory = first
 	return true
 }
+
+// isRestoreIncomplete reports whether all replicas of a chunk or a shard may be on stores that were not restored.
+func (d *discovery) isRestoreIncomplete() bool { return len(d.emptyNames) >= replicaCount }
 
 // finish saves the directory and returns the engine that runs under it.
 func (d *discovery) finish(ctx context.Context, db *database) *engine {

@@ -1,0 +1,21 @@
+# A backup of many stores did not fit on the disks that it came from
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**How it showed.** Nine stores had 524 MB disks, each 44% used. Their backup had 578 MB, and all nine restores onto equal, empty
+disks failed with "the disk lacks space for the backup".
+
+**Cause.** Each restore wrote every chunk and every shard's records, and left it to the running store to delete the surplus.
+
+**Fix.** `--stores` determines both placements, so a restore writes only the chunks and shards of which its store is a replica. It
+still reads the whole file, and checks the SHA-256, the zstd checksum, each chunk's hash and that no group is missing. Every store
+imports the catalog, because `--keep-access` is checked against it.
+
+Filtering alone would have added a fault. One restored store used to supply every chunk, and now three stores that are left empty
+can be all replicas of some. The store that draws the cluster's ID therefore waits while three or more are empty, and logs their names.
+
+**Tests.** `TestRestoreOfSixStoresWritesThreeCopiesOfEachChunk`, `TestRestoreImportsEachShardOnThreeStores`,
+`TestRestoredClusterWaitsWhileThreeStoresAreEmpty`.
+
+**Cost.** At most two initial stores can be left empty. A shard's records are decoded only by its three stores, so only those refuse a
+malformed record in a file with valid checksums; the cluster then does not start.
