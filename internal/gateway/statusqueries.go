@@ -31,7 +31,7 @@ func (s *statusCollector) startNodeQuery(name string, query func() error) {
 }
 
 func (s *statusCollector) queryStore(ctx context.Context, store *wire.Store) error {
-	conn := s.Endpoint.Conn(store.Address, transport.ClassControl)
+	conn := s.Endpoint.GetNodeConn(store.Name, store.Address, transport.ClassControl)
 	info, err := wire.NewNodeClient(conn).GetNodeInfo(ctx, &wire.Empty{})
 	if err != nil {
 		return err

@@ -141,6 +141,8 @@ func Listen(config Config) (*Endpoint, error) {
 		grpc.ReadBufferSize(0),
 		grpc.WriteBufferSize(writeBufferSize),
 		grpc.NumStreamWorkers(streamWorkerCount),
+		grpc.UnaryInterceptor(e.interceptCall),
+		grpc.StreamInterceptor(e.interceptStream),
 	)
 	e.dialOptions = []grpc.DialOption{
 		grpc.WithTransportCredentials(coalescingCredentials{clusterCredentials{credentials.NewTLS(clientTLSConfig), e, clientTLSConfig}}),

@@ -12,11 +12,11 @@ import (
 var errNoStores = errors.New("no store is known")
 
 func newControlClient(endpoint *transport.Endpoint, store *wire.Store) wire.OriginClient {
-	return wire.NewOriginClient(endpoint.Conn(store.Address, transport.ClassControl))
+	return wire.NewOriginClient(endpoint.GetNodeConn(store.Name, store.Address, transport.ClassControl))
 }
 
 func newBulkClient(endpoint *transport.Endpoint, store *wire.Store) wire.OriginClient {
-	return wire.NewOriginClient(endpoint.Conn(store.Address, transport.ClassBulk))
+	return wire.NewOriginClient(endpoint.GetNodeConn(store.Name, store.Address, transport.ClassBulk))
 }
 
 // askStores calls every store at once. The reply of a store that fails is nil.

@@ -122,6 +122,13 @@ func (c *Cluster) RemoveStore(index int) {
 	c.stores.Store(&stores)
 }
 
+// SetListedAddress changes the address of Stores()[index].
+func (c *Cluster) SetListedAddress(index int, address string) {
+	stores := slices.Clone(c.Stores())
+	stores[index] = &wire.Store{Name: stores[index].Name, Address: address, RejoinVersion: stores[index].RejoinVersion}
+	c.stores.Store(&stores)
+}
+
 func (c *Cluster) listOtherStores(name string) []*wire.Store {
 	return slices.DeleteFunc(slices.Clone(c.Stores()), func(store *wire.Store) bool { return store.Name == name })
 }
