@@ -78,6 +78,11 @@ taken. The restore therefore revokes and closes all that --keep-access does not 
 				return err
 			}
 			defer file.Close()
+			unlock, err := node.LockDirectory(command.Context(), config.DataDirectory)
+			if err != nil {
+				return err
+			}
+			defer unlock()
 			progress := newByteProgressBar("Restoring")
 			target := backup.Target{Name: config.Name, DataDirectory: config.DataDirectory, Stores: stores, OriginURL: config.Origin, KeptAccess: keptAccess}
 			accesses, err := backup.Restore(command.Context(), target, io.TeeReader(file, progress))

@@ -90,6 +90,13 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return fmt.Errorf("create data directory: %w", err)
 	}
+	for _, path := range config.listExclusiveDirectories() {
+		unlock, err := LockDirectory(ctx, path)
+		if err != nil {
+			return err
+		}
+		defer unlock()
+	}
 	ballastBytes := heapBallastBytes
 	if config.HasRole(api.RoleHost) {
 		ballastBytes = hostBallastBytes

@@ -36,6 +36,9 @@ const (
 	maxFailedVersionCount = 1024
 )
 
+// CacheDirectoryName is the subdirectory of Config.DataDirectory that holds the chunks.
+const CacheDirectoryName = "cache"
+
 // Config configures a Node.
 type Config struct {
 	Endpoint      *transport.Endpoint
@@ -74,7 +77,7 @@ func New(config Config) (*Node, error) {
 	config.Shape = cmp.Or(config.Shape, tree.DefaultShape)
 	hashFailures := exchange.RegisterHashFailures(config.Metrics)
 	chunkCache, err := cache.Open(cache.Config{
-		Directory:     filepath.Join(config.DataDirectory, "cache"),
+		Directory:     filepath.Join(config.DataDirectory, CacheDirectoryName),
 		CapacityBytes: config.CacheBytes,
 		Logger:        cmp.Or(config.Logger, slog.Default()),
 		Metrics:       config.Metrics,
