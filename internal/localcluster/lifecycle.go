@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/transport/pki"
 )
@@ -63,7 +64,9 @@ func (c *Cluster) startNodes(ctx context.Context, options Options) (isNew bool, 
 	err = c.updateDescription(func(description Description, err error) (Description, error) {
 		isAbsent := errors.Is(err, os.ErrNotExist)
 		if isAbsent {
-			description, err = c.planNodes(options)
+			if description, err = c.planNodes(options); err == nil {
+				err = origin.CheckBucket(options.Origin) // An empty store takes a wrong endpoint for an outage.
+			}
 		} else if !c.IsStopped() {
 			err = fmt.Errorf("a cluster is running in %s; stop it with `burst cluster down --dir %[1]s`", c.directory)
 		}

@@ -23,13 +23,23 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/durable"
 )
 
 // bucketCheckTimeout bounds the search for credentials and the requests at start.
 const bucketCheckTimeout = 20 * time.Second
 
-// checkedBucketFile, in the data directory, names the last bucket that passed checkAccess.
+// checkedBucketFile, in the data directory, names the last bucket that passed checkAccess or claimPrefix.
 const checkedBucketFile = "checked-bucket"
+
+// CheckBucket fails if the bucket of originURL refuses a request or does not answer. An empty originURL passes.
+func CheckBucket(originURL string) error {
+	if originURL == "" {
+		return nil
+	}
+	_, err := openBucket(Config{URL: originURL}, newMetrics(nil))
+	return err
+}
 
 // openBucket fails if the settings are wrong or the bucket refuses a kind of request that the origin makes.
 func openBucket(config Config, metrics *metrics) (*bucket, error) {
@@ -105,28 +115,43 @@ func newBucketClients(ctx context.Context, query url.Values) (client, singleAtte
 }
 
 // checkSettings tolerates an outage, because saved results and cached versions do not need the bucket. No response
-// is an outage only for a bucket that has worked before; otherwise the endpoint is probably wrong.
+// is an outage for a store that may have used the bucket before, also on a disk that it has lost. After a change of
+// --origin, for the sole store of a new cluster and without a DataDirectory, it is an error.
 func (b *bucket) checkSettings(ctx context.Context) error {
-	recordPath := filepath.Join(b.config.DataDirectory, checkedBucketFile)
-	location := fmt.Sprintf("%s/%s/%s\n", b.client.EndpointURL(), b.name, b.prefix)
-	recorded, _ := os.ReadFile(recordPath) // may be absent
-	if err := recordMove(b.config, string(recorded), location); err != nil {
+	recorded, location := b.readRecord(), b.formatRecord()
+	if err := recordMove(b.config, recorded, location); err != nil {
 		return err
 	}
 	err := b.checkAccess(ctx)
 	if err == nil {
-		if b.config.DataDirectory != "" {
-			_ = os.WriteFile(recordPath, []byte(location), 0o600) // Without it, the next start is only stricter.
-		}
+		b.writeRecord()
 		return nil
 	}
 	response, hasResponse := errors.AsType[minio.ErrorResponse](err)
 	isOverloaded := response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests
-	if isOverloaded || !hasResponse && string(recorded) == location {
+	mayHaveUsedBucket := recorded == location || recorded == "" && b.config.DataDirectory != "" && !b.config.IsNewCluster
+	if isOverloaded || !hasResponse && mayHaveUsedBucket {
 		b.config.Logger.Error("the bucket is unavailable; deploys and uncached versions fail until it returns", "error", err)
 		return nil
 	}
 	return err
+}
+
+// formatRecord returns the content of checkedBucketFile for this bucket.
+func (b *bucket) formatRecord() string {
+	return fmt.Sprintf("%s/%s/%s\n", b.client.EndpointURL(), b.name, b.prefix)
+}
+
+func (b *bucket) readRecord() string {
+	recorded, _ := os.ReadFile(filepath.Join(b.config.DataDirectory, checkedBucketFile)) // may be absent
+	return string(recorded)
+}
+
+// writeRecord ignores a failure, because each claimPrefix calls it again.
+func (b *bucket) writeRecord() {
+	if record := b.formatRecord(); b.config.DataDirectory != "" && b.readRecord() != record {
+		_ = durable.WriteFile(filepath.Join(b.config.DataDirectory, checkedBucketFile), []byte(record), 0o600)
+	}
 }
 
 // checkAccess puts, gets, lists and deletes an object. S3 reports a missing object as 403 to a caller that

@@ -158,3 +158,34 @@ func TestOutageDoesNotFailTheStart(t *testing.T) {
 	require.NoError(t, restart(bucket.url))
 	require.ErrorContains(t, restart(strings.Replace(bucket.url, "bucket", "other", 1)), "connection refused", "this URL has never worked")
 }
+
+func TestEmptyStoreStartsWhileTheBucketDoesNotAnswer(t *testing.T) {
+	bucket := startMockBucket(t)
+	setDummyKeys(t)
+	bucket.server.Close()
+	require.NoError(t, openOrigin(t, bucket.url))
+
+	_, err := origin.New(origin.Config{Endpoint: transporttest.NewEndpoint(t, "store"), DataDirectory: t.TempDir(), URL: bucket.url, IsNewCluster: true})
+	require.ErrorContains(t, err, "connection refused")
+	require.ErrorContains(t, origin.CheckBucket(bucket.url), "connection refused")
+	_, err = origin.NewImporter(origin.Config{DataDirectory: t.TempDir(), URL: bucket.url})
+	require.ErrorContains(t, err, "connection refused")
+}
+
+func TestStoreThatStartedDuringAnOutageRecordsItsBucket(t *testing.T) {
+	bucket := origintest.StartMemoryBucket(t)
+	var isAvailable atomic.Bool
+	bucket.Intercept(func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+		if isAvailable.Load() {
+			server.ServeHTTP(w, r)
+		} else {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
+	cluster := origintest.StartCluster(t, origintest.Config{URL: bucket.GetURL("prefix")})
+	isAvailable.Store(true)
+	cluster.WaitFullyReplicated()
+	cluster.Nodes[0].Stop()
+	_, err := origin.New(origin.Config{Endpoint: transporttest.NewEndpoint(t, "store"), DataDirectory: cluster.Nodes[0].Directory})
+	require.ErrorContains(t, err, "this store has used the bucket")
+}

@@ -116,6 +116,7 @@ func (b *bucket) claimPrefix(ctx context.Context) (*ownerList, error) {
 	if err != nil {
 		return nil, err
 	}
+	b.writeRecord() // The store may have started during an outage.
 	current := &ownerList{others: slices.DeleteFunc(owners, func(owner string) bool { return owner == self }), listTime: time.Now()}
 	b.owners.Store(current)
 	return current, nil
