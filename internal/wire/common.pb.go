@@ -722,7 +722,7 @@ type Result struct {
 	LogTail           []byte `protobuf:"bytes,8,opt,name=log_tail,json=logTail,proto3" json:"log_tail,omitempty"`
 	// Error type when the handler returned a server error to a function URL. It counts as a failure.
 	HttpError string `protobuf:"bytes,15,opt,name=http_error,json=httpError,proto3" json:"http_error,omitempty"`
-	// Set for a call between functions: the time that has counted against the handler's timeout.
+	// The time that counts against the timeout of a function that waits for this result.
 	HandlerTimeNs int64 `protobuf:"varint,16,opt,name=handler_time_ns,json=handlerTimeNs,proto3" json:"handler_time_ns,omitempty"`
 	// CompleteRequest.call_ids of a failed call between functions, for its repeat. Since cluster version 5.
 	CallIds       []string `protobuf:"bytes,17,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`

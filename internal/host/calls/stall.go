@@ -143,7 +143,7 @@ func (w *wait) settle(result *wire.Result) {
 		return
 	}
 	delete(m.waits, w.key)
-	// A result lacks the time if the call has joined an invocation from outside, or if the platform has given up.
+	// A result lacks the time if an earlier release has saved it for a client's invocation, or if the platform has given up.
 	if w.isAsync || result == nil || result.HandlerTimeNs > 0 {
 		w.calleeTime = time.Duration(result.GetHandlerTimeNs())
 		w.updateStallLocked(time.Now())

@@ -121,9 +121,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	if outcome.Result.HttpError = result.httpError; result.FunctionError != "" {
 		outcome.CallIds = callIDs
 	}
-	if request.CallDepth > 0 {
-		outcome.Result.HandlerTimeNs = int64(r.clock.Load().getHandlerTime())
-	}
+	outcome.Result.HandlerTimeNs = int64(r.clock.Load().getHandlerTime())
 	return outcome
 }
 
