@@ -199,6 +199,21 @@ func TestRubySeedReproducesARenewedGenerator(t *testing.T) {
 	knownfailure.Expect(t, "the seed of a renewed Ruby generator does not reproduce its values", func(t require.TestingT) { require.Equal(t, draws[0], draws[1]) })
 }
 
+func TestRubyCopiesRenewDuplicatesOfGeneratorsBeyondTheFillLimit(t *testing.T) {
+	t.Parallel()
+	const generatorCount = 13_000 // a copy fills the states of 12,500
+	first, second := invokeTwoCopies[[]int64](t, ruby.newFunction(t, "many_duplicated_generators"))
+	require.Len(t, first, generatorCount)
+	require.Len(t, second, generatorCount)
+	repeatedCount := 0
+	for index := range first {
+		if first[index] == second[index] {
+			repeatedCount++
+		}
+	}
+	knownfailure.Expect(t, "duplicates of Ruby generators beyond 12,500 repeat in every copy", func(t require.TestingT) { require.Zero(t, repeatedCount) })
+}
+
 func TestDotnetCopiesRenewAnUnusedSubclassOfRandom(t *testing.T) {
 	t.Parallel()
 	restore := dotnet.newFunction(t, "unused_subclass").takeSnapshot()

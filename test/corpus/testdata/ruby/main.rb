@@ -120,6 +120,11 @@ PROGRAMS = {
     generators = Array.new(30_000) { |index| Random.new(start + index) }
     ->(_step) { generators.map { |generator| generator.rand(2**60) } }
   end,
+  "many_duplicated_generators" => lambda do
+    start = Time.now.to_i * 1_000_000
+    generators = Array.new(13_000) { |index| Random.new(start + index) }
+    ->(_step) { generators.map { |generator| generator.dup.rand(2**60) } }
+  end,
   "thread_generators" => lambda do
     generator = Thread.new { rand && Random.new.tap(&:rand) }.value
     ->(_step) { { "Kernel#rand" => rand(2**60), "Random" => generator.rand(2**60) } }
