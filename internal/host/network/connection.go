@@ -24,6 +24,14 @@ type connection struct {
 
 	orphanOnce sync.Once
 	isOrphaned chan struct{} // closed by orphan
+
+	// Only forwarder.pollOptions uses these three, which describe the sandbox's socket.
+	socketInode      uint32
+	requestedOptions timeoutOptions
+	optionsReadAt    time.Time
+
+	optionsMu      sync.Mutex
+	appliedOptions timeoutOptions // of outer
 }
 
 // orphan is for a connection whose socket the sandbox has closed. The remaining bytes move to the send
@@ -58,7 +66,7 @@ func (c *connection) relay(waitForLease func() error) {
 	case <-c.isOrphaned:
 	}
 	c.inner.Close()
-	c.outer.Close()
+	c.closeOuter()
 	<-replied
 }
 

@@ -34,9 +34,12 @@ type forwarder struct {
 	running     sync.WaitGroup
 	// abandonedAt is the time of the latest verdict of a delayDetector.
 	abandonedAt atomic.Pointer[time.Time]
+	// listThreadIDs is that of Network.SetThreadLister, or nil.
+	listThreadIDs func() []int
 
 	mu          sync.Mutex
 	connections map[*connection]struct{}
+	optionTimer *time.Timer // nil unless pollOptions is pending or running
 }
 
 func newForwarder(pool *Pool, private *namespace) *forwarder {
@@ -86,6 +89,9 @@ func (f *forwarder) orphanClosedConnectionsLocked() {
 func (f *forwarder) stop() {
 	f.mu.Lock()
 	f.cancelDials()
+	if f.optionTimer != nil {
+		f.optionTimer.Stop()
+	}
 	for c := range f.connections {
 		c.orphan()
 	}
@@ -130,6 +136,7 @@ func (f *forwarder) addConnection(c *connection) (remove func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.connections[c] = struct{}{}
+	f.scheduleOptionPollLocked()
 	if f.dialCtx.Err() != nil {
 		c.orphan()
 	}

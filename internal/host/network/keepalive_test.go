@@ -2,16 +2,16 @@ package network
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/netip"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 // relayedConnection joins a socket of the sandbox to a server in a network namespace of its own.
@@ -41,6 +41,7 @@ func openRelayedConnection(t *testing.T) relayedConnection {
 		return conn, err
 	}
 	private := openNetwork(t, pool, address.String())
+	private.SetThreadLister(func() []int { return []int{os.Getpid()} })
 	return relayedConnection{private, connectSocket(t, private, address), <-accepted}
 }
 
@@ -81,9 +82,69 @@ func TestSocketOptionsDetectADeadServer(t *testing.T) {
 				c.setUserTimeout(t, time.Second)
 				c.send(t, "request")
 			}
-			require.NoError(t, c.socket.SetReadDeadline(time.Now().Add(6*time.Second)))
+			require.NoError(t, c.socket.SetReadDeadline(time.Now().Add(time.Minute)))
 			_, err := c.socket.Read(make([]byte, 1))
-			knownfailure.Expect(t, "The egress relay defeats TCP keepalive and TCP_USER_TIMEOUT", func(t require.TestingT) { require.ErrorIs(t, err, unix.ECONNRESET) })
+			require.ErrorIs(t, err, unix.ECONNRESET)
 		})
 	}
+}
+
+func (c relayedConnection) requireReceived(t *testing.T, expected string) {
+	require.NoError(t, c.server.SetReadDeadline(time.Now().Add(time.Minute)))
+	received, err := io.ReadAll(c.server)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(received))
+}
+
+func TestUserTimeoutKeepsTheConnectionToASlowServer(t *testing.T) {
+	t.Parallel()
+	c := openRelayedConnection(t)
+	c.setKeepAlive(t)
+	// The request exceeds the server's window and fits into the host's buffer.
+	require.NoError(t, setSocketOption(c.getRelay(t).outer, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 4<<20))
+	request := strings.Repeat("seat 12\n", 128<<10)
+	c.send(t, request)
+	c.setUserTimeout(t, 2*time.Second)
+	time.Sleep(7 * time.Second)
+	require.NoError(t, c.socket.Close())
+	c.requireReceived(t, request)
+}
+
+func (c relayedConnection) getRelay(t *testing.T) (relay *connection) {
+	f := c.network.openedForwarder.Load()
+	require.Eventually(t, func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for candidate := range f.connections {
+			relay = candidate
+		}
+		return relay != nil
+	}, time.Minute, time.Millisecond)
+	return relay
+}
+
+func TestUserTimeoutDoesNotDiscardTheBytesOfAnEndedSandbox(t *testing.T) {
+	t.Parallel()
+	c := openRelayedConnection(t)
+	c.getRelay(t).applyOptions(timeoutOptions{userTimeoutMs: 3000})
+	c.dropPackets(t)
+	c.send(t, "sold")
+	require.NoError(t, c.socket.Close())
+	c.network.Close()
+	time.Sleep(5 * time.Second)
+	require.NoError(t, setSocketOption(c.server, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+	c.requireReceived(t, "sold")
+}
+
+func TestSocketOptionsDoNotWeakenTheDefaultKeepAlive(t *testing.T) {
+	c := openRelayedConnection(t)
+	require.NoError(t, setSocketOption(c.socket, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1))
+	require.NoError(t, setSocketOption(c.socket, unix.SOL_TCP, unix.TCP_KEEPIDLE, 7200))
+	c.setUserTimeout(t, time.Second)
+	require.NoError(t, getRawConn(c.socket).Control(func(fd uintptr) {
+		options, err := readTimeoutOptions(int(fd))
+		require.NoError(t, err)
+		require.Equal(t, timeoutOptions{userTimeoutMs: 1000}, options)
+		require.Zero(t, selectOptions(options, readTCPInfo(c.getRelay(t).outer)))
+	}))
 }

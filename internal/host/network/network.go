@@ -64,7 +64,7 @@ func NewPool(logger *slog.Logger, getLease LeaseFunc) *Pool {
 	if getLease == nil {
 		getLease = func() (uint64, bool) { return 0, true }
 	}
-	return &Pool{logger: logger, getLease: getLease, dial: (&net.Dialer{Timeout: dialTimeout}).DialContext}
+	return &Pool{logger: logger, getLease: getLease, dial: (&net.Dialer{Timeout: dialTimeout, KeepAliveConfig: defaultKeepAlive}).DialContext}
 }
 
 // Close releases the unused namespaces, and the others as their networks close.
@@ -105,6 +105,7 @@ type Network struct {
 	allowlist       Allowlist
 	serveRuntimeAPI func(net.Conn)
 	bufferLimit     BufferLimit
+	listThreadIDs   func() []int
 	isClosed        atomic.Bool
 	// openedForwarder is forwarder for those that must not wait for Close.
 	openedForwarder atomic.Pointer[forwarder]
@@ -127,6 +128,10 @@ type Network struct {
 func (p *Pool) NewNetwork(allowlist Allowlist, serveRuntimeAPI func(net.Conn)) *Network {
 	return &Network{pool: p, allowlist: allowlist, serveRuntimeAPI: serveRuntimeAPI}
 }
+
+// SetThreadLister lets the network find the sandbox's sockets, whose keepalive options and user timeout then apply
+// to its egress. It must precede OpenSocket.
+func (n *Network) SetThreadLister(listThreadIDs func() []int) { n.listThreadIDs = listThreadIDs }
 
 // OpenSocket performs socket(2) for the sandbox and returns a close-on-exec
 // descriptor, which the caller owns. It allows only Unix, TCP and UDP sockets.
@@ -239,6 +244,7 @@ func (n *Network) openLocked() error {
 		return err
 	}
 	n.forwarder = newForwarder(n.pool, private)
+	n.forwarder.listThreadIDs = n.listThreadIDs
 	err = private.run(func() error {
 		private.setBufferSize(n.bufferLimit)
 		errs := []error{n.listenLocked(runtimeAPIAddress, nil, n.serveRuntimeAPI)}
