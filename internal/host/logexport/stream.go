@@ -6,10 +6,12 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"unicode/utf8"
 
 	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/propagation"
+	"go.opentelemetry.io/otel/trace"
 
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -20,6 +22,7 @@ const maxLineBytes = 256 << 10
 // source identifies a run in its records. It does not refer to the request, which holds the event.
 type source struct {
 	function, invocationID, clientContext string
+	amazonTraceHeader                     string
 	manifest                              []byte
 	attempt                               uint32
 }
@@ -45,7 +48,7 @@ func (e *Exporter) OpenStream(request *wire.ReleaseRequest) *Stream {
 	}
 	return &Stream{queue: e.queue, source: source{
 		function: request.Run.Function, invocationID: request.Run.InvocationId, clientContext: request.ClientContext,
-		manifest: request.Version.GetManifest(), attempt: request.Attempt,
+		manifest: request.Version.GetManifest(), attempt: request.Attempt, amazonTraceHeader: request.TraceId,
 	}}
 }
 
@@ -105,6 +108,20 @@ func (s *Stream) describe() {
 		attribute.String("faas.invocation_id", s.invocationID), attribute.Int64("burst.attempt", int64(s.attempt)),
 	}
 	var fields struct{ W3C propagation.MapCarrier }
-	_ = json.Unmarshal([]byte(s.clientContext), &fields) // without a valid traceparent, the records have no trace ID
+	_ = json.Unmarshal([]byte(s.clientContext), &fields) // a malformed client context has no traceparent
 	s.traceContext = propagation.TraceContext{}.Extract(context.Background(), fields.W3C)
+	if !trace.SpanContextFromContext(s.traceContext).HasTraceID() {
+		s.traceContext = trace.ContextWithSpanContext(s.traceContext, trace.SpanContext{}.WithTraceID(parseAmazonTraceID(s.amazonTraceHeader)))
+	}
+}
+
+// parseAmazonTraceID returns the Root of an X-Amzn-Trace-Id, or the zero ID if header has no valid one.
+func parseAmazonTraceID(header string) trace.TraceID {
+	for field := range strings.SplitSeq(header, ";") {
+		root, isRoot := strings.CutPrefix(strings.TrimSpace(field), "Root=1-")
+		if id, err := trace.TraceIDFromHex(strings.Replace(root, "-", "", 1)); isRoot && err == nil {
+			return id
+		}
+	}
+	return trace.TraceID{}
 }
