@@ -42,7 +42,9 @@ func openRelayedConnection(t *testing.T) relayedConnection {
 	}
 	private := openNetwork(t, pool, address.String())
 	private.SetThreadLister(func() []int { return []int{os.Getpid()} })
-	return relayedConnection{private, connectSocket(t, private, address), <-accepted}
+	c := relayedConnection{private, connectSocket(t, private, address), <-accepted}
+	t.Cleanup(func() { c.server.Close() }) // also keeps the garbage collector from closing it
+	return c
 }
 
 // dropPackets makes the server's kernel ignore the connection, as after a power loss.
