@@ -72,6 +72,7 @@ func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, al
 	})
 	s.network = m.networks.NewNetwork(allowlist, s.session.Serve)
 	s.network.LimitBuffers(network.BufferLimit{Bytes: int64(memoryMB) << 20, OnExceeded: s.handleExceededBuffers})
+	s.network.SetThreadLister(s.ListThreadIDs)
 	s.SetMemoryShare(0)
 	var mappedBytes uint64
 	if image != nil {
