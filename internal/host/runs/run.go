@@ -70,7 +70,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 		r.clock.Store(nil)
 	}
 	if result.BecameIdle == nil {
-		output.Close(result.FunctionError, err)
+		output.Close(result.getFailure(), err)
 	}
 	// The slot stays taken during the self-test, so a host whose starts fail attracts no more work than it has slots.
 	// Each host can have its own timeouts of a restore poll before its copies work, so those must use no attempt either.
@@ -83,7 +83,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	} else {
 		t.goroutines.Go(func() {
 			isIdle := <-result.BecameIdle
-			output.Close(result.FunctionError, err)
+			output.Close(result.getFailure(), err)
 			slot.Free(isReusable && isIdle)
 		})
 	}
