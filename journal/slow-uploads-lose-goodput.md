@@ -40,3 +40,6 @@ Valid uploads served by separate processes, in runs of 6 s on three cores of a s
 
 **Cost.** Clients that never finish can hold a sixteenth of the limit until the read timeout of 30 s. If they hold all of it when an overload begins, the larger exemption starts that much later.
 While it lasts, other stalled requests have half as long, and a sender can start it by finishing slow uploads. Under heavy overload, goodput tends to half of what the limit could hold, and to less if many uploads never finish.
+
+**A cost that lasts.** An independent tester (a model) sent 400 uploads a second of 3 s each beside 550 of 12 s. Before the fix, all 10,023 short ones were served and no long one; after it, 4,119 and 5,314.
+The fix stays: the total fell by 6%, whereas the old rule lost three quarters of it when all uploads were alike.

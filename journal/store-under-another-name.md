@@ -10,6 +10,9 @@ old names 0 of 60 acknowledged results were readable. Six stores with each other
 **Fix.** The database saves the name, and a store with another one exits before it answers or changes a replica. A disk of an earlier release has no name. Its owner is in the
 group of each replica on it, so a start needs a name that is in as many of those groups as any other. That is "most", not "all", because a store can stop between its removal from a group and the deletion.
 
+**A wrong guess.** That was not enough. Another tester (a model) upgraded during a drain, and in 1 of 24 runs the drained store held only replicas of groups that it had left, and refused its own disk.
+A name that is not active in the directory is now accepted too (`TestDrainedStoreOfAnEarlierReleaseOwnsTheReplicasThatItHasLeft`). In 227 samples during joins no disk was refused.
+
 **Limits.** At the upgrade, stores that share all their groups cannot be told apart, but none of them deletes a replica of the others. Adopting the disk's name was not chosen: the name is also that of the node's other roles,
 and a cloned disk would start a second store with one name.
 

@@ -70,6 +70,10 @@ func (s *Service) collect(ctx context.Context) error {
 }
 
 func (s *Service) collectPeriodically(ctx context.Context) {
+	// Until the database has bound the process to its cluster, the router may follow the catalog of another.
+	if _, err := s.config.Endpoint.WaitForClusterID(ctx); err != nil {
+		return
+	}
 	for membership.SleepWithJitter(ctx, s.config.CollectionGrace) {
 		if err := s.finishMove(ctx); err != nil {
 			s.config.Logger.Warn("cannot record that the move of the origin is complete", "error", err)

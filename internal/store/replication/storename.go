@@ -42,7 +42,8 @@ func listPossibleOwners(db *database) (names []string) {
 		}
 	}
 	for _, entry := range directory.Entries {
-		if groupCounts[entry.Name] == maxGroupCount {
+		// A store that is not active may have left its groups without having deleted their replicas yet.
+		if groupCounts[entry.Name] == maxGroupCount || len(groupCounts) > 0 && entry.State != wire.StoreState_STORE_STATE_ACTIVE {
 			names = append(names, entry.Name)
 		}
 	}
