@@ -53,16 +53,22 @@ type Constants struct {
 	// numbers has the low 64 bits of each integer, and digests those of each text's checksums.
 	numbers, digests map[uint64]bool
 	texts            map[string]bool
+	// wideValues has the integers and checksums of over 64 bits by their low 64 bits, and upperWords their other words.
+	wideValues map[uint64]*big.Int
+	upperWords map[uint64]bool
 }
 
 // NewConstants takes the function's own environment variables as settings.
 func NewConstants(packageDirectory string, settings map[string]string) *Constants {
-	return &Constants{packageDirectory: packageDirectory, settings: settings, numbers: map[uint64]bool{}, digests: map[uint64]bool{}, texts: map[string]bool{}}
+	return &Constants{
+		packageDirectory: packageDirectory, settings: settings, numbers: map[uint64]bool{}, digests: map[uint64]bool{}, texts: map[string]bool{},
+		wideValues: map[uint64]*big.Int{}, upperWords: map[uint64]bool{},
+	}
 }
 
 // ContainsText reports whether seed, which is a string or a decimal integer, is constant.
 func (c *Constants) ContainsText(seed string) bool {
-	if number, isInteger := parseLowBits(seed); isInteger && c.containsNumber(number) {
+	if number, isInteger := parseInteger(seed); isInteger && c.containsInteger(number) {
 		return true
 	}
 	c.loadOnce.Do(c.load)
@@ -87,13 +93,22 @@ func (c *Constants) cloneNumbers() map[uint64]bool {
 	return numbers
 }
 
-func parseLowBits(text string) (number uint64, isInteger bool) {
+func parseInteger(text string) (number *big.Int, isInteger bool) {
 	const maxLength = 1024
-	parsed, isInteger := new(big.Int).SetString(text[:min(len(text), maxLength)], 0)
+	return new(big.Int).SetString(text[:min(len(text), maxLength)], 0)
+}
+
+// getLowBits returns the low 64 bits of number in two's complement.
+func getLowBits(number *big.Int) uint64 {
+	return new(big.Int).And(number, new(big.Int).SetUint64(math.MaxUint64)).Uint64()
+}
+
+func parseLowBits(text string) (number uint64, isInteger bool) {
+	parsed, isInteger := parseInteger(text)
 	if !isInteger {
 		return 0, false
 	}
-	return parsed.And(parsed, new(big.Int).SetUint64(math.MaxUint64)).Uint64(), true
+	return getLowBits(parsed), true
 }
 
 func (c *Constants) load() {
@@ -150,8 +165,9 @@ func findSeedWords(content []byte) (offsets []int) {
 
 func (c *Constants) addLiterals(text string) {
 	for _, literal := range integerLiteral.FindAllString(text, -1) {
-		if number, isInteger := parseLowBits(literal); isInteger && len(c.numbers) < maxValueCount {
-			c.numbers[number] = true
+		if number, isInteger := parseInteger(literal); isInteger && len(c.numbers) < maxValueCount {
+			c.numbers[getLowBits(number)] = true
+			c.addWideValue(number)
 		}
 	}
 	for _, literal := range stringLiteral.FindAllString(text, -1) {
@@ -167,6 +183,7 @@ func (c *Constants) addText(text string) {
 	c.texts[text], c.digests[uint64(crc32.ChecksumIEEE([]byte(text)))] = true, true
 	md5Sum, sha1Sum, sha256Sum := md5.Sum([]byte(text)), sha1.Sum([]byte(text)), sha256.Sum256([]byte(text))
 	for _, sum := range [][]byte{md5Sum[:], sha1Sum[:], sha256Sum[:]} {
+		c.addWideValue(new(big.Int).SetBytes(sum))
 		for _, number := range []uint64{binary.BigEndian.Uint64(sum[len(sum)-8:]), binary.BigEndian.Uint64(sum), uint64(binary.BigEndian.Uint32(sum))} {
 			c.digests[number] = true
 		}

@@ -3,6 +3,7 @@ package entropy
 import (
 	"bytes"
 	"encoding/binary"
+	"math/big"
 	"os"
 	"path"
 	"slices"
@@ -26,6 +27,8 @@ const (
 	rubyStateOffset  = 8
 	rubyNextOffset   = rubyStateOffset + rubyStateBytes
 	rubyFixnumFlag   = 1
+	rubyTypeMask     = 0x1f
+	rubyBignumType   = 0x0a
 	rubyDigitsOffset = 16 // in a Bignum
 	maxRubyZeroCount = 64 // a state has 10 zero bytes on average
 	heapBlockBytes   = 1 << 20
@@ -78,8 +81,8 @@ func (r *rubySeeds) renewGenerators(process StoppedProcess, mappings []*procfs.P
 	for index, generator := range slices.Concat(live, unverified) {
 		seed := readWord(memory, generator)
 		value := readRubyInteger(memory, seed)
-		if !r.isSupplied(memory, seed) && !isClockReading(int64(value)) {
-			if process.Constants.containsNumber(value) {
+		if !r.isSupplied(memory, seed) && !isClockReading(int64(getLowBits(value))) {
+			if process.Constants.containsInteger(value) {
 				continue
 			}
 			unknownCount++
@@ -122,13 +125,18 @@ func isTwisterState(content []byte) bool {
 	return first == upperBit || getWord(1) == multiplier*(first^first>>30)+1 || twistError&^(upperBit>>1) == 0
 }
 
-// readRubyInteger returns the low 64 bits of a Fixnum, or of a Bignum's magnitude.
-func readRubyInteger(memory *os.File, value uint64) uint64 {
-	const embeddedFlag = 1 << 14
+// readRubyInteger returns a Fixnum, or the low rubyStateBytes bytes of a Bignum's magnitude.
+func readRubyInteger(memory *os.File, value uint64) *big.Int {
+	const embeddedFlag, embeddedLengthShift, embeddedLengthMask, digitBytes = 1 << 14, 15, 0x1ff, 4
 	if value&rubyFixnumFlag != 0 {
-		return uint64(int64(value) >> 1)
-	} else if readWord(memory, value)&embeddedFlag != 0 {
-		return readWord(memory, value+rubyDigitsOffset)
+		return big.NewInt(int64(value) >> 1)
 	}
-	return readWord(memory, readWord(memory, value+rubyDigitsOffset+8))
+	flags := readWord(memory, value)
+	digitCount, digits := flags>>embeddedLengthShift&embeddedLengthMask, value+rubyDigitsOffset
+	if flags&embeddedFlag == 0 {
+		digitCount, digits = readWord(memory, digits), readWord(memory, digits+8)
+	}
+	content := readBytes(memory, digits, digitBytes*int(min(digitCount, rubyStateBytes/digitBytes)))
+	slices.Reverse(content)
+	return new(big.Int).SetBytes(content)
 }

@@ -2,6 +2,7 @@ package entropy
 
 import (
 	"maps"
+	"os"
 	"slices"
 
 	"github.com/prometheus/procfs"
@@ -12,8 +13,8 @@ import (
 // Ractors, whose owner is a hash table entry that survives free too.
 func findRubyGenerators(process StoppedProcess, mappings []*procfs.ProcMap) (live, unverified []uint64) {
 	// struct RTypedData { VALUE flags, klass; rb_data_type_t *type; VALUE typed_flag; void *data; }
-	// Since Ruby 4.0, type is the fourth word. The collector changes flags when it frees data.
-	const objectWords, typeMask, dataType = 5, 0x1f, 0x0c
+	// Since Ruby 4.0, type is the fourth word. The collector changes flags after it has freed data.
+	const objectWords, dataType = 5, 0x0c
 	const typeName, ruby2TypeName = "random/MT\x00", "random\x00"
 	interpreter := slices.DeleteFunc(slices.Clone(mappings), func(mapping *procfs.ProcMap) bool { return !IsRubyInterpreter(mapping.Pathname) })
 	isRandomByType := map[uint64]bool{}
@@ -36,8 +37,10 @@ func findRubyGenerators(process StoppedProcess, mappings []*procfs.ProcMap) (liv
 		addGenerator(readWord(process.Memory, key+8), true)
 	}
 	scanAnonymousWords(process, mappings, objectWords, func(_ uint64, words []uint64) {
-		if words[0]&typeMask == dataType && isAlignedPointer(words[1]) && (words[3] == 1 && isRandomType(words[2]) || isRandomType(words[3])) {
-			addGenerator(words[4], true)
+		if words[0]&rubyTypeMask == dataType && isAlignedPointer(words[1]) && (words[3] == 1 && isRandomType(words[2]) || isRandomType(words[3])) {
+			if !isFreedRubyGenerator(process.Memory, mappings, words[4]) {
+				addGenerator(words[4], true)
+			}
 		} else if slices.Contains(keys, words[0]) {
 			addGenerator(words[1], false)
 		}
@@ -50,6 +53,26 @@ func findRubyGenerators(process StoppedProcess, mappings []*procfs.ProcMap) (liv
 		}
 	}
 	return live, unverified
+}
+
+// isFreedRubyGenerator reports whether free has stored a link in generator. A thread can be stopped between any two
+// of those stores, or before the collector has changed the owner's flags.
+func isFreedRubyGenerator(memory *os.File, mappings []*procfs.ProcMap, generator uint64) bool {
+	// glibc's bk, fd_nextsize and bk_nextsize overlap the state, whose words are uniformly distributed.
+	for _, offset := range []uint64{8, 16, 24} {
+		if link := readWord(memory, generator+offset); link == 0 || isAlignedPointer(link) && isMapped(mappings, link) {
+			return true
+		}
+	}
+	seed := readWord(memory, generator)
+	if seed&rubyFixnumFlag == 0 {
+		// Where a Bignum has its class, the header of a free chunk has an odd size.
+		return readWord(memory, seed)&rubyTypeMask != rubyBignumType || !isAlignedPointer(readWord(memory, seed+8))
+	}
+	// A mangled link of glibc's tcache can be odd. It is NULL or points to a chunk of the same bin.
+	const manglingShift, chunkAlignment, binWidth = 12, 16, 2048
+	link := seed ^ generator>>manglingShift
+	return link == 0 || link%chunkAlignment == 0 && readWord(memory, link-8)-rubyNextOffset < binWidth
 }
 
 // findRubyStorageKeys returns the keys of Ractor-local storage in the interpreter's static variables. They are never freed.

@@ -30,6 +30,8 @@ PROGRAMS = {
   "constant_seeds" => lambda do
     srand(42)
     generators = [Random, Random.new(7), Random.new(20_240_131), Random.new(0x1234_5678_9abc_def0_1234), Random.new(Digest::MD5.hexdigest("seed").to_i(16))]
+    wide_seeds = [2**64, 1 << 100, 2**127 - 1, 10**70, 20_240_131 << 64 | 3, 7 << 400, Digest::SHA256.hexdigest("seed").to_i(16)]
+    generators += wide_seeds.map { |seed| Random.new(seed) }
     draw = ->(_step) { generators.map(&:rand) }
     draw.tap { draw.call(0) }
   end,
@@ -133,6 +135,7 @@ PROGRAMS = {
     require "bson"
     generator = Random.new
     seeded = [Random.new(Time.now.to_i), Random.new(SecureRandom.random_number(2**64))]
+    seeded += [Random.new_seed << 64 | 3, Time.now.to_i << 64 | 3, Random.new_seed << 400].map { |seed| Random.new(seed) }
     draw = lambda do |_step|
       {
         "BSON::ObjectId" => BSON::ObjectId.new.to_s[8..],
@@ -141,6 +144,9 @@ PROGRAMS = {
         "kept Random" => generator.rand(2**64).to_s,
         "Random from the clock" => seeded[0].rand(2**64).to_s,
         "Random from entropy" => seeded[1].rand(2**64).to_s,
+        "Random from entropy and an index" => seeded[2].rand(2**64).to_s,
+        "Random from the clock and an index" => seeded[3].rand(2**64).to_s,
+        "Random from shifted entropy" => seeded[4].rand(2**64).to_s,
         "SecureRandom.uuid" => SecureRandom.uuid,
         "Random.new" => Random.new.rand(2**64).to_s,
         "OpenSSL::Random" => OpenSSL::Random.random_bytes(16).unpack1("H*"),
