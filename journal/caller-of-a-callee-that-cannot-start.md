@@ -16,7 +16,7 @@
 The earlier fix assumed that a rerun may end a callee's wait for a slot. That was a wrong guess: freeing the slot ends it, and the rerun only takes the slot again.
 The same rule covers [callers at a cap](caller-at-a-cap-in-an-origin-outage.md) and [short call timeouts](caller-with-a-call-timeout-in-an-origin-outage.md).
 
-A wait for a deeper invocation cannot be part of a cycle, and that invocation has its own limit of attempts, so the wait has no limit. Named calls can join each other, so any other wait ends after an hour.
+A wait for a deeper invocation can be part of a cycle [only through a cap](waiting-caller-deadlocks-with-a-callback.md), and that invocation has its own limit of attempts, so the wait has no limit. Named calls can join each other, so any other wait ends after an hour.
 A host that gets no answer from the shard for a minute reports the run, which then moves.
 
 **Test.** `TestCalleeThatCannotStartDelaysTheRerun`. On separate processes, S3 answered 503 for 420 s for the chunks of four callees: cold or missing a page in the handler, each with and without a cap of 1.

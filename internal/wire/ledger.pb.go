@@ -160,8 +160,10 @@ const (
 	WaitCause_WAIT_CAUSE_SPACE WaitCause = 2
 	// An invocation that fills the function's cap waits for the platform, and may have done so during the last refusals.
 	WaitCause_WAIT_CAUSE_STALLED_CAP WaitCause = 3
-	// Only for a probe: its sender must not wait, because space and a token are free, or the holders of the tokens may wait for it.
+	// Only for a probe: its sender must not wait, because the call would be accepted, or the wait may be a deadlock at a cap.
 	WaitCause_WAIT_CAUSE_NONE WaitCause = 4
+	// No host has a free slot, and the invocation is not accepted without one.
+	WaitCause_WAIT_CAUSE_SLOT WaitCause = 5
 )
 
 // Enum value maps for WaitCause.
@@ -172,6 +174,7 @@ var (
 		2: "WAIT_CAUSE_SPACE",
 		3: "WAIT_CAUSE_STALLED_CAP",
 		4: "WAIT_CAUSE_NONE",
+		5: "WAIT_CAUSE_SLOT",
 	}
 	WaitCause_value = map[string]int32{
 		"WAIT_CAUSE_UNSPECIFIED": 0,
@@ -179,6 +182,7 @@ var (
 		"WAIT_CAUSE_SPACE":       2,
 		"WAIT_CAUSE_STALLED_CAP": 3,
 		"WAIT_CAUSE_NONE":        4,
+		"WAIT_CAUSE_SLOT":        5,
 	}
 )
 
@@ -3990,13 +3994,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1cINVOCATION_STATUS_NOT_LEADER\x10\b\x12 \n" +
 	"\x1cINVOCATION_STATUS_TERM_ENDED\x10\t\x12\x1a\n" +
 	"\x16INVOCATION_STATUS_SHED\x10\n" +
-	"*\x87\x01\n" +
+	"*\x9c\x01\n" +
 	"\tWaitCause\x12\x1a\n" +
 	"\x16WAIT_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13WAIT_CAUSE_SETTINGS\x10\x01\x12\x14\n" +
 	"\x10WAIT_CAUSE_SPACE\x10\x02\x12\x1a\n" +
 	"\x16WAIT_CAUSE_STALLED_CAP\x10\x03\x12\x13\n" +
-	"\x0fWAIT_CAUSE_NONE\x10\x042\x8d\a\n" +
+	"\x0fWAIT_CAUSE_NONE\x10\x04\x12\x13\n" +
+	"\x0fWAIT_CAUSE_SLOT\x10\x052\x8d\a\n" +
 	"\x06Ledger\x12M\n" +
 	"\x0fListInvocations\x12 .burst.v1.ListInvocationsRequest\x1a\x18.burst.v1.InvocationList\x12G\n" +
 	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12>\n" +

@@ -39,8 +39,12 @@ type fakeCluster struct {
 	isHostPaused bool
 	// isUnassigned reports no host for an accepted call.
 	isUnassigned bool
-	calleeDepth  uint32
-	acceptedAt   map[string]time.Time
+	// isInCappedCycle answers a probe for an accepted call with WAIT_CAUSE_NONE.
+	isInCappedCycle bool
+	// silentFunction gets no answers.
+	silentFunction string
+	calleeDepth    uint32
+	acceptedAt     map[string]time.Time
 }
 
 func (*fakeCluster) ShardCount() int                { return 1 }
@@ -62,6 +66,11 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 	defer f.mu.Unlock()
 	id := call.Submit.GetInvocationId() + call.Get.GetInvocationId()
 	switch _, isKnown := f.acceptedAt[id]; {
+	case call.Submit.GetFunction()+call.Get.GetFunction() == f.silentFunction:
+		return func() {}
+	case isKnown && f.isInCappedCycle && call.Submit.GetProbingFunction() != "":
+		replies <- buildRefusal(wire.WaitCause_WAIT_CAUSE_NONE)
+		return func() {}
 	case isKnown:
 	case call.Submit == nil:
 		replies <- &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION}

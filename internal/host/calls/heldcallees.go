@@ -2,6 +2,7 @@ package calls
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/clock"
@@ -10,13 +11,13 @@ import (
 )
 
 // A rerun would use an attempt to wait for the same calls. So the host continues the waits of a run that the platform has
-// failed, without a sandbox or a slot: for an accepted call until its result, and for a refused one until space and a token are
-// free. As in the run, only the functions' own time counts against the caller's timeout, which ends the wait.
+// failed, without a sandbox or a slot: for an accepted call until its result, and for a refused one until it would be
+// accepted. As in the run, only the functions' own time counts against the caller's timeout, which ends the wait.
 const (
 	heldCalleePollInterval = time.Second
 	// probeInterval is as short as the delay of a refused call, so that the next token is kept from new arrivals.
 	probeInterval = 150 * time.Millisecond
-	// maxCyclicWait bounds a wait that can be part of a deadlock: one at a cap, or for an invocation that is no deeper than its caller.
+	// maxCyclicWait bounds a wait that can be part of a deadlock: one at a cap, for a slot, or for an invocation that is no deeper than its caller.
 	maxCyclicWait = time.Hour
 )
 
@@ -92,6 +93,10 @@ func (c *caller) WaitForCallees(ctx context.Context) {
 }
 
 func (d *rerunDelay) isCallHeld(ctx context.Context, call unansweredCall) bool {
+	if function, _, isRead := strings.Cut(call.function, "/"); isRead {
+		_, err := d.invoker.Get(ctx, function, call.id, 0)
+		return err != nil && d.mayWaitForShard()
+	}
 	resultWait := heldCalleePollInterval
 	if call.isAsync {
 		resultWait = 0
@@ -134,5 +139,10 @@ func (d *rerunDelay) isCalleeHeld(ctx context.Context, key waitKey, state *wire.
 	defer cancel()
 	// The time is zero if the callee's host does not answer. The callee then ends there or runs again.
 	calleeTime, _ := d.readCalleeTime(ctx, key, state, d.timeout)
-	return calleeTime < d.timeout && (state.CallDepth > d.depth || time.Since(d.startedAt) < maxCyclicWait)
+	isDeeper := state.CallDepth > d.depth
+	// This invocation and its callers keep their tokens. A deeper callee has its own, and needs no other until its handler runs.
+	if (calleeTime > 0 || !isDeeper) && d.probeCall(ctx, key).GetWaitCause() == wire.WaitCause_WAIT_CAUSE_NONE {
+		return false
+	}
+	return calleeTime < d.timeout && (isDeeper || time.Since(d.startedAt) < maxCyclicWait)
 }

@@ -77,3 +77,35 @@ func TestCallersTimeoutLimitsTheFunctionsOwnPartOfARerunDelay(t *testing.T) {
 		}
 	})
 }
+
+func TestCalleeThatMayNeedItsCallersTokenDelaysTheRerunOnlyUntilItStarts(t *testing.T) {
+	checkRerunDelay(t, "", outageTime, func(f *fakeCluster) {
+		startedAt := time.Now()
+		f.isInCappedCycle, f.calleeDepth, f.startDelay = true, 1, 2*outageTime
+		f.server.getHandlerTime = func(context.Context, string, *wire.HandlerTimeRequest) (*wire.HandlerTime, error) {
+			return &wire.HandlerTime{DurationNs: int64(min(max(time.Since(startedAt)-outageTime, 0), time.Millisecond))}, nil
+		}
+	})
+	// A joined invocation may need the token in order to start.
+	checkRerunDelay(t, "", 0, func(f *fakeCluster) { f.isInCappedCycle, f.isUnassigned, f.startDelay = true, true, outageTime })
+}
+
+func TestCallThatIsRefusedForASlotDelaysTheRerun(t *testing.T) {
+	for _, expectedDelay := range []time.Duration{outageTime, maxCyclicWait} {
+		checkRerunDelay(t, "", expectedDelay, func(f *fakeCluster) { f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_SLOT) })
+	}
+}
+
+func TestUnansweredStateReadDelaysTheRerun(t *testing.T) {
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		const silentTime = maxStall / 2
+		f.silentFunction = "payment"
+		defer time.AfterFunc(silentTime, func() { f.update(func() { f.silentFunction = "" }) }).Stop()
+		run, startedAt := f.startRun(t, 1, nil), time.Now()
+		go sendCall(t.Context(), run, "")
+		time.Sleep(time.Second)
+		run.Close()
+		run.WaitForCallees(t.Context())
+		require.WithinRange(t, time.Now(), startedAt.Add(silentTime), startedAt.Add(silentTime+10*time.Second))
+	})
+}

@@ -61,6 +61,7 @@ type stallMeter struct {
 	spaceUntil time.Time
 }
 
+// waitKey has the suffix "/state" or "/part" in function for a read of a state or of a part of a result, which needs no admission.
 type waitKey struct{ function, id string }
 
 // wait lasts from the first try of a call until its answer. stallMeter.mu guards its fields.

@@ -39,6 +39,7 @@ var waitCauses = map[refusalCause]wire.WaitCause{
 	causeConcurrency: wire.WaitCause_WAIT_CAUSE_SETTINGS,
 	causeStalledCap:  wire.WaitCause_WAIT_CAUSE_STALLED_CAP,
 	causeSpace:       wire.WaitCause_WAIT_CAUSE_SPACE,
+	causeCapacity:    wire.WaitCause_WAIT_CAUSE_SLOT,
 	causeProbe:       wire.WaitCause_WAIT_CAUSE_NONE,
 }
 
@@ -77,7 +78,7 @@ type admission struct {
 	stopTimer       func() bool
 }
 
-// isProbe reports whether the admission ends in a refusal even if it gets a token.
+// isProbe reports whether the admission ends in a refusal even if it gets a token and a slot.
 func (state *admission) isProbe() bool { return state.probingFunction != "" }
 
 func (inv *invocation) isAtStage(stage admissionStage) bool {
@@ -98,7 +99,9 @@ func (inv *invocation) endAdmission() {
 // Submit decides a request. The coordinator keeps request.Event but not request.
 func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 	if inv := c.invocations[caller.Key]; inv != nil {
-		if inv.isAtStage(stageEvent) && request.OfferedEventHash == nil && !request.IsLookupOnly && !caller.isMismatch(inv.admission.draft.EventHash) {
+		if request.ProbingFunction != "" && c.mayNeedCallersToken(inv.key.Function, request.ProbingFunction) {
+			caller.replyState(&wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_REFUSED, WaitCause: waitCauses[causeProbe]})
+		} else if inv.isAtStage(stageEvent) && request.OfferedEventHash == nil && !request.IsLookupOnly && !caller.isMismatch(inv.admission.draft.EventHash) {
 			c.completeOffer(inv, request, caller)
 		} else {
 			c.attachCaller(inv, caller)
@@ -217,7 +220,7 @@ func (state *admission) endReservation() {
 }
 
 func (c *Coordinator) placeArrival(inv *invocation) {
-	if inv.admission.isProbe() {
+	if inv.admission.isProbe() && c.mayCallWaitForSlot(inv) {
 		c.refuseInvocation(inv, causeProbe, nil)
 		return
 	}
@@ -228,6 +231,9 @@ func (c *Coordinator) placeArrival(inv *invocation) {
 			c.refuseInvocation(inv, causeScheduler, nil)
 		case isRefused:
 			c.refuseInvocation(inv, causeCapacity, call.response)
+		case inv.admission.isProbe():
+			c.cancelReservation(call)
+			c.refuseInvocation(inv, causeProbe, nil)
 		case inv.admission.isOffer:
 			c.requestEvent(inv, call)
 		default:

@@ -20,7 +20,7 @@ func (c *Coordinator) startAdmissionTimer(inv *invocation) {
 // no evidence of a full fleet.
 func (c *Coordinator) maybeAcceptUnplaced(inv *invocation) bool {
 	mayArrivalWait := !inv.isNested && c.unplacedCount < maxUnplacedCount && c.env.Now().Sub(c.lastFullTime) >= fullFleetInterval
-	if inv.admission.isOffer || !mayArrivalWait && !c.mayCallWaitForSlot(inv) {
+	if inv.admission.isOffer || inv.admission.isProbe() || !mayArrivalWait && !c.mayCallWaitForSlot(inv) {
 		return false
 	}
 	inv.placement.done = nil

@@ -78,3 +78,11 @@ func (c *Coordinator) probeHolder(pool *tokenPool, inv *invocation, isRecursive 
 func (c *Coordinator) isCapStalled(pool *tokenPool) bool {
 	return c.hasStalledHolder(pool) || c.env.Now().Sub(pool.remoteStallAt) < capVerdictLifetime
 }
+
+// mayNeedCallersToken reports whether a chain of calls from callee can reach the cap of caller, or of a function that may wait for caller.
+func (c *Coordinator) mayNeedCallersToken(callee, caller string) bool {
+	return slices.ContainsFunc(c.config.Ledger.ListCallees(callee), func(function string) bool {
+		isCapped := c.config.Ledger.GetVersion(function).GetConfig().GetMaxConcurrency() > 0
+		return isCapped && (function == caller || slices.Contains(c.config.Ledger.ListCallees(function), caller))
+	})
+}
