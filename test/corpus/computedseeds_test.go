@@ -199,7 +199,7 @@ if not BASE:
 forwarded = argparse.Namespace(value=replaced.value)
 constant = [Random(options.value), Random(options.name_hash + 1), Model(BASE, 2).generator]
 variable = [Random(replaced.value), Random(forwarded.value), Model(BASE, int(time.time()) % 7).generator, Random("text".__hash__())]
-variable.append(Model(*[BASE, 100 + time.time_ns() % 97]).generator)
+variable.append(Model(*[BASE, 99 + time.time_ns() % 97 + 1]).generator)  # no literal is in the range 100 to 196
 `
 
 func TestPythonCopiesKeepAComputedSeedInAnAttribute(t *testing.T) {
