@@ -12,10 +12,12 @@ still reads the whole file, and checks the SHA-256, the zstd checksum, each chun
 imports the catalog, because `--keep-access` is checked against it.
 
 Filtering alone would have added a fault. One restored store used to supply every chunk, and now three stores that are left empty
-can be all replicas of some. The store that draws the cluster's ID therefore waits while three or more are empty, and logs their names.
+can be all replicas of some. The store that draws the cluster's ID therefore waits, and logs their names.
+
+The first limit, two empty stores, was wrong: it leaves some chunks one copy. Another tester (a model) then lost one disk of seven just after the start, and with it a version, in 2 of 3 runs. With one empty store, that did no harm.
 
 **Tests.** `TestRestoreOfSixStoresWritesThreeCopiesOfEachChunk`, `TestRestoreImportsEachShardOnThreeStores`,
-`TestRestoredClusterWaitsWhileThreeStoresAreEmpty`.
+`TestRestoredClusterWaitsWhileTwoStoresAreEmpty`.
 
-**Cost.** At most two initial stores can be left empty. A shard's records are decoded only by its three stores, so only those refuse a
+**Cost.** Of more than three initial stores, only one can be left empty. A shard's records are decoded only by its three stores, so only those refuse a
 malformed record in a file with valid checksums; the cluster then does not start.

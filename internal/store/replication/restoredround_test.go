@@ -10,7 +10,7 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-func TestRestoredClusterWaitsWhileThreeStoresAreEmpty(t *testing.T) {
+func TestRestoredClusterWaitsWhileTwoStoresAreEmpty(t *testing.T) {
 	const backupID = 1
 	var stores []*wire.Store
 	for index := range 6 {
@@ -25,6 +25,6 @@ func TestRestoredClusterWaitsWhileThreeStoresAreEmpty(t *testing.T) {
 			}
 		}
 		d := &discovery{node: node, directory: makeFirstDirectory(stores, 2, backupID)}
-		require.Equal(t, emptyCount < 3, d.evaluateRestoredRound(stores[1:], answers), "%d empty stores", emptyCount)
+		require.Equal(t, emptyCount < 2, d.evaluateRestoredRound(stores[1:], answers), "%d empty stores", emptyCount)
 	}
 }
