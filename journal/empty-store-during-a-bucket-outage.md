@@ -15,3 +15,5 @@ A changed `--origin` that does not answer still ends the start, and the previous
 `burst cluster up` would then have waited for three minutes, so it checks a new cluster's bucket itself.
 
 **Tests.** `TestEmptyStoreStartsWhileTheBucketDoesNotAnswer` and `TestStoreThatStartedDuringAnOutageRecordsItsBucket`.
+
+**A gap.** Another tester (a model) passed a wrong `--origin` as a node flag, after `--`, and `cluster up` failed after 185 s instead of 2 s. It now checks that value too: `TestUpChecksTheOriginOfNodeFlagsBeforeItStartsANode`.

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/api"
@@ -160,6 +161,14 @@ func newCPUAllocator() func(count int) string {
 		}
 		return strings.Join(ids, ",")
 	}
+}
+
+// resolveOrigin returns the value of --origin that the nodes get: that of NodeFlags, or else Origin.
+func (o Options) resolveOrigin() string {
+	flags := pflag.FlagSet{ParseErrorsAllowlist: pflag.ParseErrorsAllowlist{UnknownFlags: true}, Usage: func() {}}
+	originURL := flags.String("origin", o.Origin, "")
+	_ = flags.Parse(o.NodeFlags) // The nodes report a malformed flag.
+	return *originURL
 }
 
 func (o Options) formatFlags() []string {

@@ -65,7 +65,7 @@ func (c *Cluster) startNodes(ctx context.Context, options Options) (isNew bool, 
 		isAbsent := errors.Is(err, os.ErrNotExist)
 		if isAbsent {
 			if description, err = c.planNodes(options); err == nil {
-				err = origin.CheckBucket(options.Origin) // An empty store takes a wrong endpoint for an outage.
+				err = origin.CheckBucket(options.resolveOrigin()) // An empty store takes a wrong endpoint for an outage.
 			}
 		} else if !c.IsStopped() {
 			err = fmt.Errorf("a cluster is running in %s; stop it with `burst cluster down --dir %[1]s`", c.directory)
