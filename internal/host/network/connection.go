@@ -25,13 +25,15 @@ type connection struct {
 	orphanOnce sync.Once
 	isOrphaned chan struct{} // closed by orphan
 
-	// Only forwarder.pollOptions uses these three, which describe the sandbox's socket.
-	socketInode      uint32
-	requestedOptions timeoutOptions
-	optionsReadAt    time.Time
-
-	optionsMu      sync.Mutex
-	appliedOptions timeoutOptions // of outer
+	// Only forwarder.pollOptions uses the remaining fields. These two describe the sandbox's socket.
+	socketInode   uint32
+	optionsReadAt time.Time
+	// These describe outer at the latest poll.
+	appliedKeepAlive net.KeepAliveConfig
+	hadPendingBytes  bool
+	ackedByteCount   uint64
+	progressAt       time.Time
+	stallTime        time.Duration
 }
 
 // orphan is for a connection whose socket the sandbox has closed. The remaining bytes move to the send
@@ -49,25 +51,38 @@ func (c *connection) orphan() {
 
 // relay returns when both streams have ended, or the sandbox's has and the connection is orphaned.
 func (c *connection) relay(waitForLease func() error) {
-	copyOrAbort := func(destination, source *net.TCPConn) {
-		if err := copyStream(destination, source, c.delays, waitForLease); err != nil && !errors.Is(err, net.ErrClosed) {
-			reset(c.inner) // a truncated stream must not look complete
-			reset(c.outer)
+	inner, outer := &relaySocket{TCPConn: c.inner}, &relaySocket{TCPConn: c.outer}
+	var discarding sync.WaitGroup
+	defer discarding.Wait()
+	copyOrAbort := func(destination, source *relaySocket) {
+		switch err := copyStream(destination, source, c.delays, waitForLease); {
+		case errors.Is(err, errDestinationClosed):
+			// The other direction still delivers what destination had sent.
+			discarding.Go(source.discardInput)
+		case err != nil && !errors.Is(err, net.ErrClosed):
+			c.abort()
 		}
 	}
 	replied := make(chan struct{})
 	go func() {
 		defer close(replied)
-		copyOrAbort(c.inner, c.outer)
+		copyOrAbort(inner, outer)
 	}()
-	copyOrAbort(c.outer, c.inner)
+	copyOrAbort(outer, inner)
 	select {
 	case <-replied:
 	case <-c.isOrphaned:
 	}
 	c.inner.Close()
-	c.closeOuter()
+	c.outer.Close()
 	<-replied
+}
+
+// abort resets both sockets: a truncated stream must not look complete.
+func (c *connection) abort() {
+	_ = c.outer.SetLinger(0) // relay may close outer as soon as inner is closed
+	reset(c.inner)
+	c.outer.Close()
 }
 
 // isClosedBySandbox tells a closed socket from one that is only shut down for writing, although both send

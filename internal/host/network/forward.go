@@ -21,7 +21,10 @@ const (
 	forwardBufferBytes = 16 << 10
 )
 
-var errEpochEnded = errors.New("the host's epoch has ended")
+var (
+	errEpochEnded        = errors.New("the host's epoch has ended")
+	errDestinationClosed = errors.New("the destination's connection has ended")
+)
 
 // forwarder carries one sandbox's egress.
 type forwarder struct {
@@ -162,10 +165,10 @@ func (f *forwarder) waitForLease(expectedEpoch uint64) error {
 }
 
 // copyStream calls waitToSend before it passes on any bytes or the end of the stream.
-func copyStream(destination, source *net.TCPConn, delays *delayDetector, waitToSend func() error) error {
+func copyStream(destination, source *relaySocket, delays *delayDetector, waitToSend func() error) error {
 	buffer := make([]byte, forwardBufferBytes)
 	for {
-		_ = delays.waitReadable(source) // Read has the same error
+		_ = delays.waitReadable(source.TCPConn) // Read has the same error
 		byteCount, readErr := source.Read(buffer)
 		if readErr != nil && !errors.Is(readErr, io.EOF) {
 			return readErr
@@ -180,8 +183,7 @@ func copyStream(destination, source *net.TCPConn, delays *delayDetector, waitToS
 		if _, err := destination.Write(buffer[:byteCount]); errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		} else if err != nil {
-			// The other direction still delivers what destination had sent.
-			return nil
+			return errDestinationClosed
 		}
 	}
 }

@@ -3,19 +3,23 @@ package network
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// The peer of a sandbox's socket is the host, which acknowledges every byte and probe. Its keepalive options and its
-// TCP_USER_TIMEOUT detect a dead server only on the outer socket. They have no effect while the server sends packets,
-// so they are copied once it is silent. See journal/egress-keepalive.md.
+// The peer of a sandbox's socket is the host, which acknowledges every byte and probe. So the host reads the socket's
+// keepalive options and TCP_USER_TIMEOUT while the server is silent, and compares them with the state of the outer socket.
+// It copies only the timing of the probes: the kernel would enforce a limit that the sandbox has changed since.
+// See journal/egress-keepalive.md.
 
 const (
 	optionPollInterval = time.Second
 	minServerSilence   = 500 * time.Millisecond
+	// maxKeepAliveCount is Linux's limit of TCP_KEEPCNT.
+	maxKeepAliveCount = 127
 )
 
 // defaultKeepAlive applies to an outer socket unless the sandbox's options detect a dead server sooner.
@@ -43,10 +47,15 @@ func readTimeoutOptions(descriptor int) (options timeoutOptions, err error) {
 		Interval: time.Duration(readOption(unix.SOL_TCP, unix.TCP_KEEPINTVL)) * time.Second,
 		Count:    readOption(unix.SOL_TCP, unix.TCP_KEEPCNT),
 	}
-	if keepAlive.Enable && getDetectionTime(keepAlive) < getDetectionTime(defaultKeepAlive) {
+	options.userTimeoutMs = readOption(unix.SOL_TCP, unix.TCP_USER_TIMEOUT)
+	if err == nil && options.userTimeoutMs > 0 { // Linux then ignores TCP_KEEPCNT
+		probeTime := time.Duration(options.userTimeoutMs)*time.Millisecond - keepAlive.Idle
+		interval := max(keepAlive.Interval, time.Second)
+		keepAlive.Count = max(1, int((probeTime+interval-1)/interval))
+	}
+	if keepAlive.Enable && keepAlive.Count < maxKeepAliveCount && getDetectionTime(keepAlive) < getDetectionTime(defaultKeepAlive) {
 		options.keepAlive = keepAlive
 	}
-	options.userTimeoutMs = readOption(unix.SOL_TCP, unix.TCP_USER_TIMEOUT)
 	return options, err
 }
 
@@ -59,35 +68,37 @@ func (f *forwarder) scheduleOptionPollLocked() {
 
 func (f *forwarder) pollOptions() {
 	if outdated := f.findOutdatedConnections(); len(outdated) > 0 {
-		visitSockets(f.listThreadIDs(), outdated, func(c *connection, descriptor int) {
+		requested := map[*connection]timeoutOptions{} // has no entry for a socket that the sandbox has closed
+		visitSockets(f.listThreadIDs(), maps.Clone(outdated), func(c *connection, descriptor int) {
 			if options, err := readTimeoutOptions(descriptor); err == nil {
-				c.requestedOptions = options
+				requested[c] = options
 			}
 		})
+		for _, c := range outdated {
+			c.enforceOptions(requested[c])
+		}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for c := range f.connections {
-		c.applyOptions(selectOptions(c.requestedOptions, readTCPInfo(c.outer)))
-	}
 	f.optionTimer = nil
 	f.scheduleOptionPollLocked()
 }
 
-// findOutdatedConnections clears the requestedOptions that are due to be read, and returns their connections by the inode
-// of the sandbox's socket. The interval between two reads doubles while a connection carries no data.
+// findOutdatedConnections returns the connections whose options are due to be read, by the inode of the sandbox's socket.
+// The interval between two reads doubles while a connection carries no data and the server has acknowledged everything.
 func (f *forwarder) findOutdatedConnections() map[uint32]*connection {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	outdated := map[uint32]*connection{}
 	for c := range f.connections {
 		info := readTCPInfo(c.outer)
-		silence := time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
+		c.recordProgress(info)
+		isAcknowledged := info.Probes == 0 && !hasPendingBytes(info)
 		idleTime := time.Duration(min(info.Last_data_sent, info.Last_data_recv)) * time.Millisecond
-		if silence < minServerSilence || time.Since(c.optionsReadAt) < idleTime/2 {
+		if getSilence(info) < minServerSilence || (isAcknowledged && time.Since(c.optionsReadAt) < idleTime/2) {
 			continue
 		}
-		c.requestedOptions, c.optionsReadAt = timeoutOptions{}, time.Now()
+		c.optionsReadAt = time.Now()
 		if c.socketInode == 0 {
 			_ = f.namespace.run(func() (err error) { // fails if the sandbox has closed its socket
 				c.socketInode, err = findSocketInode(c.inner.RemoteAddr().(*net.TCPAddr), c.inner.LocalAddr().(*net.TCPAddr))
@@ -101,44 +112,40 @@ func (f *forwarder) findOutdatedConnections() map[uint32]*connection {
 	return outdated
 }
 
-// selectOptions omits the user timeout in the states of the outer socket in which it would end a healthy connection.
-func selectOptions(requested timeoutOptions, outer *unix.TCPInfo) timeoutOptions {
-	var usesUserTimeout bool
-	switch {
-	case outer.Unacked > 0:
-		usesUserTimeout = outer.Retransmits > 0
-	case outer.Notsent_bytes > 0: // a slow server answers the probes of its zero window, of which one may be in flight
-		usesUserTimeout = outer.Probes > 1
-	default: // a user timeout replaces the Count of defaultKeepAlive, so one lost probe would suffice
-		usesUserTimeout = requested.keepAlive.Enable
-	}
-	if !usesUserTimeout {
-		requested.userTimeoutMs = 0
-	}
-	return requested
+func getSilence(info *unix.TCPInfo) time.Duration {
+	return time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
 }
 
-// closeOuter restores the default options first: the kernel still has bytes to deliver, which nobody could send again.
-func (c *connection) closeOuter() {
-	c.optionsMu.Lock()
-	defer c.optionsMu.Unlock()
-	c.applyOptionsLocked(timeoutOptions{})
-	c.outer.Close()
+func hasPendingBytes(info *unix.TCPInfo) bool {
+	return info.Unacked > 0 || info.Notsent_bytes > 0
 }
 
-func (c *connection) applyOptions(options timeoutOptions) {
-	c.optionsMu.Lock()
-	defer c.optionsMu.Unlock()
-	c.applyOptionsLocked(options)
+func (c *connection) recordProgress(outer *unix.TCPInfo) {
+	now := time.Now()
+	if !c.hadPendingBytes || outer.Bytes_acked != c.ackedByteCount {
+		c.progressAt = now
+	}
+	c.hadPendingBytes, c.ackedByteCount, c.stallTime = hasPendingBytes(outer), outer.Bytes_acked, now.Sub(c.progressAt)
 }
 
-func (c *connection) applyOptionsLocked(options timeoutOptions) {
-	// These calls fail only once outer is closed.
-	if options.userTimeoutMs != c.appliedOptions.userTimeoutMs {
-		_ = setSocketOption(c.outer, unix.SOL_TCP, unix.TCP_USER_TIMEOUT, options.userTimeoutMs)
+// hasExpired reports whether Linux would have ended a connection with these options. stallTime is the
+// time for which the server has acknowledged none of the pending bytes.
+func (o timeoutOptions) hasExpired(outer *unix.TCPInfo, stallTime time.Duration) bool {
+	if hasPendingBytes(outer) {
+		return o.userTimeoutMs > 0 && stallTime.Milliseconds() >= int64(o.userTimeoutMs)
 	}
-	if options.keepAlive != c.appliedOptions.keepAlive {
-		_ = c.outer.SetKeepAliveConfig(cmp.Or(options.keepAlive, defaultKeepAlive))
+	keepAlive := cmp.Or(o.keepAlive, defaultKeepAlive)
+	return int(outer.Probes) > keepAlive.Count && getSilence(outer) >= getDetectionTime(keepAlive)
+}
+
+// enforceOptions takes options that have just been read.
+func (c *connection) enforceOptions(options timeoutOptions) {
+	if options.hasExpired(readTCPInfo(c.outer), c.stallTime) {
+		c.abort()
+	} else if options.keepAlive != c.appliedKeepAlive {
+		c.appliedKeepAlive = options.keepAlive
+		config := cmp.Or(options.keepAlive, defaultKeepAlive)
+		config.Count = maxKeepAliveCount
+		_ = c.outer.SetKeepAliveConfig(config) // fails only once outer is closed
 	}
-	c.appliedOptions = options
 }

@@ -84,9 +84,7 @@ func TestSocketOptionsDetectADeadServer(t *testing.T) {
 				c.setUserTimeout(t, time.Second)
 				c.send(t, "request")
 			}
-			require.NoError(t, c.socket.SetReadDeadline(time.Now().Add(time.Minute)))
-			_, err := c.socket.Read(make([]byte, 1))
-			require.ErrorIs(t, err, unix.ECONNRESET)
+			c.requireReset(t)
 		})
 	}
 }
@@ -98,15 +96,12 @@ func (c relayedConnection) requireReceived(t *testing.T, expected string) {
 	require.Equal(t, expected, string(received))
 }
 
-func TestUserTimeoutKeepsTheConnectionToASlowServer(t *testing.T) {
+func TestServerMayPauseForLessThanTheUserTimeout(t *testing.T) {
 	t.Parallel()
 	c := openRelayedConnection(t)
 	c.setKeepAlive(t)
-	// The request exceeds the server's window and fits into the host's buffer.
-	require.NoError(t, setSocketOption(c.getRelay(t).outer, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 4<<20))
-	request := strings.Repeat("seat 12\n", 128<<10)
-	c.send(t, request)
-	c.setUserTimeout(t, 2*time.Second)
+	request := c.exceedServerWindow(t)
+	c.setUserTimeout(t, time.Minute)
 	time.Sleep(7 * time.Second)
 	require.NoError(t, c.socket.Close())
 	c.requireReceived(t, request)
@@ -128,7 +123,9 @@ func (c relayedConnection) getRelay(t *testing.T) (relay *connection) {
 func TestUserTimeoutDoesNotDiscardTheBytesOfAnEndedSandbox(t *testing.T) {
 	t.Parallel()
 	c := openRelayedConnection(t)
-	c.getRelay(t).applyOptions(timeoutOptions{userTimeoutMs: 3000})
+	c.setUserTimeout(t, 3*time.Second)
+	c.setKeepAlive(t)
+	c.waitForOuterKeepAlive(t, 1)
 	c.dropPackets(t)
 	c.send(t, "sold")
 	require.NoError(t, c.socket.Close())
@@ -147,6 +144,66 @@ func TestSocketOptionsDoNotWeakenTheDefaultKeepAlive(t *testing.T) {
 		options, err := readTimeoutOptions(int(fd))
 		require.NoError(t, err)
 		require.Equal(t, timeoutOptions{userTimeoutMs: 1000}, options)
-		require.Zero(t, selectOptions(options, readTCPInfo(c.getRelay(t).outer)))
+		require.False(t, options.hasExpired(&unix.TCPInfo{Probes: 2, Last_ack_recv: 30_000, Last_data_recv: 30_000}, 0))
 	}))
+}
+
+func (c relayedConnection) waitForOuterKeepAlive(t *testing.T, expectedIdleSeconds int) {
+	outer := getRawConn(c.getRelay(t).outer)
+	require.Eventually(t, func() bool {
+		var idleSeconds int
+		_ = outer.Control(func(fd uintptr) { idleSeconds, _ = unix.GetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_KEEPIDLE) })
+		return idleSeconds == expectedIdleSeconds
+	}, time.Minute, time.Millisecond)
+}
+
+func TestClearedOptionsDoNotEndAConnection(t *testing.T) {
+	t.Parallel()
+	c := openRelayedConnection(t)
+	c.setKeepAlive(t)
+	c.setUserTimeout(t, 300*time.Millisecond)
+	c.waitForOuterKeepAlive(t, 1)
+	c.setUserTimeout(t, 0)
+	require.NoError(t, setSocketOption(c.socket, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0))
+	c.dropPackets(t)
+	c.send(t, "sold")
+	time.Sleep(2500 * time.Millisecond)
+	require.NoError(t, setSocketOption(c.server, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+	require.NoError(t, c.socket.Close())
+	c.requireReceived(t, "sold")
+}
+
+func TestUserTimeoutReplacesTheKeepAliveCount(t *testing.T) {
+	t.Parallel()
+	c := openRelayedConnection(t)
+	c.setKeepAlive(t)
+	require.NoError(t, setSocketOption(c.socket, unix.SOL_TCP, unix.TCP_KEEPINTVL, 2))
+	require.NoError(t, setSocketOption(c.socket, unix.SOL_TCP, unix.TCP_KEEPCNT, 100))
+	c.setUserTimeout(t, time.Second)
+	c.dropPackets(t)
+	c.requireReset(t)
+}
+
+func TestUserTimeoutAppliesToAZeroWindow(t *testing.T) {
+	t.Parallel()
+	c := openRelayedConnection(t)
+	c.exceedServerWindow(t)
+	c.setUserTimeout(t, 2*time.Second)
+	c.requireReset(t)
+}
+
+func (c relayedConnection) requireReset(t *testing.T) {
+	require.NoError(t, c.socket.SetReadDeadline(time.Now().Add(time.Minute)))
+	_, err := c.socket.Read(make([]byte, 1))
+	require.ErrorIs(t, err, unix.ECONNRESET)
+}
+
+// exceedServerWindow sends a request that exceeds the server's window, and waits until the host has all of it.
+func (c relayedConnection) exceedServerWindow(t *testing.T) (request string) {
+	relay := c.getRelay(t)
+	require.NoError(t, setSocketOption(relay.outer, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 4<<20))
+	request = strings.Repeat("seat 12\n", 128<<10)
+	c.send(t, request)
+	require.Eventually(t, func() bool { return readTCPInfo(relay.inner).Bytes_received >= uint64(len(request)) }, time.Minute, time.Millisecond)
+	return request
 }
