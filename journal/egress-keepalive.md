@@ -40,7 +40,8 @@ the bytes of an ended sandbox outlast an outage.
 
 A connection costs a timer, and up to two `TCP_INFO` reads for each second that it lasts. The search of `/proc/PID/fd` runs each second
 while a silent server has unacknowledged bytes or probes. It backs off exponentially for an idle connection, so an option that is
-tightened without any later traffic may apply late. Otherwise detection takes up to about 2 s longer than in a plain process.
+tightened without any later traffic may apply only at the first unanswered probe (15 s by default).
+Otherwise detection takes up to about 2 s longer than in a plain process.
 The error is `ECONNRESET`, unless the sandbox's own socket times out first. During initialization only the first process's
 sockets are found, and a kernel without `tcp_diag` keeps the defaults.
 
