@@ -3195,9 +3195,11 @@ type LedgerCommand_Accept struct {
 	// The cap under which the leader admitted the invocation.
 	MaxConcurrency uint32 `protobuf:"varint,3,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
 	// Since cluster version 2.
-	CallerKind    CallerKind `protobuf:"varint,8,opt,name=caller_kind,json=callerKind,proto3,enum=burst.v1.CallerKind" json:"caller_kind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallerKind CallerKind `protobuf:"varint,8,opt,name=caller_kind,json=callerKind,proto3,enum=burst.v1.CallerKind" json:"caller_kind,omitempty"`
+	// The submit has stated the record's chain ID, as a replay does, so the ledger leaves it unchanged.
+	ContinuesChain bool `protobuf:"varint,9,opt,name=continues_chain,json=continuesChain,proto3" json:"continues_chain,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LedgerCommand_Accept) Reset() {
@@ -3256,6 +3258,13 @@ func (x *LedgerCommand_Accept) GetCallerKind() CallerKind {
 		return x.CallerKind
 	}
 	return CallerKind_CALLER_KIND_UNSPECIFIED
+}
+
+func (x *LedgerCommand_Accept) GetContinuesChain() bool {
+	if x != nil {
+		return x.ContinuesChain
+	}
+	return false
 }
 
 // Move supersedes the named assignment.
@@ -3928,7 +3937,7 @@ const file_ledger_proto_rawDesc = "" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12&\n" +
 	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xa5\r\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xce\r\n" +
 	"\rLedgerCommand\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
 	"\x04move\x18\x02 \x01(\v2\x1c.burst.v1.LedgerCommand.MoveH\x00R\x04move\x12>\n" +
@@ -3938,13 +3947,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\fadvance_time\x18\x06 \x01(\v2#.burst.v1.LedgerCommand.AdvanceTimeH\x00R\vadvanceTime\x12H\n" +
 	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x125\n" +
 	"\x05retry\x18\f \x01(\v2\x1d.burst.v1.LedgerCommand.RetryH\x00R\x05retry\x12D\n" +
-	"\rmark_replayed\x18\b \x01(\v2\x1d.burst.v1.MarkReplayedRequestH\x00R\fmarkReplayed\x1a\xae\x01\n" +
+	"\rmark_replayed\x18\b \x01(\v2\x1d.burst.v1.MarkReplayedRequestH\x00R\fmarkReplayed\x1a\xd7\x01\n" +
 	"\x06Accept\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.burst.v1.LedgerRecordR\x06record\x12\x14\n" +
 	"\x05event\x18\x02 \x01(\fR\x05event\x12'\n" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x125\n" +
 	"\vcaller_kind\x18\b \x01(\x0e2\x14.burst.v1.CallerKindR\n" +
-	"callerKind\x1a\xfc\x01\n" +
+	"callerKind\x12'\n" +
+	"\x0fcontinues_chain\x18\t \x01(\bR\x0econtinuesChain\x1a\xfc\x01\n" +
 	"\x04Move\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x04slot\x18\x02 \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x12\x14\n" +

@@ -126,3 +126,16 @@ func TestRetryAfterARestoreKeepsItsChainIDAcrossPeriods(t *testing.T) {
 		require.Equal(t, expected, actual)
 	})
 }
+
+func TestReplayAfterARestoreKeepsItsChainIDAcrossAnExpiry(t *testing.T) {
+	shard := newCallerShard()
+	shard.findChainID(t, 1)
+	restored := shard.copyThroughBackup(t)
+	shard.advanceTime(2 * retention)
+	for _, s := range []callerShard{shard, restored} {
+		record := &wire.LedgerRecord{Function: "renew", InvocationId: "replay-1", CallContext: &wire.CallContext{ChainId: &wire.ChainID{RootPeriod: 1}}}
+		accept := &wire.LedgerCommand_Accept{Record: record, ContinuesChain: true}
+		record = s.ledger.Apply(s.state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_Accept_{Accept: accept}}).Record
+		require.Zero(t, record.CallContext.ChainId.OldestBucketId)
+	}
+}

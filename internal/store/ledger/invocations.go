@@ -66,7 +66,8 @@ func (l *Ledger) applyAccept(state kv.ReadWriter, accept *wire.LedgerCommand_Acc
 		return Outcome{}
 	}
 	record.Version, record.Assignment, record.Attempt = version, 1, 1
-	if chainID := record.CallContext.GetChainId(); chainID != nil && record.CallDepth == 0 && record.CallContext.RequestId == "" {
+	// Logs of earlier releases lack ContinuesChain, so CallDepth and RequestId identify their calls.
+	if chainID := record.CallContext.GetChainId(); chainID != nil && !accept.ContinuesChain && record.CallDepth == 0 && record.CallContext.RequestId == "" {
 		// The period alone tells this use of the ID from an expired one, unless the clock or the retention has changed.
 		if chainID.RootPeriod <= l.metadata.MaxExpiredRootPeriod {
 			chainID.OldestBucketId = l.metadata.Buckets[0].Id

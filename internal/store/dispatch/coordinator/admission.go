@@ -55,9 +55,10 @@ const (
 
 // admission is the state of an invocation between its first request and the decision.
 type admission struct {
-	stage      admissionStage
-	submitter  *Caller
-	callerKind wire.CallerKind
+	stage          admissionStage
+	submitter      *Caller
+	callerKind     wire.CallerKind
+	continuesChain bool
 	// draft is the record to propose.
 	draft *wire.LedgerRecord
 	// version is the function's version at admission. The ledger may choose a later one.
@@ -112,6 +113,7 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 	inv.admission = &admission{
 		submitter:       caller,
 		callerKind:      request.CallerKind,
+		continuesChain:  request.CallContext != nil,
 		isIDNew:         request.IsIdNew,
 		isLookupOnly:    request.IsLookupOnly,
 		probingFunction: request.ProbingFunction,
@@ -251,7 +253,7 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 		c.setUnplaced(inv, true)
 		c.metrics.unplacedAcceptances.Inc()
 	}
-	accept := &wire.LedgerCommand_Accept{Record: state.draft, Event: inv.event, MaxConcurrency: state.maxConcurrency, CallerKind: state.callerKind}
+	accept := &wire.LedgerCommand_Accept{Record: state.draft, Event: inv.event, MaxConcurrency: state.maxConcurrency, CallerKind: state.callerKind, ContinuesChain: state.continuesChain}
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Accept_{Accept: accept}}, func(outcome ledger.Outcome) {
 		state.endReservation()
 		c.cancelUnusedSlot(call, outcome)
