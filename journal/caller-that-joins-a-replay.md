@@ -11,3 +11,15 @@
 **Test.** `TestResultAtCallDepthZeroHasItsHandlerTime` failed without the fix.
 
 **Cost.** About 7 bytes in the result of each client's invocation.
+
+## The joined invocation's own callee stalls
+
+**Found by** another independent tester (a model). A checkout joined the replay of an order, and the host of the order's payment was killed. 6 of 6 checkouts saved `Sandbox.Timeout`.
+
+**Cause.** The first fix missed a second use of the depth. To avoid cycles, a host measured a run's open calls only if the run was deeper than the caller that asked.
+
+**Fix.** The request lists the invocations whose measurements have led to it. A run of any depth is measured unless it is in that list, or the list is as long as the longest chain of calls. A hop count alone would go round a cycle many times.
+
+**Tests.** `TestHandlerTimeOfAJoinedRunExcludesTheStallsOfItsCalls` failed without the fix. `TestMeasurementAppendsItsRunToTheCallerPath` checks the list.
+
+**Cost.** One function name and ID for each hop in a request for a handler's time.

@@ -255,7 +255,7 @@ func (c *caller) readCalleeTime(ctx context.Context, key waitKey, state *wire.In
 	case state.HostAddress == "":
 		return 0, true
 	default:
-		answer, err := c.getHandlerTime(ctx, state.HostAddress, &wire.HandlerTimeRequest{Function: key.function, InvocationId: key.id, CallerDepth: c.depth})
+		answer, err := c.getHandlerTime(ctx, state.HostAddress, &wire.HandlerTimeRequest{Function: key.function, InvocationId: key.id, CallerDepth: c.depth, CallerPath: c.extendCallerPath(ctx)})
 		return time.Duration(answer.GetDurationNs()), err == nil
 	}
 }
