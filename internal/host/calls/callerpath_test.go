@@ -14,12 +14,13 @@ func TestMeasurementAppendsItsRunToTheCallerPath(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
 		var paths [][]string
 		f.server.getHandlerTime = func(_ context.Context, _ string, request *wire.HandlerTimeRequest) (*wire.HandlerTime, error) {
-			paths = append(paths, request.CallerPath)
+			f.update(func() { paths = append(paths, request.CallerPath) })
 			return &wire.HandlerTime{}, nil
 		}
 		run := f.startRun(t, 0, nil)
 		go invoke(t.Context(), run)
 		time.Sleep(calleeTime / 2)
+		f.update(func() { paths = nil }) // The first request is for the baseline.
 		run.MeasureStall(t.Context())
 		run.MeasureStall(WithCallerPath(t.Context(), &wire.HandlerTimeRequest{CallerPath: []string{"form/1"}}))
 		time.Sleep(calleeTime)

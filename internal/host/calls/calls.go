@@ -258,7 +258,7 @@ func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, call *
 		if s.onSubmit != nil {
 			s.onSubmit()
 		}
-		state, err := call.Submit(ctx, w, c.invoker, s.id, s.callContext)
+		state, err := call.Submit(ctx, w, c.invoker, s.id, s.callContext, func(decision *wire.InvocationState) { c.recordDecision(wait, decision) })
 		if s.checkOutcome != nil && s.checkOutcome(state, err) {
 			wait.settle(state.Result)
 			return state, nil

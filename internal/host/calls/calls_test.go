@@ -45,6 +45,9 @@ type fakeCluster struct {
 	silentFunction string
 	calleeDepth    uint32
 	acceptedAt     map[string]time.Time
+	// resultDelay is the time from the end of the callee's handler until its result is saved.
+	resultDelay time.Duration
+	attempt     uint32
 }
 
 func (*fakeCluster) ShardCount() int                { return 1 }
@@ -87,12 +90,12 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 	result := &wire.InvocationState{
 		Status: wire.InvocationStatus_INVOCATION_STATUS_COMPLETED, Result: &wire.Result{Body: []byte(id), HandlerTimeNs: int64(calleeTime)},
 	}
-	remaining := f.startDelay + calleeTime - time.Since(f.acceptedAt[id])
+	remaining := f.startDelay + calleeTime + f.resultDelay - time.Since(f.acceptedAt[id])
 	if remaining <= 0 {
 		replies <- result
 		return func() {}
 	}
-	accepted := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, CallDepth: f.calleeDepth}
+	accepted := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, CallDepth: f.calleeDepth, Attempt: f.attempt}
 	if !f.isUnassigned {
 		accepted.HostAddress = "host-2"
 	}
