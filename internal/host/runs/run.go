@@ -58,6 +58,17 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	output := t.config.Logs.OpenStream(request)
 	caller := t.config.NewCaller(request)
 	result, err := t.invokeHandler(ctx, r, request, slot, caller, output.Append)
+	// One restart of a database makes every idle sandbox stale, and reruns through the store would try them one by one.
+	if errors.Is(err, runtimeapi.ErrStaleSandbox) && slot.ReplaceSandbox() {
+		t.config.Logger.Warn("run continues in a new sandbox", "function", request.Run.Function, "invocation", request.Run.InvocationId, "error", err)
+		r.startedUnixNs.Store(0)
+		r.clock.Store(nil)
+		if caller != nil {
+			caller.Close()
+		}
+		caller = t.config.NewCaller(request)
+		result, err = t.invokeHandler(ctx, r, request, slot, caller, output.Append)
+	}
 	var callIDs []string
 	if caller != nil {
 		// Close comes first, so that no open call of a failed handler is accepted during the wait for the verdict.
@@ -74,7 +85,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	}
 	// The slot stays taken during the self-test, so a host whose starts fail attracts no more work than it has slots.
 	// Each host can have its own timeouts of a restore poll before its copies work, so those must use no attempt either.
-	// Nor may a stale sandbox, since one restart of a database leaves any number of them.
+	// Nor may a stale sandbox, which has not called the handler.
 	isHostFault := errors.Is(err, runtimeapi.ErrStaleSandbox) || err != nil && r.startedUnixNs.Load() == 0 &&
 		(errors.Is(err, runtimeapi.ErrRestorePollTimeout) || t.config.SelfTest.Test(ctx, request.Version) != nil)
 	isReusable := err == nil && result.Reusable && !request.Version.GetConfig().GetNoReuse()

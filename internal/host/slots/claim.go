@@ -85,6 +85,24 @@ func (c *Claim[S]) WaitRestored(ctx context.Context) (sandbox S, isUsed bool, er
 	}
 }
 
+// ReplaceSandbox kills the sandbox that WaitRestored has returned, and binds the claim to a new restore.
+// It returns false if the pool has been reset since the claim.
+func (c *Claim[S]) ReplaceSandbox() bool {
+	p := c.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	previous := c.slot
+	if !p.hasSlotLocked(previous) {
+		return false
+	}
+	// The new slot comes first, so that the group never becomes empty and keeps isRetired.
+	c.slot = p.startSlotLocked(previous.group.version)
+	c.bound = c.slot.restored
+	p.setStateLocked(c.slot, stateRunning)
+	p.removeLocked(previous)
+	return true
+}
+
 // Free ends a run. The sandbox is used again if isReusable, and is killed otherwise.
 func (c *Claim[S]) Free(isReusable bool) {
 	p := c.pool
