@@ -32,5 +32,15 @@ without a handler now fails the deploy, and so can an HTTP long poll.
 Work that waits for a timer stays in the snapshot, as timers must. `node:http2` gets only the quiet period. Requests of worker threads, Python's threads and
 goroutines are not observed; no fix was built for them, for the reason given under the host's relay.
 
+**A slow reply used up the quiet period.** An independent tester (a model) of this fix found that a `pg` query of 3.5 s with 10,000 rows could be cut after its
+first segment. The 2 s began at a pause in the login and ran on during the query. During the first 10 s, time with an operation in progress now does not count
+toward them. After that it counts, so that the wait for sequential heartbeats still ends between two of them, after about 12 s at most.
+`TestSlowReplyDoesNotUseUpTheQuietPeriod` fails without that. A reply other than HTTP that streams for over 2 s is still cut.
+
+**Open regression.** The same tester found that an unawaited chain that reads a file and then connects a `pg.Client` now connects before the snapshot, so every
+copy has a closed connection, as after an awaited connect. It used to be a race that 6 of 7 deploys won; now 0 of 7 work. No fix was built: the bootstrap cannot tell
+this chain from one that reads a file and then sends a write, which every copy would repeat without the wait. The refusal no longer advises an `error` listener for a
+client that does not reconnect. `TestUnawaitedConnectionIsUsableInACopy` is the expected failure.
+
 **Tests.** `TestSnapshotWaitsForUnawaitedRequests` and `TestSnapshotRefusesAnUnansweredHTTPRequest` fail with the previous bootstrap.
 `TestSnapshotAcceptsEndlessBackgroundWork` guards ordinary functions. `TestSnapshotInterruptsNoRequestOfInitialization` is the expected failure.

@@ -78,6 +78,29 @@ func TestSnapshotWaitsForUnawaitedRequests(t *testing.T) {
 	}
 }
 
+// The pause after the first query stands for a login's hash, and the one after the second for a gap within a reply.
+func TestSlowReplyDoesNotUseUpTheQuietPeriod(t *testing.T) {
+	t.Parallel()
+	f := node.newInlineFunction(t, ".js", pendingIOPrelude+`
+const socket = connect(), sleep = () => require("node:timers/promises").setTimeout(20);
+const ready = query(socket, "/0s").then(sleep).then(() => query(socket, "/3s")).then(sleep).then(() => query(socket, "/0s"));`)
+	requestCount := addPriceServer(t, f)
+	restore := f.takeSnapshot()
+	require.EqualValues(t, 3, requestCount.Load())
+	assert.Equal(t, "95", restore().call("0"))
+}
+
+// The wait for the file operation also runs the connect, so the snapshot closes a connection that each copy could have opened.
+func TestUnawaitedConnectionIsUsableInACopy(t *testing.T) {
+	t.Parallel()
+	f := node.newInlineFunction(t, ".js", pendingIOPrelude+`
+const ready = require("node:fs/promises").readFile(__filename).then(() => connect().resume());
+exports.handler = () => ready.then((socket) => socket.destroyed ? "closed" : query(socket, "/0s"));`)
+	addPriceServer(t, f)
+	result := f.takeSnapshot()().call("0")
+	knownfailure.Expect(t, "the snapshot closes a connection that unawaited work has opened", func(t require.TestingT) { require.Equal(t, "95", result) })
+}
+
 func TestSnapshotAcceptsEndlessBackgroundWork(t *testing.T) {
 	t.Parallel()
 	for name, source := range map[string]string{
@@ -113,6 +136,9 @@ func TestSnapshotInterruptsNoRequestOfInitialization(t *testing.T) {
 	for name, newFunction := range map[string]func(*testing.T) *function{
 		"slow query": func(t *testing.T) *function {
 			return node.newInlineFunction(t, ".js", pendingIOPrelude+`const ready = query(connect(), "/1h");`)
+		},
+		"partial reply": func(t *testing.T) *function {
+			return node.newInlineFunction(t, ".js", pendingIOPrelude+`const socket = connect(), ready = query(socket, "/stream").then(() => once(socket, "data"));`)
 		},
 		"goroutine": func(t *testing.T) *function {
 			return newSuite(bundle.Options{Runtime: bundle.RuntimeProvided}, func(directory string) error {

@@ -142,7 +142,12 @@ async function waitForIO() {
       return operations;
     }
     await sleep(POLL_INTERVAL_MS);
-    elapsedMs += Math.min(1000 * (uptime() - startSeconds), MAX_POLL_MS);
+    const pollMs = Math.min(1000 * (uptime() - startSeconds), MAX_POLL_MS);
+    elapsedMs += pollMs;
+    // The wait for a slow reply must leave time for its later parts. The bound lets the wait end between two heartbeats.
+    if (isBusy && activityDeadlineMs !== undefined && elapsedMs < TOTAL_TIMEOUT_MS / 2) {
+      activityDeadlineMs += pollMs;
+    }
   }
 }
 

@@ -71,7 +71,7 @@ func checkHandlerReached(result runtimeapi.Result) error {
 	}
 	return &sandbox.InitError{Type: result.FunctionError, LogTail: result.LogTail, Message: fmt.Sprintf(
 		"a restored copy failed before it called the handler: %s\nConnections from initialization are closed in a copy: "+
-			"give their clients an error listener, or close them in a before-snapshot hook and reconnect in an after-restore hook",
+			"connect in the handler or an after-restore hook instead. An error listener is enough only for a pool or a client that reconnects by itself",
 		result.Body[:min(len(result.Body), maxErrorObjectBytes)])}
 }
 
