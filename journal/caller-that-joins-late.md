@@ -10,8 +10,8 @@
 
 **Rejected.** The time between the callee's start and the join would need no request. From timestamps, it would make a saved result depend on cluster time. It also includes the callee's earlier stalls, which two runs that wait for each other would credit to each other without end.
 
-**Limit.** If the request for the baseline fails, the callee's whole handler time counts, as before. A stall then goes unnoticed if it follows in the same attempt. That takes two faults, and has not been reproduced.
+**A second step.** At first a failed request for the baseline left it at zero, so the bug remained after a failed link. The request is now repeated, and the callee's host counts as stalled until it answers.
 
-**Tests.** The three tests of `internal/host/calls/join_test.go` failed without the fix.
+**Tests.** The four tests of `internal/host/calls/join_test.go` failed without the fix.
 
 **Cost.** One request between hosts for each synchronous call that joins a placed invocation.

@@ -20,7 +20,6 @@ func TestMeasurementAppendsItsRunToTheCallerPath(t *testing.T) {
 		run := f.startRun(t, 0, nil)
 		go invoke(t.Context(), run)
 		time.Sleep(calleeTime / 2)
-		f.update(func() { paths = nil }) // The first request is for the baseline.
 		run.MeasureStall(t.Context())
 		run.MeasureStall(WithCallerPath(t.Context(), &wire.HandlerTimeRequest{CallerPath: []string{"form/1"}}))
 		time.Sleep(calleeTime)

@@ -68,7 +68,8 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	id := call.Submit.GetInvocationId() + call.Get.GetInvocationId()
-	switch _, isKnown := f.acceptedAt[id]; {
+	_, isKnown := f.acceptedAt[id]
+	switch {
 	case call.Submit.GetFunction()+call.Get.GetFunction() == f.silentFunction:
 		return func() {}
 	case isKnown && f.isInCappedCycle && call.Submit.GetProbingFunction() != "":
@@ -96,7 +97,7 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 		return func() {}
 	}
 	accepted := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, CallDepth: f.calleeDepth, Attempt: f.attempt}
-	if !f.isUnassigned {
+	if isKnown && !f.isUnassigned { // The answer that accepts a new invocation names no host.
 		accepted.HostAddress = "host-2"
 	}
 	replies <- accepted

@@ -1,10 +1,14 @@
 package calls
 
 import (
+	"math"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+const baselineRetryInterval = 100 * time.Millisecond
 
 // joinBaseline is the handler time that an attempt of the callee had used before a call joined it.
 type joinBaseline struct {
@@ -29,17 +33,23 @@ func (c *caller) recordDecision(w *wait, state *wire.InvocationState) {
 	}
 	w.decidedAt = time.Now()
 	if state.HostAddress != "" && !w.isAsync {
+		w.baseline = joinBaseline{state.Attempt, math.MaxInt64} // The host counts as stalled until it answers.
 		go c.measureBaseline(w, state)
 	}
 }
 
-// measureBaseline waits for a paused host as long as the run lasts. The time until its answer is the platform's.
+// measureBaseline asks the callee's host until it answers or w ends.
 func (c *caller) measureBaseline(w *wait, state *wire.InvocationState) {
-	handlerTime, err := c.readHandlerTime(c.ctx, w.key, state.HostAddress)
-	if err != nil {
-		return
+	for {
+		handlerTime, err := c.readHandlerTime(c.ctx, w.key, state.HostAddress)
+		c.stalls.mu.Lock()
+		if err == nil {
+			w.baseline.handlerTime = handlerTime
+		}
+		isDone := err == nil || c.stalls.waits[w.key] != w
+		c.stalls.mu.Unlock()
+		if isDone || !clock.Sleep(c.ctx, baselineRetryInterval) {
+			return
+		}
 	}
-	c.stalls.mu.Lock()
-	defer c.stalls.mu.Unlock()
-	w.baseline = joinBaseline{state.Attempt, handlerTime}
 }

@@ -1,6 +1,8 @@
 package calls
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -51,4 +53,22 @@ func TestWaitForTheDecisionOnAFinishedCalleeIsAStall(t *testing.T) {
 		invoke(t.Context(), run)
 		require.GreaterOrEqual(t, run.GetStall().Duration, calleeTime/2-callOverhead)
 	})
+}
+
+func TestJoinIsAStallUntilTheCalleesHostAnswers(t *testing.T) {
+	const initialTime = calleeTime / 2
+	for _, outageDuration := range []time.Duration{200 * time.Millisecond, time.Hour} {
+		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+			outageEnd := time.Now().Add(outageDuration)
+			f.server.getHandlerTime = func(ctx context.Context, address string, request *wire.HandlerTimeRequest) (*wire.HandlerTime, error) {
+				if time.Now().Before(outageEnd) {
+					return nil, errors.New("connection reset")
+				}
+				return f.getHandlerTime(ctx, address, request)
+			}
+			run := f.joinCallee(t, initialTime, 0)
+			time.Sleep(calleeTime)
+			require.Equal(t, min(outageDuration, calleeTime-initialTime)-callOverhead, run.GetStall().Duration)
+		})
+	}
 }
