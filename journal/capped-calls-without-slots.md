@@ -61,3 +61,18 @@ On separate processes, a call timeout of 90 ms saved its error in 3 of 3 runs be
 At a healthy cap that stays full, such an error comes 0.9 s late, and keeps its slot for that time.
 
 **Left.** A pause that ends before any check has noticed it counts as the caller's own wait.
+
+## A stall that ends before the host's probe
+
+**Status.** Open.
+
+**Found by** a model that read the change which added the probes.
+
+**Symptom.** A handler abandons a call after its first refusals at a cap that a stalled holder keeps full. If the stall ends before the host's probe, the handler's error is saved, and it does not run again.
+
+**Cause.** The first refusal has `WAIT_CAUSE_SETTINGS`, because it is what starts the check of the holders. A probe reports the present state of the cap, not its state at that refusal.
+
+**Wrong guess.** The probes were taken for a complete fix, so 9539aad removed the expected failure. But `TestCallThatIsAbandonedAfterItsFirstRefusalsGetsTheVerdict` covers only a stall that lasts until a probe.
+No further fix has been tried.
+
+**Test.** `TestFirstRefusalAtAStalledCapNamesTheStall`, restored as an expected failure with the same assertions. It shows the cause in the simulator, not the saved error.
