@@ -23,6 +23,12 @@ Independent testers (models) ran unchanged binaries as separate processes. Each 
 | 7b04c42 | The fixes of repair, uploads and equal generators, whose Ruby part was then undone | 4 |
 | 66987c7 | The fixes of Ruby and .NET | 3, none a regression |
 | dd6a90c | The fixes of replays and deploys, with 29 faults and 5,601 uses of IDs: no violation | 5, and a weakened test |
+| a03683a | The last fixes, with 57 faults beside CI. Two runs of a 3 s handler timed out, and an outdated checker made the second history inconclusive. | 0 |
+| 8560f91 | The core, with 221 faults and 40,001 uses of IDs: no lost or changed result; clients, with 101 faults; the operator's tools, with 163 procedures | 3; 5; 6, one of which lost all data |
+| e9033ba | The fixes of stores and uploads; of Ruby; of reruns | 4; 2; 4, five of the ten in those fixes |
+| b8510c6, ed7f8c4 | The fixes of Node.js; of restores, drains and alerts | 3; 2, all in those fixes |
+| d19c52a | The fixes of egress; of replays, with 65 faults and 12,848 uses of IDs | 5, two of them regressions; 3 |
+| d0caf40 | The second fixes of egress and Ruby | 1, and two documented costs |
 
 Collection ran only with a shorter grace or with aged listings, and the daily scrub of disks not at all. Nobody has run AWS's Java SDK, cgroup v2, or a .NET snapshot that was really 12 hours old.
 
@@ -65,17 +71,27 @@ The same comparison of 18cb0f2 with 7629d4b decides nothing: the processors wait
 | `cold`: p99 start, ms | 87, 289, 111 | 1,069, 201, 129 |
 | `cold`: CPU in nodes for each start, ms | 49.1, 56.3, 50.2 | 62.6, 56.0, 45.2 |
 
+## Leads that proved real
+
+[Rejoined stores](rejoined-stores-lost-a-deploy.md), two stores at one address, a restore beside a starting store, an empty store during an outage of S3, and a replay after its named callee had expired were all bugs, and are fixed.
+Restarts during a drain with a missing store stop the catalog until that store returns, which the manual now says. After a function has lost its manifests, a deploy ends the wait of its invocations.
+
 ## Leads that nobody has followed
 
-- Replaying a root after its named callee has expired may charge under a new key.
-- A deploy trusts the list of the store that confirms its chunks. With a stale list and a commit that is delayed until three drains have ended, both checks pass.
-- With six stores and one down, a drain and three orderly restarts stopped the catalog.
-- When the only function lost its manifests on every store, all hosts withdrew, and its invocations stayed unfinished for the 120 s that they were watched.
 - Sixteen workers with calls of 5 MB kept a function with a timeout of 3 s going for 172 s and three attempts.
-- One `store:fill-disk` on six stores caused 8 s of 503s, which 11 more did not repeat.
+- One `store:fill-disk` on six stores caused 8 s of 503s, which 27 more did not repeat.
 - A .NET 8 thread that loops on `GC.Collect` made initialization time out.
 - `TestCallerTimesOutOnlyWhileItsCalleeRuns` probably failed once under load. a29feac removes a likely cause, which was not reproduced.
 - A function error runs again if its host paused for 250 ms, so a test that expects the first attempt can fail on a starved machine.
+- A deploy got 408 once, with four clusters on two cores under the race detector.
+- `burst drain` exited with 1 on a 503 while all stores restarted, instead of trying again.
+- A new store at a dead store's address is described as restarted, and the status suggests `--trust-disk` for it.
+- After an upgrade, an idle shard may refuse replays that are older than half the retention time. Two equal calls of an earlier release may refuse each other's replay after a 429.
+- A caller's rerun does not check an earlier call again after it has waited for a later one.
+- A prewarmed Node.js copy whose connection from an after-restore hook dies before its first event may save that error.
+- A freed Ruby generator that malloc has merged with its predecessor is still filled. That matters only if a thread without Ruby's lock reuses it at once.
+- postgres.js failed one query in each reused sandbox after its connection was terminated. Env files keep backticks and `\u` escapes.
+- One load with abandoned uploads was served at 57% after 8bfb86e and 87% before it, on overloaded cores.
 
 ## A set-up that failed by chance
 
