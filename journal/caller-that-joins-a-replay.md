@@ -18,8 +18,8 @@
 
 **Cause.** The first fix missed a second use of the depth. To avoid cycles, a host measured a run's open calls only if the run was deeper than the caller that asked.
 
-**Fix.** The request lists the invocations whose measurements have led to it. A run of any depth is measured unless it is in that list, or the list is as long as the longest chain of calls. A hop count alone would go round a cycle many times.
+**An attempt, which was undone.** The request lists the invocations whose measurements have led to it. A run of any depth is measured unless it is in that list, or the list is as long as the longest chain of calls. A hop count alone would go round a cycle many times.
 
-**Tests.** `TestHandlerTimeOfAJoinedRunExcludesTheStallsOfItsCalls` failed without the fix. `TestMeasurementAppendsItsRunToTheCallerPath` checks the list.
+**Why it was undone.** It measured along every path. In a test by a third tester (a model), 40 invocations in 10 layers shared their named callees: none had timed out after 30 s instead of 6 s, and the nodes used 15 times the CPU. That needs no fault. A next attempt could share one measurement of each run.
 
-**Cost.** One function name and ID for each hop in a request for a handler's time.
+**Test.** `TestHandlerTimeOfAJoinedRunExcludesTheStallsOfItsCalls` is an expected failure.

@@ -25,13 +25,10 @@ type HandlerTimeRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Function     string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
 	InvocationId string                 `protobuf:"bytes,2,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
-	// The host measures the run's own calls if the run is deeper than this. Such requests form no cycle.
+	// The host measures the run's own calls only if the run is deeper than this, so that requests form no cycle.
 	CallerDepth uint32 `protobuf:"varint,3,opt,name=caller_depth,json=callerDepth,proto3" json:"caller_depth,omitempty"`
 	// A shard asks, for the calls that wait at the function's cap. The host measures the run's own calls at any depth.
 	IsTokenHolder bool `protobuf:"varint,4,opt,name=is_token_holder,json=isTokenHolder,proto3" json:"is_token_holder,omitempty"`
-	// The invocations whose measurements have led to this request, as "function/ID". A run that they have joined may have any
-	// depth. The host measures its calls unless it is in this list.
-	CallerPath    []string `protobuf:"bytes,5,rep,name=caller_path,json=callerPath,proto3" json:"caller_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,13 +89,6 @@ func (x *HandlerTimeRequest) GetIsTokenHolder() bool {
 		return x.IsTokenHolder
 	}
 	return false
-}
-
-func (x *HandlerTimeRequest) GetCallerPath() []string {
-	if x != nil {
-		return x.CallerPath
-	}
-	return nil
 }
 
 type HandlerTime struct {
@@ -629,14 +619,12 @@ var File_host_proto protoreflect.FileDescriptor
 const file_host_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"host.proto\x12\bburst.v1\x1a\fcommon.proto\"\xc1\x01\n" +
+	"host.proto\x12\bburst.v1\x1a\fcommon.proto\"\xa0\x01\n" +
 	"\x12HandlerTimeRequest\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12!\n" +
 	"\fcaller_depth\x18\x03 \x01(\rR\vcallerDepth\x12&\n" +
-	"\x0fis_token_holder\x18\x04 \x01(\bR\risTokenHolder\x12\x1f\n" +
-	"\vcaller_path\x18\x05 \x03(\tR\n" +
-	"callerPath\".\n" +
+	"\x0fis_token_holder\x18\x04 \x01(\bR\risTokenHolder\".\n" +
 	"\vHandlerTime\x12\x1f\n" +
 	"\vduration_ns\x18\x01 \x01(\x03R\n" +
 	"durationNs\"0\n" +

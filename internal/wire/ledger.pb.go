@@ -1481,9 +1481,7 @@ type InvocationState struct {
 	// Set with a function error: CallContext.caller_round of the request that was accepted. Since cluster version 5.
 	CallerRound uint64 `protobuf:"fixed64,22,opt,name=caller_round,json=callerRound,proto3" json:"caller_round,omitempty"`
 	// LedgerRecord.call_depth of an unfinished invocation that needs no token. It is absent from the answer that accepts it.
-	CallDepth uint32 `protobuf:"varint,30,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
-	// LedgerRecord.attempt of an unfinished invocation. It is absent from the answer that accepts it.
-	Attempt       uint32 `protobuf:"varint,35,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	CallDepth     uint32 `protobuf:"varint,30,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1598,13 +1596,6 @@ func (x *InvocationState) GetCallerRound() uint64 {
 func (x *InvocationState) GetCallDepth() uint32 {
 	if x != nil {
 		return x.CallDepth
-	}
-	return 0
-}
-
-func (x *InvocationState) GetAttempt() uint32 {
-	if x != nil {
-		return x.Attempt
 	}
 	return 0
 }
@@ -3803,7 +3794,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0flast_error_type\x18\x05 \x01(\tR\rlastErrorType\x12-\n" +
 	"\x13last_failure_age_ms\x18\x06 \x01(\rR\x10lastFailureAgeMs\x12.\n" +
 	"\x13slot_success_counts\x18\a \x03(\rR\x11slotSuccessCounts\x12.\n" +
-	"\x13slot_failure_counts\x18\b \x03(\rR\x11slotFailureCounts\"\x95\x04\n" +
+	"\x13slot_failure_counts\x18\b \x03(\rR\x11slotFailureCounts\"\xfb\x03\n" +
 	"\x0fInvocationState\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.burst.v1.InvocationStatusR\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12(\n" +
@@ -3820,8 +3811,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\fhost_address\x18\x15 \x01(\tR\vhostAddress\x12!\n" +
 	"\fcaller_round\x18\x16 \x01(\x06R\vcallerRound\x12\x1d\n" +
 	"\n" +
-	"call_depth\x18\x1e \x01(\rR\tcallDepth\x12\x18\n" +
-	"\aattempt\x18# \x01(\rR\aattempt\"q\n" +
+	"call_depth\x18\x1e \x01(\rR\tcallDepth\"q\n" +
 	"\x12SetFunctionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x18\n" +

@@ -45,8 +45,6 @@ type Request struct {
 	CallContext       *wire.CallContext
 	// Wait is how long to wait for the result after acceptance.
 	Wait time.Duration
-	// OnDecision, unless it is nil, receives the acceptance before that wait, or the result if there is one already.
-	OnDecision func(*wire.InvocationState)
 }
 
 // Outcome is a shard's answer.
@@ -78,9 +76,6 @@ func (i *Invoker) Submit(ctx context.Context, request Request) (Outcome, error) 
 	}
 	if state.Status == statusAccepted || state.Status == statusCompleted {
 		request.Event.Release()
-		if request.OnDecision != nil {
-			request.OnDecision(state)
-		}
 	}
 	if state.Status == statusAccepted && request.Wait > 0 {
 		state = s.waitForResult(state)

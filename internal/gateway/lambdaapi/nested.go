@@ -54,7 +54,7 @@ func ReadNestedCall(w http.ResponseWriter, r *http.Request, allowedFunctions []s
 }
 
 // Submit makes one try under id, and writes only headers. A state other than an acceptance or a result comes with an error.
-func (c *NestedCall) Submit(ctx context.Context, w http.ResponseWriter, via *invoker.Invoker, id string, callContext *wire.CallContext, onDecision func(*wire.InvocationState)) (*wire.InvocationState, error) {
+func (c *NestedCall) Submit(ctx context.Context, w http.ResponseWriter, via *invoker.Invoker, id string, callContext *wire.CallContext) (*wire.InvocationState, error) {
 	c.request.id = id
 	w.Header().Set(headerRequestID, id)
 	try := c.source.WithContext(ctx)
@@ -65,7 +65,7 @@ func (c *NestedCall) Submit(ctx context.Context, w http.ResponseWriter, via *inv
 	}
 	defer event.Release()
 	submission := c.request.buildSubmission(event)
-	submission.CallContext, submission.OnDecision = callContext, onDecision
+	submission.CallContext = callContext
 	outcome, err := via.Submit(ctx, submission)
 	if err != nil {
 		return nil, err

@@ -98,9 +98,9 @@ type Caller interface {
 type caller struct {
 	*Server
 	// ctx ends with the run.
-	ctx                    context.Context
-	cancel                 context.CancelFunc
-	function, invocationID string
+	ctx      context.Context
+	cancel   context.CancelFunc
+	function string
 	// identity is equal in every run of the invocation, and whenever its caller repeats it after a failure or after its
 	// result has expired. wire.ChainID tells apart other uses of the ID, which the result of a call may have outlasted.
 	// Earlier releases used the root's arrival time, which a client's retry after a restore changes.
@@ -135,7 +135,7 @@ func (s *Server) NewCaller(release *wire.ReleaseRequest) Caller {
 	c := &caller{
 		Server: s, identity: fmt.Sprintf("%s %q %d", release.Run.Function, GetRequestID(release), rootArrivalUnixNs), rootArrivalUnixNs: rootArrivalUnixNs,
 		function: release.Run.Function, config: release.Version.Config, depth: release.CallDepth, retryCount: release.RetryCount,
-		payloadBytes: semaphore.NewWeighted(maxPayloadBytes), series: map[fingerprint]*series{}, invocationID: release.Run.InvocationId,
+		payloadBytes: semaphore.NewWeighted(maxPayloadBytes), series: map[fingerprint]*series{},
 	}
 	if release.CallContext != nil {
 		chainID := release.CallContext.ChainId
@@ -258,7 +258,7 @@ func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, call *
 		if s.onSubmit != nil {
 			s.onSubmit()
 		}
-		state, err := call.Submit(ctx, w, c.invoker, s.id, s.callContext, func(decision *wire.InvocationState) { c.recordDecision(wait, decision) })
+		state, err := call.Submit(ctx, w, c.invoker, s.id, s.callContext)
 		if s.checkOutcome != nil && s.checkOutcome(state, err) {
 			wait.settle(state.Result)
 			return state, nil

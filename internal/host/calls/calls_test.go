@@ -47,7 +47,6 @@ type fakeCluster struct {
 	acceptedAt     map[string]time.Time
 	// resultDelay is the time from the end of the callee's handler until its result is saved.
 	resultDelay time.Duration
-	attempt     uint32
 }
 
 func (*fakeCluster) ShardCount() int                { return 1 }
@@ -96,7 +95,7 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 		replies <- result
 		return func() {}
 	}
-	accepted := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, CallDepth: f.calleeDepth, Attempt: f.attempt}
+	accepted := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, CallDepth: f.calleeDepth}
 	if isKnown && !f.isUnassigned { // The answer that accepts a new invocation names no host.
 		accepted.HostAddress = "host-2"
 	}

@@ -138,7 +138,7 @@ func (d *rerunDelay) isCalleeHeld(ctx context.Context, key waitKey, state *wire.
 	ctx, cancel := context.WithTimeout(ctx, maxMeasureTime)
 	defer cancel()
 	// The time is zero if the callee's host does not answer. The callee then ends there or runs again.
-	calleeTime, _ := d.readCalleeTime(ctx, key, state, d.timeout, joinBaseline{})
+	calleeTime, _ := d.readCalleeTime(ctx, key, state, d.timeout)
 	isDeeper := state.CallDepth > d.depth
 	// This invocation and its callers keep their tokens. A deeper callee has its own, and needs no other until its handler runs.
 	if (calleeTime > 0 || !isDeeper) && d.probeCall(ctx, key).GetWaitCause() == wire.WaitCause_WAIT_CAUSE_NONE {

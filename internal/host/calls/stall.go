@@ -72,9 +72,6 @@ type wait struct {
 	// tryCount counts the client's open tries. endedAt is the end of the last one.
 	tryCount           int
 	startedAt, endedAt time.Time
-	// decidedAt is zero until a submit has been answered with an acceptance or a result.
-	decidedAt time.Time
-	baseline  joinBaseline
 	// refusedUntil is when a refused call is submitted again.
 	refusedUntil time.Time
 	// excludedTime is that at the callee's cap and between the client's tries. calleeTime is the last measured one.
@@ -149,10 +146,7 @@ func (w *wait) settle(result *wire.Result) {
 	delete(m.waits, w.key)
 	// A result lacks the time if an earlier release has saved it for a client's invocation, or if the platform has given up.
 	if w.isAsync || result == nil || result.HandlerTimeNs > 0 {
-		w.calleeTime = w.baseline.subtractFrom(result.GetAttempt(), time.Duration(result.GetHandlerTimeNs()))
-		if !w.decidedAt.IsZero() { // Until then, the call waited for the shard, whether or not the callee ran.
-			w.calleeTime = min(w.calleeTime, time.Since(w.decidedAt))
-		}
+		w.calleeTime = time.Duration(result.GetHandlerTimeNs())
 		w.updateStallLocked(time.Now())
 	}
 	m.settled = max(m.settled, w.initialStall+w.stall)
@@ -228,13 +222,13 @@ func (c *caller) measureWait(ctx context.Context, w *wait) {
 	c.stalls.mu.Lock()
 	measuredAt := time.Now()
 	duration, hasCallee := w.getDurationLocked(measuredAt), !w.isAsync && !measuredAt.Before(w.refusedUntil)
-	isFinal, baseline := w.isFinal, w.baseline
+	isFinal := w.isFinal
 	c.stalls.mu.Unlock()
 	var calleeTime time.Duration
 	isKnown := false
 	if hasCallee && !isFinal {
 		if state, err := c.invoker.Get(ctx, w.key.function, w.key.id, 0); err == nil {
-			calleeTime, isKnown = c.readCalleeTime(ctx, w.key, state, duration, baseline)
+			calleeTime, isKnown = c.readCalleeTime(ctx, w.key, state, duration)
 		}
 	}
 	c.stalls.mu.Lock()
@@ -252,21 +246,16 @@ func (c *caller) measureWait(ctx context.Context, w *wait) {
 }
 
 // readCalleeTime returns the part of waitTime that is the callee's own.
-func (c *caller) readCalleeTime(ctx context.Context, key waitKey, state *wire.InvocationState, waitTime time.Duration, baseline joinBaseline) (_ time.Duration, isKnown bool) {
+func (c *caller) readCalleeTime(ctx context.Context, key waitKey, state *wire.InvocationState, waitTime time.Duration) (_ time.Duration, isKnown bool) {
 	switch {
 	case state.Result.GetHandlerTimeNs() > 0:
-		return baseline.subtractFrom(state.Result.Attempt, time.Duration(state.Result.HandlerTimeNs)), true
+		return time.Duration(state.Result.HandlerTimeNs), true
 	case state.Result != nil, state.WaitCause == wire.WaitCause_WAIT_CAUSE_SETTINGS:
 		return waitTime, true
 	case state.HostAddress == "":
 		return 0, true
 	default:
-		handlerTime, err := c.readHandlerTime(ctx, key, state.HostAddress)
-		return baseline.subtractFrom(state.Attempt, handlerTime), err == nil
+		answer, err := c.getHandlerTime(ctx, state.HostAddress, &wire.HandlerTimeRequest{Function: key.function, InvocationId: key.id, CallerDepth: c.depth})
+		return time.Duration(answer.GetDurationNs()), err == nil
 	}
-}
-
-func (c *caller) readHandlerTime(ctx context.Context, key waitKey, hostAddress string) (time.Duration, error) {
-	answer, err := c.getHandlerTime(ctx, hostAddress, &wire.HandlerTimeRequest{Function: key.function, InvocationId: key.id, CallerDepth: c.depth, CallerPath: c.extendCallerPath(ctx)})
-	return time.Duration(answer.GetDurationNs()), err
 }

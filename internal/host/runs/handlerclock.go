@@ -94,8 +94,8 @@ func (t *Table[S]) GetHandlerTime(ctx context.Context, request *wire.HandlerTime
 	if latest == nil || finalTime > 0 {
 		return finalTime
 	}
-	if latest.caller != nil && (latest.callDepth > request.CallerDepth || request.IsTokenHolder || calls.CanExtendCallerPath(request)) {
-		latest.caller.MeasureStall(calls.WithCallerPath(ctx, request))
+	if latest.caller != nil && (latest.callDepth > request.CallerDepth || request.IsTokenHolder) {
+		latest.caller.MeasureStall(ctx)
 	}
 	return latest.getHandlerTime()
 }

@@ -235,20 +235,3 @@ func TestHandlerTimeExcludesAPageStallBeyondItsLimit(t *testing.T) {
 		require.EqualValues(t, time.Second, f.outcomes[0].Result.HandlerTimeNs)
 	})
 }
-
-func TestHandlerTimeOfAJoinedRunExcludesTheStallsOfItsCalls(t *testing.T) {
-	runWithTable(t, func(t *testing.T, f *fixture) {
-		go f.Run(t.Context())
-		defer finishRuns()
-		f.caller = &fakeCaller{stall: calls.Stall{Duration: 3 * time.Second}}
-		f.release(newRequest("a"))
-		time.Sleep(10 * time.Second)
-		getHandlerTime := func(callerPath ...string) time.Duration {
-			return f.GetHandlerTime(t.Context(), &wire.HandlerTimeRequest{Function: "f", InvocationId: "a", CallerPath: callerPath})
-		}
-		require.Equal(t, 10*time.Second, getHandlerTime(), "a shard's probe of a recursive function")
-		require.Equal(t, 10*time.Second, getHandlerTime("f/a", "g/b"), "a cycle")
-		require.Equal(t, 10*time.Second, getHandlerTime(make([]string, 100)...), "a path beyond the length limit")
-		require.Equal(t, 7*time.Second, getHandlerTime("g/a", "f/b"))
-	})
-}
