@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"context"
+	"runtime"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/knownfailure"
+	"github.com/burst-runtime/burst/internal/localcluster"
+)
+
+// occupyCPU runs a busy loop on one of this process's CPUs until ctx ends, and returns that CPU's index.
+func occupyCPU(ctx context.Context, t *testing.T) int {
+	t.Helper()
+	var allowed, selected unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	cpuIndex := 0
+	for !allowed.IsSet(cpuIndex) {
+		cpuIndex++
+	}
+	selected.Set(cpuIndex)
+	pinned, stopped := make(chan error), make(chan error)
+	t.Cleanup(func() { require.NoError(t, <-stopped) })
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread() // the thread's exit would send Pdeathsig to the children that it has started
+		pinned <- unix.SchedSetaffinity(0, &selected)
+		for ctx.Err() == nil {
+			continue
+		}
+		stopped <- unix.SchedSetaffinity(0, &allowed)
+	}()
+	require.NoError(t, <-pinned)
+	return cpuIndex
+}
+
+// The handler needs 0.7 s of CPU time within a timeout of 1 s, and shares its CPU with a thread outside the sandbox.
+func TestWaitForACPUDoesNotCountAgainstTheTimeout(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	deployment := newPythonDeployment(t, "compute", `
+import os, time
+def handler(cpu_index, context):
+    os.sched_setaffinity(0, [cpu_index])
+    end = time.thread_time() + 0.7
+    while time.thread_time() < end:
+        pass
+    return "done"
+`)
+	deployment.TimeoutMs = 1000
+	cluster.deploy(t, deployment)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	body := cluster.invoke(t, "compute", "", strconv.Itoa(occupyCPU(ctx, t))).Body
+	knownfailure.ExpectIntermittent(t, "a wait for a CPU counts against the handler's timeout", func(t require.TestingT) {
+		require.Equal(t, `"done"`, string(body))
+	})
+}
