@@ -29,6 +29,8 @@ Independent testers (models) ran unchanged binaries as separate processes. Each 
 | b8510c6, ed7f8c4 | The fixes of Node.js; of restores, drains and alerts | 3; 2, all in those fixes |
 | d19c52a | The fixes of egress; of replays, with 65 faults and 12,848 uses of IDs | 5, two of them regressions; 3 |
 | d0caf40 | The second fixes of egress and Ruby | 1, and two documented costs |
+| c0e71a9 | The second fixes of replays, joins and Node.js | 2 regressions, whose fixes were undone |
+| b8cddae | Histories on 3 and 5 stores, with 79 faults and 18,481 uses of IDs: no violation. Starved CPUs reproduced the earlier timeouts of 3 s handlers. | 1 |
 
 Collection ran only with a shorter grace or with aged listings, and the daily scrub of disks not at all. Nobody has run AWS's Java SDK, cgroup v2, or a .NET snapshot that was really 12 hours old.
 
@@ -88,6 +90,8 @@ Restarts during a drain with a missing store stop the catalog until that store r
 - A new store at a dead store's address is described as restarted, and the status suggests `--trust-disk` for it.
 - After an upgrade, an idle shard may refuse replays that are older than half the retention time. Two equal calls of an earlier release may refuse each other's replay after a 429.
 - A caller's rerun does not check an earlier call again after it has waited for a later one.
+- With a bucket that fails now and then, a run that always fails for another reason may exceed six attempts. An object that is refused for good may keep callers waiting, and their host's drain, without a limit.
+- A real call may share the refusal of a probe with its ID. One free slot may end the waits of many callers. Two failed invocations that have joined each other may wait an hour for their reruns.
 - A prewarmed Node.js copy whose connection from an after-restore hook dies before its first event may save that error.
 - A freed Ruby generator that malloc has merged with its predecessor is still filled. That matters only if a thread without Ruby's lock reuses it at once.
 - postgres.js failed one query in each reused sandbox after its connection was terminated. Env files keep backticks and `\u` escapes.
