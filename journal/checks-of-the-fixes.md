@@ -31,6 +31,7 @@ Independent testers (models) ran unchanged binaries as separate processes. Each 
 | d0caf40 | The second fixes of egress and Ruby | 1, and two documented costs |
 | c0e71a9 | The second fixes of replays, joins and Node.js | 2 regressions, whose fixes were undone |
 | b8cddae | Histories on 3 and 5 stores, with 79 faults and 18,481 uses of IDs: no violation. Starved CPUs reproduced the earlier timeouts of 3 s handlers. | 1 |
+| d26187f | The second fix of reruns | 4 regressions |
 
 Collection ran only with a shorter grace or with aged listings, and the daily scrub of disks not at all. Nobody has run AWS's Java SDK, cgroup v2, or a .NET snapshot that was really 12 hours old.
 

@@ -17,3 +17,12 @@
 **Tests.** `TestCalleeThatMayNeedItsCallersTokenDelaysTheRerunOnlyUntilItStarts`, `TestProbeOfAnAcceptedCallEndsAWaitThatCanDeadlockAtACap`.
 
 **Cost.** One more request a second for each caller that waits for a running callee. In such a cycle, a callee that stalls after its start can use its caller's attempts.
+
+## More cases after one killed sandbox
+
+Another independent tester (a model) found them. A second unanswered call, or a fan-out, kept the caller waiting, which brought the deadlock back. Two invocations that had joined each other waited for each other.
+Waiting callers filled their function's cap, although their handlers would have tolerated the slow callee.
+
+**Fix.** The loss of a sandbox says nothing about its calls, so the first rerun after it does not wait. `TestOnlyASecondLostSandboxDelaysTheRerun` fails without that. A stall can now use one more attempt.
+
+**Still open.** The same cases after a second loss or a stalled call. `TestSecondCallDoesNotDelayARerunWhoseTokenACalleeNeeds` is an expected failure for the first. A waiting caller could return its token, as a waiting retry does; that was not tried.

@@ -108,11 +108,13 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 		outcome.PlatformError = strings.ToValidUTF8(err.Error(), "\uFFFD")
 		// A rerun repeats the effects of a handler that has begun, so it waits for the end of an outage. The first rerun does not,
 		// because an unfetchable page also kills the version's sandboxes that do not need it.
-		if r.startedUnixNs.Load() != 0 && request.Attempt > request.RetryCount+1 && t.config.WaitForOrigin != nil {
+		isRerun := request.Attempt > request.RetryCount+1
+		if r.startedUnixNs.Load() != 0 && isRerun && t.config.WaitForOrigin != nil {
 			outcome.HasWaitedForOrigin = t.config.WaitForOrigin(ctx, request.Version)
 		}
-		// Each rerun would use an attempt to wait for the same callee.
-		if caller != nil {
+		// Each rerun would use an attempt to wait for the same callee. One failure of the sandbox is no evidence of that,
+		// and the delay would keep a token that the callees may need.
+		if caller != nil && (isRerun || !result.hasSandboxFailed) {
 			caller.WaitForCallees(ctx)
 		}
 		return outcome
@@ -140,6 +142,8 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 type handlerResult struct {
 	runtimeapi.Result
 	httpError string
+	// hasSandboxFailed is set if the platform ended the run before the handler had a result, for example by a signal.
+	hasSandboxFailed bool
 }
 
 func (r handlerResult) getFailure() string { return cmp.Or(r.FunctionError, r.httpError) }
@@ -182,6 +186,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	if result.Result, err = sandbox.Invoke(ctx, invocation); err == nil && result.FunctionError == "" {
 		result.httpError = urlresponse.DescribeFailure(request.Run.InvocationId, result.Body)
 	}
+	result.hasSandboxFailed = err != nil
 	clock.stop()
 	failure := result.getFailure()
 	// The SDK may still hold calls, which it would send under the identity of the sandbox's next invocation.
