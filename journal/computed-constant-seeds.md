@@ -51,7 +51,15 @@ An expression with an untraced operand below 256 does not count. The first versi
 ## Left
 
 A computed seed that a finished call has stored (`TestPythonCopiesKeepAComputedSeedThatAFinishedCallHasStored`) is renewed and named: the variables from which it could be computed again are gone.
-So are one that has passed through a method or a closure, and the derived seeds of Go and Java; no fix was attempted for those.
+So are one that has passed through a method or a closure, and the derived seeds of Go, Java and Ruby (`TestCopiesKeepADerivedConstantSeed`, an expected failure for each).
+
+**Attempt, not kept.** Methods and closures were traced like functions, with their attributes and cells judged by value. `crc32(name) + offset` was then kept for an offset of 1, but also for one of
+`secrets.randbelow(250)`, which repeated without a report. The call that stored the offset has finished, so only its value is left.
+
+**No rule on values can work for a stored or a derived seed.** Any number can be the result of a constant computation or of a draw, and the generator's memory is the same in both cases.
+Only a trace of the data flow through all code, or [a second initialization](initialization-ran-twice.md), tells them apart.
+
+The README's advice to write a literal holds only for one that [counts as constant](../docs/randomness.md#constant-seeds): `self.v = 3904355908` in a finished constructor was renewed.
 
 **No fix is possible for a seed from a server** (`TestCopiesKeepAConstantSeedFromAServer`). Take one server that always answers 918273645, and one that draws each answer and has drawn that number.
 The deploy sees the same code, bytes and memory with both, and its copies must agree for the first and differ for the second. Only a second request tells them apart, which

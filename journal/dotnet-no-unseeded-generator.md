@@ -10,7 +10,15 @@ Each zero word before 32 bytes with few zeros then counts as a generator, and ev
 
 **Fix.** The key 0 is never a generator's, which only removes writes. No independent tester has checked it.
 
-**Open.** Such copies return the same value from an unused subclass of `Random`,
-because `findUnusedSubclassSeeds` needs the observed `XoshiroImpl` to identify the class. It could use the module of the method table instead, as `isActivityGeneratorTable` does.
+**Test.** `TestDotnetCopiesRunWithoutAnUnseededGenerator` fails without the fix.
 
-**Tests.** `TestDotnetCopiesRunWithoutAnUnseededGenerator` fails without the fix. `TestDotnetCopiesRenewAnUnusedSubclassWithoutTheThreadPool` is the expected failure, for which no fix was attempted.
+## An unused subclass repeated in such copies
+
+`findUnusedSubclassSeeds` needed the observed `XoshiroImpl` to identify the base class `Random.ImplBase`.
+
+**Fix.** Without that observation, the method table identifies it: a direct subclass of `Object` in `System.Private.CoreLib` with the minimal size, no references, no interfaces and 15 virtual methods.
+The assembly and the sizes alone seemed too weak for a write. A program that read the method tables of the 1,631 classes of .NET 10's core library found no other match. Other versions were not run.
+
+**Cost.** Such a deploy scans the heap once more, as other .NET deploys do.
+
+**Test.** `TestDotnetCopiesRenewAnUnusedSubclassWithoutTheThreadPool` is now an ordinary test, and fails without the fix.

@@ -13,5 +13,7 @@ and a `Random` that points back to it. The span includes the 4 bytes of padding,
 
 **Test.** `TestDotnetCopiesRenewAnUnusedSubclassOfRandom` fails without the fix.
 
-**Left.** Nothing is written if no `XoshiroImpl` has been observed, because sizes alone do not identify a class. The thread pool creates one, so that takes a function that never uses it.
-Equal seeds with fewer than 3 distinct nonzero bytes become independent.
+At first nothing was written [if no `XoshiroImpl` had been observed](dotnet-no-unseeded-generator.md).
+
+**Small equal seeds** diverged, because a span with fewer than 4 distinct bytes counts as uninitialized. The capture now writes four distinct bytes to the padding, which each copy overwrites anyway.
+`TestDotnetUnusedSubclassesWithOneSmallSeedStayEqualInACopy` is now an ordinary test, and fails without that.

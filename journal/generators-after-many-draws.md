@@ -26,7 +26,7 @@ The two refusals are new. A copy of a Go program fills 5 KB for each variable so
 ## Left
 
 A direct system call or a read of `/dev/urandom` passes no breakpoint, and system calls are traced only for the first 10,000
-(`TestDeployFindsADirectDrawAfterManySystemCalls`, an expected failure).
+(`TestDeployFindsADirectDrawAfterManySystemCalls` and `TestDeployFindsADeviceReadAfterManySystemCalls`, expected failures).
 
 **Attempt, not kept.** Without that limit the draw is found, but an initialization with 200,000 system calls took 19.4, 32.8 and 19.3 s in place of 2.6, 2.0 and 2.5 s. Any program that
 reads many files makes that many, so neither the timeout at about a million nor a refusal at a limit is acceptable. `SECCOMP_RET_TRACE` would stop only at `getrandom`. It needs a second

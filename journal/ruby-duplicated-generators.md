@@ -14,4 +14,11 @@ otherwise `old = srand(42)` and then `srand(old)` in a handler would give every 
 **Cost.** Two system calls in a restore for each generator. `Random.new(R.seed)` no longer replays a renewed `R`, because the restore program cannot compute a state from a seed
 (`TestRubySeedReproducesARenewedGenerator`, an expected failure).
 
+**Attempt to reproduce the seed, not kept.** Ruby computes a state from a new seed only if `next` is NULL, so the capture both filled the state and reset `next`. The seed then reproduced the values,
+and duplicates stayed unique. But a thread that was drawing aborted the process, and equal generators diverged, which is worse. No constant seed can be paired with filled bytes either, because each word of
+the state is a nonlinear function of the seed. What remains is MT19937's initialization in the restore program's machine code, with a new field in snapshots. It was not built.
+
+**Attempt without the limit of 12,500, not kept.** `TestRubyCopiesRenewDuplicatesOfGeneratorsBeyondTheFillLimit`, an expected failure with 13,000 generators, passed.
+But 30,000 failed the deploy: the restore program had 3.9 MB, and has room for 1.7 MB.
+
 **Tests.** `TestRubyCopiesRenewDuplicatesOfAGenerator`, `TestRubyGeneratorsInEqualStatesStayEqualInACopy`, `TestRubyCopiesRenewTheSeedsThatAHandlerReads` and `TestRubyCopiesRenewMoreGeneratorsThanTheyFill`.

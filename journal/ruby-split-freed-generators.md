@@ -12,5 +12,7 @@ and the string of the next allocation ends in the first byte of the stale `next`
 The collector changes an object's flags when it frees the data. A first version looked for the name `random`, which is the base type since Ruby 3.0, and found no object.
 
 **Left** (from reading). Another Ractor's default generator is owned by a hash table entry, which survives `free`. It gets the old reset, but only if such an entry points to it.
+`TestRubyRenewalKeepsAStringInTheGeneratorOfAnEndedRactor`, an expected failure, shows that on a constructed image. Three snapshots of the tester's program after 2,000 ended Ractors did not.
+Without the reset, a live Ractor's `rand` would repeat, and [filling the state](ruby-thread-drawing-during-snapshot.md) overwrites more.
 
 **Tests.** `TestRubyCopiesKeepStringsInTheSplitMemoryOfFreedGenerators`, whose failure without the fix depends on the heap's layout, and `TestRubyCopiesRenewTheDefaultGeneratorOfAnotherRactor`.

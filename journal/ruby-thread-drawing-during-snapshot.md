@@ -11,6 +11,10 @@ If it is stopped in the twist, or between the updates of `left` and `next`, the 
 
 **Fix.** A generator is [found through its owner](ruby-split-freed-generators.md), whatever its content, and each copy [fills its state](ruby-duplicated-generators.md). `next` and `left` stay as they are.
 
-**Left.** The generators that still get the reset: the default ones of other Ractors, and those beyond 12,500.
+**Left.** The generators that still get the reset: the default ones of other Ractors, and those [beyond 12,500](ruby-duplicated-generators.md)
+(`TestRubyCopiesRenewAnUnfilledGeneratorThatAThreadIsDrawingFrom`, an expected failure, in which both abort).
+
+**Attempt, not kept.** With other Ractors' generators filled too, the drawing Ractor was correct. But the freed generator of an ended Ractor looks the same, and on a constructed image each copy then overwrote 2,502 bytes
+of reused memory. Telling them apart takes the interpreter's list of Ractors, whose layout is private. That was not built.
 
 **Test.** `TestRubyCopiesRenewAGeneratorThatAThreadIsDrawingFrom`.

@@ -10,6 +10,7 @@ Found by an independent tester (a model) of the runtimes. Behind a function it w
 A function that is not called is unknown.
 
 **Option not taken.** Distrusting every small operand would renew `Random(SEED + epoch * 100 + worker)` in two loops, which is a usual constant seed.
+A later attempt confirmed that: `TestPythonCopiesRenewASeedComputedFromASmallVariableValue`, an expected failure, passed, and 18 of 20 such constant generators were renewed.
 
 **Test.** `TestPythonCopiesRenewASeedThatIsMadeOfSmallVariableValues` fails without the fix, and also runs on Python 3.9, 3.12 and 3.14.
 

@@ -4,6 +4,7 @@ Open. Recorded by a developer (a model) as a cost of [initializing once](initial
 
 **Symptom.** After `srand(2 + byte / 2)` with a random byte, every copy draws the same sequence, where fresh processes have 128
 (`TestCopiesRenewASmallVariableSeedOfNativeCode`, an expected failure). Go, Java, .NET and Ruby have the same rule.
+A variable seed that equals a literal is kept for the same reason (`TestGoCopiesRenewAVariableSeedThatEqualsALiteral`). Leaving the seed out does not help in C, whose default seed is 1.
 
 **Cause.** Outside Python the deploy sees a seed's value and not its origin, and takes a small value for a constant.
 

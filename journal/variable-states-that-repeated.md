@@ -23,7 +23,22 @@ one pass now serves all (`TestDeployReadsEachDrawOnceForAllSeedSequences`).
 
 **Cost.** A copy initializes one more `SeedSequence` for each unseeded generator.
 
-**Left.** A `SeedSequence` that no generator uses is kept if its entropy is computed from a variable value, as in `SeedSequence(os.getpid())`
-(`TestCopiesRenewTheChildrenOfASeedSequenceWithComputedEntropy`, an expected failure). The hook that sees its construction also sees each element of a list or key, so a trace there
-would mark the constant of `[42, time]` as variable everywhere; it was not built. So is a seed that `exec` assigns
-over a computed constant, and one that is computed from an item which another function then replaces by a constant.
+## Computed entropy
+
+The children of `SeedSequence(random.getrandbits(64))` still repeated, because entropy was variable only if it equalled a draw or the time.
+The first guess was that its construction cannot be traced: the hook also sees each element of a list, and would mark the 42 of `[42, time]` as variable everywhere.
+
+**Fix.** `burst_sequences.py` ignores the nested calls, traces the construction like any other seeding, and records the result under the whole entropy and spawn key.
+A child or a copy gets that of its nearest traced ancestor. Equal sequences are constant if any of their constructions is.
+
+**Tests.** `TestCopiesRenewTheChildrenOfASeedSequenceWithComputedEntropy` is now an ordinary test. It and `TestCopiesTellSeedSequencesByTheOriginOfTheirEntropy`, which runs on NumPy 1 and 2, fail without the fix.
+
+**Cost.** Constant entropy that the deploy cannot show to be constant now has its later children renewed and is named, as a generator with that seed is.
+100,000 calls of `default_rng(index)` during a deploy took 6.0 CPU seconds in place of 4.7 (one run each, on 4 shared cores). After 20,000 constructions from one stack, the old rule applies.
+
+## Left
+
+A seed that `exec` assigns over a computed constant is kept (`TestPythonCopiesRenewASeedThatExecAssigns`, an expected failure). So is one that is computed from an item which another function then replaces by a constant.
+
+**Attempt, not kept.** No assignment was followed in code that mentions `exec`. The test passed, but a SHA-256 constant in the same module was renewed, and `exec(text, globals())` in another function still repeated.
+Computing the assignment again would tell them apart, but `burst_evaluation.py` covers only integer arithmetic and `zlib`.

@@ -5,6 +5,7 @@ package corpus
 import (
 	"encoding/json"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,16 +54,38 @@ func TestGeneratorsInEqualStatesStayEqualInEachRuntime(t *testing.T) {
 	}
 }
 
+func TestJavaCopiesKeepANegativeSeedFromTheEnvironment(t *testing.T) {
+	t.Parallel()
+	compareWithFresh(t, java.newFunction(t, "environment_seed").withVariable("VALUE", "-5025562857975149833"), defaultStepCount)
+}
+
 func TestDotnetUnusedSubclassesWithOneSmallSeedStayEqualInACopy(t *testing.T) {
 	t.Parallel()
 	draws := decodeJSON[[2]int64](t, dotnet.newFunction(t, "small_equal_seeds").takeSnapshot()().call("0"))
-	knownfailure.Expect(t, "unused subclasses of Random with one small seed diverge", func(t require.TestingT) { require.Equal(t, draws[0], draws[1]) })
+	require.Equal(t, draws[0], draws[1])
 }
 
 func TestGoBytesLeftOverFromReadStayEqualInACopy(t *testing.T) {
 	t.Parallel()
 	draws := decodeJSON[[2][4]byte](t, golang.newFunction(t, "leftover_bytes").takeSnapshot()().call("1"))
-	knownfailure.Expect(t, "the bytes that Read has left in equal generators diverge", func(t require.TestingT) { require.Equal(t, draws[0], draws[1]) })
+	require.Equal(t, draws[0], draws[1])
+}
+
+func TestGoCopiesRenewEachCountOfLeftoverBytes(t *testing.T) {
+	t.Parallel()
+	restore := golang.newFunction(t, "leftover_counts").takeSnapshot()
+	var firstBytes [8][]byte // by the length of initialization's Read
+	for range fewCopyCount {
+		draws := decodeJSON[[3 * len(firstBytes)][16]byte](t, restore().call("1"))
+		for byteCount := range firstBytes {
+			require.Equal(t, draws[3*byteCount], draws[3*byteCount+1], byteCount)
+			require.NotEqual(t, draws[3*byteCount][:6], draws[3*byteCount+2][:6], byteCount)
+			firstBytes[byteCount] = append(firstBytes[byteCount], draws[3*byteCount][0])
+		}
+	}
+	for byteCount, values := range firstBytes {
+		require.Greater(t, len(slices.Compact(values)), 1, byteCount)
+	}
 }
 
 func TestRubyGeneratorsInEqualStatesStayEqualInACopy(t *testing.T) {
@@ -126,7 +149,47 @@ from numpy.random import SeedSequence, default_rng
 root = SeedSequence(random.getrandbits(64))
 def handler(event, context): return default_rng(root.spawn(1)[0]).random()`).takeSnapshot()
 	first, second := restore().call("0"), restore().call("0")
-	knownfailure.Expect(t, "a seed sequence with computed entropy counts as constant", func(t require.TestingT) { require.NotEqual(t, first, second) })
+	require.NotEqual(t, first, second)
+}
+
+func TestCopiesTellSeedSequencesByTheOriginOfTheirEntropy(t *testing.T) {
+	t.Parallel()
+	runWithEachNumpy(t, func(language *suite) {
+		checkSeedOrigins(t, language, `
+import contextlib, copy, json, os, pickle, random, settings, time, zlib
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+import numpy
+from numpy.random import SeedSequence, SeedSequence as Alias, default_rng
+def spawn_in_handler(sequence): return SimpleNamespace(random=lambda: default_rng(sequence.spawn(1)[0]).random())
+def create_sequence(entropy): return SeedSequence(entropy)
+def draw_entropy(): return random.getrandbits(64)
+with contextlib.suppress(ValueError): SeedSequence(random.getrandbits(64), spawn_key=(-1,))
+after_error = SeedSequence((1, 2))
+mixed, drawn, computed = SeedSequence([42, random.getrandbits(64)]), SeedSequence(random.getrandbits(64)), SeedSequence(zlib.crc32(b"a") + 1)
+SeedSequence(random.randrange(3, 4)), SeedSequence(77, spawn_key=(random.randrange(2, 1000),))
+changed_entropy = [5, 6]
+invalid = SeedSequence(changed_entropy)
+changed_entropy.append(None)
+constant = [
+    after_error, SeedSequence(42), SeedSequence(0), SeedSequence([42, 7]), SeedSequence(77, spawn_key=(1,)), SeedSequence(2**127 - 1),
+    SeedSequence(0x8c3c010cb4754c905776bdac5ee7501), SeedSequence(entropy=settings.SEED + 1, pool_size=8), SeedSequence(int(os.environ["VALUE"]) * 3),
+    SeedSequence(json.load(open("settings.json"))["seed"]), SeedSequence(numpy.array([1, 2, 3])), SeedSequence(random.Random(1).getrandbits(64) % 200),
+    computed, *computed.spawn(os.cpu_count())[0].spawn(2), SeedSequence(computed.entropy), SeedSequence(**computed.state),
+    SeedSequence(computed.entropy, spawn_key=(9,)), copy.deepcopy(computed), create_sequence(zlib.crc32(b"b") + 1),
+    default_rng(zlib.crc32(b"c") + 1).bit_generator._seed_seq, *[SeedSequence(index) for index in range(5)],
+    *[SeedSequence([settings.SEED, index]) for index in range(5)], *ThreadPoolExecutor(4).map(create_sequence, range(100)),
+]
+variable = [
+    mixed, drawn, *drawn.spawn(2), *drawn.spawn(1)[0].spawn(1), SeedSequence(drawn.entropy), pickle.loads(pickle.dumps(drawn)),
+    Alias(random.getrandbits(64)), SeedSequence((1, random.getrandbits(64))), SeedSequence(time.time_ns() * 31), SeedSequence(os.getpid() + 2**40),
+    SeedSequence(draw_entropy()), create_sequence(random.getrandbits(64)), SeedSequence(random.getrandbits(64), spawn_key=(1,)),
+    SeedSequence(default_rng().integers(2**32, size=4)), default_rng(random.getrandbits(64)).bit_generator._seed_seq,
+    *ThreadPoolExecutor(4).map(SeedSequence, [draw_entropy() for _ in range(100)]),
+]
+constant, variable = list(map(spawn_in_handler, constant)), list(map(spawn_in_handler, variable))
+`)
+	})
 }
 
 func TestRubyCopiesRenewGeneratorsAtEachPosition(t *testing.T) {
@@ -233,7 +296,7 @@ func TestDotnetCopiesRunWithoutAnUnseededGenerator(t *testing.T) {
 func TestDotnetCopiesRenewAnUnusedSubclassWithoutTheThreadPool(t *testing.T) {
 	t.Parallel()
 	restore := dotnet.newFunction(t, "subclass_without_thread_pool").takeSnapshot()
-	expectRepeatedDraw(t, "an unused subclass of Random repeats in a .NET function without an unseeded generator", restore)
+	require.NotEqual(t, restore().call("0"), restore().call("0"))
 }
 
 func TestCopiesRenewNumpySeedSequencesAndCachedDeviates(t *testing.T) {

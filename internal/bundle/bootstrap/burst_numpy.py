@@ -19,6 +19,7 @@ from typing import Any
 
 import burst_draws
 import burst_fork
+import burst_sequences
 from burst_draws import TrackedGenerator
 from burst_origins import CONSTANT, OPAQUE, VARIABLE, Inputs, Seeding, resolve_inputs
 
@@ -71,7 +72,7 @@ def track_generators(numpy_random: ModuleType) -> None:
     burst_draws.observe_calls(base, lock_name, record_construction)
     burst_draws.observe_calls(base, "randbits", record_draw)
     if hasattr(base, "_coerce_to_uint32_array"):
-        burst_draws.observe_calls(base, "_coerce_to_uint32_array", _record_spawn_key)
+        burst_sequences.track_constructions(base, _record_spawn_key)
     for generator_class in numpy_random.BitGenerator.__subclasses__():
         _track_state(generator_class)
     vars(mersenne)["operator"] = SimpleNamespace(**{**vars(operator), "index": convert_seed})
@@ -136,7 +137,7 @@ def _list_chosen_elements(spawn_key: tuple[object, ...]) -> list[int]:
     return [int(each) for each in spawn_key if isinstance(each, numbers.Integral) and int(each) > _MAX_CHILD_INDEX]
 
 
-def _record_spawn_key(_words: object, value: object) -> None:
+def _record_spawn_key(value: object) -> None:
     """A seed sequence converts its spawn key, which is a tuple, when it is created."""
     for element in _list_chosen_elements(value) if type(value) is tuple else []:
         if element not in _spawn_key_inputs:
@@ -181,7 +182,7 @@ def list_generators(numpy_random: ModuleType) -> list[TrackedGenerator]:
     unused_sequence = numpy_random.mtrand._rand._bit_generator._seed_seq  # reseeding the shared generator drops it
     sequences = [each for each in found if type(each) is numpy_random.SeedSequence and each is not unused_sequence]
     variable_parts = burst_draws.select_variable_seeds(set().union(*map(_get_entropy_parts, sequences)))
-    return generators + [_describe_sequence(each, variable_parts) for each in sequences]
+    return generators + [_describe_sequence(numpy_random, each, variable_parts) for each in sequences]
 
 
 def _describe_generator(numpy_random: ModuleType, generator: Any, legacy_states: list[Any]) -> TrackedGenerator:
@@ -224,11 +225,8 @@ def _get_entropy_parts(sequence: Any) -> set[int]:
     return {part for part in parts[:_MAX_ENTROPY_PART_COUNT] if isinstance(part, int)}
 
 
-def _describe_sequence(sequence: Any, variable_parts: set[int]) -> TrackedGenerator:
-    """Renew only what spawn returns: the sequence itself is a single value, from which data may have been derived.
-
-    Its construction is not traced, so its entropy is variable only if it is a draw or the time.
-    """
+def _describe_sequence(numpy_random: ModuleType, sequence: Any, variable_parts: set[int]) -> TrackedGenerator:
+    """Renew only what spawn returns: the sequence itself is a single value, from which data may have been derived."""
     fields = {name: getattr(sequence, name) for name in _SEQUENCE_FIELDS}
 
     def reseed(seed: bytes) -> None:
@@ -239,5 +237,8 @@ def _describe_sequence(sequence: Any, variable_parts: set[int]) -> TrackedGenera
             changes = {"spawn_key": (int.from_bytes(seed, "little"),)}
         sequence.__setstate__(tuple({**fields, **changes}.values()))  # in one step, because other threads may read it
 
-    inputs = VARIABLE if variable_parts & _get_entropy_parts(sequence) else _get_spawn_key_inputs(sequence)
-    return TrackedGenerator(Seeding(inputs, "numpy.random.SeedSequence"), hash(tuple(sequence.pool.tolist())), reseed)
+    seeding = burst_sequences.get_seeding(numpy_random.bit_generator, sequence)
+    inputs = seeding.inputs | _get_spawn_key_inputs(sequence)
+    if variable_parts & _get_entropy_parts(sequence):
+        inputs = VARIABLE
+    return TrackedGenerator(seeding._replace(inputs=inputs), hash(tuple(sequence.pool.tolist())), reseed)

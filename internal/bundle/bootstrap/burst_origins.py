@@ -111,6 +111,11 @@ def is_constant(inputs: Inputs, constants: set[object]) -> bool:
     )
 
 
+def combine_alternatives(first: Inputs, second: Inputs) -> Inputs:
+    """Return inputs that are constant if first or second is."""
+    return frozenset([_Alternatives(first, second)])
+
+
 def describe_value(value: Any) -> Inputs:
     """Return the text of a number or a string, or that of each element of a list."""
     if type(value).__module__ == "numpy" and hasattr(value, "tolist"):

@@ -156,6 +156,53 @@ func newLeftoverBytes() handler {
 	}
 }
 
+// newLeftoverCounts has two equal generators for each count of unread bytes, and a third with another seed.
+func newLeftoverCounts() handler {
+	var generators []*rand.Rand
+	start := time.Now().UnixNano()
+	for byteCount := range int64(8) {
+		for _, offset := range []int64{0, 0, 1} {
+			generator := rand.New(rand.NewSource(start + 2*byteCount + offset))
+			must(generator.Read(make([]byte, byteCount)))
+			generators = append(generators, generator)
+		}
+	}
+	return func(step int) any {
+		draws := make([][16]byte, len(generators))
+		if step == 1 {
+			for index, generator := range generators {
+				must(generator.Read(draws[index][:]))
+			}
+		}
+		return draws
+	}
+}
+
+func newManyEqualSeeds() handler {
+	seed := time.Now().UnixNano()
+	for range 2000 {
+		equalSources = append(equalSources, rand.NewSource(seed))
+	}
+	return func(int) any {
+		draws := map[int64]bool{}
+		for _, source := range equalSources {
+			draws[source.Int63()] = true
+		}
+		return len(draws)
+	}
+}
+
+func newDerivedSeed() handler {
+	source := rand.NewSource(packageSeed*packageSeed ^ 0x5555)
+	return func(int) any { return source.Int63() }
+}
+
+// newLiteralSeed stands for a variable seed that equals a literal by chance.
+func newLiteralSeed() handler {
+	source := rand.NewSource(min(time.Now().Unix(), packageSeed))
+	return func(int) any { return source.Int63() }
+}
+
 func newManySources() handler {
 	sources := make([]rand.Source, 25_001)
 	for index := range sources {

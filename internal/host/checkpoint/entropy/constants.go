@@ -164,9 +164,12 @@ func findSeedWords(content []byte) (offsets []int) {
 }
 
 func (c *Constants) addLiterals(text string) {
-	for _, literal := range integerLiteral.FindAllString(text, -1) {
-		if number, isInteger := parseInteger(literal); isInteger && len(c.numbers) < maxValueCount {
+	for _, bounds := range integerLiteral.FindAllStringIndex(text, -1) {
+		if number, isInteger := parseInteger(text[bounds[0]:bounds[1]]); isInteger && len(c.numbers) < maxValueCount {
 			c.numbers[getLowBits(number)] = true
+			if strings.HasSuffix(text[:bounds[0]], "-") {
+				c.numbers[-getLowBits(number)] = true
+			}
 			c.addWideValue(number)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 const (
 	dotnetRuntimeFile = "libcoreclr.so"
 	// Offsets in a method table.
-	baseSizeOffset, parentOffset, moduleOffset = 4, 16, 24
+	baseSizeOffset, slotCountsOffset, parentOffset, moduleOffset = 4, 12, 16, 24
 	// maxStateZeroCount tells random bytes from pointers and small numbers.
 	maxStateZeroCount = 5
 	stackSearchBytes  = 1024
@@ -87,12 +87,32 @@ func countZeroBytes(words []uint64) (zeroCount int) {
 }
 
 // isActivityGeneratorTable recognizes System.Diagnostics.RandomNumberGenerator by its assembly and its 32 bytes without
-// references. One of a module's first fields is the assembly's name.
+// references.
 func isActivityGeneratorTable(memory io.ReaderAt, table uint64) bool {
-	const assemblyName, hasReferencesFlag, moduleSearchWords = "System.Diagnostics.DiagnosticSource\x00", 1 << 24, 64
-	if !hasBaseSizes(memory, table, []uint32{16 + generatorSeedBytes, 24}) || readWord(memory, table)&hasReferencesFlag != 0 {
-		return false
+	return isReferenceFreeClass(memory, table, 16+generatorSeedBytes) && isInAssembly(memory, table, "System.Diagnostics.DiagnosticSource")
+}
+
+// isRandomImplBaseTable recognizes Random.ImplBase, the base class of xoshiroTable. If that is 0, it recognizes the only
+// class of the core library that has no fields, no interfaces and 11 virtual methods besides those of Object.
+func isRandomImplBaseTable(memory io.ReaderAt, table, xoshiroTable uint64) bool {
+	const slotCounts = 4 + 11 // 16 bits count the virtual methods, and the next 16 the interfaces
+	if xoshiroTable != 0 {
+		return table == readWord(memory, xoshiroTable+parentOffset)
 	}
+	return isReferenceFreeClass(memory, table, 24) && uint32(readWord(memory, table+slotCountsOffset)) == slotCounts &&
+		isInAssembly(memory, table, "System.Private.CoreLib")
+}
+
+// isReferenceFreeClass reports whether table belongs to a direct subclass of Object with baseSize and without references.
+func isReferenceFreeClass(memory io.ReaderAt, table uint64, baseSize uint32) bool {
+	const hasReferencesFlag = 1 << 24
+	return hasBaseSizes(memory, table, []uint32{baseSize, 24}) && readWord(memory, table)&hasReferencesFlag == 0
+}
+
+// isInAssembly looks for assemblyName among the first fields of the module of table.
+func isInAssembly(memory io.ReaderAt, table uint64, assemblyName string) bool {
+	const moduleSearchWords = 64
+	assemblyName += "\x00"
 	for word := range slices.Chunk(readBytes(memory, readWord(memory, table+moduleOffset), 8*moduleSearchWords), 8) {
 		if string(readBytes(memory, binary.LittleEndian.Uint64(word), len(assemblyName))) == assemblyName {
 			return true

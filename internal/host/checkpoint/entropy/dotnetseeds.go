@@ -102,6 +102,8 @@ func findSubtractiveStates(process StoppedProcess, mappings []*procfs.ProcMap, x
 	})
 	for _, span := range findUnusedSubclassSeeds(process, mappings, xoshiroTable) {
 		if state := newSubtractiveState(int32(readWord(process.Memory, span.Address))); !listKeys()[state.getKey()] {
+			// Equal spans with fewer than 4 distinct bytes count as uninitialized, and would become independent.
+			_, _ = process.Memory.WriteAt([]byte{1, 2, 3, 4}, int64(span.Address+4)) // the padding, which was just read
 			renewed = append(renewed, span)
 		}
 	}
@@ -116,10 +118,7 @@ func findSubtractiveStates(process StoppedProcess, mappings []*procfs.ProcMap, x
 // A span includes the padding, because equal spans of 4 bytes do not stay equal in a copy.
 func findUnusedSubclassSeeds(process StoppedProcess, mappings []*procfs.ProcMap, xoshiroTable uint64) (seeds []Span) {
 	const objectWords, seedOffset = 5, 16
-	if xoshiroTable == 0 {
-		return nil
-	}
-	memory, baseTable, isDerivedTable := process.Memory, readWord(process.Memory, xoshiroTable+parentOffset), map[uint64]bool{xoshiroTable: false}
+	memory, isDerivedTable := process.Memory, map[uint64]bool{xoshiroTable: false}
 	scanAnonymousWords(process, mappings, objectWords, func(address uint64, words []uint64) {
 		table, parent := words[0], words[1]
 		if words[3]|words[4] != 0 || words[2] > math.MaxUint32 || table == 0 || parent == 0 || (table|parent)%8 != 0 || (table|parent)>>addressBitCount != 0 {
@@ -127,7 +126,7 @@ func findUnusedSubclassSeeds(process StoppedProcess, mappings []*procfs.ProcMap,
 		}
 		isDerived, isKnown := isDerivedTable[table]
 		if !isKnown && len(isDerivedTable) < maxValueCount {
-			isDerived = readWord(memory, table+parentOffset) == baseTable && hasBaseSizes(memory, table, []uint32{8 + 8*objectWords, 24, 24})
+			isDerived = hasBaseSizes(memory, table, []uint32{8 + 8*objectWords, 24, 24}) && isRandomImplBaseTable(memory, readWord(memory, table+parentOffset), xoshiroTable)
 			isDerivedTable[table] = isDerived
 		}
 		if isDerived && len(seeds) < maxValueCount && readWord(memory, parent+8) == address {

@@ -2,6 +2,7 @@ package entropy
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"io"
 	"math"
@@ -84,11 +85,20 @@ func (o *goObserver) findUnreadBytes(process StoppedProcess, renewedSources map[
 				slices.ContainsFunc(values, func(next interfaceValue) bool { return method == runtimeMethod && next.address == value.address+16 })
 			if isRand && (method == runtimeMethod || renewedSources[source]) && 0 < count && count <= maxUnreadCount &&
 				readWord(process.Memory, value.address+unreadBytesOffset)>>(8*count+7) == 0 {
-				renewed = append(renewed, Span{value.address + unreadBytesOffset, count})
+				renewed = append(renewed, markUnreadBytes(process, value.address, source))
 			}
 		}
 	}
 	return renewed
+}
+
+// markUnreadBytes replaces the unread bytes of the Rand at address with a digest of them, their count and the state of
+// source. So they stay equal in a copy exactly if the generators are equal. Read ignores the bytes beyond the count.
+func markUnreadBytes(process StoppedProcess, address, source uint64) Span {
+	unread := Span{address + unreadBytesOffset, maxUnreadCount}
+	digest := sha256.Sum256(slices.Concat(readBytes(process.Memory, unread.Address, 16), readBytes(process.Memory, source, ringOffset+8*ringLength)))
+	_, _ = process.Memory.WriteAt(digest[:unread.Length], int64(unread.Address)) // was just read
+	return unread
 }
 
 // findPCGs returns the state of each math/rand/v2.PCG that copies must renew. Its constructor is inlined, so no

@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func TestRubyRenewalSkipsAGeneratorThatIsBeingFreed(t *testing.T) {
@@ -54,27 +56,62 @@ func TestRubyRenewalSkipsAGeneratorThatIsBeingFreed(t *testing.T) {
 			image, err := binary.Append(nil, binary.LittleEndian, words)
 			require.NoError(t, err)
 			copy(image[typeName:], "random/MT")
-			memory, err := os.Create(filepath.Join(t.TempDir(), "memory"))
-			require.NoError(t, err)
-			defer memory.Close()
-			_, err = memory.Write(image)
-			require.NoError(t, err)
-			scanWords := func(within Span, windowWords int, visit func(uint64, []uint64)) {
-				for index := range len(words) - windowWords {
-					if address := uint64(8 * index); within.contains(address) {
-						visit(address, words[index:index+windowWords])
-					}
-				}
-			}
+			process := newImageProcess(t, image, words)
 
-			renewed, _ := new(rubySeeds).renewGenerators(StoppedProcess{Memory: memory, ScanWords: scanWords, Constants: NewConstants(t.TempDir(), nil)}, mappings)
+			renewed, _ := new(rubySeeds).renewGenerators(process, mappings)
 
 			if testCase.isLive {
 				require.Contains(t, renewed, Span{generator + rubyStateOffset, rubyStateBytes})
 			} else {
 				require.Empty(t, renewed)
-				require.True(t, bytes.Equal(image, readBytes(memory, 0, imageBytes)), "the renewal has written to memory")
+				require.True(t, bytes.Equal(image, readBytes(process.Memory, 0, imageBytes)), "the renewal has written to memory")
 			}
 		})
 	}
+}
+
+// The image has no Ractor, only a freed entry of Ractor-local storage that points to a freed generator.
+func TestRubyRenewalKeepsAStringInTheGeneratorOfAnEndedRactor(t *testing.T) {
+	const keyVariable, keyType, code, heap, key, entry, generator, imageBytes = 0x1000, 0x1100, 0x1200, 0x2000, 0x2100, 0x2200, 0x3010, 0x4000
+	const state, next = generator + rubyStateOffset, generator + rubyNextOffset
+	mappings := []*procfs.ProcMap{
+		{StartAddr: keyVariable, EndAddr: heap, Perms: &procfs.ProcMapPermissions{Execute: true}, Inode: 1, Pathname: "/usr/bin/ruby"},
+		{StartAddr: heap, EndAddr: imageBytes, Perms: &procfs.ProcMapPermissions{}},
+	}
+	words, source := make([]uint64, imageBytes/8), rand.NewPCG(1, 2)
+	words[keyVariable/8], words[key/8] = key, keyType
+	copy(words[keyType/8:], []uint64{code, code})
+	copy(words[entry/8:], []uint64{key, generator})
+	for index := range rubyStateBytes / 8 {
+		words[state/8+index] = source.Uint64()
+	}
+	copy(words[generator/8:], []uint64{987654321<<1 | rubyFixnumFlag, 1 << 31})
+	copy(words[next/8-1:], []uint64{binary.LittleEndian.Uint64([]byte("a string")), next, 1})
+	image, err := binary.Append(nil, binary.LittleEndian, words)
+	require.NoError(t, err)
+	process, text := newImageProcess(t, image, words), image[next-8:next+1] // it ends in the first byte of next
+
+	renewed, _ := new(rubySeeds).renewGenerators(process, mappings)
+
+	require.Empty(t, renewed)
+	knownfailure.Expect(t, "the reset of an ended Ractor's generator zeroes a string's last byte", func(t require.TestingT) {
+		require.Equal(t, text, readBytes(process.Memory, next-8, len(text)))
+	})
+}
+
+// newImageProcess returns a process whose memory is image, and whose scans see words.
+func newImageProcess(t *testing.T, image []byte, words []uint64) StoppedProcess {
+	memory, err := os.Create(filepath.Join(t.TempDir(), "memory"))
+	require.NoError(t, err)
+	t.Cleanup(func() { memory.Close() })
+	_, err = memory.Write(image)
+	require.NoError(t, err)
+	scanWords := func(within Span, windowWords int, visit func(uint64, []uint64)) {
+		for index := range len(words) - windowWords {
+			if address := uint64(8 * index); within.contains(address) {
+				visit(address, words[index:index+windowWords])
+			}
+		}
+	}
+	return StoppedProcess{Memory: memory, ScanWords: scanWords, Constants: NewConstants(t.TempDir(), nil)}
 }

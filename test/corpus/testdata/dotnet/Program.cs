@@ -23,6 +23,7 @@ Func<int, object> handler = Environment.GetEnvironmentVariable("_HANDLER") switc
     "equal_seeds" => NewEqualSeeds(),
     "unused_subclass" => NewUnusedSubclasses(),
     "small_equal_seeds" => NewSmallEqualSeeds(),
+    "many_equal_seeds" => NewManyEqualSeeds(),
     "trace_ids" => NewTraceIds(),
     "constant_seeds" => NewConstantSeeds(),
     "large_objects" => AllocateLargeObjects,
@@ -90,6 +91,13 @@ static Func<int, object> NewEqualSeeds()
     var seed = (int)(DateTime.UtcNow.Ticks % 1_000_000_000);
     Random[] generators = [new(seed), new(seed), new(seed + 1)];
     return _ => generators.Select(generator => generator.NextInt64()).ToArray();
+}
+
+static Func<int, object> NewManyEqualSeeds()
+{
+    var seed = (int)(DateTime.UtcNow.Ticks % 1_000_000_000);
+    var generators = Enumerable.Range(0, 2000).Select(_ => new Random(seed)).ToArray();
+    return _ => generators.Select(generator => generator.NextInt64()).Distinct().Count();
 }
 
 // Step 9, which initialization runs, draws nothing.

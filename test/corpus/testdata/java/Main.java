@@ -146,6 +146,23 @@ public final class Main {
     return step -> generators.stream().map(Random::nextLong).toList();
   }
 
+  /** The seed is no literal, so copies renew it. A reading of the clock could be near a literal by chance. */
+  static Handler newManyEqualSeeds() {
+    var generators = LongStream.range(0, 2000).mapToObj(index -> new Random(Long.parseLong("equalstates", 36))).toList();
+    return step -> generators.stream().map(Random::nextLong).distinct().count();
+  }
+
+  static Handler newDerivedSeed() {
+    var generator = new Random(new Random(42).nextLong());
+    return step -> generator.nextLong();
+  }
+
+  static Handler newEnvironmentSeed() {
+    long value = Long.parseLong(System.getenv("VALUE"));
+    List<RandomGenerator> generators = List.of(new Random(value), new SplittableRandom(value));
+    return step -> generators.stream().map(RandomGenerator::nextLong).toList();
+  }
+
   static Handler newAlgorithms() {
     return step -> "{\"default\": %d, \"Xoshiro\": %d}".formatted(RandomGenerator.getDefault().nextLong(), RandomGenerator.of("Xoshiro256PlusPlus").nextLong());
   }
@@ -177,6 +194,9 @@ public final class Main {
           case "constant_seeds" -> newConstantSeeds();
           case "gaussian" -> newGaussian();
           case "equal_seeds" -> newEqualSeeds();
+          case "many_equal_seeds" -> newManyEqualSeeds();
+          case "derived_seed" -> newDerivedSeed();
+          case "environment_seed" -> newEnvironmentSeed();
           case "algorithms" -> newAlgorithms();
           case "many_generators" -> newManyGenerators();
           case "subclass" -> newSubclass();

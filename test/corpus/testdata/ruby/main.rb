@@ -127,6 +127,32 @@ PROGRAMS = {
     generators = Array.new(13_000) { |index| Random.new(start + index) }
     ->(_step) { generators.map { |generator| generator.dup.rand(2**60) } }
   end,
+  "many_equal_seeds" => lambda do
+    start = Time.now.to_i
+    generators = Array.new(2000) { Random.new(start) }
+    ->(_step) { generators.map { |generator| generator.rand(2**60) }.uniq.size }
+  end,
+  "derived_seed" => lambda do
+    generator = Random.new(Random.new(42).rand(2**60))
+    ->(_step) { generator.rand(2**60) }
+  end,
+  "drawing_thread_beyond_limit" => lambda do
+    start = Time.now.to_i * 1_000_000
+    $generators = Array.new(20_000) { |index| Random.new(start + index) }
+    PROGRAMS.fetch("drawing_thread").call
+  end,
+  "drawing_ractor" => lambda do
+    ractor = Ractor.new do
+      values = []
+      thread = Thread.new { loop { values << Random.bytes(100_000).unpack1("q") } }
+      Ractor.receive
+      value_count = values.size + 10
+      thread.join(0.01) while values.size < value_count
+      values.first(value_count)
+    end
+    sleep 0.05
+    ->(_step) { ractor.send(nil).take }
+  end,
   "thread_generators" => lambda do
     generator = Thread.new { rand && Random.new.tap(&:rand) }.value
     ->(_step) { { "Kernel#rand" => rand(2**60), "Random" => generator.rand(2**60) } }
