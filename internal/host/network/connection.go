@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -19,8 +20,10 @@ const orphanSendBufferBytes = 64 << 20
 // connection joins a socket of the sandbox, which is the peer of inner, to the server, which is the peer of outer.
 type connection struct {
 	inner, outer *net.TCPConn
-	releaseSlot  func()
-	delays       *delayDetector
+	// innerRelay and outerRelay wrap inner and outer.
+	innerRelay, outerRelay *relaySocket
+	releaseSlot            func()
+	delays                 *delayDetector
 
 	orphanOnce sync.Once
 	isOrphaned chan struct{} // closed by orphan
@@ -43,7 +46,7 @@ func (c *connection) orphan() {
 	c.orphanOnce.Do(func() {
 		_ = setSocketOption(c.outer, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, orphanSendBufferBytes) // fails only once it is closed
 		_ = c.inner.SetReadDeadline(time.Now().Add(drainTimeout))
-		_ = c.outer.SetWriteDeadline(time.Now().Add(drainTimeout))
+		c.outerRelay.writeTimeout.CompareAndSwap(0, int64(drainTimeout))
 		c.releaseSlot()
 		close(c.isOrphaned)
 	})
@@ -51,15 +54,30 @@ func (c *connection) orphan() {
 
 // relay returns when both streams have ended, or the sandbox's has and the connection is orphaned.
 func (c *connection) relay(waitForLease func() error) {
-	inner, outer := &relaySocket{TCPConn: c.inner}, &relaySocket{TCPConn: c.outer}
+	inner, outer := c.innerRelay, c.outerRelay
 	var discarding sync.WaitGroup
 	defer discarding.Wait()
+	// Once both directions have failed, a sandbox that sends without reading must get the reset.
+	var outerFailureCount atomic.Int32
+	countOuterFailure := func() {
+		if outerFailureCount.Add(1) == 2 {
+			inner.writeTimeout.Store(int64(blockedWriteTimeout))
+		}
+	}
 	copyOrAbort := func(destination, source *relaySocket) {
 		switch err := copyStream(destination, source, c.delays, waitForLease); {
 		case errors.Is(err, errDestinationClosed):
 			// The other direction still delivers what destination had sent.
 			discarding.Go(source.discardInput)
+			if source == inner {
+				countOuterFailure()
+			}
 		case err != nil && !errors.Is(err, net.ErrClosed):
+			if source == outer && errors.Is(err, errSourceFailed) {
+				// The host has acknowledged these bytes, so a plain process could read them before the error.
+				countOuterFailure()
+				inner.flushOutput(c.isOrphaned)
+			}
 			c.abort()
 		}
 	}

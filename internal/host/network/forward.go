@@ -19,11 +19,15 @@ const (
 	drainTimeout       = 5 * time.Minute
 	leasePollInterval  = 10 * time.Millisecond
 	forwardBufferBytes = 16 << 10
+	// innerReadBufferBytes, which the kernel doubles, keeps the receive buffer at its initial size. A larger one reopens its
+	// window in larger steps than the server's, and the time between two counts against the sandbox's TCP_USER_TIMEOUT.
+	innerReadBufferBytes = 64 << 10
 )
 
 var (
 	errEpochEnded        = errors.New("the host's epoch has ended")
 	errDestinationClosed = errors.New("the destination's connection has ended")
+	errSourceFailed      = errors.New("the source's connection has failed")
 )
 
 // forwarder carries one sandbox's egress.
@@ -120,6 +124,7 @@ func (f *forwarder) forward(destination string, acceptInner func(dialErr error) 
 	case inner == nil:
 		outer.Close()
 	default:
+		_ = inner.SetReadBuffer(innerReadBufferBytes) // fails only once it is closed
 		c := f.newConnection(inner, outer.(*net.TCPConn), releaseSlot)
 		defer f.addConnection(c)()
 		c.relay(func() error { return f.waitForLease(epoch) })
@@ -129,6 +134,7 @@ func (f *forwarder) forward(destination string, acceptInner func(dialErr error) 
 func (f *forwarder) newConnection(inner, outer *net.TCPConn, releaseSlot func()) *connection {
 	return &connection{
 		inner: inner, outer: outer, releaseSlot: releaseSlot, isOrphaned: make(chan struct{}),
+		innerRelay: &relaySocket{TCPConn: inner}, outerRelay: &relaySocket{TCPConn: outer},
 		delays: &delayDetector{
 			inner: inner, outer: outer, waitingSince: map[*net.TCPConn]time.Time{}, onAbandoned: func() { f.abandonedAt.Store(new(time.Now())) },
 		},
@@ -171,7 +177,7 @@ func copyStream(destination, source *relaySocket, delays *delayDetector, waitToS
 		_ = delays.waitReadable(source.TCPConn) // Read has the same error
 		byteCount, readErr := source.Read(buffer)
 		if readErr != nil && !errors.Is(readErr, io.EOF) {
-			return readErr
+			return errors.Join(errSourceFailed, readErr)
 		}
 		if err := waitToSend(); err != nil {
 			return err

@@ -3,7 +3,9 @@ package network
 import (
 	"errors"
 	"io"
+	"iter"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,10 +19,12 @@ const (
 	blockedWriteTimeout = time.Second
 )
 
+const minRetryInterval, maxRetryInterval = 20 * time.Millisecond, time.Second
+
 // relaySocket is a socket that one direction of a relay reads and the other writes. See journal/egress-reset-as-eof.md.
 type relaySocket struct {
 	*net.TCPConn
-	hasWriteTimeout atomic.Bool
+	writeTimeout atomic.Int64 // a time.Duration; 0 is no timeout
 
 	writeMu  sync.Mutex // held during a write
 	writeErr error
@@ -40,26 +44,69 @@ func (s *relaySocket) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-// Write must not be called again after an error.
+// Write must not be called again after an error. It retries while it is blocked, because the kernel wakes a writer only once a third
+// of the send buffer is free. Until then the sender would see a zero window, which counts against its TCP_USER_TIMEOUT.
 func (s *relaySocket) Write(buffer []byte) (byteCount int, err error) {
 	s.writeMu.Lock()
 	defer s.writeMu.Unlock()
-	s.renewWriteDeadline()
-	byteCount, s.writeErr = s.TCPConn.Write(buffer)
+	for interval := range s.iterateRetryIntervals() {
+		_ = s.SetWriteDeadline(time.Now().Add(interval)) // fails only once it is closed
+		var writtenBytes int
+		writtenBytes, s.writeErr = s.TCPConn.Write(buffer[byteCount:])
+		if byteCount += writtenBytes; !errors.Is(s.writeErr, os.ErrDeadlineExceeded) {
+			break
+		}
+	}
 	return byteCount, s.writeErr
 }
 
-func (s *relaySocket) renewWriteDeadline() {
-	if s.hasWriteTimeout.Load() {
-		_ = s.SetWriteDeadline(time.Now().Add(blockedWriteTimeout)) // fails only once it is closed
+// iterateRetryIntervals yields growing intervals, until those since writeTimeout was set add up to it.
+func (s *relaySocket) iterateRetryIntervals() iter.Seq[time.Duration] {
+	return func(yield func(time.Duration) bool) {
+		for totalTime, countedTime := time.Duration(0), time.Duration(0); ; {
+			interval, timeout := min(max(totalTime/8, minRetryInterval), maxRetryInterval), time.Duration(s.writeTimeout.Load())
+			if (timeout > 0 && countedTime >= timeout) || !yield(interval) {
+				return
+			}
+			if totalTime += interval; timeout > 0 {
+				countedTime += interval
+			}
+		}
 	}
+}
+
+// flushOutput waits until a reset would discard no bytes, the peer has accepted none for writeTimeout, or canceled is closed.
+func (s *relaySocket) flushOutput(canceled <-chan struct{}) {
+	for unsentBytes := s.countUnsentBytes(); unsentBytes > 0 && s.waitForProgress(unsentBytes, canceled); {
+		unsentBytes = s.countUnsentBytes()
+	}
+}
+
+func (s *relaySocket) waitForProgress(unsentBytes uint32, canceled <-chan struct{}) (hasProgress bool) {
+	for interval := range s.iterateRetryIntervals() {
+		select {
+		case <-canceled:
+			return false
+		case <-time.After(interval):
+		}
+		if s.countUnsentBytes() != unsentBytes {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *relaySocket) countUnsentBytes() uint32 {
+	if info := readTCPInfo(s.TCPConn); info.State != unix.BPF_TCP_CLOSE {
+		return info.Notsent_bytes
+	}
+	return 0
 }
 
 // discardInput is for a socket whose bytes have no destination any more. Its peer may
 // read only after its send returns, so a write to it could otherwise block forever.
 func (s *relaySocket) discardInput() {
 	if _, err := io.CopyN(io.Discard, s.TCPConn, maxDiscardedBytes); err == nil {
-		s.hasWriteTimeout.Store(true)
-		s.renewWriteDeadline()
+		s.writeTimeout.Store(int64(blockedWriteTimeout))
 	}
 }

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"bytes"
 	"io"
 	"os"
 	"syscall"
@@ -70,4 +71,52 @@ func TestResetReachesASenderWithUnreadReplies(t *testing.T) {
 		}
 		require.ErrorIs(t, err, unix.ECONNRESET)
 	})
+}
+
+// resetAfterReply has the server send more than the sandbox's receive buffer holds, and reset once the relay has read it.
+func (c relayedConnection) resetAfterReply(t *testing.T) (reply []byte) {
+	relay := c.getRelay(t)
+	require.NoError(t, setSocketOption(c.socket, unix.SOL_SOCKET, unix.SO_RCVBUF, 64<<10))
+	require.NoError(t, setSocketOption(relay.inner, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 4<<20))
+	require.NoError(t, c.socket.SetDeadline(time.Now().Add(time.Minute)))
+	reply = bytes.Repeat([]byte("seat 12\n"), 128<<10)
+	_, err := c.server.Write(reply)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		info := readTCPInfo(relay.inner)
+		return info.Bytes_acked+uint64(info.Notsent_bytes) >= uint64(len(reply))
+	}, time.Minute, time.Millisecond)
+	resetPeer(t, c.server)
+	time.Sleep(100 * time.Millisecond) // lets the relay see the reset first
+	return reply
+}
+
+func TestResetFollowsTheReplyThatTheHostHasAcknowledged(t *testing.T) {
+	t.Parallel()
+	c := openRelayedConnection(t)
+	expected := c.resetAfterReply(t)
+	time.Sleep(2 * blockedWriteTimeout)
+	reply, err := io.ReadAll(c.socket)
+	require.ErrorIs(t, err, unix.ECONNRESET)
+	require.True(t, bytes.Equal(expected, reply), "received %d of %d bytes", len(reply), len(expected))
+}
+
+func TestBufferedReplyDoesNotHideAResetFromASender(t *testing.T) {
+	t.Parallel()
+	c := openRelayedConnection(t)
+	c.resetAfterReply(t)
+	var err error
+	require.Eventually(t, func() bool {
+		_, err = c.socket.WriteString("a")
+		return err != nil
+	}, time.Minute, 10*time.Millisecond)
+	require.ErrorIs(t, err, unix.ECONNRESET)
+}
+
+func TestBufferedReplyDoesNotKeepAClosedConnection(t *testing.T) {
+	t.Parallel()
+	c := openRelayedConnection(t)
+	c.resetAfterReply(t)
+	require.NoError(t, c.socket.Close())
+	require.Eventually(t, func() bool { return len(c.network.openedForwarder.Load().slots) == 0 }, time.Minute, time.Millisecond)
 }

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 // readThrottled reads 300 kB/s for throttleDuration, and then at full speed until the first error or the end of the stream.
@@ -23,7 +21,6 @@ func readThrottled(source io.Reader, throttleDuration time.Duration) (byteCount 
 	return byteCount + remainingBytes
 }
 
-// The outcome depends on the kernel's buffer sizes and on scheduling.
 func TestUserTimeoutDoesNotEndAnUploadToAReadingServer(t *testing.T) {
 	t.Parallel()
 	const uploadBytes = 16 << 20
@@ -40,8 +37,6 @@ func TestUserTimeoutDoesNotEndAnUploadToAReadingServer(t *testing.T) {
 		reset(c.server)
 	}
 	receivedBytes := <-received
-	knownfailure.ExpectIntermittent(t, "TCP_USER_TIMEOUT can end a large upload to a server that reads slowly", func(t require.TestingT) {
-		require.NoError(t, writeErr)
-		require.EqualValues(t, uploadBytes, receivedBytes)
-	})
+	require.NoError(t, writeErr)
+	require.EqualValues(t, uploadBytes, receivedBytes)
 }
