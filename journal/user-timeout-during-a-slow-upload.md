@@ -33,6 +33,7 @@ On the real binaries, the tester's two cases failed 9 of 9 uploads before and 0 
 **Cost.** One upload over loopback carries 597 to 675 MiB/s with the fixed buffer and 585 to 742 without (four runs each, on four cores of a shared machine).
 The host buffers up to 4 MiB less of an upload, and wakes once a second for each connection that stays blocked.
 
-**Limit, by reasoning.** The window reopens in steps of up to 128 KiB, so the server must accept that much within the timeout, as for a plain process over loopback.
+**Limit.** The window reopens in steps of up to 128 KiB, as for a plain process over loopback, and sometimes takes two at once. At 60 kB/s with a timeout
+of 3 s, 11 of 84 uploads of 1 MiB failed before and 8 of 84 after. A plain process failed 18 of 126 with the relay's writes of 16 KiB, and 0 of 84 with 64 KiB.
 
 **Test.** `TestUserTimeoutDoesNotEndAnUploadToAReadingServer` fails without the fix.

@@ -130,6 +130,80 @@ func TestSnapshotRefusesAnUnansweredHTTPRequest(t *testing.T) {
 	}
 }
 
+func newGoroutineRequestFunction(t *testing.T) *function {
+	return newSuite(bundle.Options{Runtime: bundle.RuntimeProvided}, func(directory string) error {
+		return runCommand("env", "CGO_ENABLED=0", "go", "build", "-o", directory+"/bootstrap", "./testdata/go_pending_request")
+	}).newFunction(t, "")
+}
+
+func TestSnapshotWaitsForTheRequestOfAGoroutine(t *testing.T) {
+	t.Parallel()
+	f := newGoroutineRequestFunction(t)
+	requestCount := addPriceServer(t, f)
+	f.spec.Env["REPLY_DELAY"] = "1s"
+	assert.Contains(t, f.takeSnapshot()().call("0"), `\r\n\r\n95"`)
+	assert.EqualValues(t, 1, requestCount.Load())
+}
+
+func TestSnapshotWaitsForTheRequestOfAPythonThread(t *testing.T) {
+	t.Parallel()
+	f := python.newInlineFunction(t, ".py", `
+import concurrent.futures, http.client, os, random
+connection = http.client.HTTPSConnection(os.environ["ADDRESS"])
+connection.request("GET", "/1s")
+ready = concurrent.futures.ThreadPoolExecutor().submit(lambda: (int(connection.getresponse().read()), random.Random()))
+def handler(event, context):
+    price, generator = ready.result()
+    return generator.random() if event else price`)
+	requestCount := addPriceServer(t, f)
+	restore := f.takeSnapshot()
+	assert.Equal(t, "95", restore().call("0"))
+	assert.NotEqual(t, restore().call("1"), restore().call("1"), "a generator that was created during the wait must be renewed")
+	assert.EqualValues(t, 1, requestCount.Load())
+}
+
+// A fork hook runs after the wait for requests.
+func TestRequestThatBeginsAfterTheWaitSucceedsInACopy(t *testing.T) {
+	t.Parallel()
+	f := python.newInlineFunction(t, ".py", `
+import burst_egress, concurrent.futures, os, threading, time, urllib.request
+burst_egress._BLOCK_TIMEOUT_SECONDS = 600  # a loaded machine must not expire it
+is_wait_over = threading.Event()
+def fetch_price():
+    is_wait_over.wait()
+    return int(urllib.request.urlopen(f"https://{os.environ['ADDRESS']}/1s").read())
+ready = concurrent.futures.ThreadPoolExecutor().submit(fetch_price)
+os.register_at_fork(before=lambda: (is_wait_over.set(), time.sleep(0.5)))
+def handler(event, context): return ready.result()`)
+	addPriceServer(t, f)
+	assert.Equal(t, "95", f.takeSnapshot()().call("0"))
+}
+
+func TestSnapshotAcceptsEndlessRequestsOfAThread(t *testing.T) {
+	t.Parallel()
+	for name, step := range map[string]string{
+		"heartbeat":         `connection.request("GET", "/0s"); connection.getresponse().read()`,
+		"long poll":         `connection.request("GET", "/1h"); connection.getresponse()`,
+		"unanswered writes": `connection.send(b"a")`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := python.newInlineFunction(t, ".py", `
+import contextlib, http.client, os, threading, time
+connection = http.client.HTTPSConnection(os.environ["ADDRESS"])
+connection.connect()
+def send_requests():
+    while True:
+        with contextlib.suppress(Exception): `+step+`
+        time.sleep(0.05)
+threading.Thread(target=send_requests, daemon=True).start()
+def handler(event, context): return 95`)
+			addPriceServer(t, f)
+			assert.Equal(t, "95", f.takeSnapshot()().call("0"))
+		})
+	}
+}
+
 // The server never answers, so the only right outcome is a refusal.
 func TestSnapshotInterruptsNoRequestOfInitialization(t *testing.T) {
 	t.Parallel()
@@ -140,11 +214,7 @@ func TestSnapshotInterruptsNoRequestOfInitialization(t *testing.T) {
 		"partial reply": func(t *testing.T) *function {
 			return node.newInlineFunction(t, ".js", pendingIOPrelude+`const socket = connect(), ready = query(socket, "/stream").then(() => once(socket, "data"));`)
 		},
-		"goroutine": func(t *testing.T) *function {
-			return newSuite(bundle.Options{Runtime: bundle.RuntimeProvided}, func(directory string) error {
-				return runCommand("env", "CGO_ENABLED=0", "go", "build", "-o", directory+"/bootstrap", "./testdata/go_pending_request")
-			}).newFunction(t, "")
-		},
+		"goroutine": newGoroutineRequestFunction,
 		"python thread": func(t *testing.T) *function {
 			return python.newInlineFunction(t, ".py", `
 import concurrent.futures, http.client, os

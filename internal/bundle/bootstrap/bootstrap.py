@@ -21,6 +21,7 @@ import snapshot_restore_py
 from burst_client import INVOCATION_NEXT, RESTORE_NEXT, Client, connect, format_post, get_header
 from burst_context import LambdaContext
 from burst_dry_run import run_dry
+from burst_egress import wait_for_requests
 from burst_json import decode_json, encode_json
 from burst_logging import configure_logging, flush_output, log_error
 from burst_reseed import prepare_snapshot, start_tracking
@@ -157,8 +158,9 @@ def wait_for_restore(client: Client) -> None:
             hook(*args, **kwargs)
     except Exception as error:
         exit_with_error(client, b"/init/error", report_error(error, "Runtime.BeforeSnapshotError"))
+    resumers = wait_for_requests(client)
     after_restore = snapshot_restore_py.get_after_restore()
-    reseeders = prepare_snapshot(client)
+    reseeders = prepare_snapshot(client) + resumers
     flush_output()
     # A collection writes to every tracked object, which would copy the whole
     # heap into each sandbox. Frozen objects are not visited.

@@ -12,6 +12,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+import burst_egress
 import burst_fork
 import burst_reseed
 from burst_client import INVOCATION_NEXT, RESTORE_NEXT, Client, connect
@@ -26,7 +27,9 @@ def _is_poll(data: object) -> bool:
 def _send_first_poll(connection: socket.socket, request: bytes) -> None:
     """Return once the reply is readable, which is in a copy."""
     with connect() as own_connection:
-        reseeders = burst_reseed.prepare_snapshot(Client(own_connection))
+        client = Client(own_connection)
+        resumers = burst_egress.wait_for_requests(client)
+        reseeders = burst_reseed.prepare_snapshot(client) + resumers
     connection.sendall(request)
     poller = select.poll()
     poller.register(connection, select.POLLIN)

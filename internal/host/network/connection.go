@@ -24,6 +24,7 @@ type connection struct {
 	innerRelay, outerRelay *relaySocket
 	releaseSlot            func()
 	delays                 *delayDetector
+	traffic                *trafficRecorder
 
 	orphanOnce sync.Once
 	isOrphaned chan struct{} // closed by orphan

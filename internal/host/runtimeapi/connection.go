@@ -167,6 +167,8 @@ func (s *Session) route(poll Poll, request *http.Request, body []byte, isTooLarg
 			return nil
 		}
 		return s.acceptPoll(poll)
+	case "POST /init/egress":
+		return s.waitForEgress()
 	case "POST /init/entropy":
 		return s.acceptEntropyCallSites(body)
 	case "POST /init/generators":

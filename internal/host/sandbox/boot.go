@@ -87,6 +87,8 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 	defer func() { s.Kill(); <-s.done }()
 	constants := entropy.NewConstants(filepath.Join(directory, RootDirectory, bundle.TaskRoot), spec.Env)
 	s.session.SetSeedConstants(constants)
+	waiter := s.network.NewRequestWaiter()
+	s.session.HandleEgressWait(func() { s.waitForThreadRequests(ctx, waiter) })
 	var process *checkpoint.Process
 	logInfo, statErr := s.process.Log.Stat()
 	prepareErr := s.process.WaitPrepared()
@@ -97,7 +99,7 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 		if err = errors.Join(prepareErr, err, statErr, limitsErr); err != nil {
 			return err
 		}
-		poll, err := s.initializeWithMask(ctx, spec, mask)
+		poll, err := s.initializeWithMask(ctx, spec, mask, waiter)
 		if err != nil {
 			return err
 		}
@@ -128,11 +130,11 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 	return info, err
 }
 
-func (s *Sandbox) initializeWithMask(ctx context.Context, spec Spec, mask *checkpoint.CPUMask) (poll runtimeapi.Poll, err error) {
+func (s *Sandbox) initializeWithMask(ctx context.Context, spec Spec, mask *checkpoint.CPUMask, waiter *network.RequestWaiter) (poll runtimeapi.Poll, err error) {
 	initializing, finish := context.WithCancel(context.Background())
 	go func() {
 		defer finish()
-		poll, err = s.waitInitialized(ctx, spec)
+		poll, err = s.waitForSnapshotPoint(ctx, spec, waiter)
 	}()
 	if maskErr := mask.Run(initializing); maskErr != nil {
 		s.fail(fmt.Errorf("mask CPU features: %w", maskErr))

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/tls"
 	"io"
 	"os"
@@ -13,12 +14,15 @@ import (
 func main() {
 	conn, err := tls.Dial("tcp", os.Getenv("ADDRESS"), nil)
 	if err == nil {
-		_, err = io.WriteString(conn, "GET /1h HTTP/1.0\r\n\r\n")
+		_, err = io.WriteString(conn, "GET /"+cmp.Or(os.Getenv("REPLY_DELAY"), "1h")+" HTTP/1.0\r\n\r\n")
 	}
 	if err != nil {
 		panic(err)
 	}
-	readResponse := sync.OnceValues(func() ([]byte, error) { return io.ReadAll(conn) })
+	readResponse := sync.OnceValues(func() (string, error) {
+		response, err := io.ReadAll(conn)
+		return string(response), err
+	})
 	go readResponse()
 	lambda.Start(readResponse)
 }
