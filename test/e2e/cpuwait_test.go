@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -56,7 +55,42 @@ def handler(cpu_index, context):
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	body := cluster.invoke(t, "compute", "", strconv.Itoa(occupyCPU(ctx, t))).Body
-	knownfailure.ExpectIntermittent(t, "a wait for a CPU counts against the handler's timeout", func(t require.TestingT) {
-		require.Equal(t, `"done"`, string(body))
-	})
+	require.Equal(t, `"done"`, string(body))
 }
+
+// Each handler would return if its timeout left out its sleep or its waits for its own processes.
+func TestHandlerThatSharesACPUStillTimesOutInOneRun(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	for name, body := range map[string]string{
+		"spins":           "spin(2)",
+		"sleeps":          "time.sleep(30)",
+		"long-processes":  "run_processes(8, lambda: spin(0.25))",
+		"short-processes": "run_processes(8, lambda: [run_processes(1, lambda: spin(0.001)) for _ in range(250)])",
+	} {
+		t.Run(name, func(t *testing.T) {
+			deployment := newPythonDeployment(t, name, spinSource+`
+def run_processes(count, work):
+    for _ in range(count):
+        if os.fork() == 0:
+            work()
+            os._exit(0)
+    for _ in range(count):
+        os.wait()
+def handler(cpu_index, context):
+    os.sched_setaffinity(0, [cpu_index])
+    `+body)
+			deployment.TimeoutMs = 200
+			cluster.deploy(t, deployment)
+			result := cluster.invoke(t, name, "", strconv.Itoa(occupyCPU(t.Context(), t)))
+			require.Equal(t, "Sandbox.Timeout", result.FunctionError)
+			require.EqualValues(t, 1, result.Attempt)
+		})
+	}
+}
+
+const spinSource = `
+import os, time
+def spin(seconds):
+    end = time.thread_time() + seconds
+    while time.thread_time() < end:
+        pass`

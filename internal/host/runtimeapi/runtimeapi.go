@@ -19,6 +19,8 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+
+	"github.com/burst-runtime/burst/internal/host/cpuwait"
 )
 
 const (
@@ -68,6 +70,8 @@ type Invocation struct {
 	StallTime func() time.Duration
 	// MeasureStall, if set, is called before Timeout would expire, and may make StallTime grow.
 	MeasureStall func()
+	// CPUWait, if set, is the unstarted meter with which a sandbox adds its wait for a CPU to StallTime.
+	CPUWait *cpuwait.Meter
 
 	// OnDelivered, if set, is called once the process has read the event, or cannot
 	// any more. It must not block.

@@ -9,7 +9,18 @@ import (
 const (
 	stallSampleCount = 100
 	minStallInterval = 10 * time.Millisecond
+	// maxFirstSampleDelay applies to a long timeout, because the invocation's caller may have a short one.
+	maxFirstSampleDelay = 50 * time.Millisecond
 )
+
+func getSampleInterval(timeout time.Duration) time.Duration {
+	return max(timeout/stallSampleCount, minStallInterval)
+}
+
+// GetFirstSampleDelay returns the time from the start of timeout to the first periodic call of Invocation.StallTime.
+func GetFirstSampleDelay(timeout time.Duration) time.Duration {
+	return min(timeout, getSampleInterval(timeout), maxFirstSampleDelay)
+}
 
 // startTimeout calls expire once timeout has passed, not counting the growth
 // of stallTime (which may be nil), unless stop is called first. Each time that it is due, it first
@@ -19,13 +30,13 @@ func startTimeout(timeout time.Duration, stallTime func() time.Duration, measure
 		stallTime = func() time.Duration { return 0 }
 	}
 	startedAt, initialStall := time.Now(), stallTime()
-	interval := max(timeout/stallSampleCount, minStallInterval)
+	interval := getSampleInterval(timeout)
 
 	var mu sync.Mutex // guards timer, which is nil once stopped
 	var timer *time.Timer
 	mu.Lock()
 	defer mu.Unlock()
-	timer = time.AfterFunc(min(timeout, interval), func() {
+	timer = time.AfterFunc(GetFirstSampleDelay(timeout), func() {
 		remaining := timeout - time.Since(startedAt) - initialStall
 		stall := stallTime()
 		if remaining+stall <= 0 && measureStall != nil {

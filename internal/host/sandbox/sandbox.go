@@ -14,6 +14,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
+	"github.com/burst-runtime/burst/internal/host/cpuwait"
 	"github.com/burst-runtime/burst/internal/host/network"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
@@ -177,6 +178,7 @@ func (s *Sandbox) describeExit(status unix.WaitStatus, cause cgroup.OOMCause) er
 // hooks. timeout and stallTime are as in a runtimeapi.Invocation. A failure of the
 // function is an *InitError.
 func (s *Sandbox) WaitIdle(ctx context.Context, timeout time.Duration, stallTime func() time.Duration) error {
+	stallTime = s.addCPUWait(new(cpuwait.Meter), timeout, stallTime)
 	suspensionCount := s.manager.suspensionCount.Load()
 	return s.manager.reclassifyTimeout(s.session.WaitIdle(ctx, timeout, stallTime), suspensionCount)
 }
@@ -192,6 +194,8 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 	s.thaw()
 	s.processBacklog(ctx)
 	invocation.EscapesID = s.image != nil && s.image.hasRubyClient
+	cpuWait := cmp.Or(invocation.CPUWait, new(cpuwait.Meter))
+	invocation.StallTime = s.addCPUWait(cpuWait, invocation.Timeout, invocation.StallTime)
 	result, err := s.session.Invoke(ctx, invocation)
 	switch {
 	case err != nil:
@@ -199,6 +203,8 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 		result, err = runtimeapi.Result{}, errOutsideKill
 	case result.FunctionError == runtimeapi.ErrorTypeTimeout && s.wasStopped.Load():
 		result, err = runtimeapi.Result{}, errStoppedTimeout
+	case result.FunctionError == runtimeapi.ErrorTypeTimeout && cpuWait.GetTotal() >= cpuwait.GetMaxExtension(invocation.Timeout):
+		result, err = runtimeapi.Result{}, fmt.Errorf("the function timed out after waiting for a CPU for %s", cpuWait.GetTotal().Round(time.Second))
 	case s.image != nil && s.image.process.RecordsEntryTime:
 		result.SetEntryTime(checkpoint.ReadEntryTime(s.process.PID))
 	}

@@ -16,24 +16,43 @@ type Sample struct {
 	IsRunnable bool
 	// IsBlocked reports a thread in an uninterruptible wait, as for a FUSE reply or a locked page.
 	IsBlocked bool
-	// RunTime and QueueTime are the threads' total times on a CPU and waiting for one.
-	RunTime, QueueTime time.Duration
+	Times
+}
+
+// Times are the total times of a group of threads on a CPU and waiting for one. QueueTime lacks a wait that has not ended.
+type Times struct{ RunTime, QueueTime time.Duration }
+
+// Add includes the times of other threads.
+func (t *Times) Add(other Times) {
+	t.RunTime += other.RunTime
+	t.QueueTime += other.QueueTime
+}
+
+// Merge includes a sample of other threads.
+func (s *Sample) Merge(other Sample) {
+	s.IsRunnable, s.IsBlocked = s.IsRunnable || other.IsRunnable, s.IsBlocked || other.IsBlocked
+	s.Add(other.Times)
 }
 
 // Read samples one thread after another, and skips any that has exited.
 func Read(threadIDs []int) (sample Sample) {
 	for _, id := range threadIDs {
-		state := procfile.ReadState(id)
-		sample.IsRunnable = sample.IsRunnable || state == "R"
-		sample.IsBlocked = sample.IsBlocked || state == "D" && !isVforkParent(id)
-
-		var runTime, queueTime time.Duration
-		times, _ := procfile.Read(procfile.Path(id, "schedstat"))
-		_, _ = fmt.Sscan(times, &runTime, &queueTime)
-		sample.RunTime += runTime
-		sample.QueueTime += queueTime
+		sample.Merge(ReadThread(id))
 	}
 	return sample
+}
+
+// ReadThread returns the zero Sample for a thread that has been reaped.
+func ReadThread(threadID int) Sample {
+	state := procfile.ReadState(threadID)
+	return Sample{IsRunnable: state == "R", IsBlocked: state == "D" && !isVforkParent(threadID), Times: ReadTimes(threadID)}
+}
+
+// ReadTimes returns zeros for a thread that has been reaped.
+func ReadTimes(threadID int) (times Times) {
+	text, _ := procfile.Read(procfile.Path(threadID, "schedstat"))
+	_, _ = fmt.Sscan(text, &times.RunTime, &times.QueueTime)
+	return times
 }
 
 // isVforkParent reports a thread that waits uninterruptibly for as long as its child chooses.

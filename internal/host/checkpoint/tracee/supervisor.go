@@ -8,12 +8,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/procfile"
+	"github.com/burst-runtime/burst/internal/host/threadstate"
 )
 
 // Values of si_code.
@@ -52,6 +54,8 @@ type Supervisor struct {
 	freezeReasons FreezeReason
 	// Only the tracer's thread changes threads, so it reads it without mu.
 	threads map[int]*supervisedThread
+	// exitedTimes is the total of the threads that have exited.
+	exitedTimes threadstate.Times
 
 	// Only the tracer's thread uses the fields below.
 	isFrozen bool
@@ -74,6 +78,8 @@ type supervisedThread struct {
 	isInterrupted bool
 	// isInSignalWait lasts until the exit from rt_sigtimedwait. hasSubstituteInfo is set if its caller passed no siginfo.
 	isInSignalWait, hasSubstituteInfo bool
+	// finalTimes is nil until the thread has exited.
+	finalTimes atomic.Pointer[threadstate.Times]
 }
 
 // NewSupervisor returns a supervisor for the child process pid. That process and its descendants, and no
@@ -253,6 +259,9 @@ func (s *Supervisor) removeThread(tid int) {
 		state.abortRequest()
 		s.mu.Lock()
 		delete(s.threads, tid)
+		if times := state.finalTimes.Load(); times != nil {
+			s.exitedTimes.Add(*times)
+		}
 		s.mu.Unlock()
 		delete(s.tracer.byThreadID, tid)
 	}
@@ -297,7 +306,7 @@ func (s *Supervisor) handleExit(tid int, wasKilled bool) {
 	if wasKilled {
 		s.observer.OnKilled(tid)
 	}
-	s.removeThread(tid)
+	s.removeExitedThread(tid)
 	reapThread(tid)
 }
 

@@ -1,0 +1,103 @@
+// Package cpuwait measures the time that a sandbox loses because other processes use the CPUs.
+//
+// That is the time in which its threads are in a run queue and none of them has a CPU. The sandbox's own CPU time is
+// never a wait, so threads that compete with each other still time out. See journal/cpu-wait-counts-against-the-timeout.md.
+package cpuwait
+
+import (
+	"sync"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/host/threadstate"
+)
+
+const (
+	// A wait extends a timeout by at most baseExtension plus extensionFactor timeouts. A saturated host admits 16 runs
+	// for each CPU, so handlers that spin use up their timeouts within that, and need no rerun.
+	baseExtension   = time.Minute
+	extensionFactor = 16
+	// minSampleInterval keeps repeated calls of Meter.GetTotal from reading /proc.
+	minSampleInterval = 5 * time.Millisecond
+	// minSampleCount is the number of samples that are too few to show how often the sandbox is runnable.
+	minSampleCount = 10
+)
+
+// GetMaxExtension returns the longest wait that extends timeout.
+func GetMaxExtension(timeout time.Duration) time.Duration {
+	return baseExtension + extensionFactor*timeout
+}
+
+// Meter measures nothing until Start. It is safe for concurrent use.
+type Meter struct {
+	mutex         sync.Mutex
+	readThreads   func() threadstate.Sample
+	getOtherStall func() time.Duration
+	nextSampleAt  time.Time
+	sampleCount   int
+	previous      sample
+	period        period
+	// settledWait is the total of the earlier periods.
+	settledWait time.Duration
+	// runnableTime bounds the total, because the queue times of threads that wake together overlap.
+	runnableTime time.Duration
+}
+
+type sample struct {
+	threadstate.Sample
+	takenAt    time.Time
+	otherStall time.Duration
+}
+
+// period lasts until a sample has no runnable thread. Times are compared over a period, and not from one sample to
+// the next, because the kernel reports a wait only when it ends.
+type period struct {
+	timeWithoutCPU, queueTime, unreportedQueueTime, wait time.Duration
+}
+
+// Start must be called once. The first sample is taken after firstSampleDelay, so that a short run costs nothing.
+// The wait excludes the growth of getOtherStall, which extends the same timeout.
+func (m *Meter) Start(firstSampleDelay time.Duration, readThreads func() threadstate.Sample, getOtherStall func() time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.nextSampleAt, m.readThreads, m.getOtherStall = time.Now().Add(firstSampleDelay), readThreads, getOtherStall
+}
+
+// GetTotal takes a sample, and returns the wait since the first one. It never decreases.
+func (m *Meter) GetTotal() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.readThreads != nil && !time.Now().Before(m.nextSampleAt) {
+		m.addSampleLocked(sample{m.readThreads(), time.Now(), m.getOtherStall()})
+		m.nextSampleAt = time.Now().Add(minSampleInterval)
+	}
+	return min(m.settledWait+m.period.wait, m.runnableTime)
+}
+
+func (m *Meter) addSampleLocked(current sample) {
+	// The times are zero on a kernel without schedstat, and decrease if a thread has gone unrecorded.
+	isComparable := m.previous.RunTime > 0 && current.RunTime >= m.previous.RunTime && current.QueueTime >= m.previous.QueueTime
+	if isComparable {
+		m.period.addInterval(m.previous, current)
+		if m.sampleCount++; m.previous.IsRunnable || m.sampleCount <= minSampleCount {
+			m.runnableTime += current.takenAt.Sub(m.previous.takenAt)
+		}
+	}
+	if !isComparable || !current.IsRunnable {
+		m.settledWait += m.period.wait
+		m.period = period{}
+	}
+	m.previous = current
+}
+
+func (p *period) addInterval(start, end sample) {
+	interval := end.takenAt.Sub(start.takenAt)
+	// The stall of a call is reported late, so it may belong to earlier intervals.
+	p.timeWithoutCPU += interval - (end.RunTime - start.RunTime) - min(max(0, end.otherStall-start.otherStall), interval)
+	p.queueTime += end.QueueTime - start.QueueTime
+	if start.IsRunnable && end.Times == start.Times {
+		p.unreportedQueueTime += interval
+	} else {
+		p.unreportedQueueTime = 0
+	}
+	p.wait = max(p.wait, min(p.queueTime+p.unreportedQueueTime, p.timeWithoutCPU))
+}

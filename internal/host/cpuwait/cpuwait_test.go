@@ -1,0 +1,93 @@
+package cpuwait_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/host/cpuwait"
+	"github.com/burst-runtime/burst/internal/host/threadstate"
+)
+
+// phase is a constant state of a simulated sandbox.
+type phase struct {
+	milliseconds               int
+	runningCount, waitingCount time.Duration
+	isOtherStall               bool
+}
+
+const simulatedMilliseconds = 10_000
+
+// measureWaitShare repeats phases, with a sample every 10 ms. As in the kernel, queue time appears when a thread runs.
+func measureWaitShare(t *testing.T, phases []phase) float64 {
+	threads := threadstate.Sample{Times: threadstate.Times{RunTime: time.Hour, QueueTime: time.Hour}}
+	var meter cpuwait.Meter
+	var otherStall, unreportedQueueTime, total time.Duration
+	meter.Start(0, func() threadstate.Sample { return threads }, func() time.Duration { return otherStall })
+	for elapsed, index := 0, 0; elapsed < simulatedMilliseconds; index++ {
+		current := phases[index%len(phases)]
+		for range current.milliseconds {
+			threads.IsRunnable = current.runningCount+current.waitingCount > 0
+			if elapsed%10 == 0 {
+				require.GreaterOrEqual(t, meter.GetTotal(), total)
+				total = meter.GetTotal()
+			}
+			time.Sleep(time.Millisecond)
+			elapsed++
+			threads.RunTime += current.runningCount * time.Millisecond
+			if unreportedQueueTime += current.waitingCount * time.Millisecond; current.runningCount > 0 {
+				threads.QueueTime, unreportedQueueTime = threads.QueueTime+unreportedQueueTime, 0
+			}
+			if current.isOtherStall {
+				otherStall += time.Millisecond
+			}
+		}
+	}
+	return float64(meter.GetTotal().Milliseconds()) / simulatedMilliseconds
+}
+
+func TestOnlyWaitsForOtherProcessesAreMeasured(t *testing.T) {
+	for name, test := range map[string]struct {
+		phases        []phase
+		expectedShare float64
+	}{
+		"spins":                              {[]phase{{1, 1, 0, false}}, 0},
+		"sleeps":                             {[]phase{{1, 0, 0, false}}, 0},
+		"competes with itself":               {[]phase{{1, 1, 50, false}}, 0},
+		"competes with itself, then sleeps":  {[]phase{{1000, 1, 50, false}, {9000, 0, 0, false}}, 0},
+		"sleeps, then competes with itself":  {[]phase{{9000, 0, 0, false}, {1000, 1, 50, false}}, 0},
+		"wakes its threads together":         {[]phase{{1, 1, 200, false}, {100, 0, 0, false}}, 0.01},
+		"shares a CPU":                       {[]phase{{3, 0, 1, false}, {3, 1, 0, false}}, 0.5},
+		"shares a CPU with many own threads": {[]phase{{3, 0, 8, false}, {3, 1, 7, false}}, 0.5},
+		"waits for several samples":          {[]phase{{45, 0, 1, false}, {3, 1, 0, false}}, 0.94},
+		"waits, runs and sleeps":             {[]phase{{7, 0, 1, false}, {7, 1, 0, false}, {7, 0, 0, false}}, 0.33},
+		"never runs":                         {[]phase{{1, 0, 1, false}}, 1},
+		"waits during another stall":         {[]phase{{4, 0, 1, true}, {4, 0, 1, false}, {2, 1, 0, false}}, 0.4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { require.InDelta(t, test.expectedShare, measureWaitShare(t, test.phases), 0.015) })
+		})
+	}
+}
+
+func TestShortRunIsNotSampled(t *testing.T) {
+	var meter cpuwait.Meter
+	require.Zero(t, meter.GetTotal())
+	sampleCount := 0
+	meter.Start(time.Hour, func() threadstate.Sample { sampleCount++; return threadstate.Sample{} }, func() time.Duration { return 0 })
+	require.Zero(t, meter.GetTotal())
+	require.Zero(t, sampleCount)
+}
+
+func TestKernelWithoutSchedstatHasNoWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var meter cpuwait.Meter
+		meter.Start(0, func() threadstate.Sample { return threadstate.Sample{IsRunnable: true} }, func() time.Duration { return 0 })
+		for range 3 {
+			require.Zero(t, meter.GetTotal())
+			time.Sleep(time.Second)
+		}
+	})
+}
