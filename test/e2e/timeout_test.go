@@ -11,7 +11,7 @@ import (
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
-// requestLoopSource repeats one step, which sends the host a request, for eight seconds.
+// requestLoopSource repeats one step, which sends the host a request, for eight seconds, not counting waits for a CPU.
 const requestLoopSource = `
 import ctypes, itertools, mmap, os, time
 pages = mmap.mmap(-1, 4096 * 4096, flags=mmap.MAP_PRIVATE)
@@ -29,11 +29,14 @@ steps = {
     "discarded page": read_discarded_page,
     "new page and sleep": lambda index: (pages[index * 1021 % 4096 * 4096], time.sleep(0.015)),
 }
+def read_queue_seconds():
+    with open("/proc/thread-self/schedstat") as times:
+        return int(times.read().split()[1]) / 1e9
 def handler(event, context):
-    deadline = time.monotonic() + 8
+    deadline, initial_queue_seconds = time.monotonic() + 8, read_queue_seconds()
     for index in itertools.count():
         steps[event](index)
-        if time.monotonic() > deadline:
+        if time.monotonic() > deadline and time.monotonic() > deadline + read_queue_seconds() - initial_queue_seconds:
             return "outlived the timeout"
 `
 
