@@ -32,3 +32,20 @@ host has seen begin and end, so a function that kills its hosts or cannot start 
 On separate processes, each object answered 503 for 22 s from its first request, during 210 s. The invocation saved `Platform.AttemptsExhausted` before the fix, and with it succeeded at attempt 9.
 
 **Cost.** A handler's effects repeat once for each outage, without a fixed bound. One field in the ledger's record and one in its command, within cluster version 5. An outage that ends between a run's failure and the host's check still counts.
+
+## Failures with another cause, and drains
+
+**Found by** a model that read the fix above.
+
+**How it showed.** On separate processes, S3 answered 503 for one object. An invocation that never read it waited for the outage after its second killed sandbox, and that attempt did not count. The drains of both hosts timed out after 30 s.
+
+**Cause.** Every platform error waited for the version's last failed chunk, and nothing but the origin ended the wait.
+
+**Fix.** A run waits only if an unfetchable page ended its sandbox, or if its handler failed after 250 ms or more of waiting for pages. A drain ends the delays of the runs that preceded it, for the origin or for callees, without using an attempt. Both drains now return.
+A first version also applied the 250 ms to killed sandboxes, which a cold host on busy cores exceeded without any outage.
+
+An invocation that needs the object still waits without a limit, and so do its callers. No node can tell a permanent refusal from a long outage, and a limit would save the platform's fault as their answer.
+
+**Tests.** `TestFailureWithAnotherCauseCountsDuringAnOutage`, `TestDrainEndsTheDelayOfAnEarlierRunWithoutUsingAnAttempt`.
+
+**Cost.** Each drain runs a waiting handler once more. A call that a host takes during its drain, for lack of other room, can still delay that drain.

@@ -12,3 +12,7 @@ func (h *Host) DescribeWork() string {
 	}
 	return ""
 }
+
+func (h *Host) isDraining() bool {
+	return h.config.Members.View().Member(h.config.Endpoint.Name()).GetDraining()
+}

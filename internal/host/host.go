@@ -164,7 +164,7 @@ func New(config Config) (*Host, error) {
 	h.calls = calls.New(calls.Config{Endpoint: config.Endpoint, Router: config.Router, Clock: config.Clock})
 	h.runs = runs.New(runs.Config[*meteredSandbox]{
 		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canStart,
-		SelfTest: h.outageTest, WaitForOrigin: h.outageTest.waitForOrigin, NewCaller: h.calls.NewCaller,
+		SelfTest: h.outageTest, WaitForOrigin: h.outageTest.waitForOrigin, NewCaller: h.calls.NewCaller, IsDraining: h.isDraining,
 		Clock: config.Clock, Logs: h.logs, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	registerSandboxGauges(config.Metrics, h.slots.GetCounts)

@@ -472,8 +472,12 @@ type SubmitRequest struct {
 	CallContext       *CallContext `protobuf:"bytes,33,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
 	// Makes a lookup a probe for a call by this function: the refusal's wait_cause says what that call would wait for.
 	ProbingFunction string `protobuf:"bytes,34,opt,name=probing_function,json=probingFunction,proto3" json:"probing_function,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A probe that gets a token keeps it briefly for the call with its ID. It does not go ahead of new arrivals.
+	ReservesToken bool `protobuf:"varint,35,opt,name=reserves_token,json=reservesToken,proto3" json:"reserves_token,omitempty"`
+	// Makes a lookup a host's report about the invocation. The answer has no meaning.
+	RerunDelay    *RerunDelay `protobuf:"bytes,36,opt,name=rerun_delay,json=rerunDelay,proto3" json:"rerun_delay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -646,6 +650,92 @@ func (x *SubmitRequest) GetProbingFunction() string {
 	return ""
 }
 
+func (x *SubmitRequest) GetReservesToken() bool {
+	if x != nil {
+		return x.ReservesToken
+	}
+	return false
+}
+
+func (x *SubmitRequest) GetRerunDelay() *RerunDelay {
+	if x != nil {
+		return x.RerunDelay
+	}
+	return nil
+}
+
+// RerunDelay is what the host of a failed run waits for before it reports the failure. It is never stored.
+type RerunDelay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// RunID.assignment of the failed run.
+	Assignment uint32 `protobuf:"varint,1,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	// The unanswered call. Both are empty if its shard does not answer.
+	Function     string `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
+	InvocationId string `protobuf:"bytes,3,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	// The call waits for its acceptance, and not for its result.
+	IsRefused     bool `protobuf:"varint,4,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RerunDelay) Reset() {
+	*x = RerunDelay{}
+	mi := &file_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RerunDelay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RerunDelay) ProtoMessage() {}
+
+func (x *RerunDelay) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RerunDelay.ProtoReflect.Descriptor instead.
+func (*RerunDelay) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RerunDelay) GetAssignment() uint32 {
+	if x != nil {
+		return x.Assignment
+	}
+	return 0
+}
+
+func (x *RerunDelay) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *RerunDelay) GetInvocationId() string {
+	if x != nil {
+		return x.InvocationId
+	}
+	return ""
+}
+
+func (x *RerunDelay) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
+}
+
 type GetFunctionURLRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -656,7 +746,7 @@ type GetFunctionURLRequest struct {
 
 func (x *GetFunctionURLRequest) Reset() {
 	*x = GetFunctionURLRequest{}
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +758,7 @@ func (x *GetFunctionURLRequest) String() string {
 func (*GetFunctionURLRequest) ProtoMessage() {}
 
 func (x *GetFunctionURLRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +771,7 @@ func (x *GetFunctionURLRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFunctionURLRequest.ProtoReflect.Descriptor instead.
 func (*GetFunctionURLRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetFunctionURLRequest) GetShard() uint32 {
@@ -709,7 +799,7 @@ type CurrentURL struct {
 
 func (x *CurrentURL) Reset() {
 	*x = CurrentURL{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +811,7 @@ func (x *CurrentURL) String() string {
 func (*CurrentURL) ProtoMessage() {}
 
 func (x *CurrentURL) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +824,7 @@ func (x *CurrentURL) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrentURL.ProtoReflect.Descriptor instead.
 func (*CurrentURL) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CurrentURL) GetUrl() *FunctionURL {
@@ -763,7 +853,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +865,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +878,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetRequest) GetShard() uint32 {
@@ -831,7 +921,7 @@ type BodyReference struct {
 
 func (x *BodyReference) Reset() {
 	*x = BodyReference{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +933,7 @@ func (x *BodyReference) String() string {
 func (*BodyReference) ProtoMessage() {}
 
 func (x *BodyReference) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +946,7 @@ func (x *BodyReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodyReference.ProtoReflect.Descriptor instead.
 func (*BodyReference) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BodyReference) GetBucketId() uint64 {
@@ -886,7 +976,7 @@ type ReadResultPartRequest struct {
 
 func (x *ReadResultPartRequest) Reset() {
 	*x = ReadResultPartRequest{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +988,7 @@ func (x *ReadResultPartRequest) String() string {
 func (*ReadResultPartRequest) ProtoMessage() {}
 
 func (x *ReadResultPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1001,7 @@ func (x *ReadResultPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResultPartRequest.ProtoReflect.Descriptor instead.
 func (*ReadResultPartRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadResultPartRequest) GetShard() uint32 {
@@ -958,7 +1048,7 @@ type ResultPart struct {
 
 func (x *ResultPart) Reset() {
 	*x = ResultPart{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1060,7 @@ func (x *ResultPart) String() string {
 func (*ResultPart) ProtoMessage() {}
 
 func (x *ResultPart) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1073,7 @@ func (x *ResultPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultPart.ProtoReflect.Descriptor instead.
 func (*ResultPart) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ResultPart) GetData() []byte {
@@ -1014,7 +1104,7 @@ type StoreSpace struct {
 
 func (x *StoreSpace) Reset() {
 	*x = StoreSpace{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1116,7 @@ func (x *StoreSpace) String() string {
 func (*StoreSpace) ProtoMessage() {}
 
 func (x *StoreSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1129,7 @@ func (x *StoreSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSpace.ProtoReflect.Descriptor instead.
 func (*StoreSpace) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreSpace) GetFreeBytes() int64 {
@@ -1107,7 +1197,7 @@ type ListInvocationsRequest struct {
 
 func (x *ListInvocationsRequest) Reset() {
 	*x = ListInvocationsRequest{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1209,7 @@ func (x *ListInvocationsRequest) String() string {
 func (*ListInvocationsRequest) ProtoMessage() {}
 
 func (x *ListInvocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1222,7 @@ func (x *ListInvocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvocationsRequest.ProtoReflect.Descriptor instead.
 func (*ListInvocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListInvocationsRequest) GetShard() uint32 {
@@ -1187,7 +1277,7 @@ type InvocationList struct {
 
 func (x *InvocationList) Reset() {
 	*x = InvocationList{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1289,7 @@ func (x *InvocationList) String() string {
 func (*InvocationList) ProtoMessage() {}
 
 func (x *InvocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1302,7 @@ func (x *InvocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvocationList.ProtoReflect.Descriptor instead.
 func (*InvocationList) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InvocationList) GetSummaries() []*InvocationSummary {
@@ -1243,7 +1333,7 @@ type InvocationSummary struct {
 
 func (x *InvocationSummary) Reset() {
 	*x = InvocationSummary{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1345,7 @@ func (x *InvocationSummary) String() string {
 func (*InvocationSummary) ProtoMessage() {}
 
 func (x *InvocationSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1358,7 @@ func (x *InvocationSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvocationSummary.ProtoReflect.Descriptor instead.
 func (*InvocationSummary) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InvocationSummary) GetInvocationId() string {
@@ -1316,7 +1406,7 @@ type ActivityReport struct {
 
 func (x *ActivityReport) Reset() {
 	*x = ActivityReport{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1418,7 @@ func (x *ActivityReport) String() string {
 func (*ActivityReport) ProtoMessage() {}
 
 func (x *ActivityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1431,7 @@ func (x *ActivityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityReport.ProtoReflect.Descriptor instead.
 func (*ActivityReport) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ActivityReport) GetWindowMs() uint32 {
@@ -1377,7 +1467,7 @@ type FunctionActivity struct {
 
 func (x *FunctionActivity) Reset() {
 	*x = FunctionActivity{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1479,7 @@ func (x *FunctionActivity) String() string {
 func (*FunctionActivity) ProtoMessage() {}
 
 func (x *FunctionActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1492,7 @@ func (x *FunctionActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FunctionActivity.ProtoReflect.Descriptor instead.
 func (*FunctionActivity) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FunctionActivity) GetFunction() string {
@@ -1481,14 +1571,16 @@ type InvocationState struct {
 	// Set with a function error: CallContext.caller_round of the request that was accepted. Since cluster version 5.
 	CallerRound uint64 `protobuf:"fixed64,22,opt,name=caller_round,json=callerRound,proto3" json:"caller_round,omitempty"`
 	// LedgerRecord.call_depth of an unfinished invocation that needs no token. It is absent from the answer that accepts it.
-	CallDepth     uint32 `protobuf:"varint,30,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	CallDepth uint32 `protobuf:"varint,30,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	// The last report of the invocation's host, if allow_invoke leads from its callee back to the invocation's function.
+	CyclicDelay   *RerunDelay `protobuf:"bytes,40,opt,name=cyclic_delay,json=cyclicDelay,proto3" json:"cyclic_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InvocationState) Reset() {
 	*x = InvocationState{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1592,7 @@ func (x *InvocationState) String() string {
 func (*InvocationState) ProtoMessage() {}
 
 func (x *InvocationState) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1605,7 @@ func (x *InvocationState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvocationState.ProtoReflect.Descriptor instead.
 func (*InvocationState) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InvocationState) GetStatus() InvocationStatus {
@@ -1600,6 +1692,13 @@ func (x *InvocationState) GetCallDepth() uint32 {
 	return 0
 }
 
+func (x *InvocationState) GetCyclicDelay() *RerunDelay {
+	if x != nil {
+		return x.CyclicDelay
+	}
+	return nil
+}
+
 type SetFunctionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1611,7 +1710,7 @@ type SetFunctionRequest struct {
 
 func (x *SetFunctionRequest) Reset() {
 	*x = SetFunctionRequest{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1722,7 @@ func (x *SetFunctionRequest) String() string {
 func (*SetFunctionRequest) ProtoMessage() {}
 
 func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1735,7 @@ func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFunctionRequest.ProtoReflect.Descriptor instead.
 func (*SetFunctionRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetFunctionRequest) GetShard() uint32 {
@@ -1669,7 +1768,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1780,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1793,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardStatusRequest) GetShard() uint32 {
@@ -1725,7 +1824,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1836,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1849,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardStatus) GetUnfinishedCount() uint64 {
@@ -1833,7 +1932,7 @@ type TokenHolding struct {
 
 func (x *TokenHolding) Reset() {
 	*x = TokenHolding{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1944,7 @@ func (x *TokenHolding) String() string {
 func (*TokenHolding) ProtoMessage() {}
 
 func (x *TokenHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1957,7 @@ func (x *TokenHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenHolding.ProtoReflect.Descriptor instead.
 func (*TokenHolding) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TokenHolding) GetShard() uint32 {
@@ -1913,7 +2012,7 @@ type AcquireTokensRequest struct {
 
 func (x *AcquireTokensRequest) Reset() {
 	*x = AcquireTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2024,7 @@ func (x *AcquireTokensRequest) String() string {
 func (*AcquireTokensRequest) ProtoMessage() {}
 
 func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2037,7 @@ func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireTokensRequest.ProtoReflect.Descriptor instead.
 func (*AcquireTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AcquireTokensRequest) GetOwnerShard() uint32 {
@@ -1997,7 +2096,7 @@ type TokenGrant struct {
 
 func (x *TokenGrant) Reset() {
 	*x = TokenGrant{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2108,7 @@ func (x *TokenGrant) String() string {
 func (*TokenGrant) ProtoMessage() {}
 
 func (x *TokenGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2121,7 @@ func (x *TokenGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenGrant.ProtoReflect.Descriptor instead.
 func (*TokenGrant) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TokenGrant) GetCount() uint32 {
@@ -2061,7 +2160,7 @@ type MarkReplayedRequest struct {
 
 func (x *MarkReplayedRequest) Reset() {
 	*x = MarkReplayedRequest{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2172,7 @@ func (x *MarkReplayedRequest) String() string {
 func (*MarkReplayedRequest) ProtoMessage() {}
 
 func (x *MarkReplayedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2185,7 @@ func (x *MarkReplayedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkReplayedRequest.ProtoReflect.Descriptor instead.
 func (*MarkReplayedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MarkReplayedRequest) GetShard() uint32 {
@@ -2139,7 +2238,7 @@ type FindEqualCallRequest struct {
 
 func (x *FindEqualCallRequest) Reset() {
 	*x = FindEqualCallRequest{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2250,7 @@ func (x *FindEqualCallRequest) String() string {
 func (*FindEqualCallRequest) ProtoMessage() {}
 
 func (x *FindEqualCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2263,7 @@ func (x *FindEqualCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindEqualCallRequest.ProtoReflect.Descriptor instead.
 func (*FindEqualCallRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FindEqualCallRequest) GetShard() uint32 {
@@ -2212,7 +2311,7 @@ type EqualCall struct {
 
 func (x *EqualCall) Reset() {
 	*x = EqualCall{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2323,7 @@ func (x *EqualCall) String() string {
 func (*EqualCall) ProtoMessage() {}
 
 func (x *EqualCall) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2336,7 @@ func (x *EqualCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EqualCall.ProtoReflect.Descriptor instead.
 func (*EqualCall) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EqualCall) GetInvocationId() string {
@@ -2257,7 +2356,7 @@ type ExpiryWatermark struct {
 
 func (x *ExpiryWatermark) Reset() {
 	*x = ExpiryWatermark{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2368,7 @@ func (x *ExpiryWatermark) String() string {
 func (*ExpiryWatermark) ProtoMessage() {}
 
 func (x *ExpiryWatermark) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2381,7 @@ func (x *ExpiryWatermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryWatermark.ProtoReflect.Descriptor instead.
 func (*ExpiryWatermark) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExpiryWatermark) GetUnixNs() int64 {
@@ -2304,7 +2403,7 @@ type RecallTokensRequest struct {
 
 func (x *RecallTokensRequest) Reset() {
 	*x = RecallTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2415,7 @@ func (x *RecallTokensRequest) String() string {
 func (*RecallTokensRequest) ProtoMessage() {}
 
 func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2428,7 @@ func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallTokensRequest.ProtoReflect.Descriptor instead.
 func (*RecallTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecallTokensRequest) GetShard() uint32 {
@@ -2365,7 +2464,7 @@ type LedgerSlot struct {
 
 func (x *LedgerSlot) Reset() {
 	*x = LedgerSlot{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2476,7 @@ func (x *LedgerSlot) String() string {
 func (*LedgerSlot) ProtoMessage() {}
 
 func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2489,7 @@ func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSlot.ProtoReflect.Descriptor instead.
 func (*LedgerSlot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LedgerSlot) GetAddress() string {
@@ -2456,7 +2555,7 @@ type LedgerRecord struct {
 
 func (x *LedgerRecord) Reset() {
 	*x = LedgerRecord{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2567,7 @@ func (x *LedgerRecord) String() string {
 func (*LedgerRecord) ProtoMessage() {}
 
 func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2580,7 @@ func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRecord.ProtoReflect.Descriptor instead.
 func (*LedgerRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LedgerRecord) GetFunction() string {
@@ -2659,7 +2758,7 @@ type FailedEvent struct {
 
 func (x *FailedEvent) Reset() {
 	*x = FailedEvent{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2770,7 @@ func (x *FailedEvent) String() string {
 func (*FailedEvent) ProtoMessage() {}
 
 func (x *FailedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2783,7 @@ func (x *FailedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedEvent.ProtoReflect.Descriptor instead.
 func (*FailedEvent) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FailedEvent) GetEvent() []byte {
@@ -2754,7 +2853,7 @@ type LedgerResult struct {
 
 func (x *LedgerResult) Reset() {
 	*x = LedgerResult{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2865,7 @@ func (x *LedgerResult) String() string {
 func (*LedgerResult) ProtoMessage() {}
 
 func (x *LedgerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2878,7 @@ func (x *LedgerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerResult.ProtoReflect.Descriptor instead.
 func (*LedgerResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LedgerResult) GetEventHash() []byte {
@@ -2811,7 +2910,7 @@ type LedgerMetadata struct {
 
 func (x *LedgerMetadata) Reset() {
 	*x = LedgerMetadata{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +2922,7 @@ func (x *LedgerMetadata) String() string {
 func (*LedgerMetadata) ProtoMessage() {}
 
 func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2935,7 @@ func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LedgerMetadata) GetFormatVersion() uint32 {
@@ -2877,7 +2976,7 @@ type LedgerTokenAccount struct {
 
 func (x *LedgerTokenAccount) Reset() {
 	*x = LedgerTokenAccount{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2988,7 @@ func (x *LedgerTokenAccount) String() string {
 func (*LedgerTokenAccount) ProtoMessage() {}
 
 func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3001,7 @@ func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerTokenAccount.ProtoReflect.Descriptor instead.
 func (*LedgerTokenAccount) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LedgerTokenAccount) GetHoldings() []*TokenHolding {
@@ -2933,7 +3032,7 @@ type LedgerCommand struct {
 
 func (x *LedgerCommand) Reset() {
 	*x = LedgerCommand{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3044,7 @@ func (x *LedgerCommand) String() string {
 func (*LedgerCommand) ProtoMessage() {}
 
 func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3057,7 @@ func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand.ProtoReflect.Descriptor instead.
 func (*LedgerCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LedgerCommand) GetKind() isLedgerCommand_Kind {
@@ -3124,7 +3223,7 @@ type LedgerMetadata_Bucket struct {
 
 func (x *LedgerMetadata_Bucket) Reset() {
 	*x = LedgerMetadata_Bucket{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3235,7 @@ func (x *LedgerMetadata_Bucket) String() string {
 func (*LedgerMetadata_Bucket) ProtoMessage() {}
 
 func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3248,7 @@ func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata_Bucket.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata_Bucket) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{33, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *LedgerMetadata_Bucket) GetId() uint64 {
@@ -3204,7 +3303,7 @@ type LedgerCommand_Accept struct {
 
 func (x *LedgerCommand_Accept) Reset() {
 	*x = LedgerCommand_Accept{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3315,7 @@ func (x *LedgerCommand_Accept) String() string {
 func (*LedgerCommand_Accept) ProtoMessage() {}
 
 func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3328,7 @@ func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Accept.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Accept) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *LedgerCommand_Accept) GetRecord() *LedgerRecord {
@@ -3287,7 +3386,7 @@ type LedgerCommand_Move struct {
 
 func (x *LedgerCommand_Move) Reset() {
 	*x = LedgerCommand_Move{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3398,7 @@ func (x *LedgerCommand_Move) String() string {
 func (*LedgerCommand_Move) ProtoMessage() {}
 
 func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3411,7 @@ func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Move.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35, 1}
+	return file_ledger_proto_rawDescGZIP(), []int{36, 1}
 }
 
 func (x *LedgerCommand_Move) GetRun() *RunID {
@@ -3382,7 +3481,7 @@ type LedgerCommand_Complete struct {
 
 func (x *LedgerCommand_Complete) Reset() {
 	*x = LedgerCommand_Complete{}
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3394,7 +3493,7 @@ func (x *LedgerCommand_Complete) String() string {
 func (*LedgerCommand_Complete) ProtoMessage() {}
 
 func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3407,7 +3506,7 @@ func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Complete.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Complete) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35, 2}
+	return file_ledger_proto_rawDescGZIP(), []int{36, 2}
 }
 
 func (x *LedgerCommand_Complete) GetRun() *RunID {
@@ -3464,7 +3563,7 @@ type LedgerCommand_Retry struct {
 
 func (x *LedgerCommand_Retry) Reset() {
 	*x = LedgerCommand_Retry{}
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3575,7 @@ func (x *LedgerCommand_Retry) String() string {
 func (*LedgerCommand_Retry) ProtoMessage() {}
 
 func (x *LedgerCommand_Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3588,7 @@ func (x *LedgerCommand_Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Retry.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Retry) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35, 3}
+	return file_ledger_proto_rawDescGZIP(), []int{36, 3}
 }
 
 func (x *LedgerCommand_Retry) GetRun() *RunID {
@@ -3524,7 +3623,7 @@ type LedgerCommand_SplitResult struct {
 
 func (x *LedgerCommand_SplitResult) Reset() {
 	*x = LedgerCommand_SplitResult{}
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3635,7 @@ func (x *LedgerCommand_SplitResult) String() string {
 func (*LedgerCommand_SplitResult) ProtoMessage() {}
 
 func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3648,7 @@ func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_SplitResult.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_SplitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35, 4}
+	return file_ledger_proto_rawDescGZIP(), []int{36, 4}
 }
 
 func (x *LedgerCommand_SplitResult) GetFunction() string {
@@ -3576,7 +3675,7 @@ type LedgerCommand_GrantTokens struct {
 
 func (x *LedgerCommand_GrantTokens) Reset() {
 	*x = LedgerCommand_GrantTokens{}
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3588,7 +3687,7 @@ func (x *LedgerCommand_GrantTokens) String() string {
 func (*LedgerCommand_GrantTokens) ProtoMessage() {}
 
 func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3601,7 +3700,7 @@ func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_GrantTokens.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_GrantTokens) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35, 5}
+	return file_ledger_proto_rawDescGZIP(), []int{36, 5}
 }
 
 func (x *LedgerCommand_GrantTokens) GetRequest() *AcquireTokensRequest {
@@ -3631,7 +3730,7 @@ type LedgerCommand_AdvanceTime struct {
 
 func (x *LedgerCommand_AdvanceTime) Reset() {
 	*x = LedgerCommand_AdvanceTime{}
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3643,7 +3742,7 @@ func (x *LedgerCommand_AdvanceTime) String() string {
 func (*LedgerCommand_AdvanceTime) ProtoMessage() {}
 
 func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3656,7 +3755,7 @@ func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_AdvanceTime.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_AdvanceTime) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35, 6}
+	return file_ledger_proto_rawDescGZIP(), []int{36, 6}
 }
 
 func (x *LedgerCommand_AdvanceTime) GetElapsedNs() int64 {
@@ -3698,7 +3797,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x15.burst.v1.LedgerReplyR\areplies\"W\n" +
 	"\vLedgerReply\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xf4\x05\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xd2\x06\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -3722,7 +3821,19 @@ const file_ledger_proto_rawDesc = "" +
 	"call_depth\x18\x1f \x01(\rR\tcallDepth\x12/\n" +
 	"\x14root_arrival_unix_ns\x18  \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
 	"\fcall_context\x18! \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x12)\n" +
-	"\x10probing_function\x18\" \x01(\tR\x0fprobingFunction\"I\n" +
+	"\x10probing_function\x18\" \x01(\tR\x0fprobingFunction\x12%\n" +
+	"\x0ereserves_token\x18# \x01(\bR\rreservesToken\x125\n" +
+	"\vrerun_delay\x18$ \x01(\v2\x14.burst.v1.RerunDelayR\n" +
+	"rerunDelay\"\x8c\x01\n" +
+	"\n" +
+	"RerunDelay\x12\x1e\n" +
+	"\n" +
+	"assignment\x18\x01 \x01(\rR\n" +
+	"assignment\x12\x1a\n" +
+	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
+	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\x04 \x01(\bR\tisRefused\"I\n" +
 	"\x15GetFunctionURLRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\"U\n" +
@@ -3794,7 +3905,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0flast_error_type\x18\x05 \x01(\tR\rlastErrorType\x12-\n" +
 	"\x13last_failure_age_ms\x18\x06 \x01(\rR\x10lastFailureAgeMs\x12.\n" +
 	"\x13slot_success_counts\x18\a \x03(\rR\x11slotSuccessCounts\x12.\n" +
-	"\x13slot_failure_counts\x18\b \x03(\rR\x11slotFailureCounts\"\xfb\x03\n" +
+	"\x13slot_failure_counts\x18\b \x03(\rR\x11slotFailureCounts\"\xb4\x04\n" +
 	"\x0fInvocationState\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.burst.v1.InvocationStatusR\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12(\n" +
@@ -3811,7 +3922,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\fhost_address\x18\x15 \x01(\tR\vhostAddress\x12!\n" +
 	"\fcaller_round\x18\x16 \x01(\x06R\vcallerRound\x12\x1d\n" +
 	"\n" +
-	"call_depth\x18\x1e \x01(\rR\tcallDepth\"q\n" +
+	"call_depth\x18\x1e \x01(\rR\tcallDepth\x127\n" +
+	"\fcyclic_delay\x18( \x01(\v2\x14.burst.v1.RerunDelayR\vcyclicDelay\"q\n" +
 	"\x12SetFunctionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x18\n" +
@@ -4040,7 +4152,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_ledger_proto_goTypes = []any{
 	(CallerKind)(0),                   // 0: burst.v1.CallerKind
 	(InvocationStatus)(0),             // 1: burst.v1.InvocationStatus
@@ -4050,130 +4162,133 @@ var file_ledger_proto_goTypes = []any{
 	(*LedgerReplies)(nil),             // 5: burst.v1.LedgerReplies
 	(*LedgerReply)(nil),               // 6: burst.v1.LedgerReply
 	(*SubmitRequest)(nil),             // 7: burst.v1.SubmitRequest
-	(*GetFunctionURLRequest)(nil),     // 8: burst.v1.GetFunctionURLRequest
-	(*CurrentURL)(nil),                // 9: burst.v1.CurrentURL
-	(*GetRequest)(nil),                // 10: burst.v1.GetRequest
-	(*BodyReference)(nil),             // 11: burst.v1.BodyReference
-	(*ReadResultPartRequest)(nil),     // 12: burst.v1.ReadResultPartRequest
-	(*ResultPart)(nil),                // 13: burst.v1.ResultPart
-	(*StoreSpace)(nil),                // 14: burst.v1.StoreSpace
-	(*ListInvocationsRequest)(nil),    // 15: burst.v1.ListInvocationsRequest
-	(*InvocationList)(nil),            // 16: burst.v1.InvocationList
-	(*InvocationSummary)(nil),         // 17: burst.v1.InvocationSummary
-	(*ActivityReport)(nil),            // 18: burst.v1.ActivityReport
-	(*FunctionActivity)(nil),          // 19: burst.v1.FunctionActivity
-	(*InvocationState)(nil),           // 20: burst.v1.InvocationState
-	(*SetFunctionRequest)(nil),        // 21: burst.v1.SetFunctionRequest
-	(*ShardStatusRequest)(nil),        // 22: burst.v1.ShardStatusRequest
-	(*ShardStatus)(nil),               // 23: burst.v1.ShardStatus
-	(*TokenHolding)(nil),              // 24: burst.v1.TokenHolding
-	(*AcquireTokensRequest)(nil),      // 25: burst.v1.AcquireTokensRequest
-	(*TokenGrant)(nil),                // 26: burst.v1.TokenGrant
-	(*MarkReplayedRequest)(nil),       // 27: burst.v1.MarkReplayedRequest
-	(*FindEqualCallRequest)(nil),      // 28: burst.v1.FindEqualCallRequest
-	(*EqualCall)(nil),                 // 29: burst.v1.EqualCall
-	(*ExpiryWatermark)(nil),           // 30: burst.v1.ExpiryWatermark
-	(*RecallTokensRequest)(nil),       // 31: burst.v1.RecallTokensRequest
-	(*LedgerSlot)(nil),                // 32: burst.v1.LedgerSlot
-	(*LedgerRecord)(nil),              // 33: burst.v1.LedgerRecord
-	(*FailedEvent)(nil),               // 34: burst.v1.FailedEvent
-	(*LedgerResult)(nil),              // 35: burst.v1.LedgerResult
-	(*LedgerMetadata)(nil),            // 36: burst.v1.LedgerMetadata
-	(*LedgerTokenAccount)(nil),        // 37: burst.v1.LedgerTokenAccount
-	(*LedgerCommand)(nil),             // 38: burst.v1.LedgerCommand
-	nil,                               // 39: burst.v1.StoreSpace.FunctionBytesEntry
-	nil,                               // 40: burst.v1.ShardStatus.UnfinishedCountsEntry
-	(*LedgerMetadata_Bucket)(nil),     // 41: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),      // 42: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),        // 43: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),    // 44: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_Retry)(nil),       // 45: burst.v1.LedgerCommand.Retry
-	(*LedgerCommand_SplitResult)(nil), // 46: burst.v1.LedgerCommand.SplitResult
-	(*LedgerCommand_GrantTokens)(nil), // 47: burst.v1.LedgerCommand.GrantTokens
-	(*LedgerCommand_AdvanceTime)(nil), // 48: burst.v1.LedgerCommand.AdvanceTime
-	(*CallContext)(nil),               // 49: burst.v1.CallContext
-	(*FunctionURL)(nil),               // 50: burst.v1.FunctionURL
-	(*Result)(nil),                    // 51: burst.v1.Result
-	(*Version)(nil),                   // 52: burst.v1.Version
-	(*RunID)(nil),                     // 53: burst.v1.RunID
-	(*Empty)(nil),                     // 54: burst.v1.Empty
+	(*RerunDelay)(nil),                // 8: burst.v1.RerunDelay
+	(*GetFunctionURLRequest)(nil),     // 9: burst.v1.GetFunctionURLRequest
+	(*CurrentURL)(nil),                // 10: burst.v1.CurrentURL
+	(*GetRequest)(nil),                // 11: burst.v1.GetRequest
+	(*BodyReference)(nil),             // 12: burst.v1.BodyReference
+	(*ReadResultPartRequest)(nil),     // 13: burst.v1.ReadResultPartRequest
+	(*ResultPart)(nil),                // 14: burst.v1.ResultPart
+	(*StoreSpace)(nil),                // 15: burst.v1.StoreSpace
+	(*ListInvocationsRequest)(nil),    // 16: burst.v1.ListInvocationsRequest
+	(*InvocationList)(nil),            // 17: burst.v1.InvocationList
+	(*InvocationSummary)(nil),         // 18: burst.v1.InvocationSummary
+	(*ActivityReport)(nil),            // 19: burst.v1.ActivityReport
+	(*FunctionActivity)(nil),          // 20: burst.v1.FunctionActivity
+	(*InvocationState)(nil),           // 21: burst.v1.InvocationState
+	(*SetFunctionRequest)(nil),        // 22: burst.v1.SetFunctionRequest
+	(*ShardStatusRequest)(nil),        // 23: burst.v1.ShardStatusRequest
+	(*ShardStatus)(nil),               // 24: burst.v1.ShardStatus
+	(*TokenHolding)(nil),              // 25: burst.v1.TokenHolding
+	(*AcquireTokensRequest)(nil),      // 26: burst.v1.AcquireTokensRequest
+	(*TokenGrant)(nil),                // 27: burst.v1.TokenGrant
+	(*MarkReplayedRequest)(nil),       // 28: burst.v1.MarkReplayedRequest
+	(*FindEqualCallRequest)(nil),      // 29: burst.v1.FindEqualCallRequest
+	(*EqualCall)(nil),                 // 30: burst.v1.EqualCall
+	(*ExpiryWatermark)(nil),           // 31: burst.v1.ExpiryWatermark
+	(*RecallTokensRequest)(nil),       // 32: burst.v1.RecallTokensRequest
+	(*LedgerSlot)(nil),                // 33: burst.v1.LedgerSlot
+	(*LedgerRecord)(nil),              // 34: burst.v1.LedgerRecord
+	(*FailedEvent)(nil),               // 35: burst.v1.FailedEvent
+	(*LedgerResult)(nil),              // 36: burst.v1.LedgerResult
+	(*LedgerMetadata)(nil),            // 37: burst.v1.LedgerMetadata
+	(*LedgerTokenAccount)(nil),        // 38: burst.v1.LedgerTokenAccount
+	(*LedgerCommand)(nil),             // 39: burst.v1.LedgerCommand
+	nil,                               // 40: burst.v1.StoreSpace.FunctionBytesEntry
+	nil,                               // 41: burst.v1.ShardStatus.UnfinishedCountsEntry
+	(*LedgerMetadata_Bucket)(nil),     // 42: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),      // 43: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),        // 44: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),    // 45: burst.v1.LedgerCommand.Complete
+	(*LedgerCommand_Retry)(nil),       // 46: burst.v1.LedgerCommand.Retry
+	(*LedgerCommand_SplitResult)(nil), // 47: burst.v1.LedgerCommand.SplitResult
+	(*LedgerCommand_GrantTokens)(nil), // 48: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_AdvanceTime)(nil), // 49: burst.v1.LedgerCommand.AdvanceTime
+	(*CallContext)(nil),               // 50: burst.v1.CallContext
+	(*FunctionURL)(nil),               // 51: burst.v1.FunctionURL
+	(*Result)(nil),                    // 52: burst.v1.Result
+	(*Version)(nil),                   // 53: burst.v1.Version
+	(*RunID)(nil),                     // 54: burst.v1.RunID
+	(*Empty)(nil),                     // 55: burst.v1.Empty
 }
 var file_ledger_proto_depIdxs = []int32{
 	4,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
 	7,  // 1: burst.v1.LedgerCall.submit:type_name -> burst.v1.SubmitRequest
-	10, // 2: burst.v1.LedgerCall.get:type_name -> burst.v1.GetRequest
+	11, // 2: burst.v1.LedgerCall.get:type_name -> burst.v1.GetRequest
 	6,  // 3: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
-	20, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
+	21, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
 	0,  // 5: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	49, // 6: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
-	50, // 7: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
-	39, // 8: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
-	17, // 9: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
-	17, // 10: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
-	19, // 11: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
-	1,  // 12: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	51, // 13: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	11, // 14: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	2,  // 15: burst.v1.InvocationState.wait_cause:type_name -> burst.v1.WaitCause
-	52, // 16: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	40, // 17: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	24, // 18: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	52, // 19: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
-	32, // 20: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	49, // 21: burst.v1.LedgerRecord.call_context:type_name -> burst.v1.CallContext
-	49, // 22: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
-	20, // 23: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	41, // 24: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	24, // 25: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	42, // 26: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	43, // 27: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	44, // 28: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	21, // 29: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	47, // 30: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	48, // 31: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	46, // 32: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	45, // 33: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
-	27, // 34: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
-	33, // 35: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	0,  // 36: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	53, // 37: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	32, // 38: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	53, // 39: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	51, // 40: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	53, // 41: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
-	25, // 42: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	24, // 43: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	15, // 44: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	12, // 45: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	10, // 46: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	27, // 47: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
-	28, // 48: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
-	22, // 49: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
-	8,  // 50: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	54, // 51: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	21, // 52: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	22, // 53: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	25, // 54: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	31, // 55: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	25, // 56: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
-	16, // 57: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	13, // 58: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	34, // 59: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	54, // 60: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
-	29, // 61: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
-	30, // 62: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
-	9,  // 63: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	18, // 64: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	54, // 65: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	23, // 66: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	26, // 67: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	24, // 68: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	54, // 69: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
-	57, // [57:70] is the sub-list for method output_type
-	44, // [44:57] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	50, // 6: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
+	8,  // 7: burst.v1.SubmitRequest.rerun_delay:type_name -> burst.v1.RerunDelay
+	51, // 8: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	40, // 9: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
+	18, // 10: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
+	18, // 11: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
+	20, // 12: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
+	1,  // 13: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
+	52, // 14: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	12, // 15: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
+	2,  // 16: burst.v1.InvocationState.wait_cause:type_name -> burst.v1.WaitCause
+	8,  // 17: burst.v1.InvocationState.cyclic_delay:type_name -> burst.v1.RerunDelay
+	53, // 18: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	41, // 19: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	25, // 20: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	53, // 21: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	33, // 22: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
+	50, // 23: burst.v1.LedgerRecord.call_context:type_name -> burst.v1.CallContext
+	50, // 24: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
+	21, // 25: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	42, // 26: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	25, // 27: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	43, // 28: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	44, // 29: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	45, // 30: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	22, // 31: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	48, // 32: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	49, // 33: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	47, // 34: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	46, // 35: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
+	28, // 36: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
+	34, // 37: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	0,  // 38: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	54, // 39: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	33, // 40: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	54, // 41: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	52, // 42: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	54, // 43: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
+	26, // 44: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	25, // 45: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	16, // 46: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	13, // 47: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	11, // 48: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	28, // 49: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
+	29, // 50: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
+	23, // 51: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
+	9,  // 52: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	55, // 53: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	22, // 54: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	23, // 55: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	26, // 56: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	32, // 57: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	26, // 58: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
+	17, // 59: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	14, // 60: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	35, // 61: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	55, // 62: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	30, // 63: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
+	31, // 64: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
+	10, // 65: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	19, // 66: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	55, // 67: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	24, // 68: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	27, // 69: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	25, // 70: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	55, // 71: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	59, // [59:72] is the sub-list for method output_type
+	46, // [46:59] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -4182,8 +4297,8 @@ func file_ledger_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_ledger_proto_msgTypes[31].OneofWrappers = []any{}
-	file_ledger_proto_msgTypes[35].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[32].OneofWrappers = []any{}
+	file_ledger_proto_msgTypes[36].OneofWrappers = []any{
 		(*LedgerCommand_Accept_)(nil),
 		(*LedgerCommand_Move_)(nil),
 		(*LedgerCommand_Complete_)(nil),
@@ -4200,7 +4315,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

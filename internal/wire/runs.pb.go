@@ -574,8 +574,8 @@ type CompleteRequest struct {
 	// Set with a function error: the IDs at which a retry or repeat of the invocation continues its calls, even if
 	// results have expired.
 	CallIds []string `protobuf:"bytes,21,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
-	// Set with platform_error if the host has held this report until an outage of the origin ended. The run does not count
-	// against the limit of attempts.
+	// Set with platform_error if the host has held this report until an outage of the origin ended, or until its drain began.
+	// The run does not count against the limit of attempts.
 	HasWaitedForOrigin bool `protobuf:"varint,22,opt,name=has_waited_for_origin,json=hasWaitedForOrigin,proto3" json:"has_waited_for_origin,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

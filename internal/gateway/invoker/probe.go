@@ -8,18 +8,15 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// ProbeCall asks what a call by probingFunction would wait for, and records nothing. It uses request's Function, ID and
-// CallDepth. It returns nil if the shard's leader does not answer.
-func (i *Invoker) ProbeCall(ctx context.Context, probingFunction string, request Request) *wire.InvocationState {
+// SendProbe sends a lookup with ProbingFunction or RerunDelay, which records nothing. It sets probe.Shard and
+// probe.IsLookupOnly, and returns nil if the shard's leader does not answer.
+func (i *Invoker) SendProbe(ctx context.Context, probe *wire.SubmitRequest) *wire.InvocationState {
 	if i.config.Router.ShardCount() == 0 {
 		return nil
 	}
-	caller := i.newCaller(ctx, request.Function, request.ID)
+	caller := i.newCaller(ctx, probe.Function, probe.InvocationId)
 	defer caller.endCall()
-	probe := &wire.SubmitRequest{
-		Shard: caller.shard, Function: request.Function, InvocationId: request.ID, CallDepth: request.CallDepth,
-		IsLookupOnly: true, ProbingFunction: probingFunction,
-	}
+	probe.Shard, probe.IsLookupOnly = caller.shard, true
 	if caller.startCall(transport.ClassControl, &wire.LedgerCall{Submit: probe}) {
 		if state := caller.receive(time.Now().Add(readTimeout)); isAnswer(state) {
 			return state

@@ -101,6 +101,7 @@ type caller struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	function string
+	run      *wire.RunID
 	// identity is equal in every run of the invocation, and whenever its caller repeats it after a failure or after its
 	// result has expired. wire.ChainID tells apart other uses of the ID, which the result of a call may have outlasted.
 	// Earlier releases used the root's arrival time, which a client's retry after a restore changes.
@@ -134,7 +135,7 @@ func (s *Server) NewCaller(release *wire.ReleaseRequest) Caller {
 	rootArrivalUnixNs := cmp.Or(release.RootArrivalUnixNs, release.ArrivalUnixNs)
 	c := &caller{
 		Server: s, identity: fmt.Sprintf("%s %q %d", release.Run.Function, GetRequestID(release), rootArrivalUnixNs), rootArrivalUnixNs: rootArrivalUnixNs,
-		function: release.Run.Function, config: release.Version.Config, depth: release.CallDepth, retryCount: release.RetryCount,
+		function: release.Run.Function, run: release.Run, config: release.Version.Config, depth: release.CallDepth, retryCount: release.RetryCount,
 		payloadBytes: semaphore.NewWeighted(maxPayloadBytes), series: map[fingerprint]*series{},
 	}
 	if release.CallContext != nil {

@@ -47,6 +47,12 @@ type fakeCluster struct {
 	acceptedAt     map[string]time.Time
 	// resultDelay is the time from the end of the callee's handler until its result is saved.
 	resultDelay time.Duration
+	// cyclicDelays is keyed by the ID of an accepted call.
+	cyclicDelays map[string]*wire.RerunDelay
+	lastReport   *wire.SubmitRequest
+	// reservationTime is when a probe can first reserve a token, and reservedIDs lists those that did.
+	reservationTime time.Time
+	reservedIDs     []string
 }
 
 func (*fakeCluster) ShardCount() int                { return 1 }
@@ -71,6 +77,10 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 	switch {
 	case call.Submit.GetFunction()+call.Get.GetFunction() == f.silentFunction:
 		return func() {}
+	case call.Submit.GetRerunDelay() != nil:
+		f.lastReport = call.Submit
+		replies <- buildRefusal(wire.WaitCause_WAIT_CAUSE_UNSPECIFIED)
+		return func() {}
 	case isKnown && f.isInCappedCycle && call.Submit.GetProbingFunction() != "":
 		replies <- buildRefusal(wire.WaitCause_WAIT_CAUSE_NONE)
 		return func() {}
@@ -81,7 +91,13 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 	case f.refusal != nil:
 		replies <- f.refusal
 		return func() {}
+	case call.Submit.ReservesToken && time.Now().Before(f.reservationTime):
+		replies <- buildRefusal(wire.WaitCause_WAIT_CAUSE_SETTINGS)
+		return func() {}
 	case call.Submit.IsLookupOnly:
+		if call.Submit.ReservesToken {
+			f.reservedIDs = append(f.reservedIDs, id)
+		}
 		replies <- buildRefusal(wire.WaitCause_WAIT_CAUSE_NONE)
 		return func() {}
 	default:
@@ -95,7 +111,7 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 		replies <- result
 		return func() {}
 	}
-	accepted := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, CallDepth: f.calleeDepth}
+	accepted := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, CallDepth: f.calleeDepth, CyclicDelay: f.cyclicDelays[id]}
 	if isKnown && !f.isUnassigned { // The answer that accepts a new invocation names no host.
 		accepted.HostAddress = "host-2"
 	}

@@ -109,3 +109,79 @@ func TestUnansweredStateReadDelaysTheRerun(t *testing.T) {
 		require.WithinRange(t, time.Now(), startedAt.Add(silentTime), startedAt.Add(silentTime+10*time.Second))
 	})
 }
+
+func TestAcceptedEventCallDoesNotDelayTheRerun(t *testing.T) {
+	checkRerunDelay(t, "Event", 0, func(f *fakeCluster) { f.startDelay = outageTime })
+	// The run ends before the answer that accepts its call arrives.
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.startDelay, f.silentFunction = outageTime, "payment"
+		run := f.startRun(t, 0, nil).(*caller)
+		go sendCall(t.Context(), run, "Event")
+		time.Sleep(time.Second)
+		run.Close()
+		require.Len(t, run.unanswered, 1)
+		closedAt := time.Now()
+		f.update(func() { f.silentFunction, f.acceptedAt[run.unanswered[0].id] = "", closedAt })
+		run.WaitForCallees(t.Context())
+		require.Zero(t, time.Since(closedAt))
+	})
+}
+
+// closeWithAcceptedCalls returns a failed run whose calls with ids have no host for outageTime.
+func (f *fakeCluster) closeWithAcceptedCalls(t *testing.T, ids ...string) Caller {
+	f.startDelay, f.isUnassigned, f.calleeDepth = outageTime, true, 1
+	run := f.startRun(t, 0, nil).(*caller)
+	run.Close()
+	for _, id := range ids {
+		f.acceptedAt[id] = time.Now()
+		run.unanswered = append(run.unanswered, unansweredCall{waitKey: waitKey{"payment", id}})
+	}
+	return run
+}
+
+func TestFanOutThatWaitsAtItsCallersCapDoesNotDelayTheRerun(t *testing.T) {
+	for isInCappedCycle, expectedDelay := range map[bool]time.Duration{true: heldCalleePollInterval, false: outageTime + calleeTime} {
+		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+			callback := &wire.RerunDelay{Function: "shop", InvocationId: "notification", IsRefused: true}
+			f.isInCappedCycle, f.cyclicDelays = isInCappedCycle, map[string]*wire.RerunDelay{"a": callback, "b": callback, "c": callback}
+			startedAt := time.Now()
+			f.closeWithAcceptedCalls(t, "a", "b", "c").WaitForCallees(t.Context())
+			require.WithinDuration(t, startedAt.Add(expectedDelay), time.Now(), heldCalleePollInterval)
+		})
+	}
+}
+
+func TestRerunDoesNotWaitForARerunThatWaitsForIt(t *testing.T) {
+	for joinedID, expectedDelay := range map[string]time.Duration{"order-1": cycleDetectionTime, "order-2": outageTime} {
+		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+			startedAt := time.Now()
+			f.acceptedAt["b"] = startedAt
+			f.cyclicDelays = map[string]*wire.RerunDelay{"a": {Function: "payment", InvocationId: "b"}, "b": {Function: "shop", InvocationId: joinedID}}
+			f.closeWithAcceptedCalls(t, "a").WaitForCallees(t.Context())
+			require.WithinRange(t, time.Now(), startedAt.Add(expectedDelay), startedAt.Add(expectedDelay+2*heldCalleePollInterval))
+			f.update(func() {
+				report, delay := f.lastReport, f.lastReport.RerunDelay
+				require.Equal(t, []any{"shop", "order-1", "payment", "a", false}, []any{report.Function, report.InvocationId, delay.Function, delay.InvocationId, delay.IsRefused})
+			})
+		})
+	}
+}
+
+func TestRerunWaitsForAReservedToken(t *testing.T) {
+	for tokenDelay, expectedCount := range map[time.Duration]int{0: 1, time.Minute: 1, time.Hour: 0} {
+		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+			f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_STALLED_CAP)
+			run := f.startRun(t, 0, nil)
+			go invoke(t.Context(), run)
+			time.Sleep(time.Second + callOverhead)
+			run.Close()
+			closedAt := time.Now()
+			f.update(func() { f.refusal, f.reservationTime = nil, closedAt.Add(tokenDelay) })
+			run.WaitForCallees(t.Context())
+			require.WithinDuration(t, closedAt.Add(min(tokenDelay, maxReservationWait)), time.Now(), probeInterval)
+			f.lostRunCount++
+			rerunID := invoke(t.Context(), f.startRun(t, 0, nil))
+			require.ElementsMatch(t, []string{rerunID}[:expectedCount], f.reservedIDs)
+		})
+	}
+}

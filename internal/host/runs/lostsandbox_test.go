@@ -8,8 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyASecondLostSandboxDelaysTheRerun(t *testing.T) {
-	for attempt, expectedOutcomeCount := range map[uint32]int{1: 1, 2: 0} {
+// The delay would keep the token of a handler that may not need the answer, and so leave reserved slots unused.
+func TestLostSandboxDoesNotDelayTheRerun(t *testing.T) {
+	for attempt := uint32(1); attempt < 6; attempt++ {
 		runWithTable(t, func(t *testing.T, f *fixture) {
 			go f.Run(t.Context())
 			held, releaseCallee := context.WithCancel(t.Context())
@@ -19,7 +20,7 @@ func TestOnlyASecondLostSandboxDelaysTheRerun(t *testing.T) {
 			request.Attempt = attempt
 			go f.release(request) // A failed start is answered only with its outcome.
 			finishRuns()
-			require.Len(t, f.outcomes, expectedOutcomeCount, "attempt %d", attempt)
+			require.Len(t, f.outcomes, 1, "attempt %d", attempt)
 			releaseCallee()
 			finishRuns()
 			require.NotEmpty(t, f.outcomes[0].PlatformError)

@@ -13,6 +13,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/runs"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/slots"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -28,7 +29,10 @@ func (outageSelfTest) Test(context.Context, *wire.Version) error { return errOri
 // runDuringOutage returns the outcome of a run whose page fetch fails in its handler if hasStarted, and otherwise in its restore.
 // isDelayed is set if the host reported it only after the outage.
 func runDuringOutage(t *testing.T, hasStarted bool, attempt, retryCount uint32) (outcome *wire.CompleteRequest, isDelayed bool) {
-	f := &fixture{}
+	return runFixtureDuringOutage(t, &fixture{killCause: runtimeapi.ErrUnfetchablePage}, hasStarted, attempt, retryCount)
+}
+
+func runFixtureDuringOutage(t *testing.T, f *fixture, hasStarted bool, attempt, retryCount uint32) (outcome *wire.CompleteRequest, isDelayed bool) {
 	synctest.Test(t, func(t *testing.T) {
 		exited, exit := context.WithCancel(t.Context())
 		defer exit()
@@ -92,4 +96,10 @@ func TestPageFetchThatFailsInAHandlerWaitsForTheEndOfAnOutage(t *testing.T) {
 			require.Equal(t, isDelayed, outcome.HasWaitedForOrigin)
 		}
 	}
+}
+
+func TestFailureWithAnotherCauseCountsDuringAnOutage(t *testing.T) {
+	outcome, isDelayed := runFixtureDuringOutage(t, &fixture{}, true, 2, 0)
+	require.False(t, isDelayed)
+	require.False(t, outcome.HasWaitedForOrigin)
 }

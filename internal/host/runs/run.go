@@ -38,6 +38,8 @@ type run struct {
 	shard         uint32
 	releasedAt    time.Time
 	startedUnixNs atomic.Int64
+	// isReleasedInDrain is set if the host was draining at releasedAt.
+	isReleasedInDrain bool
 	// clock is nil until the run has a sandbox, and after a platform error, because none of a lost attempt counts against its caller.
 	clock atomic.Pointer[handlerClock]
 
@@ -106,17 +108,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 			t.config.Logger.Warn("run failed", "function", request.Run.Function, "invocation", request.Run.InvocationId, "error", err)
 		}
 		outcome.PlatformError = strings.ToValidUTF8(err.Error(), "\uFFFD")
-		// A rerun repeats the effects of a handler that has begun, so it waits for the end of an outage. The first rerun does not,
-		// because an unfetchable page also kills the version's sandboxes that do not need it.
-		isRerun := request.Attempt > request.RetryCount+1
-		if r.startedUnixNs.Load() != 0 && isRerun && t.config.WaitForOrigin != nil {
-			outcome.HasWaitedForOrigin = t.config.WaitForOrigin(ctx, request.Version)
-		}
-		// Each rerun would use an attempt to wait for the same callee. One failure of the sandbox is no evidence of that,
-		// and the delay would keep a token that the callees may need.
-		if caller != nil && (isRerun || !result.hasSandboxFailed) {
-			caller.WaitForCallees(ctx)
-		}
+		outcome.HasWaitedForOrigin = t.delayRerun(ctx, r, request, caller, result, err)
 		return outcome
 	}
 	if r.isReused {
@@ -144,6 +136,7 @@ type handlerResult struct {
 	httpError string
 	// hasSandboxFailed is set if the platform ended the run before the handler had a result, for example by a signal.
 	hasSandboxFailed bool
+	pageStall        time.Duration
 }
 
 func (r handlerResult) getFailure() string { return cmp.Or(r.FunctionError, r.httpError) }
@@ -186,7 +179,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	if result.Result, err = sandbox.Invoke(ctx, invocation); err == nil && result.FunctionError == "" {
 		result.httpError = urlresponse.DescribeFailure(request.Run.InvocationId, result.Body)
 	}
-	result.hasSandboxFailed = err != nil
+	result.hasSandboxFailed, result.pageStall = err != nil, clock.getPageStall()
 	clock.stop()
 	failure := result.getFailure()
 	// The SDK may still hold calls, which it would send under the identity of the sandbox's next invocation.

@@ -64,6 +64,8 @@ type Config[S Sandbox] struct {
 	SelfTest SelfTest
 	// WaitForOrigin returns once no outage of the origin withholds a chunk that the version has failed to fetch. It may be nil.
 	WaitForOrigin func(context.Context, *wire.Version) (hasWaited bool)
+	// IsDraining reports whether the host is being drained. It may be nil.
+	IsDraining func() bool
 	// NewCaller returns nil if the run may make no calls.
 	NewCaller func(*wire.ReleaseRequest) calls.Caller
 	Clock     *clock.Clock
@@ -217,7 +219,7 @@ func (t *Table[S]) admitRunLocked(peer *Peer, request *wire.ReleaseRequest, isLe
 		t.outcomes.WithLabelValues("rejected").Inc()
 		return nil, answer
 	}
-	r, ctx := &run{key: key, shard: request.Run.Shard, releasedAt: time.Now()}, t.ctx
+	r, ctx := &run{key: key, shard: request.Run.Shard, releasedAt: time.Now(), isReleasedInDrain: t.isDraining()}, t.ctx
 	t.active[key] = r
 	t.setTickIntervalLocked(TickInterval)
 	t.goroutines.Go(func() { t.reportOutcome(r, t.execute(ctx, r, request, slot)) })

@@ -60,7 +60,7 @@ func (s *fakeSandbox) Invoke(_ context.Context, invocation runtimeapi.Invocation
 	case <-time.After(handlerTime + s.fixture.extraHandlerTime):
 		return runtimeapi.Result{Body: s.version.Manifest, FunctionError: s.fixture.functionError, DeliveredAt: deliveredAt, EnteredAt: deliveredAt, Reusable: true, BecameIdle: s.fixture.becameIdle}, nil
 	case <-s.exited.Done():
-		return runtimeapi.Result{}, errors.New("sandbox was killed")
+		return runtimeapi.Result{}, errors.Join(errors.New("sandbox was killed"), s.fixture.killCause)
 	}
 }
 
@@ -78,6 +78,8 @@ type fixture struct {
 	pageStall     time.Duration
 	functionError string
 	startErr      error
+	killCause     error
+	isDraining    bool
 	becameIdle    <-chan bool
 	invocations   []runtimeapi.Invocation
 	outcomes      []*wire.CompleteRequest
@@ -170,6 +172,7 @@ func runWithTable(t *testing.T, test func(*testing.T, *fixture)) {
 			CanRun:       func(version *wire.Version) bool { return version.RequiredCpuFeatures == 0 },
 			NewCaller:    func(*wire.ReleaseRequest) calls.Caller { return f.caller },
 			SelfTest:     f,
+			IsDraining:   func() (isDraining bool) { f.update(func() { isDraining = f.isDraining }); return isDraining },
 			StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
 		})
 		f.setLease(membership.State{Epoch: epoch, Valid: true})

@@ -3,9 +3,13 @@ package runtimeapi
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 )
+
+// ErrUnfetchablePage ends every sandbox of a version of which one page cannot be fetched.
+var ErrUnfetchablePage = errors.New("a page of the snapshot cannot be fetched")
 
 const (
 	maxErrorTypeBytes    = 128

@@ -9,6 +9,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -135,7 +136,7 @@ func (e *entry) fail(cause error) {
 	e.cache.config.Logger.Error("page cannot be fetched; killing the version's sandboxes", "version", e.manifest, "error", cause)
 	e.cache.retireEntry(e)
 	if image := e.image.Load(); image != nil {
-		image.Fail(cause)
+		image.Fail(fmt.Errorf("%w: %w", runtimeapi.ErrUnfetchablePage, cause))
 	}
 }
 

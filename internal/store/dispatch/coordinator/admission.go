@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/store/ledger"
@@ -28,6 +27,7 @@ var (
 	causeStalledCap  = refusalCause{"max_concurrency", "the function has reached its max concurrency, and some of its invocations wait for a slot or a host"}
 	causeTokenDelay  = refusalCause{"overload", "the stores did not count the function's unfinished invocations in time"}
 	causeBacklog     = refusalCause{"backlog", "accepted invocations of the function are waiting for slots"}
+	causeDelays      = refusalCause{"backlog", "accepted invocations of the function are waiting for their calls before they run again"}
 	causeCapacity    = refusalCause{"capacity", "no host has a free slot"}
 	causeEvent       = refusalCause{"event", "the offered event did not arrive in time"}
 	causeScheduler   = refusalCause{"scheduler", "no scheduler answered in time"}
@@ -68,6 +68,8 @@ type admission struct {
 	// isIDNew, isLookupOnly and probingFunction come from wire.SubmitRequest.
 	isIDNew, isLookupOnly bool
 	probingFunction       string
+	// isCyclicProbe is set if the function can call probingFunction. Such a probe never has reservesToken.
+	isCyclicProbe, reservesToken bool
 	// eventBytes is the size of the event, offered or sent.
 	eventBytes int
 	// releaseBytes is set while the invocation holds a part of the store's byte budget.
@@ -99,6 +101,10 @@ func (inv *invocation) endAdmission() {
 
 // Submit decides a request. The coordinator keeps request.Event but not request.
 func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
+	if request.RerunDelay != nil {
+		c.recordRerunDelay(request.RerunDelay, caller)
+		return
+	}
 	if inv := c.invocations[caller.Key]; inv != nil {
 		if request.ProbingFunction != "" && c.mayNeedCallersToken(inv.key.Function, request.ProbingFunction) {
 			caller.replyState(&wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_REFUSED, WaitCause: waitCauses[causeProbe]})
@@ -110,7 +116,10 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 		return
 	}
 	inv := &invocation{key: caller.Key, isNested: request.CallDepth > 0, callers: []*Caller{caller}, event: request.Event}
+	isCyclicProbe := request.ProbingFunction != "" && c.canCall(inv.key.Function, request.ProbingFunction)
 	inv.admission = &admission{
+		isCyclicProbe:   isCyclicProbe,
+		reservesToken:   request.ReservesToken && !isCyclicProbe,
 		submitter:       caller,
 		callerKind:      request.CallerKind,
 		continuesChain:  request.CallContext != nil,
@@ -168,13 +177,15 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 		c.announceRefusal(inv, stateUnknownFunction)
 	case shortage != "":
 		c.refuseInvocation(inv, causeSpace, &wire.PlaceResponse{RefusalReason: shortage, RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
-	case state.isProbe() && slices.Contains(c.config.Ledger.ListCallees(inv.key.Function), state.probingFunction):
-		// The holders of the tokens may be stalled because they wait for the sender.
+	case state.isCyclicProbe && c.hasCap(state.probingFunction):
+		// The holders of the tokens may be stalled because they wait for the sender's token.
 		c.refuseInvocation(inv, causeProbe, nil)
 	case state.isLookupOnly && !state.isProbe():
 		c.refuseInvocation(inv, causeGateway, nil)
 	case !inv.isNested && c.isWaitingForCapacity(state.version): // A waiting rerun may need this caller to end.
 		c.refuseInvocation(inv, causeBacklog, nil)
+	case !inv.isNested && c.delayCounts[inv.key.Function] >= maxDelayCount && !c.hasCap(inv.key.Function):
+		c.refuseInvocation(inv, causeDelays, nil)
 	case !c.reserveBytes(inv):
 		c.refuseInvocation(inv, causeOverload, nil)
 	default:
@@ -223,7 +234,7 @@ func (state *admission) endReservation() {
 
 func (c *Coordinator) placeArrival(inv *invocation) {
 	if inv.admission.isProbe() && c.mayCallWaitForSlot(inv) {
-		c.refuseInvocation(inv, causeProbe, nil)
+		c.passProbe(inv)
 		return
 	}
 	inv.admission.stage = stagePlacement
@@ -235,7 +246,7 @@ func (c *Coordinator) placeArrival(inv *invocation) {
 			c.refuseInvocation(inv, causeCapacity, call.response)
 		case inv.admission.isProbe():
 			c.cancelReservation(call)
-			c.refuseInvocation(inv, causeProbe, nil)
+			c.passProbe(inv)
 		case inv.admission.isOffer:
 			c.requestEvent(inv, call)
 		default:

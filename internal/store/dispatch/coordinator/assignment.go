@@ -46,12 +46,15 @@ type runState struct {
 	// failureTime is when the first failure since the last acknowledged release became known.
 	failureTime time.Time
 	probe       holderProbe
+	// delay is nil unless the host of the current assignment delays the rerun.
+	delay *wire.RerunDelay
 }
 
 // startAssignment acts on a newly committed record.
 func (c *Coordinator) startAssignment(inv *invocation, record *wire.LedgerRecord) {
 	inv.record = record
 	inv.run.isLeaving, inv.run.mayHaveRun, inv.run.probe = false, false, holderProbe{}
+	c.setRerunDelay(inv, nil)
 	if record.NeedsToken {
 		c.resumeWhenDue(inv)
 		return

@@ -120,6 +120,9 @@ func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 // describeProgress adds what a caller's host needs to tell whether it waits for the callee or for the platform.
 func (c *Coordinator) describeProgress(inv *invocation, record *wire.LedgerRecord) *wire.InvocationState {
 	state := ledger.DescribeRecord(record)
+	if delay := inv.run.delay; delay != nil && c.canCall(delay.Function, record.Function) {
+		state.CyclicDelay = delay
+	}
 	if state.HostAddress = record.Slot.GetAddress(); !record.NeedsToken || inv.run.isLeaving {
 		state.CallDepth = record.CallDepth
 		return state

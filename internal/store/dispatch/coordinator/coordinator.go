@@ -98,6 +98,8 @@ type Coordinator struct {
 	// unplacedCount is the number of arrivals with isUnplaced set, and unplacedCallCounts that of each function's nested calls.
 	unplacedCount      int
 	unplacedCallCounts map[string]int
+	// delayCounts is the number of each function's invocations whose rerun is delayed.
+	delayCounts map[string]int
 	// anonymousBytes sums invocation.anonymousBytes by function.
 	anonymousBytes map[string]int
 	// lastFullTime is when a scheduler last refused a placement.
@@ -145,6 +147,7 @@ func New(config Config) *Coordinator {
 		resultSizes: map[string]resultSizes{},
 
 		urgentDemands:      map[urgentDemandKey]urgentDemand{},
+		delayCounts:        map[string]int{},
 		anonymousBytes:     map[string]int{},
 		unplacedCallCounts: map[string]int{},
 	}
@@ -189,6 +192,7 @@ func (c *Coordinator) removeInvocation(inv *invocation) []*Caller {
 	inv.event = nil
 	c.setUnplaced(inv, false)
 	c.setAnonymousBytes(inv, 0)
+	c.setRerunDelay(inv, nil)
 	c.returnToken(inv)
 	callers := inv.callers
 	inv.callers = nil

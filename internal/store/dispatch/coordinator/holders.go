@@ -30,7 +30,7 @@ func (c *Coordinator) hasStalledHolder(pool *tokenPool) bool {
 	if c.env.Now().Sub(pool.checkedAt) < holderCheckInterval {
 		return pool.hasStalledHolder
 	}
-	pool.checkedAt, pool.hasStalledHolder = c.env.Now(), false
+	pool.checkedAt, pool.hasStalledHolder = c.env.Now(), len(pool.reservations) > 0
 	var placed []*invocation
 	for inv := range pool.holders {
 		switch {
@@ -42,7 +42,7 @@ func (c *Coordinator) hasStalledHolder(pool *tokenPool) bool {
 		}
 	}
 	slices.SortFunc(placed, func(a, b *invocation) int { return compareArrival(a.record, b.record) })
-	isRecursive := slices.Contains(c.config.Ledger.ListCallees(pool.function), pool.function)
+	isRecursive := c.canCall(pool.function, pool.function)
 	for _, inv := range placed[:min(len(placed), maxProbedHolderCount)] {
 		probe := &inv.run.probe
 		pool.hasStalledHolder = pool.hasStalledHolder || probe.isPending || probe.isStalled
@@ -82,7 +82,15 @@ func (c *Coordinator) isCapStalled(pool *tokenPool) bool {
 // mayNeedCallersToken reports whether a chain of calls from callee can reach the cap of caller, or of a function that may wait for caller.
 func (c *Coordinator) mayNeedCallersToken(callee, caller string) bool {
 	return slices.ContainsFunc(c.config.Ledger.ListCallees(callee), func(function string) bool {
-		isCapped := c.config.Ledger.GetVersion(function).GetConfig().GetMaxConcurrency() > 0
-		return isCapped && (function == caller || slices.Contains(c.config.Ledger.ListCallees(function), caller))
+		return c.hasCap(function) && (function == caller || c.canCall(function, caller))
 	})
+}
+
+// canCall reports whether a chain of calls from caller can reach callee.
+func (c *Coordinator) canCall(caller, callee string) bool {
+	return slices.Contains(c.config.Ledger.ListCallees(caller), callee)
+}
+
+func (c *Coordinator) hasCap(function string) bool {
+	return c.config.Ledger.GetVersion(function).GetConfig().GetMaxConcurrency() > 0
 }

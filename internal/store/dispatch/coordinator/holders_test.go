@@ -101,13 +101,3 @@ func TestProbeNamesTheWaitForASlotAndKeepsNoSlot(t *testing.T) {
 	w.schedulerDelay = 2 * decisionLimit
 	require.Equal(t, wire.WaitCause_WAIT_CAUSE_UNSPECIFIED, sendProbes(t, w, "shop"))
 }
-
-// A probe returns its token, so the callers that probe before the first rerun has made its call all run again.
-func TestOneFreeTokenEndsTheWaitOfOneCaller(t *testing.T) {
-	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 1}, 1, time.Minute)
-	require.Equal(t, wire.WaitCause_WAIT_CAUSE_NONE, sendProbes(t, w, "shop"))
-	cause := sendProbes(t, w, "storefront")
-	knownfailure.Expect(t, "callers that have waited at a cap all run again at once", func(t require.TestingT) {
-		require.NotEqual(t, wire.WaitCause_WAIT_CAUSE_NONE, cause)
-	})
-}

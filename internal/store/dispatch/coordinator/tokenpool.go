@@ -45,6 +45,8 @@ type tokenPool struct {
 	// capReachedAt is the time of the owner's last answer if that has found the cap reached, and otherwise zero.
 	capReachedAt time.Time
 
+	// reservations maps the ID of a call that a rerun is about to make to the holder that keeps a token for it.
+	reservations map[string]*invocation
 	// holders is the set that usedCount counts. hasStalledHolder is the verdict of the check that began at checkedAt.
 	holders          map[*invocation]struct{}
 	hasStalledHolder bool
@@ -54,7 +56,9 @@ type tokenPool struct {
 }
 
 // isUrgent reports whether inv gets a token before new arrivals.
-func (inv *invocation) isUrgent() bool { return inv.isNested || inv.admission == nil }
+func (inv *invocation) isUrgent() bool {
+	return inv.admission == nil || inv.isNested && !inv.admission.reservesToken
+}
 
 func (pool *tokenPool) countUrgentWaiters() int {
 	return sort.Search(len(pool.waiters), func(index int) bool { return !pool.waiters[index].isUrgent() })
@@ -71,7 +75,7 @@ func (pool *tokenPool) findWaiterIndex(inv *invocation) int {
 func (c *Coordinator) getTokenPool(function string) *tokenPool {
 	pool := c.tokenPools[function]
 	if pool == nil {
-		pool = &tokenPool{function: function, holders: map[*invocation]struct{}{}}
+		pool = &tokenPool{function: function, holders: map[*invocation]struct{}{}, reservations: map[string]*invocation{}}
 		c.tokenPools[function] = pool
 	}
 	return pool
@@ -97,6 +101,10 @@ func (c *Coordinator) requestToken(inv *invocation) {
 	pool := c.getTokenPool(inv.key.Function)
 	limit := inv.admission.version.Config.MaxConcurrency
 	pool.setLimit(limit)
+	if c.takeReservedToken(pool, inv) {
+		c.placeArrival(inv)
+		return
+	}
 	index := pool.findWaiterIndex(inv)
 	if index >= int(min(limit, maxTokenWaiterCount)) {
 		c.refuseForTokens(inv, pool, index)
@@ -124,13 +132,14 @@ func (c *Coordinator) getCap(record *wire.LedgerRecord) uint32 {
 func (pool *tokenPool) setLimit(maxConcurrency uint32) {
 	if maxConcurrency != pool.maxConcurrency {
 		pool.maxConcurrency, pool.usableCount = maxConcurrency, 0
+		clear(pool.reservations) // Their timers return the tokens.
 	}
 }
 
 func (c *Coordinator) refuseTokenWaiter(inv *invocation) {
 	pool := c.tokenPools[inv.key.Function]
 	pool.waiters = slices.DeleteFunc(pool.waiters, func(other *invocation) bool { return other == inv })
-	if inv.isNested { // Until the call is repeated, the owner keeps the next token from this shard's arrivals too.
+	if inv.isUrgent() { // Until the call is repeated, the owner keeps the next token from this shard's arrivals too.
 		pool.usableCount = 0
 	}
 	c.refuseForTokens(inv, pool, 0)
@@ -143,6 +152,8 @@ func (c *Coordinator) refuseForTokens(inv *invocation, pool *tokenPool, precedin
 		c.refuseInvocation(inv, causeTokenDelay, nil)
 	case inv.isNested && c.isCapStalled(pool):
 		c.refuseInvocation(inv, causeStalledCap, nil)
+	case inv.admission.isCyclicProbe: // The holders run, and may wait for the sender's result.
+		c.refuseInvocation(inv, causeProbe, nil)
 	default:
 		c.refuseInvocation(inv, causeConcurrency, nil)
 	}
