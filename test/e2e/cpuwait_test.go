@@ -2,8 +2,12 @@ package e2e
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -86,6 +90,52 @@ def handler(cpu_index, context):
 			require.EqualValues(t, 1, result.Attempt)
 		})
 	}
+}
+
+// The callee needs 1.1 s of CPU time, and the caller has a timeout of 2 s.
+func TestCalleesWaitForACPUDoesNotCountAgainstItsCaller(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	cluster.deploy(t, newPythonDeployment(t, "compute", spinSource+`
+def handler(cpu_index, context):
+    time.sleep(0.06)  # until the first sample
+    os.sched_setaffinity(0, [cpu_index])
+    spin(1.1)
+    return "done"`))
+	caller := newPythonDeployment(t, "caller", `import json, os, urllib.request
+def handler(cpu_index, context):
+    url = os.environ["AWS_ENDPOINT_URL_LAMBDA"] + "/2015-03-31/functions/compute/invocations"
+    return json.load(urllib.request.urlopen(url, str(cpu_index).encode()))`)
+	caller.AllowInvoke, caller.TimeoutMs = []string{"compute"}, 2000
+	cluster.deploy(t, caller)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	require.Equal(t, `"done"`, string(cluster.invoke(t, "caller", "", strconv.Itoa(occupyCPU(ctx, t))).Body))
+}
+
+// The first run fails at the deadline that it sees, if the kernel has made it wait for a CPU for a third of its timeout.
+func TestErrorAtTheDeadlineAfterAWaitForACPUIsNotSaved(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	var runCount atomic.Int32
+	witness := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, runCount.Add(1)) }))
+	t.Cleanup(witness.Close)
+	deployment := newPythonDeployment(t, "compute", `import os, urllib.request
+def read_queue_seconds():
+    return int(open("/proc/thread-self/schedstat").read().split()[1]) / 1e9
+def handler(cpu_index, context):
+    if urllib.request.urlopen(os.environ["WITNESS_URL"]).read() != b"1":
+        return "done"
+    allowed, initial_queue_seconds = os.sched_getaffinity(0), read_queue_seconds()
+    os.sched_setaffinity(0, [cpu_index])
+    while context.get_remaining_time_in_millis() > 200:
+        pass
+    os.sched_setaffinity(0, allowed)
+    if read_queue_seconds() - initial_queue_seconds < 1:
+        return "done"
+    raise TimeoutError()`)
+	deployment.Env, deployment.AllowEgress = map[string]string{"WITNESS_URL": witness.URL}, []string{witness.Listener.Addr().String()}
+	deployment.TimeoutMs = 3000
+	cluster.deploy(t, deployment)
+	require.Equal(t, `"done"`, string(cluster.invoke(t, "compute", "", strconv.Itoa(occupyCPU(t.Context(), t))).Body))
 }
 
 const spinSource = `

@@ -9,6 +9,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/host/calls"
+	"github.com/burst-runtime/burst/internal/host/cpuwait"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -24,6 +25,8 @@ type handlerClock struct {
 	stoppedAt atomic.Pointer[time.Time]
 	// getPageStall and getSuspension return the times for which this host has kept the sandbox from running.
 	getPageStall, getSuspension func() time.Duration
+	// cpuWait is started by the sandbox, which adds it to getStall.
+	cpuWait cpuwait.Meter
 	// caller is nil if the function may make no calls.
 	caller calls.Caller
 	// hasAbandonedCall is measured when the timeout is due. The end of the sandbox abandons its open calls too.
@@ -45,10 +48,13 @@ func (c *handlerClock) getStall() time.Duration {
 	return c.getSuspension() + min(c.getPageStall(), maxPageStall) + c.getCallStall().Duration
 }
 
+// getTotalStall includes the wait for a CPU.
+func (c *handlerClock) getTotalStall() time.Duration { return c.getStall() + c.cpuWait.GetTotal() }
+
 // getHandlerTime returns the time that counts against the run's callers. It excludes stalls beyond their limits too.
 func (c *handlerClock) getHandlerTime() time.Duration {
 	elapsed, callStall := cmp.Or(c.stoppedAt.Load(), new(time.Now())).Sub(c.startedAt), c.getCallStall()
-	return max(elapsed-c.getSuspension()-c.getPageStall()-callStall.Duration-callStall.Excess, time.Nanosecond)
+	return max(elapsed-c.getSuspension()-c.getPageStall()-c.cpuWait.GetTotal()-callStall.Duration-callStall.Excess, time.Nanosecond)
 }
 
 // measureStall asks about the unanswered calls of a handler whose timeout is due. For a call at a cap, it first waits for

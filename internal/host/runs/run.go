@@ -167,6 +167,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		FunctionARN:    runtimeapi.FormatFunctionARN(request.Run.Function),
 		Timeout:        timeout,
 		StallTime:      clock.getStall,
+		CPUWait:        &clock.cpuWait,
 		MeasureStall:   func() { clock.measureStall(ctx) },
 		OnDelivered: func(deliveredAt time.Time) {
 			r.startedUnixNs.Store(deliveredAt.Add(t.config.Clock.Offset()).UnixNano())
@@ -198,8 +199,8 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	case !isAttemptDoubted(request):
 	case sandbox.HasAbandonedDelayedBytes(restoredAt):
 		err = fmt.Errorf("the function failed with %s after it had given up on a connection that the host had delayed", failure)
-	case time.Since(result.DeliveredAt)+clock.getStall() >= invocation.Timeout && clock.getStall() >= invocation.Timeout/lateErrorStallDivisor:
-		err = fmt.Errorf("the function failed with %s near or after its deadline, of which the platform had taken %s", failure, clock.getStall())
+	case time.Since(result.DeliveredAt)+clock.getTotalStall() >= invocation.Timeout && clock.getTotalStall() >= invocation.Timeout/lateErrorStallDivisor:
+		err = fmt.Errorf("the function failed with %s near or after its deadline, of which the platform had taken %s", failure, clock.getTotalStall())
 	case caller != nil && caller.GetStall().HasStalledOpenCall:
 		err = fmt.Errorf("the function failed with %s while a call waited for the platform", failure)
 	default:
