@@ -1,6 +1,7 @@
 package runtimeapi
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -20,6 +21,16 @@ func getSampleInterval(timeout time.Duration) time.Duration {
 // GetFirstSampleDelay returns the time from the start of timeout to the first periodic call of Invocation.StallTime.
 func GetFirstSampleDelay(timeout time.Duration) time.Duration {
 	return min(timeout, getSampleInterval(timeout), maxFirstSampleDelay)
+}
+
+// WithTimeoutCause is context.WithTimeoutCause with a timeout that the growth of stallTime extends.
+func WithTimeoutCause(parent context.Context, timeout time.Duration, stallTime func() time.Duration, cause error) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	stopTimeout := startTimeout(timeout, stallTime, nil, func() { cancel(cause) })
+	return ctx, func() {
+		stopTimeout()
+		cancel(nil)
+	}
 }
 
 // startTimeout calls expire once timeout has passed, not counting the growth

@@ -230,7 +230,7 @@ func buildCommand(root string, spec Spec) (argv, env []string, err error) {
 func (s *Sandbox) waitInitialized(ctx context.Context, spec Spec) (runtimeapi.Poll, error) {
 	timeout := cmp.Or(spec.InitTimeout, DefaultInitTimeout)
 	timeoutErr := &InitError{Type: runtimeapi.ErrorTypeTimeout, Message: fmt.Sprintf("initialization did not finish within %s", timeout)}
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, timeoutErr)
+	ctx, cancel := s.withInitTimeout(ctx, timeout, timeoutErr)
 	defer cancel()
 	suspensionCount := s.manager.suspensionCount.Load()
 	poll, err := s.session.WaitInitialized(ctx)

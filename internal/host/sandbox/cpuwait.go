@@ -1,10 +1,12 @@
 package sandbox
 
 import (
+	"context"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/host/cpuwait"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/host/threadstate"
 )
 
 // addCPUWait starts meter, and returns stallTime (which may be nil) plus the wait for a CPU that extends timeout.
@@ -12,6 +14,18 @@ func (s *Sandbox) addCPUWait(meter *cpuwait.Meter, timeout time.Duration, stallT
 	if stallTime == nil {
 		stallTime = func() time.Duration { return 0 }
 	}
-	meter.Start(runtimeapi.GetFirstSampleDelay(timeout), s.supervisor.ReadThreads, stallTime)
+	meter.Start(runtimeapi.GetFirstSampleDelay(timeout), s.readThreads, stallTime)
 	return func() time.Duration { return min(meter.GetTotal(), cpuwait.GetMaxExtension(timeout)) + stallTime() }
+}
+
+// withInitTimeout is context.WithTimeoutCause with a timeout that leaves out the wait for a CPU.
+func (s *Sandbox) withInitTimeout(parent context.Context, timeout time.Duration, cause error) (context.Context, context.CancelFunc) {
+	return runtimeapi.WithTimeoutCause(parent, timeout, s.addCPUWait(new(cpuwait.Meter), timeout, nil), cause)
+}
+
+func (s *Sandbox) readThreads() threadstate.Sample {
+	if s.image == nil { // a booted sandbox has no supervisor
+		return threadstate.ReadProcessTree(s.process.PID)
+	}
+	return s.supervisor.ReadThreads()
 }

@@ -3,6 +3,8 @@ package threadstate
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -38,6 +40,20 @@ func (s *Sample) Merge(other Sample) {
 func Read(threadIDs []int) (sample Sample) {
 	for _, id := range threadIDs {
 		sample.Merge(ReadThread(id))
+	}
+	return sample
+}
+
+// ReadProcessTree samples the threads of process pid and of its descendants.
+func ReadProcessTree(pid int) Sample {
+	threadIDs, _ := procfile.ListNumbers(procfile.Path(pid, "task"))
+	sample := Read(threadIDs)
+	for _, id := range threadIDs {
+		children, _ := procfile.Read(procfile.Path(pid, "task", strconv.Itoa(id), "children"))
+		for child := range strings.FieldsSeq(children) {
+			childPID, _ := strconv.Atoi(child)
+			sample.Merge(ReadProcessTree(childPID))
+		}
 	}
 	return sample
 }
