@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/klauspost/compress/zstd"
@@ -44,12 +45,10 @@ func Backup(ctx context.Context, routes *router.Router, output io.Writer) error 
 	if _, err := protodelim.MarshalTo(compressor, header); err != nil {
 		return fmt.Errorf("write backup header: %w", err)
 	}
-	if err := copyShards(ctx, routes, compressor); err != nil {
+	if err := copyShards(ctx, routes, compressor, exportIdleTimeout); err != nil {
 		return err
 	}
-	if err := routes.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		return copyGroup(ctx, conn, router.CatalogGroup, compressor)
-	}); err != nil {
+	if err := copyCatalog(ctx, routes, compressor, exportIdleTimeout); err != nil {
 		return fmt.Errorf("back up the catalog: %w", err)
 	}
 	return compressor.Close()
@@ -59,20 +58,33 @@ func listBackupGroupIDs(shardCount uint32) []uint32 {
 	return slices.DeleteFunc(listGroupIDs(shardCount), func(id uint32) bool { return id == router.DirectoryGroup })
 }
 
-func copyGroup(ctx context.Context, conn grpc.ClientConnInterface, groupID uint32, output io.Writer) error {
-	stream, err := wire.NewStoreAdminClient(conn).ExportGroup(ctx, &wire.ExportGroupRequest{Group: groupID})
-	if err != nil {
-		return err
-	}
-	for {
-		part, err := stream.Recv()
+// copyCatalog fails if no leader sends a message for idleTimeout. The time in which output blocks does not count.
+func copyCatalog(ctx context.Context, routes *router.Router, output io.Writer, idleTimeout time.Duration) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(fmt.Errorf("no leader has sent a message for %v", idleTimeout)) })
+	defer idleTimer.Stop()
+	err := routes.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		stream, err := wire.NewStoreAdminClient(conn).ExportGroup(ctx, &wire.ExportGroupRequest{Group: router.CatalogGroup})
 		if err != nil {
 			return err
 		}
-		if _, err := protodelim.MarshalTo(output, part); err != nil || part.IsLast {
-			return err
+		for {
+			part, err := stream.Recv()
+			if err != nil {
+				return err
+			}
+			idleTimer.Stop()
+			if _, err := protodelim.MarshalTo(output, part); err != nil || part.IsLast {
+				return err
+			}
+			idleTimer.Reset(idleTimeout)
 		}
+	})
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
+	return err
 }
 
 // ErrBackupTooLarge ends a Restore that has begun to write.
@@ -81,7 +93,7 @@ var ErrBackupTooLarge = errors.New("the disk lacks space for the backup")
 // Restore fills the empty data directory of the store with the given name from a backup. It uses
 // DataDirectory, Stores, Logger and FileSystem of config. Run it for each initial store in config.Stores, with
 // the same backup, and then start them. An initial store that is left empty copies its groups from the others.
-// Each store gets only its own shards, and the cluster does not start while replicaCount initial stores are empty.
+// Each store gets only its own shards, and the cluster does not start while two initial stores are empty.
 // amend may change the state of each group, and must be deterministic. amendmentHash identifies its effect, and is
 // part of the cluster's identity, so that stores whose first states differ never form a group.
 // After ErrBackupTooLarge, Restore reads and writes nothing more, but its files stay open and amend may still be running.

@@ -30,7 +30,7 @@ const (
 	holdPollInterval = time.Millisecond
 	// The delay between attempts lets commits proceed while leaders move.
 	minCutRetryDelay, maxCutRetryDelay = 20 * time.Millisecond, time.Second
-	// exportIdleTimeout bounds the wait for one message of a leader.
+	// exportIdleTimeout bounds the wait for one message of a leader. For the first, it includes the search for the leader.
 	exportIdleTimeout = 30 * time.Second
 )
 
@@ -133,9 +133,9 @@ func (s *exportService) ExportShard(stream wire.ShardExport_ExportShardServer) e
 
 // copyShards writes the state that all shards had at one instant. After a failure of a leader, all of them start again.
 // Only the attempts that have outlasted a hold or enlarged the output are limited. One store's return moves many leaders.
-func copyShards(ctx context.Context, routes *router.Router, output io.Writer) error {
+func copyShards(ctx context.Context, routes *router.Router, output io.Writer, idleTimeout time.Duration) error {
 	for attempt, delays := 0, retry.NewBackoff(minCutRetryDelay, maxCutRetryDelay); ; {
-		err := tryCopyShards(ctx, routes, output, firstHoldTimeout<<attempt)
+		err := tryCopyShards(ctx, routes, output, firstHoldTimeout<<attempt, idleTimeout)
 		failure, isExportError := errors.AsType[exportError](err)
 		if !failure.isLeaderChange {
 			attempt++
@@ -155,13 +155,14 @@ type exportError struct {
 
 // shardExport is the client's end of ExportShard.
 type shardExport struct {
-	groupID uint32
-	stream  wire.ShardExport_ExportShardClient
-	cancel  context.CancelFunc
+	groupID     uint32
+	stream      wire.ShardExport_ExportShardClient
+	cancel      context.CancelFunc
+	idleTimeout time.Duration
 }
 
 func (x *shardExport) receive(hasWritten bool) (*wire.SnapshotPart, error) {
-	defer time.AfterFunc(exportIdleTimeout, x.cancel).Stop()
+	defer time.AfterFunc(x.idleTimeout, x.cancel).Stop()
 	part, err := x.stream.Recv()
 	if err != nil {
 		return nil, exportError{fmt.Errorf("back up group %d: %w", x.groupID, err), !hasWritten && status.Code(err) == codes.Unavailable}
@@ -173,8 +174,10 @@ func (x *shardExport) receive(hasWritten bool) (*wire.SnapshotPart, error) {
 func (x *shardExport) startStep() { _ = x.stream.Send(&wire.ShardExportStep{}) }
 
 // openExport returns a stream that ends with streamCtx. It outlives its leader's term, as the view does.
-func openExport(ctx, streamCtx context.Context, routes *router.Router, request *wire.ShardExportStep) (*shardExport, error) {
-	export := &shardExport{groupID: request.Group}
+func openExport(ctx, streamCtx context.Context, routes *router.Router, request *wire.ShardExportStep, idleTimeout time.Duration) (*shardExport, error) {
+	ctx, cancelOpening := context.WithTimeout(ctx, idleTimeout)
+	defer cancelOpening()
+	export := &shardExport{groupID: request.Group, idleTimeout: idleTimeout}
 	return export, routes.Call(ctx, request.Group, func(callCtx context.Context, conn grpc.ClientConnInterface) (err error) {
 		attemptCtx, cancel := context.WithCancel(streamCtx)
 		export.cancel = cancel
@@ -188,7 +191,7 @@ func openExport(ctx, streamCtx context.Context, routes *router.Router, request *
 	})
 }
 
-func tryCopyShards(ctx context.Context, routes *router.Router, output io.Writer, holdTimeout time.Duration) error {
+func tryCopyShards(ctx context.Context, routes *router.Router, output io.Writer, holdTimeout, idleTimeout time.Duration) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	exports := make([]*shardExport, routes.ShardCount())
@@ -196,7 +199,7 @@ func tryCopyShards(ctx context.Context, routes *router.Router, output io.Writer,
 	for index := range exports {
 		opening.Go(func() (err error) {
 			request := &wire.ShardExportStep{Group: uint32(index + 1), HoldTimeoutMs: uint32(holdTimeout.Milliseconds())}
-			if exports[index], err = openExport(openingCtx, ctx, routes, request); err != nil {
+			if exports[index], err = openExport(openingCtx, ctx, routes, request, idleTimeout); err != nil {
 				return fmt.Errorf("back up group %d: %w", request.Group, err)
 			}
 			return nil

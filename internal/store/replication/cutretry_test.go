@@ -35,17 +35,23 @@ func (s *failingExportService) ExportShard(stream wire.ShardExport_ExportShardSe
 	return nil
 }
 
-func copyFailingShard(t *testing.T, service *failingExportService) error {
+// startExportLeader returns a router whose one store leads shard 1 and the catalog with the given services.
+func startExportLeader(t *testing.T, service wire.ShardExportServer, admin wire.StoreAdminServer) *router.Router {
 	endpoint, announcer := transporttest.NewEndpoint(t, "store"), newAnnouncer()
 	stores := []*wire.Store{{Name: "store", Address: endpoint.Address()}}
-	announcer.publish(&wire.LeaderAnnouncement{ClusterId: 1, DirectoryVersion: 1, ShardCount: 1, Terms: map[uint32]uint64{1: 1}, Stores: stores})
+	announcer.publish(&wire.LeaderAnnouncement{ClusterId: 1, DirectoryVersion: 1, ShardCount: 1, Terms: map[uint32]uint64{1: 1, router.CatalogGroup: 1}, Stores: stores})
 	wire.RegisterStoreRoutingServer(endpoint, announcer)
 	wire.RegisterShardExportServer(endpoint, service)
+	wire.RegisterStoreAdminServer(endpoint, admin)
 	routes, err := router.New(router.Config{Endpoint: transporttest.NewEndpoint(t, "client"), Seeds: []string{endpoint.Address()}})
 	require.NoError(t, err)
 	transporttest.Start(t, endpoint.Serve, routes.Run)
 	require.NoError(t, routes.WaitReady(t.Context()))
-	return copyShards(t.Context(), routes, io.Discard)
+	return routes
+}
+
+func copyFailingShard(t *testing.T, service *failingExportService) error {
+	return copyShards(t.Context(), startExportLeader(t, service, wire.UnimplementedStoreAdminServer{}), io.Discard, exportIdleTimeout)
 }
 
 func TestBackupOutlastsLeaderChangesBeforeItsCopy(t *testing.T) {
