@@ -16,8 +16,11 @@ can be all replicas of some. The store that draws the cluster's ID therefore wai
 
 The first limit, two empty stores, was wrong: it leaves some chunks one copy. Another tester (a model) then lost one disk of seven just after the start, and with it a version, in 2 of 3 runs. With one empty store, that did no harm.
 
+The exception for three stores, each of which has the whole backup, was wrong too: Raft's groups reach the two empty stores before the chunks do. A third tester (a model) wiped the restored one
+0.3 s after the first election, and no unfinished invocation succeeded, in 3 of 3 runs. The rule now holds for every number of stores.
+
 **Tests.** `TestRestoreOfSixStoresWritesThreeCopiesOfEachChunk`, `TestRestoreImportsEachShardOnThreeStores`,
 `TestRestoredClusterWaitsWhileTwoStoresAreEmpty`.
 
-**Cost.** Of more than three initial stores, only one can be left empty. A shard's records are decoded only by its three stores, so only those refuse a
+**Cost.** Only one initial store can be left empty. A shard's records are decoded only by its three stores, so only those refuse a
 malformed record in a file with valid checksums; the cluster then does not start.

@@ -64,7 +64,7 @@ func (d *discovery) run(ctx context.Context) error {
 				config.Logger.Warn("this store waits because the listed stores hold data of different clusters or restores: "+
 					"restore the same backup with the same flags on each, or empty the data directory of the one that is wrong", "stores", d.foreignNames)
 			} else if d.isRestoreIncomplete() {
-				config.Logger.Warn("this restored store waits because each store holds only a part of the backup, and two or more are empty: "+
+				config.Logger.Warn("this restored store waits because two or more stores are empty, which leaves parts of the backup with fewer than two copies: "+
 					"stop them, and run burst restore on each", "empty", d.emptyNames)
 			} else if isAwaitingID(d.directory) {
 				config.Logger.Warn("this restored store waits for the first start of all stores of the restore", "silent", d.silentNames)
@@ -209,9 +209,9 @@ func (d *discovery) evaluateRestoredRound(targets []*wire.Store, answers []*wire
 	return true
 }
 
-// isRestoreIncomplete reports whether each store holds only a part of the backup, of which some may have fewer than two copies.
+// isRestoreIncomplete reports whether so many initial stores are empty that a part of the backup may have fewer than two copies.
 func (d *discovery) isRestoreIncomplete() bool {
-	return len(d.directory.Entries) > replicaCount && len(d.emptyNames) >= replicaCount-1
+	return len(d.emptyNames) >= replicaCount-1
 }
 
 // finish saves the directory and returns the engine that runs under it.

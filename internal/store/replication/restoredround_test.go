@@ -11,9 +11,15 @@ import (
 )
 
 func TestRestoredClusterWaitsWhileTwoStoresAreEmpty(t *testing.T) {
+	for storeCount := 2; storeCount <= 6; storeCount++ {
+		checkRestoredRounds(t, storeCount)
+	}
+}
+
+func checkRestoredRounds(t *testing.T, storeCount int) {
 	const backupID = 1
 	var stores []*wire.Store
-	for index := range 6 {
+	for index := range storeCount {
 		stores = append(stores, &wire.Store{Name: fmt.Sprint("store-", index), Address: fmt.Sprint("127.0.0.1:", index+1)})
 	}
 	node := &Node{config: Config{Endpoint: transporttest.NewEndpoint(t, stores[0].Name)}}
@@ -25,6 +31,6 @@ func TestRestoredClusterWaitsWhileTwoStoresAreEmpty(t *testing.T) {
 			}
 		}
 		d := &discovery{node: node, directory: makeFirstDirectory(stores, 2, backupID)}
-		require.Equal(t, emptyCount < 2, d.evaluateRestoredRound(stores[1:], answers), "%d empty stores", emptyCount)
+		require.Equal(t, emptyCount < 2, d.evaluateRestoredRound(stores[1:], answers), "%d of %d stores are empty", emptyCount, storeCount)
 	}
 }
