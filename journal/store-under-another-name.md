@@ -7,11 +7,14 @@ old names 0 of 60 acknowledged results were readable. Six stores with each other
 
 **Cause.** A store's ID is the hash of its name, and the disk did not record it. Under a new ID the store was in no group, which it took for proof that every group had moved.
 
-**Fix.** The database saves the name, and a store with another one exits before it answers or changes a replica. A disk of an earlier release has no name. Its owner is in the
-group of each replica on it, so a start needs a name that is in as many of those groups as any other. That is "most", not "all", because a store can stop between its removal from a group and the deletion.
+**Fix.** The database saves the name, and a store with another one exits before it answers or changes a replica. A disk of an earlier release has no name. A start on it needs a name that,
+for every replica on the disk, is in the group or is the subject of the group's last change in the log. The owner always passes: a store can stop between its removal from a group and the deletion,
+but it has not compacted that entry, because no leader tells a removed store that the entry is replicated.
 
-**A wrong guess.** That was not enough. Another tester (a model) upgraded during a drain, and in 1 of 24 runs the drained store held only replicas of groups that it had left, and refused its own disk.
-A name that is not active in the directory is now accepted too (`TestDrainedStoreOfAnEarlierReleaseOwnsTheReplicasThatItHasLeft`). In 227 samples during joins no disk was refused.
+**Two wrong guesses.** The first rule accepted the names that were in the most groups. Another tester (a model) upgraded during a drain, and in 1 of 24 runs the drained store held only replicas of groups that it had left, and refused its own disk.
+The second rule also accepted every name that was not active, and a third tester (a model) broke it both ways. Three stores that started under names drained long before deleted all their replicas,
+and saved the wrong names. And an upgrade just after the first move to added stores made an active store refuse its own disk, in 4 of 8 runs (now 0 of 8).
+The tests are `TestDrainedStoreOfAnEarlierReleaseOwnsTheReplicasThatItHasLeft` and `TestActiveStoreOfAnEarlierReleaseOwnsAReplicaThatItHasLeft`.
 
 **Limits.** At the upgrade, stores that share all their groups cannot be told apart, but none of them deletes a replica of the others. Adopting the disk's name was not chosen: the name is also that of the node's other roles,
 and a cloned disk would start a second store with one name.

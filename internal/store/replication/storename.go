@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -22,32 +23,46 @@ func checkStoreName(db *database, name, dataDirectory string) error {
 }
 
 // listPossibleOwners returns the name that db has saved. Below cluster version 5 a disk has none, and the result is
-// the stores that belong to the most of its replicas' groups. It is empty for such a disk without a replica.
+// the stores that can hold every one of its replicas, which include the owner. It is empty for such a disk without a replica.
 func listPossibleOwners(db *database) (names []string) {
 	if name, exists := readValue(db, storeNameKey); exists {
 		return []string{string(name)}
 	}
-	directory, groupCounts, maxGroupCount := readDirectory(db), map[string]int{}, 1
+	directory, groupCounts, heldGroupCount := readDirectory(db), map[string]int{}, 0
 	for groupID, placement := range directory.Placements {
 		state := &wire.AppliedState{}
 		if readMessage(db, makeGroupKey(kindApplied, groupID), state); state.Index == 0 {
 			continue
 		}
-		memberIDs := slices.Concat(placement.StoreIds, listReplicaIDs(state.Replicas))
+		heldGroupCount++
+		// A store can stop between its removal from a group and the deletion of its replica. Its log then has the
+		// removal, because no leader has told it that this entry is replicated.
+		holderIDs := slices.Concat(placement.StoreIds, listReplicaIDs(state.Replicas), listChangedReplicaIDs(loadStableLog(db, groupID), state.Replicas.GetIndex()))
 		for _, entry := range directory.Entries {
-			if slices.Contains(memberIDs, getStoreID(entry.Name)) {
+			if slices.Contains(holderIDs, getStoreID(entry.Name)) {
 				groupCounts[entry.Name]++
-				maxGroupCount = max(maxGroupCount, groupCounts[entry.Name])
 			}
 		}
 	}
 	for _, entry := range directory.Entries {
-		// A store that is not active may have left its groups without having deleted their replicas yet.
-		if groupCounts[entry.Name] == maxGroupCount || len(groupCounts) > 0 && entry.State != wire.StoreState_STORE_STATE_ACTIVE {
+		if heldGroupCount > 0 && groupCounts[entry.Name] == heldGroupCount {
 			names = append(names, entry.Name)
 		}
 	}
 	return names
+}
+
+// listChangedReplicaIDs returns the stores that the entries of log from firstIndex on add, promote or remove.
+func listChangedReplicaIDs(log *stableLog, firstIndex uint64) (ids []uint64) {
+	for _, replicas := range log.configurations {
+		if replicas.Index >= firstIndex {
+			entries, err := log.Entries(replicas.Index, replicas.Index+1, math.MaxUint64)
+			mustSucceed(err)
+			change, _ := decodeConfChange(entries[0])
+			ids = append(ids, change.GetNodeId())
+		}
+	}
+	return ids
 }
 
 // writeMembership saves the directory with the name under which this disk is part of it.

@@ -6,19 +6,49 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-func TestDrainedStoreOfAnEarlierReleaseOwnsTheReplicasThatItHasLeft(t *testing.T) {
+// openDiskAfterRemoval returns a disk without a name. Its store, "owner", has applied its removal from the groups
+// in leftGroupIDs and still has their replicas. The store "drained" has left every group before that.
+func openDiskAfterRemoval(t *testing.T, ownerState wire.StoreState, leftGroupIDs []uint32) *database {
 	db, err := openDatabase(t.Context(), makeOfflineConfig(vfs.NewMem()))
 	require.NoError(t, err)
-	defer func() { require.NoError(t, db.close()) }()
-	directory := makeFirstDirectory([]*wire.Store{{Name: "store-0"}, {Name: "store-1"}, {Name: "store-2"}}, 2, 0)
-	directory.Entries = append(directory.Entries, &wire.StoreEntry{Name: "drained", State: wire.StoreState_STORE_STATE_DRAINING})
-	initializeDatabase(db, directory, "store-0", nil)
-	db.write(pebble.Sync, func(batch *pebble.Batch) { mustSucceed(batch.Delete(storeNameKey, nil)) })
+	t.Cleanup(func() { require.NoError(t, db.close()) })
+	directory := makeFirstDirectory([]*wire.Store{{Name: "owner"}, {Name: "store-1"}, {Name: "store-2"}}, 2, 0)
+	initializeDatabase(db, directory, "owner", nil)
+	findEntry(directory, getStoreID("owner")).State = ownerState
+	directory.Entries = append(directory.Entries,
+		&wire.StoreEntry{Name: "added", State: wire.StoreState_STORE_STATE_ACTIVE}, &wire.StoreEntry{Name: "drained", State: wire.StoreState_STORE_STATE_REMOVED})
+	db.write(pebble.Sync, func(batch *pebble.Batch) {
+		for _, groupID := range leftGroupIDs {
+			replicas := &wire.ReplicaSet{Index: 1, Voters: []uint64{getStoreID("added"), getStoreID("store-1"), getStoreID("store-2"), getStoreID("owner")}}
+			for _, name := range []string{"drained", "owner"} {
+				replicas.Index, replicas.Voters = replicas.Index+1, subtract(replicas.Voters, []uint64{getStoreID(name)})
+				change := &raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(getStoreID(name)), Context: mustMarshal(replicas)}
+				writeEntry(batch, groupID, &raftpb.Entry{Index: &replicas.Index, Term: new(uint64(1)), Type: raftpb.EntryConfChange.Enum(), Data: mustMarshal(change)})
+			}
+			writeMessage(batch, makeGroupKey(kindApplied, groupID), &wire.AppliedState{Index: replicas.Index, Term: 1, Replicas: replicas})
+			directory.Placements[groupID].StoreIds = replicas.Voters
+		}
+		writeMessage(batch, directoryKey, directory)
+		mustSucceed(batch.Delete(storeNameKey, nil))
+	})
+	return db
+}
 
-	require.NoError(t, checkStoreName(db, "drained", "/data"))
-	require.ErrorContains(t, checkStoreName(db, "renamed", "/data"), "holds the data of")
+func TestDrainedStoreOfAnEarlierReleaseOwnsTheReplicasThatItHasLeft(t *testing.T) {
+	for _, state := range []wire.StoreState{wire.StoreState_STORE_STATE_DRAINING, wire.StoreState_STORE_STATE_REMOVED} {
+		db := openDiskAfterRemoval(t, state, listGroupIDs(2))
+		require.NoError(t, checkStoreName(db, "owner", "/data"))
+		require.ErrorContains(t, checkStoreName(db, "renamed", "/data"), "holds the data of")
+		require.ErrorContains(t, checkStoreName(db, "drained", "/data"), "holds the data of")
+	}
+}
+
+func TestActiveStoreOfAnEarlierReleaseOwnsAReplicaThatItHasLeft(t *testing.T) {
+	db := openDiskAfterRemoval(t, wire.StoreState_STORE_STATE_ACTIVE, []uint32{1})
+	require.Equal(t, []string{"owner", "store-1", "store-2"}, listPossibleOwners(db))
 }
