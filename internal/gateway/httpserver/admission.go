@@ -29,7 +29,9 @@ type Refusal struct {
 	Body           []byte
 }
 
-func (s *service) serveHTTP1(w http.ResponseWriter, r *http.Request) {
+func (s *service) serveHTTP1(response http.ResponseWriter, r *http.Request) {
+	w := &keepAliveWriter{ResponseWriter: response, ctx: r.Context()}
+	defer w.finalizeHeader() // The handler may write nothing.
 	conn, _ := r.Context().Value(connKey{}).(*httplimit.Conn)
 	headerBytes := httplimit.GetFieldBytes(r.Host, r.RequestURI)
 	for name, values := range r.Header {
