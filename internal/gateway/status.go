@@ -196,6 +196,9 @@ func (s *statusCollector) addReplication() {
 		if store.Entry.State == wire.StoreState_STORE_STATE_DEAD {
 			s.deadStores = append(s.deadStores, store.Entry)
 		}
+		if store.IsDiskStalled {
+			s.storeWarnings = append(s.storeWarnings, store.Entry.Name+" completes no write, because its disk is stalled or full")
+		}
 		if node := s.nodes[store.Entry.GetName()]; node != nil {
 			node.Draining = node.Draining || store.Entry.State == wire.StoreState_STORE_STATE_DRAINING
 			node.SupportedVersion = clusterversion.Latest
