@@ -126,6 +126,8 @@ groups:
     rules:
       # A series starts at its first count, which increase() alone would miss. It is new only if earlier
       # scrapes of its store succeeded without it or the store has just started, so neither a missed scrape nor a new Prometheus counts.
+      # The second and third terms cover a series that the previous process had too: one that a successful scrape lacked 5 minutes ago,
+      # and any series of a process that was first scraped since. increase() is larger if the previous process counted within the range.
       - record: function_outcome:burst_invocations:increase5m
         expr: |
           sum by (function, outcome) (
@@ -135,6 +137,12 @@ groups:
                   up{job="burst"} unless max_over_time(up{job="burst"}[10m] offset 5m) == 1
                     unless on (instance) instance:burst_uptime:seconds < 5 * 60
                 )
+            ) or (
+              (burst_invocations_total unless burst_invocations_total offset 5m) and on (instance) up{job="burst"} offset 5m == 1
+            ) or (
+              (burst_invocations_total unless burst_invocations_total < increase(burst_invocations_total[5m]))
+                and on (instance) instance:burst_uptime:seconds < 6 * 60
+                unless on (instance) process_start_time_seconds{job="burst"} == process_start_time_seconds{job="burst"} offset 5m
             ) or increase(burst_invocations_total[5m])
           )
       - record: function:burst_invocation_failures:increase5m

@@ -168,3 +168,25 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The store that `burst status` names is running out of room for results. Without it, new invocations get 429."}
+
+  - name: a series of the previous process hides no failure after a restart
+    interval: 15s
+    input_series:
+      - {series: 'up{job="burst", instance="store-0"}', values: 1x100}
+      - {series: 'process_start_time_seconds{job="burst", instance="store-0"}', values: -9000x39 590x60}
+      - {series: 'burst_invocations_total{instance="store-0", function="early", outcome="function_error"}', values: 30x39 stale _x7 120x52}
+      - {series: 'burst_invocations_total{instance="store-0", function="late", outcome="function_error"}', values: 20x39 stale _x23 60x36}
+    promql_expr_test:
+      - expr: sum by (function) (function:burst_invocation_failures:increase5m) > 0
+        eval_time: 13m
+        exp_samples: [{labels: '{function="early"}', value: 120}]
+      - expr: sum by (function) (function:burst_invocation_failures:increase5m) > 0
+        eval_time: 18m
+        exp_samples: [{labels: '{function="late"}', value: 60}]
+      - {expr: 'ALERTS{alertname=~"BurstFunction.*"}', eval_time: 22m, exp_samples: []}
+    alert_rule_test:
+      - alertname: BurstFunctionFailing
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {severity: critical, function: late}
+            exp_annotations: {summary: 100% of the invocations of late fail.}
