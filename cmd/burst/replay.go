@@ -84,8 +84,14 @@ func replayInvocations(ctx context.Context, c *client.Client, function string, i
 				return err
 			}
 			replays[index] = replayDocument{FailedID: id, ID: invocation.ID, State: api.StateUnfinished}
-			if invocation.FunctionError != "" || invocation.Completed && urlresponse.DescribeFailure(invocation.ID, invocation.Body) != "" {
+			getEvent := func() (event []byte) {
+				event, err = c.GetEvent(ctx, function, id)
+				return event
+			}
+			if invocation.FunctionError != "" || invocation.Completed && urlresponse.DescribeFailure(invocation.ID, invocation.Body, getEvent) != "" {
 				replays[index].State = api.StateFailed
+			} else if err != nil {
+				return fmt.Errorf("read the event of %q to classify the result of its replay %q: %w", id, invocation.ID, err)
 			} else if invocation.Completed {
 				replays[index].State = api.StateSucceeded
 			}

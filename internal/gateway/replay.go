@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -78,12 +77,9 @@ func formatReplayID(failedID string, failed *wire.FailedEvent) string {
 }
 
 // isURLRequest also recognizes the replay of a URL's request by an earlier release, whose ID lacks the prefix.
+// It includes a native invocation with the prefix, because the IDs of stored replays depend on that.
 func isURLRequest(id string, event []byte) bool {
-	var decoded struct{ RequestContext struct{ RequestID string } }
-	if strings.HasPrefix(id, replayIDPrefix) && json.Unmarshal(event, &decoded) == nil {
-		id = decoded.RequestContext.RequestID
-	}
-	return strings.HasPrefix(id, urlresponse.IDPrefix)
+	return strings.HasPrefix(id, urlresponse.IDPrefix) || strings.HasPrefix(id, replayIDPrefix) && urlresponse.IsURLEvent(event)
 }
 
 // hasUnprefixedReplay reports whether a release before cluster version 4 has replayed a URL's request, which it did
@@ -97,7 +93,7 @@ func (g *Gateway) hasUnprefixedReplay(r *http.Request, failed *wire.FailedEvent,
 		return false, err
 	}
 	isBodyKnown := state.Result != nil && state.Result.FunctionError == "" && state.BodyReference == nil
-	return !isBodyKnown || urlresponse.DescribeFailure(urlresponse.IDPrefix, state.Result.Body) == "", nil
+	return !isBodyKnown || urlresponse.DescribeFailure(urlresponse.IDPrefix, state.Result.Body, failed.GetEvent) == "", nil
 }
 
 // submitReplay returns nil once the replay is accepted under id, and the event is marked. The request can end between

@@ -32,12 +32,25 @@ type Response struct {
 	Body   []byte
 }
 
-// DescribeFailure returns an error type if a function URL answers a handler's result with a server error, and
-// otherwise "".
-func DescribeFailure(invocationID string, result []byte) string {
+// IsURLEvent reports whether a function URL has made event. An ID cannot tell, because other clients may choose one with IDPrefix.
+func IsURLEvent(event []byte) bool {
+	var decoded struct{ RequestContext struct{ RequestID string } }
+	return json.Unmarshal(event, &decoded) == nil && strings.HasPrefix(decoded.RequestContext.RequestID, IDPrefix)
+}
+
+// DescribeFailure returns an error type if the invocation is a function URL's request or its replay, and result is a
+// server error. Otherwise it returns "". It calls getEvent only if the ID and result leave that possible.
+func DescribeFailure(invocationID string, result []byte, getEvent func() []byte) string {
 	if !strings.HasPrefix(invocationID, IDPrefix) {
 		return ""
 	}
+	if errorType := describeServerError(result); errorType != "" && IsURLEvent(getEvent()) {
+		return errorType
+	}
+	return ""
+}
+
+func describeServerError(result []byte) string {
 	switch response, err := Parse(result); {
 	case err != nil:
 		return "HTTP.MalformedResponse"

@@ -103,6 +103,7 @@ func TestServerErrorOfAURLCountsAsTheCallersFailure(t *testing.T) {
 			f.caller = &fakeCaller{stall: calls.Stall{HasAbandonedCall: hasAbandonedCall}}
 			for index, id := range []string{"a", "b"} {
 				request := newRequest(urlresponse.IDPrefix + id)
+				request.Event = []byte(`{"requestContext": {"requestId": "` + request.Run.InvocationId + `"}}`)
 				request.ReservationId, request.Version.Config.TimeoutMs = uint64(index+1), uint32(2*handlerTime.Milliseconds())
 				f.release(request)
 				finishRuns()
@@ -112,6 +113,18 @@ func TestServerErrorOfAURLCountsAsTheCallersFailure(t *testing.T) {
 			require.False(t, f.outcomes[1].Result.GetReused())
 		})
 	}
+}
+
+func TestNativeInvocationWithTheIDPrefixOfAURLHasNoHTTPError(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		go f.Run(t.Context())
+		request := newRequest(urlresponse.IDPrefix + "a")
+		request.Version.Config.TimeoutMs = uint32(2 * handlerTime.Milliseconds())
+		f.release(request)
+		finishRuns()
+		require.NotNil(t, f.outcomes[0].Result)
+		require.Empty(t, f.outcomes[0].Result.HttpError)
+	})
 }
 
 func TestFailureThatAStalledCallHasCausedIsAPlatformError(t *testing.T) {

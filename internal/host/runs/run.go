@@ -178,7 +178,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	}
 	var result handlerResult
 	if result.Result, err = sandbox.Invoke(ctx, invocation); err == nil && result.FunctionError == "" {
-		result.httpError = urlresponse.DescribeFailure(request.Run.InvocationId, result.Body)
+		result.httpError = urlresponse.DescribeFailure(request.Run.InvocationId, result.Body, func() []byte { return request.Event })
 	}
 	result.hasSandboxFailed, result.pageStall = err != nil, clock.getPageStall()
 	clock.stop()
