@@ -29,6 +29,7 @@ func (s constantShard) StartCall(_ uint32, _ transport.Class, _ *wire.LedgerCall
 }
 
 func TestReplayOfAnEarlierReleaseCountsUnlessItsEventIsLost(t *testing.T) {
+	failed := &wire.FailedEvent{Event: []byte(`{"requestContext": {"requestId": "url:1"}}`)}
 	buildResult := func(body, functionError string) *wire.InvocationState {
 		return &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_COMPLETED, Result: &wire.Result{Body: []byte(body), FunctionError: functionError}}
 	}
@@ -41,7 +42,7 @@ func TestReplayOfAnEarlierReleaseCountsUnlessItsEventIsLost(t *testing.T) {
 	} {
 		shard := constantShard{state: state}
 		g := &Gateway{invoker: invoker.New(invoker.Config{Router: shard, Ledger: shard})}
-		hasReplay, err := g.hasUnprefixedReplay(httptest.NewRequest(http.MethodPost, "/", nil), &wire.FailedEvent{}, "replay-1")
+		hasReplay, err := g.hasUnprefixedReplay(httptest.NewRequest(http.MethodPost, "/", nil), failed, "replay-1")
 		require.NoError(t, err)
 		require.Equal(t, expected, hasReplay, state)
 	}
