@@ -110,8 +110,7 @@ func parseInvocationID(header http.Header) (id string, isNamed bool, err error) 
 		}
 		return name, true, nil
 	}
-	// The PHP and Android SDKs send the second name.
-	id = cmp.Or(header.Get("Amz-Sdk-Invocation-Id"), header.Get("Aws-Sdk-Invocation-Id"))
+	id = getSDKInvocationID(header)
 	if id == "" {
 		return uuid.NewString(), false, nil
 	}
@@ -119,6 +118,11 @@ func parseInvocationID(header http.Header) (id string, isNamed bool, err error) 
 		return "", false, newError(kindInvalidParameter, "amz-sdk-invocation-id or aws-sdk-invocation-id: %v", err)
 	}
 	return id, false, nil
+}
+
+func getSDKInvocationID(header http.Header) string {
+	// The PHP and Android SDKs send the second name.
+	return cmp.Or(header.Get("Amz-Sdk-Invocation-Id"), header.Get("Aws-Sdk-Invocation-Id"))
 }
 
 // decodeClientContext returns JSON on one line, because the Runtime API passes it in a header.

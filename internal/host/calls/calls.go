@@ -116,6 +116,7 @@ type caller struct {
 	getMux    func() *http.ServeMux
 	openCount atomic.Int32
 	stalls    stallMeter
+	watchers  watcherSet
 	// unanswered is set by Close.
 	unanswered []unansweredCall
 	// repeats is nil in a chain of calls that an earlier release has begun, and usedIDs in every other.
@@ -161,6 +162,7 @@ func (c *caller) HasOpenCall() bool { return c.openCount.Load() > 0 }
 func (c *caller) Close() []string {
 	c.unanswered = c.stalls.listUnansweredCalls()
 	c.cancel()
+	c.watchers.close()
 	if c.repeats != nil {
 		return c.repeats.listNextIDs()
 	}
@@ -216,27 +218,59 @@ func (c *caller) readCall(ctx context.Context, w http.ResponseWriter, r *http.Re
 }
 
 func (c *caller) serveUnnamedCall(ctx context.Context, w http.ResponseWriter, call *lambdaapi.NestedCall, onAnswer func()) error {
-	identical := c.getSeries(call)
-	// The answers to asynchronous calls are all alike, so their order cannot matter.
-	try, isParallel := identical.beginTry(ctx, call.ID, call.IsAsync)
-	if isParallel {
-		return call.RejectParallelCall()
-	} else if try == nil {
-		return ctx.Err()
+	delivery, err := beginDelivery(ctx, call)
+	if err != nil {
+		return err
+	} else if delivery != nil {
+		defer c.watchers.add(delivery.watcher)
 	}
-	hasReturned := false
+	try, err := c.findTry(ctx, call, delivery)
+	if err != nil {
+		return err
+	}
+	isAnswered, hasReturned := false, false
 	// An answer that the host aborts after its first part panics, while the client is still there.
 	defer func() { try.end(!hasReturned && ctx.Err() == nil) }()
 	complete := c.completeRepeatableCall
 	if c.repeats == nil {
 		complete = c.completeLegacyCall
 	}
-	err := complete(ctx, w, call, try, func() {
+	err = complete(ctx, w, call, try, func() {
+		isAnswered = true
+		if delivery != nil {
+			delivery.hasFailed.Store(w.Header().Get("X-Amz-Function-Error") != "" || w.Header().Get("X-Amzn-Errortype") != "")
+			try.series.setDelivery(try.callID, delivery)
+		}
 		try.markAnswered()
 		onAnswer()
 	})
 	hasReturned = true
+	if delivery != nil {
+		delivery.isWritten.Store(isAnswered)
+	}
 	return err
+}
+
+// findTry takes a nil delivery for a call with an ID. Unless it fails, the try's end must follow.
+func (c *caller) findTry(ctx context.Context, call *lambdaapi.NestedCall, delivery *delivery) (*try, error) {
+	identical := c.getSeries(call)
+	// The answers to asynchronous calls are all alike, so their order cannot matter.
+	try, isParallel := identical.beginTry(ctx, call.ID, call.IsAsync)
+	if try == nil && !isParallel {
+		return nil, ctx.Err()
+	}
+	if delivery != nil {
+		if retry, err := identical.claimUnreadAnswer(ctx, call, delivery); retry != nil || err != nil {
+			if try != nil {
+				try.end(false)
+			}
+			return retry, err
+		}
+	}
+	if isParallel {
+		return nil, call.RejectParallelCall()
+	}
+	return try, nil
 }
 
 // submission is one invocation that may answer a call.

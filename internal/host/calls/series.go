@@ -3,6 +3,7 @@ package calls
 import (
 	"context"
 	"crypto/sha256"
+	"maps"
 	"sync"
 )
 
@@ -27,6 +28,11 @@ type series struct {
 	open *openCall
 	// steps has an entry for each index that has been submitted, unless plan is used.
 	steps []step
+	// deliveries has the keys of indexes whose clients sent no ID and may not have read their answers.
+	deliveries map[string]*delivery
+
+	// claimMu serializes claimUnreadAnswer.
+	claimMu sync.Mutex
 
 	// earlierMu guards plan, which is nil until the earlier rounds have been read.
 	earlierMu sync.Mutex
@@ -50,7 +56,31 @@ type try struct {
 }
 
 func newSeries(key fingerprint) *series {
-	return &series{fingerprint: key, indexes: map[string]int{}}
+	return &series{fingerprint: key, indexes: map[string]int{}, deliveries: map[string]*delivery{}}
+}
+
+func (s *series) findIndex(callID string) (index int, isAnswered bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	index, isAnswered = s.indexes[callID]
+	return index, isAnswered
+}
+
+func (s *series) copyDeliveries() map[string]*delivery {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.deliveries)
+}
+
+// setDelivery deletes the entry if d is nil.
+func (s *series) setDelivery(callID string, d *delivery) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if d == nil {
+		delete(s.deliveries, callID)
+	} else {
+		s.deliveries[callID] = d
+	}
 }
 
 // beginTry waits while another call is unanswered, because its client may have given up without the host having

@@ -1,0 +1,94 @@
+package calls
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
+	"github.com/burst-runtime/burst/internal/host/connreset"
+)
+
+// A client's timeout can expire although the host has written the answer. If the client sends no ID, only the reset of
+// that connection tells its retry from the next identical call. See journal/retry-of-an-sdk-without-an-invocation-id.md.
+
+// maxWatcherCount bounds the descriptors that a run holds for connections that its clients leave open. It exceeds the
+// number of calls that a sandbox can have unanswered.
+const maxWatcherCount = 256
+
+// delivery is what the host knows about the answer to one request without an ID.
+type delivery struct {
+	watcher *connreset.Watcher
+	client  lambdaapi.ClientKind
+	// isWritten is set if all of an answer has been written, and hasFailed if that is a function error.
+	isWritten, hasFailed atomic.Bool
+}
+
+// watcherSet holds the watchers of one run. The zero value is ready.
+type watcherSet struct {
+	mu       sync.Mutex
+	watchers []*connreset.Watcher
+	isClosed bool
+}
+
+// add takes over the watcher of a request that has been served.
+func (s *watcherSet) add(watcher *connreset.Watcher) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.watchers = append(slices.DeleteFunc(s.watchers, func(w *connreset.Watcher) bool {
+		_, isFinal := w.PollReset()
+		return isFinal
+	}), watcher)
+	if s.isClosed || len(s.watchers) > maxWatcherCount {
+		s.watchers[0].Close()
+		s.watchers = s.watchers[1:]
+	}
+}
+
+func (s *watcherSet) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, w := range s.watchers {
+		w.Close()
+	}
+	s.watchers, s.isClosed = nil, true
+}
+
+// beginDelivery returns nil if the call has an ID or no socket.
+func beginDelivery(ctx context.Context, call *lambdaapi.NestedCall) (d *delivery, err error) {
+	if call.Client != lambdaapi.ClientWithID {
+		var watcher *connreset.Watcher
+		if watcher, err = connreset.Watch(ctx); watcher != nil {
+			d = &delivery{watcher: watcher, client: call.Client}
+		}
+	}
+	return d, err
+}
+
+// claimUnreadAnswer returns a try of an answered call whose client has not got the answer, or nil if there is none.
+// current becomes that call's delivery. The error is a refusal if the host cannot tell.
+func (s *series) claimUnreadAnswer(ctx context.Context, call *lambdaapi.NestedCall, current *delivery) (_ *try, err error) {
+	s.claimMu.Lock()
+	defer s.claimMu.Unlock()
+	for callID, d := range s.copyDeliveries() {
+		hasEnded, waitErr := d.watcher.WaitForResponse(ctx)
+		if waitErr != nil {
+			return nil, waitErr
+		}
+		isReset, isFinal := d.watcher.PollReset()
+		index, isAnswered := s.findIndex(callID)
+		switch {
+		case !isAnswered: // try.end has taken the answer back
+			s.setDelivery(callID, nil)
+		case hasEnded && (!d.isWritten.Load() || isReset && d.client != lambdaapi.ClientOther):
+			s.setDelivery(callID, current)
+			return &try{series: s, callID: callID, index: index}, nil
+		case (isReset || d.client == lambdaapi.ClientGoSDKV1) && !d.hasFailed.Load(): // a failure's repeat keeps its request ID
+			err = call.RejectPossibleRetry()
+		case isFinal:
+			s.setDelivery(callID, nil)
+		}
+	}
+	return nil, err
+}
