@@ -204,10 +204,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	case caller != nil && caller.GetStall().HasStalledOpenCall:
 		err = fmt.Errorf("the function failed with %s while a call waited for the platform", failure)
 	default:
-		// The handler's own timers run on during a pause, while a reply to it waits in this process.
-		if pause := t.suspension.getLongTotal() - initialPause; pause >= minLongPause {
-			err = fmt.Errorf("the function failed with %s after the host had paused for %s", failure, pause.Round(time.Millisecond))
-		}
+		err = result.findTimerFault(t.suspension.getLongTotal()-initialPause, clock.cpuWait.GetTotal())
 	}
 	return result, err
 }

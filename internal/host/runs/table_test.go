@@ -347,9 +347,11 @@ func TestFailureThatAStallMayHaveCausedIsAPlatformError(t *testing.T) {
 	}{
 		{runtimeapi.ErrorTypeTimeout, time.Second, 59 * time.Second, true},
 		{runtimeapi.ErrorTypeTimeout, time.Second, time.Hour, false},
-		{"DeadlineExceeded", handlerTime, time.Second, true},
+		{"KeyError", handlerTime, 900 * time.Millisecond, true},
+		{"KeyError", 5 * time.Second, 900 * time.Millisecond, false},
+		{"DeadlineExceeded", handlerTime, time.Second, false},
 		{"DeadlineExceeded", handlerTime, 10 * time.Second, false},
-		{"KeyError", 2 * handlerTime, 50 * time.Second, true},
+		{"KeyError", 2 * handlerTime, 50 * time.Second, false},
 		{"", time.Second, time.Hour, true},
 	} {
 		runWithTable(t, func(t *testing.T, f *fixture) {
