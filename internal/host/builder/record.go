@@ -38,7 +38,7 @@ func (b *build) recordWorkingSets(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	volume, err := b.FileSystem.OpenVolume(ctx, imagefs.VolumeConfig{
-		Manifest: chunk.Hash(b.version.Manifest), Source: b.spool, OnReadError: cancel,
+		Manifest: chunk.Hash(b.version.Manifest), Source: b.spool, OnReadError: func(_ int, err error) { cancel(err) },
 	})
 	if err != nil {
 		return err

@@ -106,7 +106,7 @@ func (f *fixture) openVolume(config imagefs.VolumeConfig) *imagefs.Volume {
 		config.Disk = evictedDisk{}
 	}
 	if config.OnReadError == nil {
-		config.OnReadError = func(error) {}
+		config.OnReadError = func(int, error) {}
 	}
 	volume, err := f.fileSystem.OpenVolume(f.Context(), config)
 	require.NoError(f, err)
@@ -319,7 +319,7 @@ func TestUnfetchablePageIsReportedBeforeReaderSeesError(t *testing.T) {
 			}
 			return f.Store.Get(t.Context(), hash)
 		}),
-		OnReadError: func(err error) { reported <- err; <-proceed },
+		OnReadError: func(_ int, err error) { reported <- err; <-proceed },
 	})
 	isDown.Store(true)
 	exited := make(chan error, 1)
@@ -329,6 +329,35 @@ func TestUnfetchablePageIsReportedBeforeReaderSeesError(t *testing.T) {
 	close(proceed)
 	require.Error(t, <-exited)
 	require.GreaterOrEqual(t, volume.StallTime(), 100*time.Millisecond)
+}
+
+func TestEveryWaiterForAnUnfetchablePageIsReported(t *testing.T) {
+	f := newFixture(t, 100*time.Millisecond)
+	var isDown atomic.Bool
+	var reportedIDs sync.Map
+	volume := f.openVolume(imagefs.VolumeConfig{
+		Source: sourceFunc(func(ctx context.Context, hash chunk.Hash) ([]byte, error) {
+			if isDown.Load() {
+				return nil, errors.New("no peer answers")
+			}
+			return f.Store.Get(context.WithoutCancel(ctx), hash)
+		}),
+		OnReadError: func(threadID int, _ error) { reportedIDs.Store(threadID, nil) },
+	})
+	isDown.Store(true)
+	var readers []*exec.Cmd
+	for range 3 {
+		for _, access := range []string{"cat", `python3 -c 'import mmap; mmap.mmap(0, 0, prot=mmap.PROT_READ)[0]'`} {
+			reader := newShell(volume.Directory(), "ulimit -c 0; exec "+access+" <memory")
+			require.NoError(t, reader.Start())
+			readers = append(readers, reader)
+		}
+	}
+	for _, reader := range readers {
+		require.Error(t, reader.Wait())
+		_, isReported := reportedIDs.Load(reader.Process.Pid)
+		require.True(t, isReported, "%s", reader)
+	}
 }
 
 // A host that stops waits for its sandboxes, which cannot exit during a fault.

@@ -31,7 +31,7 @@ func TestUnfetchablePageIsReportedThroughAnOverlay(t *testing.T) {
 					}
 					return f.Store.Get(ctx, hash)
 				}),
-				OnReadError: func(error) { isReported.Store(true) },
+				OnReadError: func(int, error) { isReported.Store(true) },
 			})
 			isDown.Store(true)
 			runShell(t, t.TempDir(), fmt.Sprintf(`unshare --mount sh -c 'mount -t tmpfs tmp "$PWD" && cd "$PWD" && mkdir upper work merged &&

@@ -9,13 +9,13 @@ import (
 )
 
 // serveFault answers a read by the kernel.
-func (v *Volume) serveFault(id manifest.NodeID, buffer []byte, offset int64) (int, error) {
+func (v *Volume) serveFault(threadID int, id manifest.NodeID, buffer []byte, offset int64) (int, error) {
 	start := time.Now()
 	byteCount, err := v.readFile(id, buffer, offset, true)
 	v.fileSystem.metrics.faultSeconds.Observe(time.Since(start).Seconds())
 	if err != nil {
 		v.fileSystem.metrics.readErrors.Inc()
-		v.config.OnReadError(err)
+		v.config.OnReadError(threadID, err)
 	}
 	return byteCount, err
 }

@@ -38,8 +38,9 @@ type VolumeConfig struct {
 	// every fault installs one page only, so that a trace is exact.
 	Subscribe SubscribeFunc
 	// OnReadError is called when a page cannot be fetched, before the reader gets the error. It must
-	// not wait for the reader, which cannot exit until then.
-	OnReadError func(error)
+	// not wait for the reader, which cannot exit until then. A thread that has waited for another thread's read of the
+	// page repeats that read, so no thread gets an error without a call with its threadID.
+	OnReadError func(threadID int, err error)
 	// OnScan, if set, is called when one invocation faults on so much of the version that a fill costs less
 	// than its further faults. It must not block.
 	OnScan func()

@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// ErrUnfetchablePage ends every sandbox of a version of which one page cannot be fetched.
+// ErrUnfetchablePage ends a sandbox that may be waiting for a page that cannot be fetched.
 var ErrUnfetchablePage = errors.New("a page of the snapshot cannot be fetched")
 
 const (

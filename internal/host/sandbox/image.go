@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/network"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
+	"github.com/burst-runtime/burst/internal/host/threadstate"
 )
 
 // metadata is what a snapshot records beside the state of its process.
@@ -154,6 +156,26 @@ func (i *Image) Restore(ctx context.Context) (*Sandbox, error) {
 func (i *Image) Fail(cause error) {
 	for _, s := range i.manager.failImage(i, cause) {
 		s.fail(cause)
+	}
+}
+
+// FailThreadOwner kills the copy that has threadID as Fail does, and reports whether there is one.
+func (i *Image) FailThreadOwner(threadID int, cause error) (found bool) {
+	for _, s := range i.manager.listCopies(i) {
+		if slices.Contains(s.ListThreadIDs(), threadID) {
+			s.fail(cause)
+			found = true
+		}
+	}
+	return found
+}
+
+// FailBlockedCopies kills, as Fail does, each copy that has a thread in an uninterruptible wait, such as that for a page.
+func (i *Image) FailBlockedCopies(cause error) {
+	for _, s := range i.manager.listCopies(i) {
+		if !s.isKilled.Load() && threadstate.Read(s.ListThreadIDs()).IsBlocked {
+			s.fail(cause)
+		}
 	}
 }
 

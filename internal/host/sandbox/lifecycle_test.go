@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -69,6 +70,29 @@ func TestFailedImageEndsItsInvocations(t *testing.T) {
 	require.ErrorIs(t, err, cause)
 	_, err = image.Restore(t.Context())
 	require.ErrorIs(t, err, cause)
+}
+
+func TestFailedReadEndsOnlyTheCopyOfItsThread(t *testing.T) {
+	t.Parallel()
+	image, cause := python.withInit(pythonPrelude).openImage(t), errors.New("chunk is unavailable")
+	other := restore(t, image)
+	invoke[any](t, other, "pass")
+	for _, start := range []string{"threading.Thread(target=time.sleep, args=[600]).start()", "os.fork() or time.sleep(600)"} {
+		reader := restore(t, image)
+		invoke[any](t, reader, "pass")
+		initialIDs := reader.ListThreadIDs()
+		invoke[any](t, reader, start)
+		var addedIDs []int
+		require.Eventually(t, func() bool {
+			addedIDs = slices.DeleteFunc(reader.ListThreadIDs(), func(id int) bool { return slices.Contains(initialIDs, id) })
+			return len(addedIDs) > 0
+		}, testTimeout, time.Millisecond)
+		require.True(t, image.FailThreadOwner(addedIDs[0], cause))
+		_, err := tryInvoke(t.Context(), reader, "pass")
+		require.ErrorIs(t, err, cause)
+	}
+	require.False(t, image.FailThreadOwner(os.Getpid(), cause))
+	invoke[any](t, other, "pass")
 }
 
 // getProcessState returns the state letter of a process, or "Z" if it is gone.

@@ -157,7 +157,13 @@ func (m *Manager) findSandbox(hostUserID uint32) *Sandbox {
 // failImage refuses new copies of image and returns the existing ones.
 func (m *Manager) failImage(image *Image, cause error) []*Sandbox {
 	m.mu.Lock()
-	defer m.mu.Unlock()
 	image.cause = cmp.Or(image.cause, cause)
+	m.mu.Unlock()
+	return m.listCopies(image)
+}
+
+func (m *Manager) listCopies(image *Image) []*Sandbox {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
 	return slices.DeleteFunc(slices.Collect(maps.Values(m.sandboxes)), func(s *Sandbox) bool { return s.image != image })
 }

@@ -3,7 +3,7 @@
 // A version is opened on first use: its volume is mounted, its working sets are installed and its
 // process image is parsed. It stays open while it has a sandbox, and afterwards until it expires or
 // more frequently used versions displace it. It then counts as cached for as long as its chunks are on
-// disk. A version with an unfetchable page fails all its sandboxes, and the next restore opens it again.
+// disk. An unfetchable page fails the sandboxes that wait for it.
 package versions
 
 import (

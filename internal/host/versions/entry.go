@@ -2,6 +2,7 @@ package versions
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -128,15 +129,25 @@ func (e *entry) close() {
 	}
 }
 
-// fail kills every sandbox of the entry, so that none can observe a read error and save a wrong result.
-func (e *entry) fail(cause error) {
+// fail kills the sandbox of threadID, so that it cannot observe a read error and save a wrong result. A thread of no
+// sandbox may be reading for any of them, so all are then killed, and the next restore opens the version again.
+func (e *entry) fail(threadID int, cause error) {
 	if e.ctx.Err() != nil {
+		return
+	}
+	image, failure := e.image.Load(), fmt.Errorf("%w: %w", runtimeapi.ErrUnfetchablePage, cause)
+	if image != nil && image.FailThreadOwner(threadID, failure) {
+		e.cache.config.Logger.Error("page cannot be fetched; killing the sandbox that reads it", "version", e.manifest, "error", cause)
+		// The other waiters for the page repeat the read in turn, and each would take a fetch timeout unless the chunk is lost.
+		if !errors.Is(cause, chunk.ErrNotFound) {
+			image.FailBlockedCopies(failure)
+		}
 		return
 	}
 	e.cache.config.Logger.Error("page cannot be fetched; killing the version's sandboxes", "version", e.manifest, "error", cause)
 	e.cache.retireEntry(e)
-	if image := e.image.Load(); image != nil {
-		image.Fail(fmt.Errorf("%w: %w", runtimeapi.ErrUnfetchablePage, cause))
+	if image != nil {
+		image.Fail(failure)
 	}
 }
 
