@@ -165,7 +165,8 @@ func New(config Config) (*Host, error) {
 	h.runs = runs.New(runs.Config[*meteredSandbox]{
 		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canStart,
 		SelfTest: h.outageTest, WaitForOrigin: h.outageTest.waitForOrigin, NewCaller: h.calls.NewCaller, IsDraining: h.isDraining,
-		Clock: config.Clock, Logs: h.logs, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
+		GetLastArrivalTime: h.swarm.GetLastArrivalTime,
+		Clock:              config.Clock, Logs: h.logs, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	registerSandboxGauges(config.Metrics, h.slots.GetCounts)
 	config.Endpoint.RegisterStream(wire.RunsService, transport.RunStreamOptions, h.runs.ServeStream)

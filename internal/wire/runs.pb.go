@@ -575,7 +575,7 @@ type CompleteRequest struct {
 	// results have expired.
 	CallIds []string `protobuf:"bytes,21,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
 	// Set with platform_error if the host has held this report until an outage of the origin ended, or until its drain began.
-	// The run does not count against the limit of attempts.
+	// Also set if the run timed out on pages while chunks arrived. The run does not count against the limit of attempts.
 	HasWaitedForOrigin bool `protobuf:"varint,22,opt,name=has_waited_for_origin,json=hasWaitedForOrigin,proto3" json:"has_waited_for_origin,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

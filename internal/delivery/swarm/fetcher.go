@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/burst-runtime/burst/internal/delivery/cache"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/exchange"
@@ -35,6 +37,8 @@ type fetcher struct {
 	hosts, stores     *exchange.Client
 	congestion        exchange.Congestion
 	metrics           *metrics
+	// arrivalTimes maps a version to the result of GetLastArrivalTime.
+	arrivalTimes *lru.Cache[chunk.Hash, time.Time]
 
 	topology                    atomic.Pointer[topology]
 	shards                      [shardCount]fetchShard
@@ -172,6 +176,7 @@ func (f *fetcher) handleReplyLocked(current *fetch, peer *exchange.Peer, reply *
 	if reply.Status == wire.ChunkStatus_CHUNK_STATUS_OK {
 		f.metrics.addReceivedBytes(ended.isStore, len(reply.Stored))
 		f.cache.Put(hash, reply.Stored, f.getCacheClassLocked(current, ended.isStore))
+		f.arrivalTimes.Add(current.version, time.Now())
 		f.finishLocked(current, reply, nil)
 		return
 	}

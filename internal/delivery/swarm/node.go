@@ -34,6 +34,7 @@ const (
 	// minStoreProbeTimeout is longer, because a needless change of store repeats origin reads.
 	minStoreProbeTimeout  = 100 * time.Millisecond
 	maxFailedVersionCount = 1024
+	maxArrivalTimeCount   = 1024
 )
 
 // CacheDirectoryName is the subdirectory of Config.DataDirectory that holds the chunks.
@@ -92,6 +93,7 @@ func New(config Config) (*Node, error) {
 		self: config.Endpoint.Address(), cache: chunkCache, listStores: config.Router.Stores, metrics: n.metrics,
 		listRemovedStores: func() []*wire.Store { return origin.ListRemovedStores(config.Router) },
 	}
+	n.fetcher.arrivalTimes, _ = lru.New[chunk.Hash, time.Time](maxArrivalTimeCount)
 	n.fetcher.topology.Store(&topology{})
 	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Listener: n.fetcher, Congestion: &n.fetcher.congestion, HashFailures: hashFailures}
 	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.HostService, minHostProbeTimeout
@@ -125,6 +127,12 @@ func (n *Node) HasChunk(hash chunk.Hash) bool {
 // GetLastFailedChunk returns the last chunk of a version that a fault or a subscription has waited for in vain.
 func (n *Node) GetLastFailedChunk(version chunk.Hash) (hash chunk.Hash, found bool) {
 	return n.lastFailedChunks.Get(version)
+}
+
+// GetLastArrivalTime returns when the host last received a chunk for version, or the zero time.
+func (n *Node) GetLastArrivalTime(version chunk.Hash) time.Time {
+	arrivedAt, _ := n.fetcher.arrivalTimes.Peek(version)
+	return arrivedAt
 }
 
 // Cache returns the host's disk cache.

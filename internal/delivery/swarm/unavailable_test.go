@@ -22,3 +22,15 @@ func TestChunkThatAReaderWaitedForInVainIsRecorded(t *testing.T) {
 	require.True(t, found)
 	require.Equal(t, deployed.Hashes[1], actual)
 }
+
+func TestArrivalTimeChangesOnlyWithAFetch(t *testing.T) {
+	f := startFleet(t, fleetConfig{hostCount: 1})
+	deployed, host := f.deploy(1, 2, 100), f.hosts[0]
+	require.Zero(t, host.GetLastArrivalTime(deployed.id))
+	for _, isFetched := range []bool{true, false} {
+		startedAt := time.Now()
+		_, err := host.Source(deployed.id).Get(t.Context(), deployed.Hashes[1])
+		require.NoError(t, err)
+		require.Equal(t, isFetched, host.GetLastArrivalTime(deployed.id).After(startedAt))
+	}
+}

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/expiring"
 	"github.com/burst-runtime/burst/internal/host/logexport"
@@ -64,6 +65,8 @@ type Config[S Sandbox] struct {
 	SelfTest SelfTest
 	// WaitForOrigin returns once no outage of the origin withholds a chunk that the version has failed to fetch. It may be nil.
 	WaitForOrigin func(context.Context, *wire.Version) (hasWaited bool)
+	// GetLastArrivalTime returns when the host last received a chunk of a version. It may be nil.
+	GetLastArrivalTime func(version chunk.Hash) time.Time
 	// IsDraining reports whether the host is being drained. It may be nil.
 	IsDraining func() bool
 	// NewCaller returns nil if the run may make no calls.
