@@ -70,7 +70,7 @@ func TestUnfetchablePageEndsOnlyTheSandboxesThatWait(t *testing.T) {
 	require.NoError(t, err)
 	diskResult := make(chan error)
 	go func() { diskResult <- disk.Run(t.Context()) }()
-	t.Cleanup(func() { <-diskResult })
+	t.Cleanup(func() { require.NoError(t, <-diskResult) })
 
 	var archive bytes.Buffer
 	directory := manifesttest.WriteFiles(t, map[string][]byte{"app.py": []byte(readerSource), "data": data})
