@@ -49,10 +49,15 @@ type fakeCluster struct {
 	resultDelay time.Duration
 	// cyclicDelays is keyed by the ID of an accepted call.
 	cyclicDelays map[string]*wire.RerunDelay
-	lastReport   *wire.SubmitRequest
+	reports      []delayReport
 	// reservationTime is when a probe can first reserve a token, and reservedIDs lists those that did.
 	reservationTime time.Time
 	reservedIDs     []string
+}
+
+type delayReport struct {
+	*wire.SubmitRequest
+	sentAt time.Time
 }
 
 func (*fakeCluster) ShardCount() int                { return 1 }
@@ -78,7 +83,7 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 	case call.Submit.GetFunction()+call.Get.GetFunction() == f.silentFunction:
 		return func() {}
 	case call.Submit.GetRerunDelay() != nil:
-		f.lastReport = call.Submit
+		f.reports = append(f.reports, delayReport{call.Submit, time.Now()})
 		replies <- buildRefusal(wire.WaitCause_WAIT_CAUSE_UNSPECIFIED)
 		return func() {}
 	case isKnown && f.isInCappedCycle && call.Submit.GetProbingFunction() != "":

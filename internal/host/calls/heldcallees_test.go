@@ -160,8 +160,15 @@ func TestRerunDoesNotWaitForARerunThatWaitsForIt(t *testing.T) {
 			f.closeWithAcceptedCalls(t, "a").WaitForCallees(t.Context())
 			require.WithinRange(t, time.Now(), startedAt.Add(expectedDelay), startedAt.Add(expectedDelay+2*heldCalleePollInterval))
 			f.update(func() {
-				report, delay := f.lastReport, f.lastReport.RerunDelay
-				require.Equal(t, []any{"shop", "order-1", "payment", "a", false}, []any{report.Function, report.InvocationId, delay.Function, delay.InvocationId, delay.IsRefused})
+				// The wait begins and ends at the instant of a report, which may name either state. All others must name the wait.
+				var reportCount int
+				for _, report := range f.reports {
+					if delay := report.RerunDelay; report.sentAt.After(startedAt.Add(heldCalleePollInterval)) && report.sentAt.Before(time.Now()) {
+						require.Equal(t, []any{"shop", "order-1", "payment", "a", false}, []any{report.Function, report.InvocationId, delay.Function, delay.InvocationId, delay.IsRefused})
+						reportCount++
+					}
+				}
+				require.GreaterOrEqual(t, reportCount, int(expectedDelay/heldCalleePollInterval)-1)
 			})
 		})
 	}
