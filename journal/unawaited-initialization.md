@@ -36,6 +36,11 @@ first segment. The 2 s began at a pause in the login and ran on during the query
 toward them. After that it counts, so that the wait for sequential heartbeats still ends between two of them, after about 12 s at most.
 `TestSlowReplyDoesNotUseUpTheQuietPeriod` fails without that. A reply other than HTTP that streams for over 2 s is still cut.
 
+**The replies of a chain shared the 2 s.** An independent tester (a model) of the core found that 80 queries whose replies had two segments, 40 ms apart, were cut
+after 2 s without a warning, and so were 4 queries of 4 s. Each request now restarts the 2 s, in place of the rule above, and the output names a server whose traffic the
+wait has cut. After 18 s only operations count, so that the wait usually ends between two heartbeats. The cost is a wait of 18 s, up from 2 to 12 s, for heartbeats less than 100 ms
+apart; one that takes over 2 s may be interrupted. `TestQueriesOfAChainDoNotShareTheQuietPeriod` fails without the fix.
+
 **Open regression.** The same tester found that an unawaited chain that reads a file and then connects a `pg.Client` now connects before the snapshot, so every
 copy has a closed connection, as after an awaited connect. It used to be a race that 6 of 7 deploys won; now 0 of 7 work. No fix was built: the bootstrap cannot tell
 this chain from one that reads a file and then sends a write, which every copy would repeat without the wait. The refusal no longer advises an `error` listener for a

@@ -90,6 +90,21 @@ const ready = query(socket, "/0s").then(sleep).then(() => query(socket, "/3s")).
 	assert.Equal(t, "95", restore().call("0"))
 }
 
+// The pauses add up to more than the 2 s that the parts of one reply may take.
+func TestQueriesOfAChainDoNotShareTheQuietPeriod(t *testing.T) {
+	t.Parallel()
+	f := node.newInlineFunction(t, ".js", pendingIOPrelude+`
+const socket = connect(), sleep = () => require("node:timers/promises").setTimeout(50);
+const ready = (async () => {
+	for (let index = 1; index < 60; index++) await query(socket, "/0s").then(sleep);
+	return query(socket, "/0s");
+})();`)
+	requestCount := addPriceServer(t, f)
+	restore := f.takeSnapshot()
+	require.EqualValues(t, 60, requestCount.Load())
+	assert.Equal(t, "95", restore().call("0"))
+}
+
 // The wait for the file operation also runs the connect, so the snapshot closes a connection that each copy could have opened.
 func TestUnawaitedConnectionIsUsableInACopy(t *testing.T) {
 	t.Parallel()

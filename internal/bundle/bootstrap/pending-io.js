@@ -25,12 +25,15 @@ const ACTIVITY_TIMEOUT_MS = 2000;
 // This bounds the wait for each operation that need not end: a write may have no reply, and a body may be a stream.
 const OPERATION_TIMEOUT_MS = 5000;
 const TOTAL_TIMEOUT_MS = 20_000;
+// After this only operations count, so that the wait ends between two heartbeats.
+const MAX_ACTIVITY_DEADLINE_MS = TOTAL_TIMEOUT_MS - ACTIVITY_TIMEOUT_MS;
 
 /** Maps each client socket to its bytesRead at its last write, or to undefined before its first. */
 const sockets = new Map();
 /** Maps each unfinished request of fetch to whether its response has begun. */
 const fetchRequests = new Map();
 const cleanups = [];
+let requestCount = 0;
 
 function observeSocketMethod(name, observe) {
   const original = Socket.prototype[name];
@@ -55,7 +58,13 @@ function observeFetchEvent(name, observe) {
 
 function startIOTracking() {
   observeSocketMethod("connect", (socket) => sockets.set(socket, undefined));
-  observeSocketMethod("_writeGeneric", (socket) => socket.remotePort && !socket.server && sockets.set(socket, socket.bytesRead));
+  observeSocketMethod("_writeGeneric", (socket) => {
+    if (socket.remotePort && !socket.server) {
+      // Writes without a reply between them are one request.
+      requestCount += Number(sockets.get(socket) !== socket.bytesRead);
+      sockets.set(socket, socket.bytesRead);
+    }
+  });
   // No event reports the end of an upgrade or a tunnel.
   observeFetchEvent("create", (request) => !request.upgrade && request.method !== "CONNECT" && fetchRequests.set(request, false));
   observeFetchEvent("headers", (request) => fetchRequests.has(request) && fetchRequests.set(request, true));
@@ -71,13 +80,15 @@ function stopIOTracking() {
 
 const hasReader = (socket) => socket.listenerCount("data") + socket.listenerCount("readable") > 0;
 
+const formatAddress = (socket) => `${socket._host ?? socket.remoteAddress}:${socket.remotePort}`;
+
 /** Yields each operation in progress. It is the same one while its owner and step are. address is that of its server. */
 function* listOperations() {
   for (const [request, hasResponse] of fetchRequests) {
     yield { owner: request, step: hasResponse, address: String(request.origin), timeoutMs: hasResponse ? OPERATION_TIMEOUT_MS : Infinity };
   }
   for (const [socket, bytesReadAtWrite] of sockets) {
-    const operation = { owner: socket, step: socket.bytesRead, address: `${socket._host ?? socket.remoteAddress}:${socket.remotePort}` };
+    const operation = { owner: socket, step: socket.bytesRead, address: formatAddress(socket) };
     const request = socket._httpMessage;
     if (socket.destroyed) {
       sockets.delete(socket);
@@ -103,7 +114,7 @@ function hasRunningThread() {
   });
 }
 
-const countTrafficBytes = () => [...sockets.keys()].reduce((sum, socket) => sum + socket.bytesRead + (socket.bytesWritten ?? 0), 0);
+const countTrafficBytes = (socket) => socket.bytesRead + (socket.bytesWritten ?? 0);
 
 /** Lets the event loop run the overdue timers, poll for I/O and then run the close callbacks. */
 async function runPendingCallbacks() {
@@ -111,13 +122,15 @@ async function runPendingCallbacks() {
   await new Promise(setImmediate);
 }
 
-/** Runs the event loop until no operation is in progress, or for TOTAL_TIMEOUT_MS, and returns the remaining operations. */
+/** Runs the event loop until no operation is in progress, or for TOTAL_TIMEOUT_MS, and returns the remaining operations and streams. */
 async function waitForIO() {
   const starts = new WeakMap();
   let activityDeadlineMs;
   let elapsedMs = 0;
+  let observedRequestCount = requestCount;
   let quietAtMs = 0;
   let trafficBytes = 0;
+  const socketTraffic = new WeakMap();
   const getAgeMs = ({ owner, step }) => {
     if (!starts.has(owner) || starts.get(owner).step !== step) {
       starts.set(owner, { step, elapsedMs });
@@ -130,24 +143,33 @@ async function waitForIO() {
     await runPendingCallbacks();
     const operations = Array.from(listOperations(), (operation) => ({ ...operation, ageMs: getAgeMs(operation) }));
     const isBusy = operations.some(({ ageMs, timeoutMs }) => ageMs < timeoutMs);
-    if (trafficBytes !== countTrafficBytes()) {
-      trafficBytes = countTrafficBytes();
+    let totalBytes = 0;
+    for (const socket of sockets.keys()) {
+      const byteCount = countTrafficBytes(socket);
+      totalBytes += byteCount;
+      if (byteCount !== (socketTraffic.get(socket)?.byteCount ?? 0)) {
+        socketTraffic.set(socket, { byteCount, quietAtMs: elapsedMs + QUIET_PERIOD_MS });
+      }
+    }
+    if (trafficBytes !== totalBytes) {
+      trafficBytes = totalBytes;
       quietAtMs = elapsedMs + QUIET_PERIOD_MS;
     }
+    // Each reply has its own ACTIVITY_TIMEOUT_MS for its later parts, even if its first arrived between two polls.
+    if (isBusy || observedRequestCount !== requestCount) {
+      observedRequestCount = requestCount;
+      activityDeadlineMs = undefined;
+    }
     if (!isBusy) {
-      activityDeadlineMs ??= elapsedMs + ACTIVITY_TIMEOUT_MS;
+      activityDeadlineMs ??= Math.min(elapsedMs + ACTIVITY_TIMEOUT_MS, MAX_ACTIVITY_DEADLINE_MS);
     }
     const isActive = elapsedMs < activityDeadlineMs && (elapsedMs < quietAtMs || hadRunningThread || hasRunningThread());
     if (elapsedMs >= TOTAL_TIMEOUT_MS || (!isBusy && !isActive)) {
-      return operations;
+      const streams = [...sockets.keys()].filter((socket) => elapsedMs < socketTraffic.get(socket)?.quietAtMs);
+      return [...operations, ...streams.map((socket) => ({ address: formatAddress(socket) }))];
     }
     await sleep(POLL_INTERVAL_MS);
-    const pollMs = Math.min(1000 * (uptime() - startSeconds), MAX_POLL_MS);
-    elapsedMs += pollMs;
-    // The wait for a slow reply must leave time for its later parts. The bound lets the wait end between two heartbeats.
-    if (isBusy && activityDeadlineMs !== undefined && elapsedMs < TOTAL_TIMEOUT_MS / 2) {
-      activityDeadlineMs += pollMs;
-    }
+    elapsedMs += Math.min(1000 * (uptime() - startSeconds), MAX_POLL_MS);
   }
 }
 
