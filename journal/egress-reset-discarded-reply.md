@@ -7,15 +7,22 @@ A plain process gets every byte before the error.
 
 **Cause:** the relay passed the reset on as soon as it had written the reply to `inner`, which discarded that socket's send queue.
 
-**Fix:** the reset waits until `inner` has no unsent bytes, or the sandbox has closed its socket or ended. If the sandbox sends meanwhile,
-it is reset once it reads nothing for 1 s, so a client that only writes still gets the error. The case now delivers every byte in 6 of 6 runs.
+**First fix:** the reset waited until `inner` had no unsent bytes, and a sender was reset once it had read nothing for 1 s. An independent tester (a model) of that fix
+found that a consumer that acknowledges each message never learned of the reset: 5 of 5 handlers saved "200 written" while the server had 14.
+
+**Fix:** when the server's connection fails, the host enlarges the receive buffer of the sandbox's socket, so the buffered reply moves there at once, and the reset follows it.
+As in a plain process, the next write fails and reads get every byte. If the host cannot reach that socket, the reset waits for the reader, but only until its next write.
+The reader's case delivers every byte, and the consumer gets `ECONNRESET` after 14 writes in 5 of 5 runs.
+
+**Rejected:** only ending the wait at the first write. That write would succeed, however long after the reset, and may be the handler's last.
 
 **Left as it was:**
 
 - A sandbox's reset reaches the server at once. A client resets to cancel a request, which must not be delivered after an outage.
 - A keepalive or user timeout discards the buffered reply. A plain process lost it too in the tester's case, 9 of 9.
 
-**Cost:** a sender with more unread replies than its receive buffer holds learns of a reset 1 to 2 s later.
+**Cost:** one search of the sandbox's descriptors for a failed connection with a buffered reply, whose few MiB then count against the function's memory.
 
-**Tests:** `TestResetFollowsTheReplyThatTheHostHasAcknowledged` fails without the fix. `TestBufferedReplyDoesNotHideAResetFromASender` and
+**Tests:** `TestResetFollowsTheReplyThatTheHostHasAcknowledged` fails without either fix, and `TestFirstWriteAfterAResetFailsDespiteABufferedReply` with the first.
+`TestBufferedReplyDoesNotHideAResetFromASender` and
 `TestBufferedReplyDoesNotKeepAClosedConnection` guard the ends of the wait.

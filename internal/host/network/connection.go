@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -54,30 +53,27 @@ func (c *connection) orphan() {
 }
 
 // relay returns when both streams have ended, or the sandbox's has and the connection is orphaned.
-func (c *connection) relay(waitForLease func() error) {
+// expandReceiveBuffer lets the sandbox's socket accept the rest of a reply without a read.
+func (c *connection) relay(waitForLease func() error, expandReceiveBuffer func()) {
 	inner, outer := c.innerRelay, c.outerRelay
 	var discarding sync.WaitGroup
 	defer discarding.Wait()
-	// Once both directions have failed, a sandbox that sends without reading must get the reset.
-	var outerFailureCount atomic.Int32
-	countOuterFailure := func() {
-		if outerFailureCount.Add(1) == 2 {
-			inner.writeTimeout.Store(int64(blockedWriteTimeout))
-		}
-	}
+	isDiscardingRequests := make(chan struct{})
 	copyOrAbort := func(destination, source *relaySocket) {
 		switch err := copyStream(destination, source, c.delays, waitForLease); {
 		case errors.Is(err, errDestinationClosed):
 			// The other direction still delivers what destination had sent.
 			discarding.Go(source.discardInput)
 			if source == inner {
-				countOuterFailure()
+				expandReceiveBuffer()
+				close(isDiscardingRequests)
 			}
 		case err != nil && !errors.Is(err, net.ErrClosed):
 			if source == outer && errors.Is(err, errSourceFailed) {
 				// The host has acknowledged these bytes, so a plain process could read them before the error.
-				countOuterFailure()
-				inner.flushOutput(c.isOrphaned)
+				// A sender gets the error at once, even if that discards some of them.
+				expandReceiveBuffer()
+				inner.flushOutput(c.isOrphaned, isDiscardingRequests)
 			}
 			c.abort()
 		}
@@ -125,9 +121,22 @@ type socketQuery []byte
 func (q socketQuery) Len() int          { return len(q) }
 func (q socketQuery) Serialize() []byte { return q }
 
-// findSocketInode returns 0 for a TCP socket that no descriptor refers to. netlink.SocketGet would visit every socket of the machine.
+// Offsets in struct inet_diag_msg.
+const unreadBytesOffset, inodeOffset = 56, 68
+
+// findSocketInode returns 0 for a TCP socket that no descriptor refers to.
 func findSocketInode(local, remote *net.TCPAddr) (uint32, error) {
-	const queryBytes, inodeOffset = 56, 68 // the offset is in struct inet_diag_msg
+	return querySocketField(local, remote, inodeOffset)
+}
+
+// querySandboxSocket returns a field of the peer of inner. It must run inside the namespace.
+func (c *connection) querySandboxSocket(offset int) (uint32, error) {
+	return querySocketField(c.inner.RemoteAddr().(*net.TCPAddr), c.inner.LocalAddr().(*net.TCPAddr), offset)
+}
+
+// querySocketField replaces netlink.SocketGet, which would visit every socket of the machine.
+func querySocketField(local, remote *net.TCPAddr, offset int) (uint32, error) {
+	const queryBytes = 56
 	query := make(socketQuery, queryBytes)
 	query[0], query[1] = byte(nl.GetIPFamily(local.IP)), unix.IPPROTO_TCP
 	for index, address := range []*net.TCPAddr{local, remote} {
@@ -140,10 +149,10 @@ func findSocketInode(local, remote *net.TCPAddr) (uint32, error) {
 	replies, err := request.Execute(unix.NETLINK_INET_DIAG, nl.SOCK_DIAG_BY_FAMILY)
 	if err != nil {
 		return 0, err
-	} else if len(replies) != 1 || len(replies[0]) < inodeOffset+4 {
+	} else if len(replies) != 1 || len(replies[0]) < offset+4 {
 		return 0, errors.New("malformed reply from sock_diag")
 	}
-	return binary.NativeEndian.Uint32(replies[0][inodeOffset:]), nil
+	return binary.NativeEndian.Uint32(replies[0][offset:]), nil
 }
 
 func getRawConn(conn syscall.Conn) syscall.RawConn {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -128,8 +130,28 @@ func (f *forwarder) forward(destination string, acceptInner func(dialErr error) 
 		_ = inner.SetReadBuffer(innerReadBufferBytes) // fails only once it is closed
 		c := f.newConnection(inner, outer.(*net.TCPConn), releaseSlot)
 		defer f.addConnection(c)()
-		c.relay(func() error { return f.waitForLease(epoch) })
+		c.relay(func() error { return f.waitForLease(epoch) }, func() { f.expandReceiveBuffer(c) })
 	}
+}
+
+// expandReceiveBuffer moves the unsent bytes of inner to the sandbox's socket, where a plain process would have them, so that
+// a reset can follow at once. It is only for a failed connection, whose server can add none. Without it they move as the sandbox reads.
+func (f *forwarder) expandReceiveBuffer(c *connection) {
+	if f.listThreadIDs == nil || c.innerRelay.countUnsentBytes() == 0 {
+		return
+	}
+	var inode uint32
+	_ = f.namespace.run(func() (err error) { // fails if the sandbox has closed its socket
+		inode, err = c.querySandboxSocket(inodeOffset)
+		return err
+	})
+	if inode == 0 {
+		return
+	}
+	visitSockets(f.listThreadIDs(), map[uint32]*connection{inode: c}, func(_ *connection, descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, orphanSendBufferBytes)
+		_, _, _ = unix.Recvfrom(descriptor, make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT) // sends a window update
+	})
 }
 
 func (f *forwarder) newConnection(inner, outer *net.TCPConn, releaseSlot func()) *connection {

@@ -101,7 +101,7 @@ func (f *forwarder) findOutdatedConnections() map[uint32]*connection {
 		c.optionsReadAt = time.Now()
 		if c.socketInode == 0 {
 			_ = f.namespace.run(func() (err error) { // fails if the sandbox has closed its socket
-				c.socketInode, err = findSocketInode(c.inner.RemoteAddr().(*net.TCPAddr), c.inner.LocalAddr().(*net.TCPAddr))
+				c.socketInode, err = c.querySandboxSocket(inodeOffset)
 				return err
 			})
 		}

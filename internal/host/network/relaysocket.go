@@ -79,25 +79,20 @@ func (s *relaySocket) iterateRetryIntervals() iter.Seq[time.Duration] {
 	}
 }
 
-// flushOutput waits until a reset would discard no bytes, the peer has accepted none for writeTimeout, or canceled is closed.
-func (s *relaySocket) flushOutput(canceled <-chan struct{}) {
-	for unsentBytes := s.countUnsentBytes(); unsentBytes > 0 && s.waitForProgress(unsentBytes, canceled); {
-		unsentBytes = s.countUnsentBytes()
-	}
-}
-
-func (s *relaySocket) waitForProgress(unsentBytes uint32, canceled <-chan struct{}) (hasProgress bool) {
+// flushOutput waits until a reset would discard no bytes, or either channel is closed.
+func (s *relaySocket) flushOutput(isOrphaned, isDiscardingInput <-chan struct{}) {
 	for interval := range s.iterateRetryIntervals() {
+		if s.countUnsentBytes() == 0 {
+			return
+		}
 		select {
-		case <-canceled:
-			return false
+		case <-isOrphaned:
+			return
+		case <-isDiscardingInput:
+			return
 		case <-time.After(interval):
 		}
-		if s.countUnsentBytes() != unsentBytes {
-			return true
-		}
 	}
-	return false
 }
 
 func (s *relaySocket) countUnsentBytes() uint32 {

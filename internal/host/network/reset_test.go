@@ -113,6 +113,21 @@ func TestBufferedReplyDoesNotHideAResetFromASender(t *testing.T) {
 	require.ErrorIs(t, err, unix.ECONNRESET)
 }
 
+func TestFirstWriteAfterAResetFailsDespiteABufferedReply(t *testing.T) {
+	t.Parallel()
+	c := openRelayedConnection(t)
+	expected := c.resetAfterReply(t)
+	require.Eventually(t, func() bool {
+		var state int // the first byte of struct tcp_info
+		err := getRawConn(c.socket).Control(func(fd uintptr) { state, _ = unix.GetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_INFO) })
+		return err == nil && uint8(state) == unix.BPF_TCP_CLOSE
+	}, time.Minute, time.Millisecond, "the reset must arrive without a read or a write")
+	_, err := c.socket.WriteString("a")
+	require.ErrorIs(t, err, unix.ECONNRESET)
+	reply, _ := io.ReadAll(c.socket)
+	require.True(t, bytes.Equal(expected, reply), "received %d of %d bytes", len(reply), len(expected))
+}
+
 func TestBufferedReplyDoesNotKeepAClosedConnection(t *testing.T) {
 	t.Parallel()
 	c := openRelayedConnection(t)
