@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -39,6 +40,8 @@ type Target struct {
 	RuntimeAPIServer *net.TCPAddr
 	// HasDotnetClient is set if AWS's .NET runtime client has sent that request.
 	HasDotnetClient bool
+	// IsReplyInProgress, unless it is nil, reports whether more bytes are due on a TCP socket that has no unread ones.
+	IsReplyInProgress func(local, peer netip.AddrPort, hasBlockedReader bool) bool
 	// LogInode identifies the pipe that carries the process's output.
 	LogInode uint64
 	// InitialLimits are those that the host gave the process.

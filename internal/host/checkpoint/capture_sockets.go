@@ -133,7 +133,7 @@ func readSocketAddress(file *openFile, call uintptr) ([]byte, error) {
 
 // captureConnectedSockets keeps Unix sockets whose peer is in the process. Every
 // other connection becomes a socket whose peer has closed, so reads see the end
-// of the stream and writes fail with EPIPE.
+// of the stream and writes fail with EPIPE. If that would truncate a reply, a read first fails with ECONNRESET.
 func (c *capture) captureConnectedSockets(sockets []*openFile) error {
 	var local []*openFile
 	for _, socket := range sockets {
@@ -141,7 +141,13 @@ func (c *capture) captureConnectedSockets(sockets []*openFile) error {
 			if peer := convertAddress(unix.Getpeername(socket.local)); peer.IsValid() {
 				c.process.ClosedPeers = append(c.process.ClosedPeers, peer)
 			}
-			c.addSocketPair(unix.SOCK_STREAM, socket.End, End{})
+			var closedPeer End
+			if isTruncated, err := c.isReplyTruncated(socket); err != nil {
+				return err
+			} else if isTruncated {
+				closedPeer.Unread = [][]byte{{0}} // the close of a Unix socket with unread data resets its peer
+			}
+			c.addSocketPair(unix.SOCK_STREAM, socket.End, closedPeer)
 			continue
 		}
 		if err := drainSocket(socket); err != nil {

@@ -2,6 +2,8 @@ package network
 
 import (
 	"context"
+	"net"
+	"net/netip"
 	"sync"
 	"time"
 )
@@ -11,7 +13,7 @@ import (
 const (
 	// connectGracePeriod lets a thread open its first connection, or its next one.
 	connectGracePeriod = 100 * time.Millisecond
-	// An open connection is active for quietPeriod after its latest bytes.
+	// An open connection is active for quietPeriod after the relay or the sandbox has read its latest bytes.
 	quietPeriod = 2 * time.Second
 	// replyTimeout bounds the wait for a reply, which a write need not have.
 	replyTimeout = 5 * time.Second
@@ -29,6 +31,8 @@ type trafficState struct {
 	readCount uint64
 	// unansweredRead is the readCount of the sandbox's first bytes since the server's latest, or 0 without any.
 	unansweredRead uint64
+	// unreadBytes is the length of the receive queue of the sandbox's socket. Only sampleTraffic sets it.
+	unreadBytes uint32
 }
 
 type trafficRecorder struct {
@@ -73,7 +77,12 @@ func (n *Network) sampleTraffic() trafficSample {
 	defer f.mu.Unlock()
 	sample := trafficSample{map[*connection]trafficState{}, f.endedCount, len(f.slots) > len(f.connections)}
 	for c := range f.connections {
-		sample.states[c] = c.traffic.getState()
+		state := c.traffic.getState()
+		_ = f.namespace.run(func() (err error) { // fails if the sandbox has closed its socket
+			state.unreadBytes, err = c.querySandboxSocket(unreadBytesOffset)
+			return err
+		})
+		sample.states[c] = state
 	}
 	return sample
 }
@@ -113,6 +122,32 @@ func (w *RequestWaiter) WaitForRequests(ctx context.Context) {
 	}
 }
 
+// IsReplyInProgress is for a snapshot of the stopped sandbox. It reports whether a wait has run, and the connection between the sandbox's
+// addresses local and peer is still active, or its server has paused while a thread is blocked in a read.
+func (w *RequestWaiter) IsReplyInProgress(local, peer netip.AddrPort, hasBlockedReader bool) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f := w.network.openedForwarder.Load()
+	if f == nil || w.elapsedTime == 0 {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for c := range f.connections {
+		if isSameAddress(c.inner.RemoteAddr(), local) && isSameAddress(c.inner.LocalAddr(), peer) {
+			traffic := w.observed[c]
+			isActive := c.traffic.getState().readCount != traffic.readCount || (traffic.readCount > 0 && w.elapsedTime-traffic.readAt < quietPeriod)
+			return isActive || (hasBlockedReader && traffic.readCount > 0)
+		}
+	}
+	return false
+}
+
+func isSameAddress(actual net.Addr, expected netip.AddrPort) bool {
+	address := actual.(*net.TCPAddr).AddrPort()
+	return address.Addr().Unmap() == expected.Addr() && address.Port() == expected.Port()
+}
+
 func (w *RequestWaiter) observeSample(sample trafficSample) (mustWait bool) {
 	now := w.elapsedTime
 	if sample.isConnecting || sample.endedCount != w.endedCount {
@@ -122,7 +157,7 @@ func (w *RequestWaiter) observeSample(sample trafficSample) (mustWait bool) {
 	observed := map[*connection]observedTraffic{}
 	for c, state := range sample.states {
 		traffic, isKnown := w.observed[c]
-		if !isKnown || state.readCount != traffic.readCount {
+		if !isKnown || state != traffic.trafficState {
 			traffic.readAt = now
 		}
 		if state.unansweredRead != traffic.unansweredRead {

@@ -109,6 +109,7 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 			RuntimeAPIClient: poll.Conn.RemoteAddr().(*net.TCPAddr), RuntimeAPIServer: poll.Conn.LocalAddr().(*net.TCPAddr),
 			SeedConstants: constants, HasBootstrap: spec.Runtime != bundle.RuntimeProvided || s.session.HasReportedEntropy(),
 			HasDotnetClient: poll.IsFromDotnetClient, GeneratorStates: s.session.GetGeneratorStates(),
+			IsReplyInProgress: waiter.IsReplyInProgress,
 		}
 		process, err = s.capture(ctx, mask, target, directory, metadata{
 			Endpoint: poll.Endpoint, MemoryMB: spec.MemoryMB, AllowEgress: spec.AllowEgress, CPUFeatures: info.RequiredCPUFeatures,

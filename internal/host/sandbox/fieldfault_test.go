@@ -103,13 +103,16 @@ func TestConnectionsFromInitializationFailAtOnce(t *testing.T) {
 	fixture := python.withInit(pythonPrelude + fmt.Sprintf(`
 import snapshot_restore_py
 connect = lambda: socket.create_connection(("127.0.0.1", %d))
-old, new = connect(), []
+idle, old, new = connect(), connect(), []
+idle.send(b"x"); idle.recv(1)
 old.send(b"unread"); old.recv(1)
 snapshot_restore_py.register_after_restore(lambda: new.append(connect()))`, port))
 	fixture.spec.AllowEgress = []string{fmt.Sprintf("127.0.0.1:%d", port)}
 	image := fixture.openImage(t)
 	for index := range 20 {
 		require.Equal(t, index, invoke[int](t, restore(t, image), fmt.Sprintf(`
+assert idle.recv(1) == b"" and get_errno(idle.send, b"x") == errno.EPIPE
+assert get_errno(old.send, b"x") == errno.EPIPE and get_errno(old.recv, 1) == errno.ECONNRESET
 assert old.recv(1) == b"" and get_errno(old.send, b"x") == errno.EPIPE
 new[0].send(bytes([%d]))
 return new[0].recv(9)[0]`, index)))
