@@ -1,6 +1,6 @@
 # A wait for a CPU counts against the handler's timeout
 
-**Status.** Fixed.
+**Status.** Fixed, but some hung handlers now time out late.
 
 **Found by** an independent tester (a model) that traced the violations in two recorded histories of clients' requests.
 
@@ -59,6 +59,18 @@ The first sample is taken after a hundredth of the timeout, but from 10 to 50 ms
 
 **Tests.** `TestWaitForACPUDoesNotCountAgainstTheTimeout`, in which one busy thread on the handler's CPU replaces the builds, and the others in `test/e2e/cpuwait_test.go`;
 `TestOnlyWaitsForOtherProcessesAreMeasured`. The handlers of `TestRequestsOfAHandlerExtendNoTimeout` now leave their queue time out of their eight seconds.
+
+## Two regressions
+
+An independent tester (a model) of this fix found both.
+
+- Four invocations on one CPU each computed for 0.5 s and raised their own error, 1.0 to 1.8 s before a deadline of 3 s. All 8 of 8 ran five times. The rule for errors near the
+  deadline added the wait to an elapsed time that already held it. The wait now explains only an error in the last tenth of the timeout or later (`TestWaitForACPUExplainsOnlyAnErrorNearTheDeadline`).
+- A hung handler that spins on `sched_yield` beside a busy function is almost always in the run queue. It reached the limit six times, and saved `Platform.AttemptsExhausted` after 464 s.
+  A wait for a CPU now repeats a run once, in all three rules that use it (`TestWaitForACPURepeatsARunOnlyOnce`). The cost is that a second starved run saves its error.
+
+Still open: `schedstat` cannot tell a yield from a preemption, and the queue times of threads overlap. So that handler takes two runs of 77 s with a timeout of 1 s, and
+32 Python threads that poll every millisecond timed out after 6.1 s in one run. The fix stays, because a late timeout of a hung handler does less harm than a false one of a healthy handler.
 
 ## The violations in the histories
 

@@ -48,9 +48,6 @@ func (c *handlerClock) getStall() time.Duration {
 	return c.getSuspension() + min(c.getPageStall(), maxPageStall) + c.getCallStall().Duration
 }
 
-// getTotalStall includes the wait for a CPU.
-func (c *handlerClock) getTotalStall() time.Duration { return c.getStall() + c.cpuWait.GetTotal() }
-
 // getHandlerTime returns the time that counts against the run's callers. It excludes stalls beyond their limits too.
 func (c *handlerClock) getHandlerTime() time.Duration {
 	elapsed, callStall := cmp.Or(c.stoppedAt.Load(), new(time.Now())).Sub(c.startedAt), c.getCallStall()

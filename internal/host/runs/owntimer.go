@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"regexp"
 	"time"
+
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // minDoubtedPageStall is the wait for pages from which any error is doubted, because a handler can turn a timeout into
@@ -12,6 +14,22 @@ import (
 const minDoubtedPageStall = time.Second
 
 var timeoutPattern = regexp.MustCompile(`(?i)timed?[ _-]?out|deadline|abort|cancel`)
+
+// getDoubtedCPUWait returns the wait for a CPU that may explain a failure. It is zero after the first attempt, because
+// every run on a saturated fleet waits, and each rerun adds to that load.
+func getDoubtedCPUWait(request *wire.ReleaseRequest, failure string, getCPUWait func() time.Duration) time.Duration {
+	if failure == "" || request.Attempt > 1+request.RetryCount+request.ExemptAttemptCount {
+		return 0
+	}
+	return getCPUWait()
+}
+
+// isDeadlineFault reports whether the platform may have caused a failure by taking time that the handler's deadline still counts.
+// A wait for a CPU grows with a run's length, so it explains only a failure in the last lateErrorStallDivisor-th of timeout.
+func isDeadlineFault(remaining, timeout, stall, cpuWait time.Duration) bool {
+	minStall := timeout / lateErrorStallDivisor
+	return stall+cpuWait >= minStall && stall+min(cpuWait, minStall) >= remaining
+}
 
 // findTimerFault returns an error if the platform may have caused the failure by letting one of the handler's own timers
 // expire. They run on during a pause, and while the sandbox waits for pages or a CPU. See journal/errors-after-a-wait-for-pages.md.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 func TestWaitForACPURepeatsOnlyErrorsThatMentionATimeout(t *testing.T) {
@@ -20,5 +21,25 @@ func TestWaitForACPURepeatsOnlyErrorsThatMentionATimeout(t *testing.T) {
 		result := handlerResult{Result: runtimeapi.Result{FunctionError: "Error", Body: []byte(body)}}
 		require.Equal(t, isRepeated, result.findTimerFault(0, time.Minute) != nil, body)
 		require.NoError(t, result.findTimerFault(0, minLongPause-1), body)
+	}
+}
+
+func TestWaitForACPUExplainsOnlyAnErrorNearTheDeadline(t *testing.T) {
+	const timeout, cpuWait = 3 * time.Second, 1500 * time.Millisecond
+	require.False(t, isDeadlineFault(time.Second, timeout, 0, cpuWait))
+	require.True(t, isDeadlineFault(timeout/10, timeout, 0, cpuWait))
+	require.True(t, isDeadlineFault(-time.Second, timeout, 0, cpuWait))
+	require.False(t, isDeadlineFault(0, timeout, 0, timeout/10-1))
+}
+
+func TestWaitForACPURepeatsARunOnlyOnce(t *testing.T) {
+	getCPUWait := func() time.Duration { return time.Minute }
+	for request, expected := range map[*wire.ReleaseRequest]time.Duration{
+		{Attempt: 1}: time.Minute,
+		{Attempt: 2}: 0,
+		{Attempt: 3, RetryCount: 1, ExemptAttemptCount: 1}: time.Minute,
+		{Attempt: 4, RetryCount: 1, ExemptAttemptCount: 1}: 0,
+	} {
+		require.Equal(t, expected, getDoubtedCPUWait(request, "Error", getCPUWait), request)
 	}
 }

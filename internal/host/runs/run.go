@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/host/calls"
+	"github.com/burst-runtime/burst/internal/host/cpuwait"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/slots"
 	"github.com/burst-runtime/burst/internal/membership"
@@ -190,21 +191,24 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	if err == nil {
 		err = clock.findCallFault(ctx, failure)
 	}
+	cpuWait := getDoubtedCPUWait(request, failure, clock.cpuWait.GetTotal)
 	switch {
 	case err != nil || failure == "":
 	case result.FunctionError == runtimeapi.ErrorTypeTimeout:
 		if clock.getPageStall() >= maxPageStall {
 			err = fmt.Errorf("the function timed out after waiting for pages for %s or more", maxPageStall)
+		} else if cpuWait >= cpuwait.GetMaxExtension(timeout) {
+			err = fmt.Errorf("the function timed out after waiting for a CPU for %s", cpuWait.Round(time.Second))
 		}
 	case !isAttemptDoubted(request):
 	case sandbox.HasAbandonedDelayedBytes(restoredAt):
 		err = fmt.Errorf("the function failed with %s after it had given up on a connection that the host had delayed", failure)
-	case time.Since(result.DeliveredAt)+clock.getTotalStall() >= invocation.Timeout && clock.getTotalStall() >= invocation.Timeout/lateErrorStallDivisor:
-		err = fmt.Errorf("the function failed with %s near or after its deadline, of which the platform had taken %s", failure, clock.getTotalStall())
+	case isDeadlineFault(time.Until(result.DeliveredAt.Add(timeout)), timeout, clock.getStall(), cpuWait):
+		err = fmt.Errorf("the function failed with %s near or after its deadline, of which the platform had taken %s", failure, clock.getStall()+cpuWait)
 	case caller != nil && caller.GetStall().HasStalledOpenCall:
 		err = fmt.Errorf("the function failed with %s while a call waited for the platform", failure)
 	default:
-		err = result.findTimerFault(t.suspension.getLongTotal()-initialPause, clock.cpuWait.GetTotal())
+		err = result.findTimerFault(t.suspension.getLongTotal()-initialPause, cpuWait)
 	}
 	return result, err
 }

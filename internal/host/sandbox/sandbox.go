@@ -203,8 +203,6 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 		result, err = runtimeapi.Result{}, errOutsideKill
 	case result.FunctionError == runtimeapi.ErrorTypeTimeout && s.wasStopped.Load():
 		result, err = runtimeapi.Result{}, errStoppedTimeout
-	case result.FunctionError == runtimeapi.ErrorTypeTimeout && cpuWait.GetTotal() >= cpuwait.GetMaxExtension(invocation.Timeout):
-		result, err = runtimeapi.Result{}, fmt.Errorf("the function timed out after waiting for a CPU for %s", cpuWait.GetTotal().Round(time.Second))
 	case s.image != nil && s.image.process.RecordsEntryTime:
 		result.SetEntryTime(checkpoint.ReadEntryTime(s.process.PID))
 	}
