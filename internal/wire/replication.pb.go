@@ -1485,6 +1485,8 @@ type ReplicaReport struct {
 	AwaitedStoreIds []uint64 `protobuf:"fixed64,7,rep,packed,name=awaited_store_ids,json=awaitedStoreIds,proto3" json:"awaited_store_ids,omitempty"`
 	// As in AppliedState, but never zero.
 	SourceStoreId uint64 `protobuf:"fixed64,8,opt,name=source_store_id,json=sourceStoreId,proto3" json:"source_store_id,omitempty"`
+	// The replica has no entry from a leader, so --trust-disk does not apply to it.
+	IsEmpty bool `protobuf:"varint,9,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
 	// The replica has declined a write for lack of space, and asks for no entries.
 	LacksSpace    bool `protobuf:"varint,20,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1575,6 +1577,13 @@ func (x *ReplicaReport) GetSourceStoreId() uint64 {
 		return x.SourceStoreId
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetIsEmpty() bool {
+	if x != nil {
+		return x.IsEmpty
+	}
+	return false
 }
 
 func (x *ReplicaReport) GetLacksSpace() bool {
@@ -2474,7 +2483,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x14result_retentions_ns\x18\x12 \x03(\v2-.burst.v1.StoreReport.ResultRetentionsNsEntryR\x12resultRetentionsNs\x1aE\n" +
 	"\x17ResultRetentionsNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd6\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf1\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2483,7 +2492,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x13is_fully_replicated\x18\x05 \x01(\bR\x11isFullyReplicated\x126\n" +
 	"\tchecksums\x18\x06 \x03(\v2\x18.burst.v1.ChecksumSampleR\tchecksums\x12*\n" +
 	"\x11awaited_store_ids\x18\a \x03(\x06R\x0fawaitedStoreIds\x12&\n" +
-	"\x0fsource_store_id\x18\b \x01(\x06R\rsourceStoreId\x12\x1f\n" +
+	"\x0fsource_store_id\x18\b \x01(\x06R\rsourceStoreId\x12\x19\n" +
+	"\bis_empty\x18\t \x01(\bR\aisEmpty\x12\x1f\n" +
 	"\vlacks_space\x18\x14 \x01(\bR\n" +
 	"lacksSpace\"\xe0\x01\n" +
 	"\fGroupMessage\x12\x14\n" +

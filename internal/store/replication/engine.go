@@ -248,6 +248,7 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 				IsLeader:          r.isServing(),
 				IsRecovered:       r.isRecovered(),
 				IsFullyReplicated: r.isServing() && r.reconcile(),
+				IsEmpty:           r.isEmpty(),
 				LacksSpace:        r.lacksSpace,
 				Checksums:         r.listChecksums(),
 				AwaitedStoreIds:   r.listAwaitedStores(),

@@ -15,7 +15,7 @@ func (e *engine) listProblems() (problems []string) {
 	for _, entry := range e.directory.Entries {
 		id := getStoreID(entry.Name)
 		report := e.getReport(id)
-		problems = append(problems, e.describeWaits(entry.Name, report)...)
+		problems = slices.Concat(problems, e.describeWaits(entry.Name, report, false), e.describeWaits(entry.Name, report, true))
 		for _, problem := range report.GetProblems() {
 			if !slices.Contains(problems, problem) {
 				problems = append(problems, problem)
@@ -36,12 +36,15 @@ func (e *engine) listProblems() (problems []string) {
 	return problems
 }
 
-// describeWaits describes the replicas of a store that wait for the answer of a store that is not live.
-func (e *engine) describeWaits(name string, report *wire.StoreReport) (problems []string) {
+// describeWaits describes the replicas of a store that wait for the answer of a store that is not live: the empty
+// ones if isEmpty is set, and otherwise the others.
+func (e *engine) describeWaits(name string, report *wire.StoreReport, isEmpty bool) (problems []string) {
 	groupCounts := map[uint64]int{}
 	for _, replica := range report.GetReplicas() {
 		for _, id := range replica.AwaitedStoreIds {
-			groupCounts[id]++
+			if replica.IsEmpty == isEmpty {
+				groupCounts[id]++
+			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(groupCounts)) {
@@ -52,6 +55,10 @@ func (e *engine) describeWaits(name string, report *wire.StoreReport) (problems 
 		remedy := fmt.Sprintf("Start %s; if its disk is lost, start it with an empty data directory, on any machine", awaited.Name)
 		if e.hasControlLeaders() && (!isActive(awaited) || len(listActiveIDs(e.directory)) > replicaCount) {
 			remedy += fmt.Sprintf(". Or, only if its disk is lost, run `burst drain %s`", awaited.Name)
+		}
+		if isEmpty {
+			problems = append(problems, fmt.Sprintf("%s waits for %s in %d groups of which it has no data yet. %s", name, awaited.Name, groupCounts[id], remedy))
+			continue
 		}
 		problems = append(problems, fmt.Sprintf("%s has restarted and waits for %s in %d groups. %s. Or, if you know that its disk was not rolled back, restart %[1]s once with --trust-disk",
 			name, awaited.Name, groupCounts[id], remedy))

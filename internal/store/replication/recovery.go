@@ -35,7 +35,7 @@ const (
 // its floor already, and the others elect it.
 //
 // No timeout ends the wait for an answer. One may be missing only in the cases of canSkip, or if an operator
-// has removed its store or has set TrustDisk.
+// has removed its store or has set TrustDisk. That does not apply to an empty replica, which has no disk contents to trust.
 type recovery struct {
 	nonce   uint64
 	answers map[uint64]*wire.RecoveryPoll
@@ -59,6 +59,9 @@ func (c *recovery) observeReplicas(replicas *wire.ReplicaSet) {
 }
 
 func (r *replica) isRecovered() bool { return r.raw != nil && r.recovery.isCaughtUp(r.getLast()) }
+
+// isEmpty reports whether the replica has at most the first state, which initializeDatabase also writes to a wiped disk.
+func (r *replica) isEmpty() bool { return r.last.index <= 1 }
 
 // isHeld reports whether this store has or should have a replica of the group.
 func (r *replica) isHeld() bool {
@@ -231,7 +234,7 @@ func (r *replica) evaluateAnswers() {
 	if r.isRecovered() || r.pendingInstallCount > 0 || len(r.recovery.newestReplicas.GetVoters()) == 0 {
 		return
 	}
-	isTrusted := r.engine.config.TrustDisk && r.engine.tickCount >= trustDiskTicks
+	isTrusted := r.engine.config.TrustDisk && !r.isEmpty() && r.engine.tickCount >= trustDiskTicks
 	if awaited := r.listAwaitedStores(); !isTrusted && len(awaited) > 0 && !r.canSkip(awaited) {
 		return
 	}

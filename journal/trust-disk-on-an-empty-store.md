@@ -1,0 +1,16 @@
+# `--trust-disk` on an empty store hid acknowledged results
+
+**Found by** an independent tester (a model), as a lead: the status described a new store as restarted, and suggested `--trust-disk` for it.
+
+**Symptom.** Two of three stores saved 24 results. Both were killed, and one came back with an empty disk, beside the third store. The status advised `--trust-disk` for both running stores.
+After that advice was followed, all 24 results were 404, also once the store that had them was back.
+
+**Cause.** The flag was ignored only at the start that found the disk empty. The restart that the status advised found a database, so replicas without any entry voted. The status could not tell such replicas from restarted ones.
+
+**Fix.** The flag does not apply to a replica that has no entry from a leader. A store reports such replicas, and the status describes them separately, without that advice. The same case now answers 503 until the missing store is back, and then has all 24 results.
+
+**Options.** Changing only the advice leaves the loss to anyone who passes the flag to all stores. The mark of a joining store ends as soon as the directory lists it as active, which for a wiped store is at once. A new mark for the whole disk would miss a single discarded replica.
+
+**Test.** `TestTrustDiskIsNeitherAdvisedNorAppliedForAnEmptyReplica` failed without the fix.
+
+**Cost.** A field in `ReplicaReport`, in protocol 7. An empty replica waits until the missing store is started or drained. A replica that has only partly caught up is still trusted, like any rolled-back disk.
