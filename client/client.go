@@ -210,6 +210,9 @@ func isTemporaryStatus(status int) bool {
 	return status == http.StatusBadGateway || status == http.StatusServiceUnavailable || status == http.StatusGatewayTimeout
 }
 
+// IsTemporaryError reports whether a request that has failed with err, such as during a restart, may succeed if it is repeated.
+func IsTemporaryError(err error) bool { return isTemporaryError(err) }
+
 // isTemporaryError reports whether err is a network error or has a temporary status.
 func isTemporaryError(err error) bool {
 	problem, isProblem := errors.AsType[*api.Problem](err)

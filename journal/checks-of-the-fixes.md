@@ -77,6 +77,7 @@ The same comparison of 18cb0f2 with 7629d4b decides nothing: the processors wait
 ## Leads that proved real
 
 [Rejoined stores](rejoined-stores-lost-a-deploy.md), two stores at one address, a restore beside a starting store, an empty store during an outage of S3, and a replay after its named callee had expired were all bugs, and are fixed.
+So are [a drain that ended at a 503](drain-ended-at-a-temporary-error.md) and [`--trust-disk` on an empty store](trust-disk-on-an-empty-store.md).
 Restarts during a drain with a missing store stop the catalog until that store returns, which the manual now says. After a function has lost its manifests, a deploy ends the wait of its invocations.
 
 ## Leads that nobody has followed
@@ -87,8 +88,6 @@ Restarts during a drain with a missing store stop the catalog until that store r
 - `TestCallerTimesOutOnlyWhileItsCalleeRuns` probably failed once under load. a29feac removes a likely cause, which was not reproduced.
 - A function error runs again if its host paused for 250 ms, so a test that expects the first attempt can fail on a starved machine.
 - A deploy got 408 once, with four clusters on two cores under the race detector.
-- `burst drain` exited with 1 on a 503 while all stores restarted, instead of trying again.
-- A new store at a dead store's address is described as restarted, and the status suggests `--trust-disk` for it.
 - After an upgrade, an idle shard may refuse replays that are older than half the retention time. Two equal calls of an earlier release may refuse each other's replay after a 429.
 - A caller's rerun does not check an earlier call again after it has waited for a later one.
 - With a bucket that fails now and then, a run that always fails for another reason may exceed six attempts. An object that is refused for good may keep callers waiting, and their host's drain, without a limit.

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,4 +75,81 @@ func TestDrainReturnsExactlyWhenTheNodeCanBeStopped(t *testing.T) {
 			})
 		})
 	}
+}
+
+// outageTransport answers with statusCode from start to end, or fails if that is zero. Its node is drained from end on, if
+// a request for that has succeeded.
+type outageTransport struct {
+	start, end time.Time
+	statusCode int
+	isDraining bool
+	// isStore makes the node a store that is down until end. The status is then always answered.
+	isStore bool
+}
+
+func (o *outageTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	node := api.Node{Name: "node", Draining: o.isDraining && time.Now().After(o.end)}
+	if o.isStore {
+		node.Roles, node.Down = []string{api.RoleStore}, !time.Now().After(o.end)
+	}
+	response, err := statusTransport{Nodes: []api.Node{node}}.RoundTrip(request)
+	response.Header.Set(api.HeaderChangeID, "1")
+	if request.URL.Path == "/v1/changes" {
+		body, _ := json.Marshal(api.Change{ID: 1})
+		response.Body = io.NopCloser(bytes.NewReader(body))
+	}
+	switch {
+	case o.isStore && request.Method == http.MethodGet:
+	case time.Now().Before(o.start) || time.Now().After(o.end):
+		o.isDraining = o.isDraining || strings.HasSuffix(request.URL.Path, "/draining")
+	case o.statusCode == 0:
+		return nil, syscall.ECONNREFUSED
+	default:
+		response.StatusCode, response.Body = o.statusCode, http.NoBody
+	}
+	return response, err
+}
+
+func TestDrainRetriesTemporaryErrors(t *testing.T) {
+	for name, test := range map[string]struct {
+		statusCode    int
+		start, end    time.Duration
+		expectedError string
+	}{
+		"503 for the request":    {http.StatusServiceUnavailable, 0, time.Minute, ""},
+		"503 during the wait":    {http.StatusServiceUnavailable, time.Second, time.Minute, ""},
+		"gateway restarts":       {0, time.Second, time.Minute, ""},
+		"wrong endpoint":         {0, 0, time.Minute, "connection refused"},
+		"refused request":        {http.StatusConflict, 0, time.Minute, "Conflict"},
+		"revoked token":          {http.StatusUnauthorized, time.Second, time.Minute, "Unauthorized"},
+		"503 beyond the timeout": {http.StatusServiceUnavailable, 0, time.Hour, "deadline exceeded"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				transport := &outageTransport{start: time.Now().Add(test.start), end: time.Now().Add(test.end), statusCode: test.statusCode}
+				c, err := client.New(client.Config{Endpoints: []string{"http://127.0.0.1:1"}, HTTPClient: &http.Client{Transport: transport}})
+				require.NoError(t, err)
+				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+				defer cancel()
+				if err := drainNode(ctx, c, "node", false); test.expectedError == "" {
+					require.NoError(t, err)
+					require.True(t, transport.isDraining && time.Now().After(transport.end), "drainNode returned before the node was drained")
+				} else {
+					require.ErrorContains(t, err, test.expectedError)
+				}
+			})
+		})
+	}
+}
+
+func TestDrainDoesNotRepeatTheRequestForAStoreThatIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &outageTransport{start: time.Now(), end: time.Now().Add(time.Minute), statusCode: http.StatusServiceUnavailable, isStore: true}
+		c, err := client.New(client.Config{Endpoints: []string{"http://127.0.0.1:1"}, HTTPClient: &http.Client{Transport: transport}})
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		require.ErrorContains(t, drainNode(ctx, c, "node", false), "declares its disk lost")
+		require.False(t, transport.isDraining)
+	})
 }
