@@ -43,3 +43,18 @@ While it lasts, other stalled requests have half as long, and a sender can start
 
 **A cost that lasts.** An independent tester (a model) sent 400 uploads a second of 3 s each beside 550 of 12 s. Before the fix, all 10,023 short ones were served and no long one; after it, 4,119 and 5,314.
 The fix stays: the total fell by 6%, whereas the old rule lost three quarters of it when all uploads were alike.
+
+## Short uploads beside slower ones: open
+
+**Found by** an independent tester (a model) of the stores. With 400 uploads a second of 3 s and 550 of 12 s, the last 25 s of one run served 10,023 short and no long uploads before the fix, and 4,119 and 5,314 after it. The others got 503.
+
+**Cause.** The slow uploads finish, so they keep half of the limit exempt. The other half holds each request for about 2 s, which is less than the short ones need.
+
+No fix was built. Before its last byte a short upload looks like a slow one, so serving all short ones means keeping every upload for that long. For short ones that only just fit, this takes the whole limit and leaves no exemption.
+
+| Option, on paper | Objection |
+| --- | --- |
+| Undo the exemption | Equal uploads again get almost nothing under overload. Here the total falls by 6%. |
+| End it when exempt requests finish that would not have needed it | A few short uploads would end it for all slow ones. Weighing the two needs an estimate of the distribution of durations, from samples that the policy itself selects, and such feedback has already failed once above. |
+
+**Test.** `TestShortUploadsKeepTheirGoodputBesideSlowerOnes` is an expected failure on a simulated clock: 770 of 1,500 short uploads are served, and all of them beside uploads that never finish.

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 // abortableWriter fails the reads of a request's body when a read deadline is set.
@@ -161,4 +163,27 @@ func TestValidSignedUploadsKeepTheirGoodputAboveTheirShare(t *testing.T) {
 	const shareCount, roundCount, uploadsPerRound = 128, 10, 400
 	load := uploadLoad{ClassSigned, roundCount * uploadsPerRound, uploadsPerRound*time.Microsecond - time.Nanosecond}
 	require.GreaterOrEqual(t, countServedUploads(t, uploadLimits, 1, load), roundCount*shareCount*9/10)
+}
+
+// The limit can hold every upload for longer than the short ones take, unless half of it is exempt.
+func TestShortUploadsKeepTheirGoodputBesideSlowerOnes(t *testing.T) {
+	const sweepCount, uploadsPerSweep = 300, 5
+	countShortUploads := func(otherDuration time.Duration) int {
+		var servedCount *atomic.Int64
+		synctest.Test(t, func(t *testing.T) {
+			limits := stallLimits
+			limits.StalledBytes *= 4
+			limiter := startLimiter(t, limits)
+			go applyLoads(limiter, sweepCount, uploadLoad{ClassToken, 7, otherDuration})
+			time.Sleep(time.Millisecond)
+			servedCount = applyLoads(limiter, sweepCount, uploadLoad{ClassToken, uploadsPerSweep, uploadDuration})
+			time.Sleep(readTimeout)
+		})
+		return int(servedCount.Load())
+	}
+	require.Equal(t, uploadsPerSweep*sweepCount, countShortUploads(readTimeout), "beside uploads that never finish")
+	servedCount := countShortUploads(uploadDuration + 5*time.Second)
+	knownfailure.Expect(t, "short uploads lose goodput to slower ones above the limit of stalled requests", func(t require.TestingT) {
+		require.GreaterOrEqual(t, servedCount, uploadsPerSweep*sweepCount*9/10)
+	})
 }
