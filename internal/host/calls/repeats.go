@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -25,6 +26,10 @@ import (
 //     every other goes on to the next repeat. A repeat that a replay has submitted belongs to no round.
 //   - What a run reports or looks up only lets it pass failures that have expired. Without it, the callee would run
 //     again under the same request ID.
+//   - A report has the next index of each failed call, or an upper bound of it, up to which later runs look for a saved try.
+
+// omittedCallsID takes the place of a request ID in the entry of a report that has repeats.maxOmittedIndex. It is part of the stored state.
+const omittedCallsID = "omitted"
 
 // GetRequestID returns the ID that the handler gets, which is equal in all repeats of a call.
 func GetRequestID(release *wire.ReleaseRequest) string {
@@ -37,6 +42,8 @@ type repeats struct {
 	round uint64
 	// hasEarlierRun is set in a rerun, a retry and a repeat.
 	hasEarlierRun bool
+	// maxOmittedIndex is the highest next index among the calls that earlier reports have omitted, or zero.
+	maxOmittedIndex int
 
 	mu sync.Mutex
 	// nextIndexes has the first repeat that is not known to have failed, by request ID.
@@ -49,7 +56,11 @@ func newRepeats(release *wire.ReleaseRequest) *repeats {
 	r.hasEarlierRun = release.Attempt > 1 || GetRequestID(release) != release.Run.InvocationId
 	for _, id := range slices.Concat(release.CallIds, release.CallContext.CallIds) {
 		requestID, repeatIndex := invoker.ParseRepeatID(id) // listNextIDs has written it
-		r.nextIndexes[requestID] = repeatIndex
+		if requestID == omittedCallsID {
+			r.maxOmittedIndex, r.hasEarlierRun = max(r.maxOmittedIndex, repeatIndex), true
+		} else {
+			r.nextIndexes[requestID] = repeatIndex
+		}
 	}
 	return r
 }
@@ -63,16 +74,26 @@ func (r *repeats) getNextIndex(requestID string) int {
 func (r *repeats) recordFailure(requestID string, repeatIndex int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if nextIndex, isKnown := r.nextIndexes[requestID]; isKnown || len(r.nextIndexes) < maxUsedIDCount {
-		r.nextIndexes[requestID] = max(nextIndex, repeatIndex+1)
-	}
+	r.nextIndexes[requestID] = max(r.nextIndexes[requestID], repeatIndex+1)
 }
 
+// listNextIDs omits the calls with the fewest failures, so maxOmittedIndex is at most the number of failures divided by maxUsedIDCount.
 func (r *repeats) listNextIDs() (ids []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for requestID, repeatIndex := range r.nextIndexes {
-		ids = append(ids, invoker.FormatRepeatID(requestID, repeatIndex))
+	requestIDs := slices.SortedFunc(maps.Keys(r.nextIndexes), func(a, b string) int {
+		return cmp.Or(cmp.Compare(r.nextIndexes[b], r.nextIndexes[a]), cmp.Compare(a, b))
+	})
+	maxOmittedIndex := r.maxOmittedIndex
+	for _, requestID := range requestIDs {
+		if len(ids) < maxUsedIDCount {
+			ids = append(ids, invoker.FormatRepeatID(requestID, r.nextIndexes[requestID]))
+		} else {
+			maxOmittedIndex = max(maxOmittedIndex, r.nextIndexes[requestID])
+		}
+	}
+	if maxOmittedIndex > 0 {
+		ids = append(ids, invoker.FormatRepeatID(omittedCallsID, maxOmittedIndex))
 	}
 	slices.Sort(ids)
 	return ids
@@ -120,8 +141,13 @@ func (c *caller) completeRepeatableCall(ctx context.Context, w http.ResponseWrit
 	current := try.series.findStep(try.index, c.repeats)
 	requestID := try.series.formatRequestID(current.successCount)
 	for ; ; current.repeatIndex++ {
-		callContext, isSkipped, err := c.prepareRepeat(ctx, call, requestID, current.repeatIndex)
-		if err == nil && !isSkipped {
+		var err error
+		if current.repeatIndex, err = c.skipExpiredFailures(ctx, call, requestID, current.repeatIndex); err != nil {
+			return err
+		}
+		isSkipped := false
+		callContext, err := c.buildCallContext(ctx, call, requestID, current.repeatIndex)
+		if err == nil {
 			err = c.completeCall(ctx, w, call, submission{
 				id: invoker.FormatRepeatID(requestID, current.repeatIndex), callContext: callContext, onAnswer: onAnswer,
 				checkOutcome: func(state *wire.InvocationState, err error) bool {
@@ -144,24 +170,36 @@ func (c *caller) completeRepeatableCall(ctx context.Context, w http.ResponseWrit
 	}
 }
 
-// prepareRepeat sets isSkipped for a failure that a lost run has repeated and that has expired since, before its repeat.
-func (c *caller) prepareRepeat(ctx context.Context, call *lambdaapi.NestedCall, requestID string, repeatIndex int) (_ *wire.CallContext, isSkipped bool, err error) {
-	readState := func(repeatIndex int) (state *wire.InvocationState) {
-		if err == nil {
-			state, err = c.readState(ctx, call.Function, invoker.FormatRepeatID(requestID, repeatIndex))
+// skipExpiredFailures returns the index of the next saved try if that of repeatIndex has expired, and otherwise repeatIndex.
+// It looks one try past what the reports cover, because a lost run may have made that.
+func (c *caller) skipExpiredFailures(ctx context.Context, call *lambdaapi.NestedCall, requestID string, repeatIndex int) (_ int, err error) {
+	if !c.repeats.hasEarlierRun || call.IsAsync {
+		return repeatIndex, nil
+	}
+	isUnknown := func(index int) bool {
+		var state *wire.InvocationState
+		state, err = c.readState(ctx, call.Function, invoker.FormatRepeatID(requestID, index))
+		return err == nil && state.GetStatus() == wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION
+	}
+	for laterIndex := repeatIndex + 1; laterIndex <= max(repeatIndex, c.repeats.maxOmittedIndex)+1; laterIndex++ {
+		if isUnknown(laterIndex) {
+			continue
 		}
-		return state
+		if err == nil && isUnknown(repeatIndex) {
+			c.repeats.recordFailure(requestID, laterIndex-1)
+			return laterIndex, nil
+		}
+		break
 	}
-	const unknown = wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION
-	if c.repeats.hasEarlierRun && !call.IsAsync && readState(repeatIndex+1).GetStatus() != unknown && readState(repeatIndex).GetStatus() == unknown {
-		c.repeats.recordFailure(requestID, repeatIndex)
-		return nil, true, err
-	}
-	callContext := &wire.CallContext{RequestId: requestID, CallerRound: c.repeats.round, ChainId: c.chainID}
+	return repeatIndex, err
+}
+
+func (c *caller) buildCallContext(ctx context.Context, call *lambdaapi.NestedCall, requestID string, repeatIndex int) (_ *wire.CallContext, err error) {
+	var previous *wire.InvocationState
 	if repeatIndex > 0 {
-		callContext.CallIds = readState(repeatIndex - 1).GetResult().GetCallIds()
+		previous, err = c.readState(ctx, call.Function, invoker.FormatRepeatID(requestID, repeatIndex-1))
 	}
-	return callContext, false, err
+	return &wire.CallContext{RequestId: requestID, CallerRound: c.repeats.round, ChainId: c.chainID, CallIds: previous.GetResult().GetCallIds()}, err
 }
 
 // readState does not wait for a result, so all of its time is the platform's.

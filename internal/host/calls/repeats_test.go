@@ -2,6 +2,7 @@ package calls
 
 import (
 	"context"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -78,16 +79,62 @@ func TestSuccessIsFoundAfterTheFailuresBeforeItHaveExpired(t *testing.T) {
 	}
 }
 
+// The report has no room for the call, because maxUsedIDCount others have failed earlier and more often.
 func TestRepeatKnowsTheFailuresOfOverAThousandCalls(t *testing.T) {
-	release := &wire.ReleaseRequest{Run: &wire.RunID{InvocationId: "batch"}, CallContext: &wire.CallContext{}}
-	first := newRepeats(release)
-	for index := range maxUsedIDCount + 1 {
-		first.recordFailure(formatID(currentIDPrefix+"0-", index), 1)
+	for _, failureCount := range []int{2, 3, 7} {
+		runWithFailingCluster(t, func(t *testing.T, f *failingCluster) {
+			first := f.startRun(t, 0, nil)
+			for index := range maxUsedIDCount {
+				first.(*caller).repeats.recordFailure(formatID("call-other-", index), failureCount)
+			}
+			for range failureCount {
+				f.invokeFailingCallee(t, first)
+			}
+			expectedID, callIDs := invoke(t.Context(), first), first.Close()
+			require.LessOrEqual(t, len(callIDs), maxUsedIDCount+1)
+			f.update(func() { clear(f.failedIDs) })
+			require.Equal(t, expectedID, invoke(t.Context(), f.startRun(t, 1, callIDs)), "a retry")
+			callIDs = f.startRun(t, 1, callIDs).Close()
+			require.Equal(t, expectedID, invoke(t.Context(), f.startRun(t, 2, callIDs)), "a retry after one without calls")
+			f.callContext = &wire.CallContext{CallIds: callIDs}
+			require.Equal(t, expectedID, invoke(t.Context(), f.startRun(t, 0, nil)), "a repeat")
+		})
 	}
-	release.CallContext.CallIds = first.listNextIDs()
-	second := newRepeats(release)
-	require.Equal(t, 2, second.getNextIndex(formatID(currentIDPrefix+"0-", maxUsedIDCount-1)))
-	knownfailure.Expect(t, "a caller with over 1,000 failed calls can run a call again whose success is saved", func(t require.TestingT) {
-		require.Equal(t, 2, second.getNextIndex(formatID(currentIDPrefix+"0-", maxUsedIDCount)))
+}
+
+func TestReportCoversEveryFailureOfEarlierRuns(t *testing.T) {
+	random, expectedIndexes := rand.New(rand.NewPCG(1, 0)), map[string]int{}
+	release := &wire.ReleaseRequest{Run: &wire.RunID{InvocationId: "batch"}, CallContext: &wire.CallContext{}}
+	for range 10 {
+		run := newRepeats(release)
+		for range maxUsedIDCount * 2 / 3 {
+			requestID, repeatIndex := formatID("call-", random.IntN(3*maxUsedIDCount)), random.IntN(20)
+			run.recordFailure(requestID, repeatIndex)
+			expectedIndexes[requestID] = max(expectedIndexes[requestID], repeatIndex+1)
+		}
+		release.CallIds = run.listNextIDs()
+		require.Len(t, release.CallIds, min(len(expectedIndexes), maxUsedIDCount+1))
+		next := newRepeats(release)
+		for requestID, expectedIndex := range expectedIndexes {
+			require.LessOrEqual(t, next.getNextIndex(requestID), expectedIndex)
+			require.GreaterOrEqual(t, max(next.getNextIndex(requestID), next.maxOmittedIndex), expectedIndex)
+		}
+	}
+}
+
+func TestRerunKnowsTheFailuresOfALostRun(t *testing.T) {
+	var expectedID, rerunID string
+	runWithFailingCluster(t, func(t *testing.T, f *failingCluster) {
+		first := f.startRun(t, 0, nil)
+		f.invokeFailingCallee(t, first)
+		f.invokeFailingCallee(t, first)
+		expectedID = invoke(t.Context(), first)
+		first.Close()
+		f.update(func() { clear(f.failedIDs) })
+		f.lostRunCount++
+		rerunID = invoke(t.Context(), f.startRun(t, 0, nil))
+	})
+	knownfailure.Expect(t, "the rerun of a lost run can run a call again whose success is saved", func(t require.TestingT) {
+		require.Equal(t, expectedID, rerunID)
 	})
 }
