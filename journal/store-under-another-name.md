@@ -16,9 +16,13 @@ The second rule also accepted every name that was not active, and a third tester
 and saved the wrong names. And an upgrade just after the first move to added stores made an active store refuse its own disk, in 4 of 8 runs (now 0 of 8).
 The tests are `TestDrainedStoreOfAnEarlierReleaseOwnsTheReplicasThatItHasLeft` and `TestActiveStoreOfAnEarlierReleaseOwnsAReplicaThatItHasLeft`.
 
-**Limits.** At the upgrade, stores that share all their groups cannot be told apart, but none of them deletes a replica of the others. Adopting the disk's name was not chosen: the name is also that of the node's other roles,
+**A name that passes may still be wrong.** The store that was drained last has the same logs as one that stayed. So a disk without a name deletes a replica only when its group is fully replicated,
+and gets a name only as an active store of a fully replicated cluster. Neither holds while the true owner is missing. `TestDiskOfAnEarlierReleaseSurvivesAStartUnderAWrongName` fails without that.
+
+**Limits.** At the upgrade, stores that share all their groups cannot be told apart. If they exchange their names and the cluster becomes fully replicated, they keep the new ones. A disk that has received
+further groups under a wrong name no longer passes under the old one. Adopting the disk's name was not chosen: the name is also that of the node's other roles,
 and a cloned disk would start a second store with one name.
 
 **Test.** `TestDiskKeepsItsReplicasUnderAnotherName` and `TestDiskOfAnEarlierReleaseIsRefusedByAStoreWithOtherGroups` fail without the check. In the tester's three cases all 60 results are now readable.
 
-**Cost.** One key. To rename a store, add one with the new name and drain the old one.
+**Cost.** One key. Until an upgraded cluster has been fully replicated once, a moved replica stays until its group is. To rename a store, add one with the new name and drain the old one.

@@ -220,7 +220,7 @@ func (d *discovery) finish(ctx context.Context, db *database) *engine {
 	if d.isEmpty {
 		initializeDatabase(db, d.directory, name, nil)
 	} else {
-		db.write(pebble.Sync, func(batch *pebble.Batch) { writeMembership(batch, d.directory, name) })
+		db.write(pebble.Sync, func(batch *pebble.Batch) { writeMessage(batch, directoryKey, d.directory) })
 	}
 	d.node.directory.Store(d.directory)
 	d.node.config.Endpoint.SetClusterID(getClusterID(d.directory))
@@ -331,7 +331,8 @@ func initializeDatabase(db *database, directory *wire.StoreDirectory, name strin
 				writeFirstState(batch, groupID, placement, state)
 			}
 		}
-		writeMembership(batch, directory, name)
+		writeMessage(batch, directoryKey, directory)
+		mustSucceed(batch.Set(storeNameKey, []byte(name), nil))
 		mustSucceed(batch.Set(joiningKey, binary.BigEndian.AppendUint64(nil, drawID()), nil))
 	})
 }

@@ -71,6 +71,8 @@ type engine struct {
 	resultRetention, expiryAge atomic.Int64
 	// savedRetentions is the value of retentionKey, by store.
 	savedRetentions map[uint64]int64
+	// hasSavedName is false on a disk from below cluster version 5 until saveConfirmedName.
+	hasSavedName bool
 	// joiningID is nonzero from a start with an empty disk until the directory lists the store as active.
 	joiningID          uint64
 	hasDamagedDatabase bool
@@ -115,6 +117,8 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 	e.spawn = func(function func()) { e.tasks.Go(func() error { function(); return nil }) }
 	e.config.TrustDisk = n.config.TrustDisk && !wasEmpty
 	e.joiningID, e.savedRetentions = readJoiningID(db), readSavedRetentions(db)
+	_, e.hasSavedName = readValue(db, storeNameKey)
+	e.logInactiveName()
 	e.updateResultRetention()
 	e.endJoiningIfActive()
 	e.writer = &logWriter{db: db, queue: newMailbox[*logWrite](), metrics: n.metrics, logger: n.config.Logger}
@@ -221,6 +225,7 @@ func (e *engine) tick() {
 		e.reconcileDirectory()
 		e.updateResultRetention()
 		e.reclaimDamagedDatabase()
+		e.saveConfirmedName()
 		e.metrics.observeReport(report, e.isDiskStalled())
 	}
 	for _, p := range e.peers {

@@ -109,6 +109,23 @@ func RemoveStoreName(disk vfs.FS) error {
 	return db.close()
 }
 
+// HasSavedName reports whether the running store's disk has a name.
+func (n *Node) HasSavedName() bool {
+	var exists bool
+	err := n.callEngine(func(e *engine) error { _, exists = readValue(e.db, storeNameKey); return nil })
+	return err == nil && exists
+}
+
+// HasReconciled reports whether the store has reconciled its groups, and has no pending write.
+func (n *Node) HasReconciled() bool {
+	var isDone bool
+	err := n.callEngine(func(e *engine) error {
+		isDone = e.tickCount > reportIntervalTicks && e.pendingWriteCount == 0
+		return nil
+	})
+	return err == nil && isDone
+}
+
 // HasCompactedLog reports whether a group has compacted its stored log to less than MaxLogBytes.
 func (n *Node) HasCompactedLog(groupID uint32) bool {
 	var isCompacted bool

@@ -75,8 +75,10 @@ func (r *replica) tickRecovery() {
 	}
 	r.recovery.observeReplicas(r.replicas)
 	if r.isRemoved() && r.lostCommit == nil {
-		r.logger.Info("deleting a replica that has moved to another store")
-		r.discard()
+		if !r.mayBelongToAnotherStore() {
+			r.logger.Info("deleting a replica that has moved to another store")
+			r.discard()
+		}
 		return
 	}
 	// A replica without a leader polls again: it may have been removed, its floor may come from entries that

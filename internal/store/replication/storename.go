@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -65,8 +63,27 @@ func listChangedReplicaIDs(log *stableLog, firstIndex uint64) (ids []uint64) {
 	return ids
 }
 
-// writeMembership saves the directory with the name under which this disk is part of it.
-func writeMembership(batch *pebble.Batch, directory *wire.StoreDirectory, name string) {
-	writeMessage(batch, directoryKey, directory)
-	mustSucceed(batch.Set(storeNameKey, []byte(name), nil))
+// saveConfirmedName gives a disk without a name that of this store, once this is an active store of a fully replicated
+// cluster. No store is then missing the disk.
+func (e *engine) saveConfirmedName() {
+	if !e.hasSavedName && isActive(findEntry(e.directory, e.storeID)) && e.isFullyReplicated() {
+		e.hasSavedName = true
+		e.queueWrite(&logWrite{key: storeNameKey, value: []byte(e.config.Endpoint.Name())})
+	}
+}
+
+// mayBelongToAnotherStore reports whether the disk has no name, and a member of the group may be missing this replica.
+func (r *replica) mayBelongToAnotherStore() bool {
+	return !r.engine.hasSavedName && !r.engine.makeGroupStatus(r).FullyReplicated
+}
+
+// logInactiveName warns if a disk without a name has replicas, and this store's name is not that of an active store.
+func (e *engine) logInactiveName() {
+	if e.hasSavedName || isActive(findEntry(e.directory, e.storeID)) {
+		return
+	}
+	if ownerNames := listPossibleOwners(e.db); len(ownerNames) > 1 {
+		e.config.Logger.Warn("this store is not active, and its data directory may be that of another store: check --name; "+
+			"each replica is kept until its group is fully replicated", "possible_owners", ownerNames)
+	}
 }
