@@ -20,3 +20,4 @@ With a twelfth of a core, one write takes 40 s of its 60 even without a retry, s
 with writes of seconds.
 
 A second reader found that the longer timeout had also applied without the race detector. There the test has its earlier set-up again.
+Another reader restored the default failure timeout under the detector too.

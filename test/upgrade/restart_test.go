@@ -120,7 +120,7 @@ func (c *testCluster) keepUnfinished(t *testing.T, d deployment) (check func()) 
 }
 
 func TestUpgradeByRestartUnderLoadLosesNothing(t *testing.T) {
-	runForReleases(t, checkUpgradeByRestart, thirdRelease, lastRelease)
+	runForReleases(t, checkUpgradeByRestart, secondRelease, thirdRelease, lastRelease)
 }
 
 func checkUpgradeByRestart(t *testing.T, released build) {
@@ -149,7 +149,7 @@ func checkUpgradeByRestart(t *testing.T, released build) {
 
 // An operator who upgrades one node at a time sees why that fails, and loses nothing by it.
 func TestNodesOfDifferentReleasesRefuseEachOther(t *testing.T) {
-	runForReleases(t, checkNodesRefuseEachOther, thirdRelease, lastRelease)
+	runForReleases(t, checkNodesRefuseEachOther, secondRelease, thirdRelease, lastRelease)
 }
 
 func checkNodesRefuseEachOther(t *testing.T, released build) {

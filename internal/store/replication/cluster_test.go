@@ -117,7 +117,7 @@ func TestScanSeesWritesThatAreOnlyInTheCache(t *testing.T) {
 }
 
 // Under the race detector on a busy machine, one copy of the large command takes seconds. There this test is not parallel,
-// tolerates a leader that is silent for that long, and avoids the disk in memory, which copies its whole log at each sync.
+// and avoids the disk in memory, which copies its whole log at each sync.
 func TestLargeCommandsReplicateBesideSmallOnes(t *testing.T) {
 	if !isRaceDetectorEnabled {
 		t.Parallel()
@@ -125,7 +125,6 @@ func TestLargeCommandsReplicateBesideSmallOnes(t *testing.T) {
 	c := startCluster(t, replicationtest.Config{}, func(store *replicationtest.Store) {
 		if isRaceDetectorEnabled {
 			store.Config.FileSystem, store.Config.DataDirectory = vfs.Default, t.TempDir()
-			store.Config.FailureTimeout = 10 * time.Second
 		}
 	})
 	large := bytes.Repeat([]byte("0123456789abcdef"), 6<<20/16)

@@ -78,7 +78,7 @@ func (s *simulation) requireKeys(group *Group, keys [][]byte) {
 		isStored := map[string]bool{}
 		group.records.stored.Scan(nil, nil, func(key, _ []byte) bool { isStored[string(key)] = true; return true })
 		index = slices.IndexFunc(keys, func(key []byte) bool {
-			if isStored[string(key)] {
+			if _, isCached := group.records.findInMemory(key); !isCached && isStored[string(key)] {
 				return false
 			}
 			_, exists := state.Get(key)
