@@ -84,6 +84,9 @@ type Node struct {
 	Fault string `json:"fault,omitempty"`
 }
 
+// UnknownWorkPrefix begins the RemainingWork of a node that has not reported its work.
+const UnknownWorkPrefix = "it does not answer: "
+
 // SpaceProblemPrefix begins the problem that reports a shortage of space for results.
 const SpaceProblemPrefix = "new invocations are refused: "
 

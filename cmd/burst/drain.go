@@ -102,14 +102,15 @@ func waitDrained(ctx context.Context, c *client.Client, name string) error {
 		return node.Name == name && (!node.Draining || node.BusyCount > 0 || node.RemainingWork != "" || slices.Contains(node.Roles, api.RoleStore))
 	}
 	var reportedProblems []string
+	gateway := drainingGateway{name: name}
 	for {
 		status, err := pollStatus(ctx, c)
 		if err != nil {
 			return err
 		}
-		status.Problems = listBlockingProblems(status, name)
+		status.Problems = append(listBlockingProblems(status, name), gateway.observeStatus(status)...)
 		if !slices.ContainsFunc(status.Nodes, hasWork) && len(status.Problems) == 0 {
-			printNotice("%s can be stopped.", name)
+			printNotice("%s", gateway.describeCompletion())
 			return nil
 		}
 		if index := slices.IndexFunc(status.Nodes, hasWork); index >= 0 && status.Nodes[index].RemainingWork != "" {

@@ -11,32 +11,44 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
-// leaseEndTransport reports a busy gateway, which is absent from leaseEnd on.
-type leaseEndTransport struct{ leaseEnd time.Time }
+// minuteStatusTransport answers with each of statuses for a minute.
+type minuteStatusTransport struct {
+	startTime time.Time
+	statuses  []api.Status
+}
 
-func (l leaseEndTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	node := api.Node{Name: "node", Roles: []string{api.RoleGateway}, Draining: true, Down: time.Now().After(l.leaseEnd)}
-	if node.Down {
-		return statusTransport{AbsentNodes: []api.Node{node}}.RoundTrip(request)
-	}
-	node.RemainingWork = "it serves 1 requests"
-	return statusTransport{Nodes: []api.Node{node}}.RoundTrip(request)
+func (m minuteStatusTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	return statusTransport(m.statuses[time.Since(m.startTime)/time.Minute]).RoundTrip(request)
 }
 
 func TestDrainWaitsForAGatewayThatGoesDownWithARequest(t *testing.T) {
-	var drainErr error
-	synctest.Test(t, func(t *testing.T) {
-		transport := leaseEndTransport{time.Now().Add(10 * time.Second)}
-		c, err := client.New(client.Config{Endpoints: []string{"http://127.0.0.1:1"}, HTTPClient: &http.Client{Transport: transport}})
-		require.NoError(t, err)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		drainErr = waitDrained(ctx, c, "node")
-	})
-	knownfailure.Expect(t, "a drain returns for a gateway that is absent with a request open", func(t require.TestingT) {
-		require.ErrorIs(t, drainErr, context.DeadlineExceeded)
-	})
+	roles := []string{api.RoleGateway}
+	makeLiveStatus := func(remainingWork string) api.Status {
+		return api.Status{Nodes: []api.Node{{Name: "node", Roles: roles, Draining: true, RemainingWork: remainingWork}}}
+	}
+	busy, silent, idle := makeLiveStatus("it serves 1 requests"), makeLiveStatus(api.UnknownWorkPrefix+"timeout"), makeLiveStatus("")
+	absent := api.Status{AbsentNodes: []api.Node{{Name: "node", Roles: roles, Draining: true, Down: true}}}
+	for name, statuses := range map[string][]api.Status{
+		"it returns":            {busy, silent, absent, busy, idle},
+		"it is forgotten":       {busy, silent, absent, {}},
+		"it has never answered": {silent, absent},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				transport := minuteStatusTransport{time.Now(), statuses}
+				c, err := client.New(client.Config{Endpoints: []string{"http://127.0.0.1:1"}, HTTPClient: &http.Client{Transport: transport}})
+				require.NoError(t, err)
+				lastStatusDelay := time.Duration(len(statuses)-1) * time.Minute
+				ctx, cancel := context.WithTimeout(t.Context(), lastStatusDelay+time.Minute/2)
+				defer cancel()
+				require.NoError(t, waitDrained(ctx, c, "node"))
+				require.GreaterOrEqual(t, time.Since(transport.startTime), lastStatusDelay)
+			})
+		})
+	}
+	gateway := drainingGateway{name: "node"}
+	require.Empty(t, gateway.observeStatus(absent))
+	require.Contains(t, gateway.describeCompletion(), "open requests are unknown")
 }

@@ -89,7 +89,7 @@ func (s *statusCollector) queryDrain(ctx context.Context, member *wire.Member) {
 	defer cancel()
 	state, err := wire.NewNodeClient(s.Endpoint.Conn(member.Address, transport.ClassControl)).GetDrainState(ctx, &wire.Empty{})
 	if err != nil {
-		state = &wire.DrainState{RemainingWork: "it does not answer: " + status.Convert(err).Message()}
+		state = &wire.DrainState{RemainingWork: api.UnknownWorkPrefix + status.Convert(err).Message()}
 	}
 	s.update(func() { s.nodes[member.Name].RemainingWork = state.RemainingWork })
 }
