@@ -10,6 +10,6 @@
 
 **Wrong guess.** The first design repeated every request. But a drain of a store that is down declares its disk lost, and a repeated request could succeed just before that store has restarted. So the request is not repeated while the status shows that store as down, and the error says why.
 
-**Tests.** `TestDrainRetriesTemporaryErrors` failed without the fix. `TestDrainDoesNotRepeatTheRequestForAStoreThatIsDown` covers the exception.
+**Tests.** `TestDrainRetriesTemporaryErrors` failed without the fix. `TestDrainDoesNotRepeatTheRequestForAStoreThatIsDown` covers the exception. The former failed once when the last poll coincided with the timeout, so a timeout now always returns its own error.
 
 **Cost.** In a lasting outage, the command fails only after `--timeout`. The Go client exports `IsTemporaryError`.

@@ -85,10 +85,10 @@ func retryDrainRequest(ctx context.Context, c *client.Client, name string, undo 
 func pollStatus(ctx context.Context, c *client.Client) (api.Status, error) {
 	for isFirst := true; clock.Sleep(ctx, drainPollInterval); isFirst = false {
 		status, err := c.GetStatus(ctx)
-		if !client.IsTemporaryError(err) || ctx.Err() != nil {
+		if !client.IsTemporaryError(err) {
 			return status, err
 		}
-		if isFirst {
+		if isFirst && ctx.Err() == nil {
 			printNotice("Waiting for the cluster's status: %v", err)
 		}
 	}
