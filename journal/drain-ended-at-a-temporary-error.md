@@ -6,10 +6,13 @@
 
 **Cause.** It returned the first error of its request and of its polls of the status. `invoke` and `deploy` retry in the client, and no other command polls the status of an operator's cluster.
 
-**Fix.** It repeats both until `--timeout`, and prints the error. It still fails at once if no gateway has ever answered, because the endpoint may be wrong.
+**Fix.** It repeats the polls until `--timeout`, and prints the error. A request that fails still ends the command.
 
-**Wrong guess.** The first design repeated every request. But a drain of a store that is down declares its disk lost, and a repeated request could succeed just before that store has restarted. So the request is not repeated while the status shows that store as down, and the error says why.
+**Wrong guesses.** The first design repeated the request too. But a drain of a store that is down declares its disk lost, and a repeated request could succeed just before that store has restarted.
+The second repeated it unless the status showed that store as down. An independent tester (a model) of the stores lost 11 of 40 acknowledged results with it, in 2 of 2 runs: the request waits up to 10 s
+at each gateway for a leader, and the store crashed after the check, while another lost its disk. That part was undone. The first request has the same window, for those seconds. Closing it takes a field in which
+the request says that it declares no disk lost; that was not built.
 
-**Tests.** `TestDrainRetriesTemporaryErrors` failed without the fix. `TestDrainDoesNotRepeatTheRequestForAStoreThatIsDown` covers the exception. The former failed once when the last poll coincided with the timeout, so a timeout now always returns its own error.
+**Test.** `TestDrainRepeatsItsPollsButNotItsRequest`. It failed once when the last poll coincided with the timeout, so a timeout now always returns its own error.
 
 **Cost.** In a lasting outage, the command fails only after `--timeout`. The Go client exports `IsTemporaryError`.

@@ -43,42 +43,15 @@ A node with the store role is removed from the cluster for good. To upgrade one,
 
 // drainNode first prints the cluster's problems, because they may make the request wait and fail.
 func drainNode(ctx context.Context, c *client.Client, name string, undo bool) error {
-	status, statusErr := c.GetStatus(ctx) // The next request reports an error too.
+	status, _ := c.GetStatus(ctx) // The next request reports an error too.
 	for _, description := range status.Problems {
 		printNotice("Problem: %s", description)
 	}
-	err := c.SetDraining(ctx, name, !undo)
-	if _, isProblem := errors.AsType[*api.Problem](err); isProblem || statusErr == nil { // Otherwise the endpoint may be wrong.
-		err = retryDrainRequest(ctx, c, name, undo, err)
-	}
-	if err != nil || undo {
+	// The request is not repeated. Its store could be down by then, and a drain of such a store declares its disk lost.
+	if err := c.SetDraining(ctx, name, !undo); err != nil || undo {
 		return err
 	}
 	return waitDrained(ctx, c, name)
-}
-
-// retryDrainRequest repeats the request while err, its last outcome, is temporary. It does not for a store that is down,
-// which may merely be the last to restart.
-func retryDrainRequest(ctx context.Context, c *client.Client, name string, undo bool, err error) error {
-	isDownStore := func(node api.Node) bool {
-		return node.Name == name && node.Down && slices.Contains(node.Roles, api.RoleStore)
-	}
-	for isFirst := true; client.IsTemporaryError(err); isFirst = false {
-		status, statusErr := pollStatus(ctx, c)
-		if statusErr != nil {
-			return statusErr
-		}
-		if !undo && slices.ContainsFunc(status.Nodes, isDownStore) {
-			return fmt.Errorf("%w; the request is not repeated, because %s is down, and draining a store that is down declares its disk lost", err, name)
-		}
-		if isFirst {
-			printNotice("Retrying after this error: %v", err)
-		}
-		if !status.IsMembershipUnknown {
-			err = c.SetDraining(ctx, name, !undo)
-		}
-	}
-	return err
 }
 
 // pollStatus requests the status after each drainPollInterval, until it gets one or an error that is not temporary.

@@ -83,15 +83,10 @@ type outageTransport struct {
 	start, end time.Time
 	statusCode int
 	isDraining bool
-	// isStore makes the node a store that is down until end. The status is then always answered.
-	isStore bool
 }
 
 func (o *outageTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	node := api.Node{Name: "node", Draining: o.isDraining && time.Now().After(o.end)}
-	if o.isStore {
-		node.Roles, node.Down = []string{api.RoleStore}, !time.Now().After(o.end)
-	}
 	response, err := statusTransport{Nodes: []api.Node{node}}.RoundTrip(request)
 	response.Header.Set(api.HeaderChangeID, "1")
 	if request.URL.Path == "/v1/changes" {
@@ -99,7 +94,6 @@ func (o *outageTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		response.Body = io.NopCloser(bytes.NewReader(body))
 	}
 	switch {
-	case o.isStore && request.Method == http.MethodGet:
 	case time.Now().Before(o.start) || time.Now().After(o.end):
 		o.isDraining = o.isDraining || strings.HasSuffix(request.URL.Path, "/draining")
 	case o.statusCode == 0:
@@ -110,19 +104,19 @@ func (o *outageTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	return response, err
 }
 
-func TestDrainRetriesTemporaryErrors(t *testing.T) {
+func TestDrainRepeatsItsPollsButNotItsRequest(t *testing.T) {
 	for name, test := range map[string]struct {
 		statusCode    int
 		start, end    time.Duration
 		expectedError string
 	}{
-		"503 for the request":    {http.StatusServiceUnavailable, 0, time.Minute, ""},
+		"503 for the request":    {http.StatusServiceUnavailable, 0, time.Minute, "Service Unavailable"},
 		"503 during the wait":    {http.StatusServiceUnavailable, time.Second, time.Minute, ""},
 		"gateway restarts":       {0, time.Second, time.Minute, ""},
 		"wrong endpoint":         {0, 0, time.Minute, "connection refused"},
 		"refused request":        {http.StatusConflict, 0, time.Minute, "Conflict"},
 		"revoked token":          {http.StatusUnauthorized, time.Second, time.Minute, "Unauthorized"},
-		"503 beyond the timeout": {http.StatusServiceUnavailable, 0, time.Hour, "deadline exceeded"},
+		"503 beyond the timeout": {http.StatusServiceUnavailable, time.Second, time.Hour, "deadline exceeded"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -140,16 +134,4 @@ func TestDrainRetriesTemporaryErrors(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestDrainDoesNotRepeatTheRequestForAStoreThatIsDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		transport := &outageTransport{start: time.Now(), end: time.Now().Add(time.Minute), statusCode: http.StatusServiceUnavailable, isStore: true}
-		c, err := client.New(client.Config{Endpoints: []string{"http://127.0.0.1:1"}, HTTPClient: &http.Client{Transport: transport}})
-		require.NoError(t, err)
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-		defer cancel()
-		require.ErrorContains(t, drainNode(ctx, c, "node", false), "declares its disk lost")
-		require.False(t, transport.isDraining)
-	})
 }
