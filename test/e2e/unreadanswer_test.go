@@ -44,10 +44,24 @@ import json, os, urllib.request
 
 def handler(event, context):
     url = os.environ["AWS_ENDPOINT_URL_LAMBDA"] + "/2015-03-31/functions/payment/invocations"
-    responses = [urllib.request.urlopen(url, b"6000000") for _ in range(2)]
+    responses = [urllib.request.urlopen(urllib.request.Request(url, b"6000000", {"User-Agent": "aws-sdk-nodejs/2.1693.0"})) for _ in range(2)]
     return [json.load(response)[-1] for response in responses]
 `
 
 func TestLargeAnswerCanBeReadAfterTheNextIdenticalCall(t *testing.T) {
 	require.JSONEq(t, `["0", "1"]`, invokePaymentCaller(t, lateReaderSource, "{}"))
+}
+
+const statusReaderSource = `
+import json, os, urllib.request
+
+def handler(event, context):
+    url = os.environ["AWS_ENDPOINT_URL_LAMBDA"] + "/2015-03-31/functions/payment/invocations"
+    for _ in range(3):
+        urllib.request.urlopen(url, b"1000000").close()
+    return json.load(urllib.request.urlopen(url, b"1000000"))[-1]
+`
+
+func TestIdenticalCallsThatReadOnlyTheStatusAllRun(t *testing.T) {
+	require.JSONEq(t, `"3"`, invokePaymentCaller(t, statusReaderSource, "{}"))
 }

@@ -21,7 +21,7 @@ type NestedCall struct {
 	ID                         string
 	IsNamed, IsAsync, IsDryRun bool
 	Payload                    []byte
-	Client                     ClientKind
+	IsLegacySDK                bool
 
 	request *invokeRequest
 	source  *http.Request
@@ -50,7 +50,7 @@ func ReadNestedCall(w http.ResponseWriter, r *http.Request, allowedFunctions []s
 	request.callDepth, request.rootArrivalUnixNs = callerDepth+1, rootArrivalUnixNs
 	return &NestedCall{
 		Function: request.function, ID: request.id, IsNamed: request.isNamed, Payload: payload, request: request, source: r,
-		IsAsync: request.invocationType == typeEvent, IsDryRun: request.invocationType == typeDryRun, Client: classifyClient(r),
+		IsAsync: request.invocationType == typeEvent, IsDryRun: request.invocationType == typeDryRun, IsLegacySDK: isLegacySDK(r),
 	}, validatePayload(payload)
 }
 
@@ -90,12 +90,6 @@ func (c *NestedCall) WriteAnswer(ctx context.Context, w http.ResponseWriter, via
 func (c *NestedCall) RejectParallelCall() error {
 	return newError(kindInvalidParameter, "the call of %s has not run, because it has the same Payload as a parallel call and a rerun could not tell "+
 		"their results apart; put an index in each Payload, or give each call its own DurableExecutionName", c.Function)
-}
-
-// RejectPossibleRetry returns the error for a call without an ID that may be either a retry or a new call.
-func (c *NestedCall) RejectPossibleRetry() error {
-	return newError(kindInvalidParameter, "a call of %s with the same Payload has succeeded, and this one has not run, because it has no amz-sdk-invocation-id "+
-		"header and may be a retry after a timeout; use a current AWS SDK, send that header with one value for all tries of a call, or put an index in each Payload", c.Function)
 }
 
 // GetRetryAfter reports whether another try may succeed after err, and when.

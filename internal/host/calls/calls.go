@@ -238,7 +238,6 @@ func (c *caller) serveUnnamedCall(ctx context.Context, w http.ResponseWriter, ca
 	err = complete(ctx, w, call, try, func() {
 		isAnswered = true
 		if delivery != nil {
-			delivery.hasFailed.Store(w.Header().Get("X-Amz-Function-Error") != "" || w.Header().Get("X-Amzn-Errortype") != "")
 			try.series.setDelivery(try.callID, delivery)
 		}
 		try.markAnswered()
@@ -251,7 +250,7 @@ func (c *caller) serveUnnamedCall(ctx context.Context, w http.ResponseWriter, ca
 	return err
 }
 
-// findTry takes a nil delivery for a call with an ID. Unless it fails, the try's end must follow.
+// findTry takes a nil delivery for a call that is not from a legacy SDK. Unless it fails, the try's end must follow.
 func (c *caller) findTry(ctx context.Context, call *lambdaapi.NestedCall, delivery *delivery) (*try, error) {
 	identical := c.getSeries(call)
 	// The answers to asynchronous calls are all alike, so their order cannot matter.
@@ -260,7 +259,7 @@ func (c *caller) findTry(ctx context.Context, call *lambdaapi.NestedCall, delive
 		return nil, ctx.Err()
 	}
 	if delivery != nil {
-		if retry, err := identical.claimUnreadAnswer(ctx, call, delivery); retry != nil || err != nil {
+		if retry, err := identical.claimUnreadAnswer(ctx, delivery); retry != nil || err != nil {
 			if try != nil {
 				try.end(false)
 			}

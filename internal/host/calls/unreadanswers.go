@@ -20,9 +20,8 @@ const maxWatcherCount = 256
 // delivery is what the host knows about the answer to one request without an ID.
 type delivery struct {
 	watcher *connreset.Watcher
-	client  lambdaapi.ClientKind
-	// isWritten is set if all of an answer has been written, and hasFailed if that is a function error.
-	isWritten, hasFailed atomic.Bool
+	// isWritten is set if all of an answer has been written.
+	isWritten atomic.Bool
 }
 
 // watcherSet holds the watchers of one run. The zero value is ready.
@@ -55,40 +54,38 @@ func (s *watcherSet) close() {
 	s.watchers, s.isClosed = nil, true
 }
 
-// beginDelivery returns nil if the call has an ID or no socket.
+// beginDelivery returns nil unless the call is from a legacy SDK and has a socket.
 func beginDelivery(ctx context.Context, call *lambdaapi.NestedCall) (d *delivery, err error) {
-	if call.Client != lambdaapi.ClientWithID {
+	if call.IsLegacySDK {
 		var watcher *connreset.Watcher
 		if watcher, err = connreset.Watch(ctx); watcher != nil {
-			d = &delivery{watcher: watcher, client: call.Client}
+			d = &delivery{watcher: watcher}
 		}
 	}
 	return d, err
 }
 
 // claimUnreadAnswer returns a try of an answered call whose client has not got the answer, or nil if there is none.
-// current becomes that call's delivery. The error is a refusal if the host cannot tell.
-func (s *series) claimUnreadAnswer(ctx context.Context, call *lambdaapi.NestedCall, current *delivery) (_ *try, err error) {
+// current becomes that call's delivery.
+func (s *series) claimUnreadAnswer(ctx context.Context, current *delivery) (*try, error) {
 	s.claimMu.Lock()
 	defer s.claimMu.Unlock()
 	for callID, d := range s.copyDeliveries() {
-		hasEnded, waitErr := d.watcher.WaitForResponse(ctx)
-		if waitErr != nil {
-			return nil, waitErr
+		hasEnded, err := d.watcher.WaitForResponse(ctx)
+		if err != nil {
+			return nil, err
 		}
 		isReset, isFinal := d.watcher.PollReset()
 		index, isAnswered := s.findIndex(callID)
 		switch {
 		case !isAnswered: // try.end has taken the answer back
 			s.setDelivery(callID, nil)
-		case hasEnded && (!d.isWritten.Load() || isReset && d.client != lambdaapi.ClientOther):
+		case hasEnded && (!d.isWritten.Load() || isReset):
 			s.setDelivery(callID, current)
 			return &try{series: s, callID: callID, index: index}, nil
-		case (isReset || d.client == lambdaapi.ClientGoSDKV1) && !d.hasFailed.Load(): // a failure's repeat keeps its request ID
-			err = call.RejectPossibleRetry()
 		case isFinal:
 			s.setDelivery(callID, nil)
 		}
 	}
-	return nil, err
+	return nil, nil
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/host/connreset"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -119,19 +120,30 @@ func TestRetriesOfIdenticalEventsClaimOneUnreadAnswerEach(t *testing.T) {
 	})
 }
 
-func TestCallThatMayBeARetryIsRefused(t *testing.T) {
-	const remedy = "put an index in each Payload"
+func TestDeliberateIdenticalCallWithoutAnIDRuns(t *testing.T) {
 	runWithSockets(t, func(r *socketRun) {
-		r.abandonCall(plainClientHeader)
-		require.Contains(t, r.completeCall(plainClientHeader), remedy)
-		require.Len(t, r.listAcceptedIDs(), 1)
-		require.Equal(t, r.getIDPrefix()+"0-1", r.completeCall("Amz-Sdk-Invocation-Id: a"))
+		conn := r.sendUnreadCall(plainClientHeader)
+		_, err := io.ReadFull(conn, make([]byte, len("HTTP/1.1 200 OK")))
+		require.NoError(t, err)
+		require.NoError(t, conn.Close())
+		require.Equal(t, r.getIDPrefix()+"0-1", r.completeCall(plainClientHeader))
 	})
 	runWithSockets(t, func(r *socketRun) {
 		r.abandonCall(goV1Header)
 		require.Equal(t, r.getIDPrefix()+"0-0", r.completeCall(goV1Header))
-		require.Contains(t, r.completeCall(goV1Header), remedy)
-		require.Len(t, r.listAcceptedIDs(), 1)
+		require.Equal(t, r.getIDPrefix()+"0-1", r.completeCall(goV1Header))
+	})
+}
+
+func TestRetryOfAPlainClientGetsTheUnreadAnswer(t *testing.T) {
+	var acceptedCounts []int
+	runWithSockets(t, func(r *socketRun) {
+		r.abandonCall(plainClientHeader)
+		r.completeCall(plainClientHeader)
+		acceptedCounts = append(acceptedCounts, len(r.listAcceptedIDs()))
+	})
+	knownfailure.Expect(t, "The retry of a client without an invocation ID can run the callee again", func(t require.TestingT) {
+		require.Equal(t, []int{1, 1}, acceptedCounts)
 	})
 }
 
@@ -139,7 +151,7 @@ func TestConnectionsThatStayOpenHoldBoundedDescriptors(t *testing.T) {
 	runWithSockets(t, func(r *socketRun) {
 		const callCount = maxWatcherCount + 10
 		for range callCount {
-			r.sendUnreadCall(plainClientHeader)
+			r.sendUnreadCall(javaScriptV2Header)
 		}
 		require.Len(t, r.listAcceptedIDs(), callCount)
 		r.caller.watchers.mu.Lock()
