@@ -152,3 +152,21 @@ func TestDelayedRerunsCauseTheRefusalOfEventCalls(t *testing.T) {
 		require.Equal(t, statusRefused, reply.GetStatus())
 	})
 }
+
+func TestRerunThatCallsLateGetsItsReservedToken(t *testing.T) {
+	const callDelay = 2 * time.Second
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 4}, 1, time.Minute)
+	w.callDepth = 1
+	keys := reserveTokens(w, "first-")
+	require.Len(t, keys, 1)
+	w.advanceTime(callDelay)
+	for _, key := range reserveTokens(w, "second-") {
+		w.sendRequest(key, smallEvent, true)
+	}
+	call := w.sendRequest(keys[0], smallEvent, true)
+	w.advanceTime(decisionLimit)
+	require.NotNil(t, call.getLastReply())
+	knownfailure.Expect(t, "a delayed rerun that calls late loses its token to another one", func(t require.TestingT) {
+		require.Equal(t, statusAccepted, call.getLastReply().GetStatus())
+	})
+}
