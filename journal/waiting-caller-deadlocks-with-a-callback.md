@@ -53,6 +53,7 @@ On separate processes that shared four cores with other clusters, one run each:
 
 **Tests.** `TestCallbackWaitsAtAStalledCapUnlessItsSenderHoldsAToken`, `TestCallbackWaitsForASlot`, `TestOnlyTheSecondCallDelaysARerunWhoseTokenACalleeNeeds`,
 `TestFanOutThatWaitsAtItsCallersCapDoesNotDelayTheRerun`, `TestRerunDoesNotWaitForARerunThatWaitsForIt`.
+End to end, `TestCalleeKeepsItsAttemptsWhileItsCallbackNeedsADelayedCallersToken` counts one charge during the stall, and five if the callback does not wait.
 
 **Cost.** One more request a second for each delayed rerun. Protocol 7; no stored state changes.
 

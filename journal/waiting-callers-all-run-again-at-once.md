@@ -23,3 +23,19 @@ On separate processes, a stall of 50 s left 232 unfinished, and all 221 accepted
 **Cost.** The refusals also reach requests that would not call the stalled callee. A token is idle while its rerun starts.
 
 **Left.** Calls are never refused for this reason, because their callers would fail, so `Event` calls from another function can still add delayed reruns: `TestDelayedRerunsCauseTheRefusalOfEventCalls` is an expected failure. A rerun that makes its call after more than 0.5 s competes for a token like any other caller.
+
+## Reruns that call late
+
+**Found by** a model that read the fix. **Open;** `TestRerunThatCallsLateGetsItsReservedToken` is an expected failure.
+
+On separate processes on four busy cores, 12 delayed callers had a callee of 3 s with a cap of 1. Each case ran once, for up to 130 s after the stall.
+
+| Time before the call | Runs of callers | Outcome |
+| --- | --- | --- |
+| 0 s | 24 | All succeed at attempt 2. |
+| 2 s | 32 | All succeed, at attempts 2 to 4. |
+| 3 s | 32 | 10 succeed, 2 are unfinished. |
+| 5 s | 33 | 9 succeed, 3 are unfinished. |
+
+None saved an error. By the code, a timeout is saved if no other rerun reserves a token during the wait. In the three late cases the callee was also idle for 30 to 50 s while callers waited; the cause is unknown.
+No fix was built. On paper, a longer reservation idles a token whose call never comes, so the rerun's host would have to renew it.
