@@ -21,14 +21,14 @@ const originPollInterval = 2 * time.Second
 // The host stays in service for the versions that it has.
 type outageTest struct {
 	runs.SelfTest
-	checkOrigin        func(ctx context.Context, hash chunk.Hash) error
-	getLastFailedChunk func(version chunk.Hash) (chunk.Hash, bool)
+	checkOrigin                         func(ctx context.Context, hash chunk.Hash) error
+	getLastFailedChunk, getAwaitedChunk func(version chunk.Hash) (chunk.Hash, bool)
 	// blockedVersions maps the manifest hash of each version that has failed to start during an outage to an unreadable chunk of it.
 	blockedVersions sync.Map
 }
 
 func (h *Host) newOutageTest() *outageTest {
-	return &outageTest{SelfTest: h.selfTest, getLastFailedChunk: h.swarm.GetLastFailedChunk, checkOrigin: func(ctx context.Context, hash chunk.Hash) error {
+	return &outageTest{SelfTest: h.selfTest, getLastFailedChunk: h.swarm.GetLastFailedChunk, getAwaitedChunk: h.swarm.GetOldestAwaitedChunk, checkOrigin: func(ctx context.Context, hash chunk.Hash) error {
 		return origin.CheckReadable(ctx, h.config.Endpoint, h.config.Router, hash)
 	}}
 }
@@ -66,11 +66,14 @@ func (t *outageTest) checkVersion(ctx context.Context, version *wire.Version) er
 }
 
 // waitForOrigin returns when the origin answers for the last chunk of version whose fetch has failed, or ctx ends.
+// A handler's own timer can expire before a fetch fails, so the oldest unfinished one counts too.
 // It does not block the version, whose other invocations may not read that chunk.
 func (t *outageTest) waitForOrigin(ctx context.Context, version *wire.Version) (hasWaited bool) {
+	isWithheld := func(hash chunk.Hash, found bool) bool { return found && t.checkOrigin(ctx, hash) != nil }
+	manifest := chunk.Hash(version.Manifest)
 	for ; ; hasWaited = true {
-		failedChunk, found := t.getLastFailedChunk(chunk.Hash(version.Manifest))
-		if !found || t.checkOrigin(ctx, failedChunk) == nil || !clock.Sleep(ctx, originPollInterval) {
+		hasOutage := isWithheld(t.getAwaitedChunk(manifest)) || isWithheld(t.getLastFailedChunk(manifest))
+		if !hasOutage || !clock.Sleep(ctx, originPollInterval) {
 			return hasWaited
 		}
 	}

@@ -63,13 +63,21 @@ func TestStartThatFailedOnAnUnavailableChunkWaitsForIt(t *testing.T) {
 
 func TestWaitForOriginEndsWithTheOutageOrItsContext(t *testing.T) {
 	for _, test := range []struct {
-		hasFailedChunk                bool
-		outage, timeout, expectedWait time.Duration
-	}{{true, time.Minute, time.Hour, time.Minute}, {true, time.Hour, time.Minute, time.Minute}, {true, 0, time.Hour, 0}, {false, time.Minute, time.Hour, 0}} {
+		hasFailedChunk, hasAwaitedChunk bool
+		outage, timeout, expectedWait   time.Duration
+	}{
+		{true, false, time.Minute, time.Hour, time.Minute},
+		{true, false, time.Hour, time.Minute, time.Minute},
+		{true, false, 0, time.Hour, 0},
+		{false, false, time.Minute, time.Hour, 0},
+		{false, true, time.Minute, time.Hour, time.Minute},
+		{false, true, 0, time.Hour, 0},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			startedAt := time.Now()
 			waiter := &outageTest{
 				getLastFailedChunk: func(chunk.Hash) (chunk.Hash, bool) { return chunk.Hash{7}, test.hasFailedChunk },
+				getAwaitedChunk:    func(chunk.Hash) (chunk.Hash, bool) { return chunk.Hash{8}, test.hasAwaitedChunk },
 				checkOrigin: func(context.Context, chunk.Hash) error {
 					if time.Since(startedAt) < test.outage {
 						return errors.New("the bucket answers 503")

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -69,6 +70,8 @@ type Node struct {
 	fills   *fillSet
 	// lastFailedChunks maps a version to the result of GetLastFailedChunk.
 	lastFailedChunks *lru.Cache[chunk.Hash, chunk.Hash]
+	// pendingReads is a set of *pendingRead.
+	pendingReads sync.Map
 	// subscriptionCount is the number of Subscribe calls so far.
 	subscriptionCount atomic.Uint64
 }

@@ -66,6 +66,9 @@ func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, fetchMode
 			continue
 		}
 		n.fetcher.flush()
+		read := &pendingRead{version, hash, startTime}
+		n.pendingReads.Store(read, nil)
+		defer n.pendingReads.Delete(read)
 		select {
 		case arrived := <-arrivals:
 			if arrived.err != nil {

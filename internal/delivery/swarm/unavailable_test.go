@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,6 +22,29 @@ func TestChunkThatAReaderWaitedForInVainIsRecorded(t *testing.T) {
 	actual, found := host.GetLastFailedChunk(deployed.id)
 	require.True(t, found)
 	require.Equal(t, deployed.Hashes[1], actual)
+}
+
+func TestChunkIsAwaitedUntilItsReadEnds(t *testing.T) {
+	f := startFleet(t, fleetConfig{hostCount: 1})
+	deployed, host := f.deploy(1, 2, 100), f.hosts[0]
+	for _, store := range f.origin.Nodes {
+		store.Stop()
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for ctx.Err() == nil {
+			_, _ = host.Source(deployed.id).Get(ctx, deployed.Hashes[1])
+		}
+	})
+	require.Eventually(t, func() bool {
+		actual, found := host.GetOldestAwaitedChunk(deployed.id)
+		return found && actual == deployed.Hashes[1]
+	}, time.Minute, time.Millisecond)
+	cancel()
+	reader.Wait()
+	_, found := host.GetOldestAwaitedChunk(deployed.id)
+	require.False(t, found)
 }
 
 func TestArrivalTimeChangesOnlyWithAFetch(t *testing.T) {
