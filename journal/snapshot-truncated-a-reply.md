@@ -27,4 +27,8 @@ reset in place of end of file.
 **Open:** a server that pauses within a reply for longer than the wait looks idle if the reader uses epoll or `select`, or is not reading. As with TCP, the reset is reported once.
 A body that initialization leaves for the handler to read fails there.
 
+An independent tester (a model) of this fix showed what the reset costs subscribers. A thread that reconnects only at end of file died, and 15 of 15 answers were stale. A Node.js socket
+without an `error` listener, whose server sends a line just before the capture, failed 5 of 5 deploys. Both worked before. The fix stays: a real reset would end those programs too, whereas the truncation hit
+correct ones, and an idle subscription is the same bytes and system calls as a paused reply. `test/corpus/subscription_test.go` has the expected failures.
+
 **Test:** `TestTruncatedReplyIsNoEndOfStreamInACopy`.
