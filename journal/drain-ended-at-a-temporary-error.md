@@ -16,3 +16,6 @@ the request says that it declares no disk lost; that was not built.
 **Test.** `TestDrainRepeatsItsPollsButNotItsRequest`. It failed once when the last poll coincided with the timeout, so a timeout now always returns its own error.
 
 **Cost.** In a lasting outage, the command fails only after `--timeout`. The Go client exports `IsTemporaryError`.
+
+**Open.** The leader decides whether the store is down when the request arrives, so one request that waits for a leader still declares the disk of a store lost that crashes meanwhile.
+`TestDrainThatWaitsForALeaderKeepsTheDiskOfAStoreThatCrashes` is expected to fail. A field in the request with the store's state at the command's start has not been tried.

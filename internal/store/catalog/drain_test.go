@@ -1,9 +1,16 @@
 package catalog
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/burst-runtime/burst/internal/knownfailure"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -19,4 +26,39 @@ func TestStoreThatWasReplacedCanBeRemoved(t *testing.T) {
 	f.WaitFullyReplicated()
 	mustCall(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "store-0", Draining: true})
 	waitForState(wire.StoreState_STORE_STATE_REMOVED)
+}
+
+// The request's first attempt finds no leader while store-3 is live. store-3 crashes before the router's next attempt.
+func TestDrainThatWaitsForALeaderKeepsTheDiskOfAStoreThatCrashes(t *testing.T) {
+	f := startFixture(t, longLease)
+	index := f.AddStore()
+	var entry *wire.StoreEntry
+	waitForStore := func(description string, isSatisfied func(isLive, isActive bool) bool) {
+		f.WaitForStatus(description, func(status *wire.StoreClusterStatus) bool {
+			if len(status.Stores) <= index {
+				return false
+			}
+			entry = status.Stores[index].Entry
+			return isSatisfied(status.Stores[index].IsLive, entry.State == wire.StoreState_STORE_STATE_ACTIVE)
+		})
+	}
+	waitForStore("store-3 is active", func(isLive, isActive bool) bool { return isLive && isActive })
+	f.WaitFullyReplicated()
+	var firstAttempt sync.Once
+	mustCall(f, func(client wire.CatalogClient, ctx context.Context, request *wire.SetDrainingRequest, options ...grpc.CallOption) (_ *wire.Empty, err error) {
+		firstAttempt.Do(func() {
+			f.Kill(index)
+			waitForStore("store-3 is down", func(isLive, _ bool) bool { return !isLive })
+			err = router.NotLeaderError(router.CatalogGroup)
+		})
+		if err != nil {
+			return nil, err
+		}
+		return client.SetDraining(ctx, request, options...)
+	}, &wire.SetDrainingRequest{Name: "store-3", Draining: true})
+	waitForStore("the drain has begun", func(_, isActive bool) bool { return !isActive })
+	// The mark ends with the store's removal, which may precede the status.
+	knownfailure.ExpectIntermittent(t, "a drain that waits for a leader declares the disk of a store lost that crashes meanwhile", func(t require.TestingT) {
+		require.False(t, entry.IsLost, "store-3 was live when the request began")
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -51,4 +52,17 @@ func TestDrainedStoreOfAnEarlierReleaseOwnsTheReplicasThatItHasLeft(t *testing.T
 func TestActiveStoreOfAnEarlierReleaseOwnsAReplicaThatItHasLeft(t *testing.T) {
 	db := openDiskAfterRemoval(t, wire.StoreState_STORE_STATE_ACTIVE, []uint32{1})
 	require.Equal(t, []string{"owner", "store-1", "store-2"}, listPossibleOwners(db))
+}
+
+func TestDiskOfAnEarlierReleaseKeepsItsOwnerAfterReceivingAGroupUnderAWrongName(t *testing.T) {
+	const groupID = 1
+	db := openDiskAfterRemoval(t, wire.StoreState_STORE_STATE_ACTIVE, []uint32{groupID})
+	if checkStoreName(db, "store-1", "/data") == nil { // The group's leader then sends store-1 a snapshot.
+		db.write(pebble.Sync, func(batch *pebble.Batch) {
+			writeFirstState(batch, groupID, readDirectory(db).Placements[groupID], &wire.AppliedState{Index: 10, Term: 2})
+		})
+	}
+	knownfailure.Expect(t, "a disk that ran under a wrong name at its upgrade refuses its own name", func(t require.TestingT) {
+		require.NoError(t, checkStoreName(db, "owner", "/data"))
+	})
 }
