@@ -13,4 +13,8 @@ After that advice was followed, all 24 results were 404, also once the store tha
 
 **Test.** `TestTrustDiskIsNeitherAdvisedNorAppliedForAnEmptyReplica` failed without the fix.
 
-**Cost.** A field in `ReplicaReport`, in protocol 7. An empty replica waits until the missing store is started or drained. A replica that has only partly caught up is still trusted, like any rolled-back disk.
+**Cost.** A field in `ReplicaReport`, in protocol 7. An empty replica waits until the missing store is started or drained.
+
+**An interrupted catch-up.** A second tester (a model) crashed all stores while the emptied one replayed the log. One entry made a replica trusted, because its floor was only in memory, and 10 of 80 results answered 404 or 202.
+A replica that starts without data now saves its floor before its first entry, and counts as empty until its log reaches it. Unlike a boolean mark, that needs no second write. All 80 results are now kept.
+The test is `TestTrustDiskIsNeitherAdvisedNorAppliedAfterAnInterruptedCatchUp`. The cost is one local key for each such replica. A catch-up that an earlier release began has no key, and is still trusted.

@@ -1485,7 +1485,7 @@ type ReplicaReport struct {
 	AwaitedStoreIds []uint64 `protobuf:"fixed64,7,rep,packed,name=awaited_store_ids,json=awaitedStoreIds,proto3" json:"awaited_store_ids,omitempty"`
 	// As in AppliedState, but never zero.
 	SourceStoreId uint64 `protobuf:"fixed64,8,opt,name=source_store_id,json=sourceStoreId,proto3" json:"source_store_id,omitempty"`
-	// The replica has no entry from a leader, so --trust-disk does not apply to it.
+	// The replica has started without data and has not caught up, so --trust-disk does not apply to it.
 	IsEmpty bool `protobuf:"varint,9,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
 	// The replica has declined a write for lack of space, and asks for no entries.
 	LacksSpace    bool `protobuf:"varint,20,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`

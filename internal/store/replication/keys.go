@@ -9,6 +9,7 @@ import (
 const (
 	kindApplied   = 'a' // group -> wire.AppliedState
 	kindDirectory = 'd' // -> wire.StoreDirectory
+	kindFloor     = 'e' // group -> wire.RecoveryPoll with only the term and index of replica.initialFloor
 	kindFormat    = 'f' // -> the cluster version, in one byte
 	kindHardState = 'h' // group -> raftpb.HardState
 	kindJoining   = 'j' // -> a random ID from a start with an empty disk until the store is active, then nothing

@@ -57,10 +57,10 @@ func (e *engine) describeWaits(name string, report *wire.StoreReport, isEmpty bo
 			remedy += fmt.Sprintf(". Or, only if its disk is lost, run `burst drain %s`", awaited.Name)
 		}
 		if isEmpty {
-			problems = append(problems, fmt.Sprintf("%s waits for %s in %d groups of which it has no data yet. %s", name, awaited.Name, groupCounts[id], remedy))
+			problems = append(problems, fmt.Sprintf("%s waits for %s in %d groups whose data it has not received yet. %s", name, awaited.Name, groupCounts[id], remedy))
 			continue
 		}
-		problems = append(problems, fmt.Sprintf("%s has restarted and waits for %s in %d groups. %s. Or, if you know that its disk was not rolled back, restart %[1]s once with --trust-disk",
+		problems = append(problems, fmt.Sprintf("%s has restarted and waits for %s in %d groups. %s. Or, if you know that its disk was not rolled back or replaced, restart %[1]s once with --trust-disk",
 			name, awaited.Name, groupCounts[id], remedy))
 	}
 	return problems

@@ -60,8 +60,24 @@ func (c *recovery) observeReplicas(replicas *wire.ReplicaSet) {
 
 func (r *replica) isRecovered() bool { return r.raw != nil && r.recovery.isCaughtUp(r.getLast()) }
 
-// isEmpty reports whether the replica has at most the first state, which initializeDatabase also writes to a wiped disk.
-func (r *replica) isEmpty() bool { return r.last.index <= 1 }
+// hasLeaderData reports whether the replica has more than the first state, which initializeDatabase also writes to a wiped disk.
+func (r *replica) hasLeaderData() bool { return r.last.index > 1 }
+
+// isEmpty reports whether the replica has started without data, in this run or an earlier one, and has not caught up since.
+func (r *replica) isEmpty() bool { return !r.hasLeaderData() || r.last.isBefore(r.initialFloor) }
+
+// saveInitialFloor must precede startRaft, so that no entry is durable before the floor is.
+func (r *replica) saveInitialFloor() {
+	r.initialFloor = r.recovery.floor
+	saved := &wire.RecoveryPoll{LastTerm: r.initialFloor.term, LastIndex: r.initialFloor.index}
+	r.engine.queueWrite(&logWrite{key: makeGroupKey(kindFloor, r.groupID), value: mustMarshal(saved)})
+}
+
+func readInitialFloor(db *database, groupID uint32) position {
+	saved := &wire.RecoveryPoll{}
+	readMessage(db, makeGroupKey(kindFloor, groupID), saved)
+	return position{saved.LastTerm, saved.LastIndex}
+}
 
 // isHeld reports whether this store has or should have a replica of the group.
 func (r *replica) isHeld() bool {
@@ -251,6 +267,9 @@ func (r *replica) evaluateAnswers() {
 	r.recovery.floor = floor
 	if r.raw != nil || r.pendingApplyCount > 0 || r.lostCommit != nil {
 		return
+	}
+	if !r.hasLeaderData() && r.last.isBefore(floor) {
+		r.saveInitialFloor()
 	}
 	// A vote for itself, without a campaign, is a vote that nobody can use.
 	r.hardState = &raftpb.HardState{Term: &term, Vote: new(r.engine.storeID), Commit: new(max(r.hardState.GetCommit(), r.appliedIndex))}

@@ -61,6 +61,8 @@ type replica struct {
 	election   election
 	comparison comparison
 	leadership *leadership
+	// initialFloor is the floor with which the replica last started without data. It is zero on a disk that has saved none.
+	initialFloor position
 	// lostCommit is set while the replica must be neither replaced nor deleted.
 	lostCommit *lostCommit
 	// leadDone is closed when the last call of Lead has returned.
@@ -75,6 +77,7 @@ func newReplica(e *engine, groupID uint32, machine StateMachine) *replica {
 		logger:       e.config.Logger.With("group", groupID),
 		hardState:    &raftpb.HardState{},
 		comparison:   newComparison(),
+		initialFloor: readInitialFloor(e.db, groupID),
 		emptyAppends: map[uint64]*raftpb.Message{},
 	}
 	readMessage(e.db, makeGroupKey(kindHardState, groupID), r.hardState)
