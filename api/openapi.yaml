@@ -362,6 +362,10 @@ paths:
       summary: Start or stop moving work away from a node
       parameters:
         - {name: node, in: path, required: true, schema: {type: string}}
+        - name: keep_disk
+          in: query
+          description: Unless it is true, the drain of a store that is down when the change commits declares its disk lost.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/ChangeID"
       requestBody:
         required: true

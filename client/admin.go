@@ -43,9 +43,18 @@ func (c *Client) DeleteFunction(ctx context.Context, function string) error {
 	return c.callJSON(ctx, http.MethodDelete, formatFunctionPath(function), nil, nil)
 }
 
-// SetDraining starts or stops moving work away from a node.
+// SetDraining starts or stops moving work away from a node. It declares the disk of a store lost that is down when the drain commits.
 func (c *Client) SetDraining(ctx context.Context, node string, draining bool) error {
-	return c.callJSON(ctx, http.MethodPut, "/v1/nodes/"+url.PathEscape(node)+"/draining", api.DrainRequest{Draining: draining}, nil)
+	return c.callJSON(ctx, http.MethodPut, formatDrainingPath(node), api.DrainRequest{Draining: draining}, nil)
+}
+
+// DrainKeepingDisk starts moving work away from a node, and never declares the disk of a store lost.
+func (c *Client) DrainKeepingDisk(ctx context.Context, node string) error {
+	return c.callJSON(ctx, http.MethodPut, formatDrainingPath(node)+"?keep_disk=true", api.DrainRequest{Draining: true}, nil)
+}
+
+func formatDrainingPath(node string) string {
+	return "/v1/nodes/" + url.PathEscape(node) + "/draining"
 }
 
 // ForgetNode stops listing a host, scheduler or gateway that is down for good.

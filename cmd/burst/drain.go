@@ -47,8 +47,15 @@ func drainNode(ctx context.Context, c *client.Client, name string, undo bool) er
 	for _, description := range status.Problems {
 		printNotice("Problem: %s", description)
 	}
-	// The request is not repeated. Its store could be down by then, and a drain of such a store declares its disk lost.
-	if err := c.SetDraining(ctx, name, !undo); err != nil || undo {
+	// A store may crash while the request waits for a leader. Only one that is down already may have its disk declared lost.
+	isDown := slices.ContainsFunc(slices.Concat(status.Nodes, status.AbsentNodes), func(node api.Node) bool { return node.Name == name && node.Down })
+	var err error
+	if undo || isDown {
+		err = c.SetDraining(ctx, name, !undo)
+	} else {
+		err = c.DrainKeepingDisk(ctx, name)
+	}
+	if err != nil || undo {
 		return err
 	}
 	return waitDrained(ctx, c, name)

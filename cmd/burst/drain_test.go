@@ -135,3 +135,41 @@ func TestDrainRepeatsItsPollsButNotItsRequest(t *testing.T) {
 		})
 	}
 }
+
+// drainQueryTransport records the query of the drain request, and refuses that request.
+type drainQueryTransport struct {
+	status api.Status
+	query  string
+}
+
+func (d *drainQueryTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == "/v1/changes" {
+		return new(outageTransport).RoundTrip(request)
+	}
+	response, err := statusTransport(d.status).RoundTrip(request)
+	if strings.HasSuffix(request.URL.Path, "/draining") {
+		d.query, response.StatusCode, response.Body = request.URL.RawQuery, http.StatusConflict, http.NoBody
+	}
+	return response, err
+}
+
+func TestDrainKeepsTheDiskUnlessItsFirstStatusShowsTheStoreDown(t *testing.T) {
+	downNodes := []api.Node{{Name: "node", Roles: []string{api.RoleStore}, Down: true}}
+	for name, test := range map[string]struct {
+		status        api.Status
+		expectedQuery string
+	}{
+		"live store":     {api.Status{Nodes: []api.Node{{Name: "node", Roles: []string{api.RoleStore}}, {Name: "other", Down: true}}}, "keep_disk=true"},
+		"unlisted store": {api.Status{}, "keep_disk=true"},
+		"down store":     {api.Status{Nodes: downNodes}, ""},
+		"dead store":     {api.Status{AbsentNodes: downNodes}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			transport := &drainQueryTransport{status: test.status}
+			c, err := client.New(client.Config{Endpoints: []string{"http://127.0.0.1:1"}, HTTPClient: &http.Client{Transport: transport}})
+			require.NoError(t, err)
+			require.ErrorContains(t, drainNode(t.Context(), c, "node", false), "Conflict")
+			require.Equal(t, test.expectedQuery, transport.query)
+		})
+	}
+}

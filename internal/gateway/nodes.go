@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"net/http"
+	"strconv"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -12,7 +15,12 @@ func (g *Gateway) setDraining(_ http.ResponseWriter, r *http.Request) (any, erro
 	if err := readJSON(r, maxJSONBytes, &request); err != nil {
 		return nil, err
 	}
-	return g.catalog.SetDraining(r.Context(), &wire.SetDrainingRequest{Name: r.PathValue("node"), Draining: request.Draining})
+	// keep_disk is not in the body, because gateways of earlier releases refuse unknown fields there.
+	keepDisk, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("keep_disk"), "false"))
+	if err != nil {
+		return nil, problem.New(http.StatusBadRequest, "keep_disk must be true or false, not %q", r.URL.Query().Get("keep_disk"))
+	}
+	return g.catalog.SetDraining(r.Context(), &wire.SetDrainingRequest{Name: r.PathValue("node"), Draining: request.Draining, KeepDisk: keepDisk})
 }
 
 func (g *Gateway) forgetNode(_ http.ResponseWriter, r *http.Request) (any, error) {

@@ -571,9 +571,11 @@ func (x *Roots) GetOldestIntentAgeMs() int64 {
 }
 
 type SetDrainingRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Draining      bool                   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Draining bool                   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Prevents the drain of a store that is down from declaring its disk lost. Only the leader reads it, Apply does not.
+	KeepDisk      bool `protobuf:"varint,3,opt,name=keep_disk,json=keepDisk,proto3" json:"keep_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +620,13 @@ func (x *SetDrainingRequest) GetName() string {
 func (x *SetDrainingRequest) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *SetDrainingRequest) GetKeepDisk() bool {
+	if x != nil {
+		return x.KeepDisk
 	}
 	return false
 }
@@ -797,10 +806,11 @@ const file_catalog_proto_rawDesc = "" +
 	"knownCount\"g\n" +
 	"\x05Roots\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12/\n" +
-	"\x14oldest_intent_age_ms\x18\x02 \x01(\x03R\x11oldestIntentAgeMs\"D\n" +
+	"\x14oldest_intent_age_ms\x18\x02 \x01(\x03R\x11oldestIntentAgeMs\"a\n" +
 	"\x12SetDrainingRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"\x85\x01\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1b\n" +
+	"\tkeep_disk\x18\x03 \x01(\bR\bkeepDisk\"\x85\x01\n" +
 	"\x0ePrewarmRequest\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x1c\n" +

@@ -31,14 +31,14 @@ func (s server) SetDraining(ctx context.Context, request *wire.SetDrainingReques
 	return &wire.Empty{}, err
 }
 
-// drainStore gives up a store's disk only if the store is down during this request. A removal that is carried out
-// later may meet a store that is merely late after a power loss.
+// drainStore gives up a store's disk only if the store is down during this request and KeepDisk is not set. A removal that is
+// carried out later may meet a store that is merely late after a power loss.
 func (l *leader) drainStore(ctx context.Context, request *wire.SetDrainingRequest) error {
 	changeID, isDown, err := l.commitStoreDrain(ctx, request)
 	if err != nil {
 		return err
 	}
-	if l.removeStores(ctx); isDown && request.Draining {
+	if l.removeStores(ctx); isDown && request.Draining && !request.KeepDisk {
 		return replication.RemoveLostStore(change.WithID(ctx, changeID), l.config.Router, request.Name)
 	}
 	return nil
