@@ -10,12 +10,9 @@
 
 **Wrong guesses.** The first design repeated the request too. But a drain of a store that is down declares its disk lost, and a repeated request could succeed just before that store has restarted.
 The second repeated it unless the status showed that store as down. An independent tester (a model) of the stores lost 11 of 40 acknowledged results with it, in 2 of 2 runs: the request waits up to 10 s
-at each gateway for a leader, and the store crashed after the check, while another lost its disk. That part was undone. The first request has the same window, for those seconds. Closing it takes a field in which
-the request says that it declares no disk lost; that was not built.
+at each gateway for a leader, and the store crashed after the check, while another lost its disk. That part was undone. The first request had
+[the same window](drain-declared-a-live-store-lost.md).
 
 **Test.** `TestDrainRepeatsItsPollsButNotItsRequest`. It failed once when the last poll coincided with the timeout, so a timeout now always returns its own error.
 
 **Cost.** In a lasting outage, the command fails only after `--timeout`. The Go client exports `IsTemporaryError`.
-
-**Open.** The leader decides whether the store is down when the request arrives, so one request that waits for a leader still declares the disk of a store lost that crashes meanwhile.
-`TestDrainThatWaitsForALeaderKeepsTheDiskOfAStoreThatCrashes` is expected to fail. A field in the request with the store's state at the command's start has not been tried.

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -55,10 +54,8 @@ func TestDrainThatWaitsForALeaderKeepsTheDiskOfAStoreThatCrashes(t *testing.T) {
 			return nil, err
 		}
 		return client.SetDraining(ctx, request, options...)
-	}, &wire.SetDrainingRequest{Name: "store-3", Draining: true})
+	}, &wire.SetDrainingRequest{Name: "store-3", Draining: true, KeepDisk: true})
 	waitForStore("the drain has begun", func(_, isActive bool) bool { return !isActive })
 	// The mark ends with the store's removal, which may precede the status.
-	knownfailure.ExpectIntermittent(t, "a drain that waits for a leader declares the disk of a store lost that crashes meanwhile", func(t require.TestingT) {
-		require.False(t, entry.IsLost, "store-3 was live when the request began")
-	})
+	require.False(t, entry.IsLost, "store-3 was live when the request began")
 }
