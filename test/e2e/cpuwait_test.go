@@ -150,7 +150,7 @@ def handler(cpu_index, context):
     os.sched_setaffinity(0, allowed)
     if read_queue_seconds() - initial_queue_seconds < 1:
         return "done"
-    raise TimeoutError()`)
+    raise ValueError()`)
 	deployment.Env, deployment.AllowEgress = map[string]string{"WITNESS_URL": witness.URL}, []string{witness.Listener.Addr().String()}
 	deployment.TimeoutMs = 3000
 	cluster.deploy(t, deployment)

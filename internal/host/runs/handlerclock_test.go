@@ -208,12 +208,26 @@ func TestErrorOfAHandlerThatMayHaveStoppedWaitingIsDoubted(t *testing.T) {
 	} {
 		runWithTable(t, func(t *testing.T, f *fixture) {
 			go f.Run(t.Context())
-			f.caller, f.functionError = &fakeCaller{stall: test.stall}, "TimeoutError"
+			f.caller, f.functionError = &fakeCaller{stall: test.stall}, "PaymentFailed"
 			request := newRequest("a")
 			request.Attempt, request.Version.Config.TimeoutMs = test.attempt, uint32(test.timeout.Milliseconds())
 			f.release(request)
 			finishRuns()
 			require.Equal(t, test.isSaved, f.outcomes[0].Result != nil, "%+v", test)
+		})
+	}
+}
+
+func TestTimeoutErrorAfterAnAnsweredStalledCallIsNotSaved(t *testing.T) {
+	for stall, isSaved := range map[time.Duration]bool{200 * time.Millisecond: true, 3 * time.Second: false} {
+		runWithTable(t, func(t *testing.T, f *fixture) {
+			go f.Run(t.Context())
+			f.caller, f.functionError = &fakeCaller{stall: calls.Stall{Duration: stall}}, "TimeoutError"
+			request := newRequest("a")
+			request.Version.Config.TimeoutMs = uint32(time.Hour.Milliseconds())
+			f.release(request)
+			finishRuns()
+			require.Equal(t, isSaved, f.outcomes[0].Result != nil, stall)
 		})
 	}
 }

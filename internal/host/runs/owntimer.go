@@ -32,15 +32,16 @@ func isDeadlineFault(remaining, timeout, stall, cpuWait time.Duration) bool {
 }
 
 // findTimerFault returns an error if the platform may have caused the failure by letting one of the handler's own timers
-// expire. They run on during a pause, and while the sandbox waits for pages or a CPU. See journal/errors-after-a-wait-for-pages.md.
-func (r handlerResult) findTimerFault(pause, cpuWait time.Duration) error {
+// expire. They run on during a pause, and while the sandbox waits for pages. otherWait is its wait for a CPU and for stalled calls.
+// See journal/errors-after-a-wait-for-pages.md.
+func (r handlerResult) findTimerFault(pause, otherWait time.Duration) error {
 	if pause >= minLongPause {
 		return fmt.Errorf("the function failed with %s after the host had paused for %s", r.getFailure(), pause.Round(time.Millisecond))
 	}
 	// On a saturated host every run waits for a CPU, so that wait alone must not repeat every error.
-	if r.pageStall >= minDoubtedPageStall || pause+r.pageStall+cpuWait >= minLongPause && r.mentionsTimeout() {
-		return fmt.Errorf("the function failed with %s after it had waited %s for pages and %s for a CPU",
-			r.getFailure(), r.pageStall.Round(time.Millisecond), cpuWait.Round(time.Millisecond))
+	if r.pageStall >= minDoubtedPageStall || pause+r.pageStall+otherWait >= minLongPause && r.mentionsTimeout() {
+		return fmt.Errorf("the function failed with %s after it had waited %s for pages and %s for a CPU or stalled calls",
+			r.getFailure(), r.pageStall.Round(time.Millisecond), otherWait.Round(time.Millisecond))
 	}
 	return nil
 }

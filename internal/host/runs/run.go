@@ -208,7 +208,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	case caller != nil && caller.GetStall().HasStalledOpenCall:
 		err = fmt.Errorf("the function failed with %s while a call waited for the platform", failure)
 	default:
-		err = result.findTimerFault(t.suspension.getLongTotal()-initialPause, cpuWait)
+		err = result.findTimerFault(t.suspension.getLongTotal()-initialPause, cpuWait+clock.getCallStall().Duration)
 	}
 	return result, err
 }
