@@ -32,10 +32,15 @@ Independent testers (models) ran unchanged binaries as separate processes. Each 
 | c0e71a9 | The second fixes of replays, joins and Node.js | 2 regressions, whose fixes were undone |
 | b8cddae | Histories on 3 and 5 stores, with 79 faults and 18,481 uses of IDs: no violation. Starved CPUs reproduced the earlier timeouts of 3 s handlers. | 1 |
 | d26187f | The second fix of reruns | 4 regressions |
+| 80ae328 | The core, with 90 faults and 16,532 IDs, also on S3: no lost result; clients, with 12,922 orders; the operator's tools, with 90 procedures | 5; 5; 5, one of which lost all data |
+| 8b98a9f, 8f06508 | The fixes of egress and seeds; of reruns and waits for a CPU | 4; 2, all regressions |
+| ef4d04e, bdb81b6 | The fixes of stores; of gateways and old SDKs | 3; 2, four of the five regressions |
+| 4b1fb2f | The second fixes of egress; the fixes of pages | 2; 3, four of the five regressions |
+| 4b1fb2f | Histories on 3 and 5 stores, with 59 faults and 15,584 IDs: no lost or changed result | 2 |
 
-Collection ran only with a shorter grace or with aged listings, and the daily scrub of disks not at all. Nobody has run AWS's Java SDK, cgroup v2, or a .NET snapshot that was really 12 hours old.
+Collection ran only with a shorter grace or with aged listings, and the daily scrub of disks not at all. Nobody has run AWS's Java SDK or Rust runtime, cgroup v2, or a .NET snapshot that was really 12 hours old.
 
-About a quarter of the finds since 8b4118d were regressions of its fixes, most of them in random state and in calls. Each wave of testers found some in the previous wave's fixes.
+About a quarter of the finds from 8b4118d to 80ae328 were regressions of fixes, most of them in random state and in calls, and so were most of the later ones. Each wave of testers found some in the previous wave's fixes.
 
 ## The first testers' scripts
 
@@ -74,6 +79,29 @@ The same comparison of 18cb0f2 with 7629d4b decides nothing: the processors wait
 | `cold`: p99 start, ms | 87, 289, 111 | 1,069, 201, 129 |
 | `cold`: CPU in nodes for each start, ms | 49.1, 56.3, 50.2 | 62.6, 56.0, 45.2 |
 
+Later comparisons, in the same way. [Performance](../docs/performance.md#on-one-machine) has the latest.
+
+| | 21284de | Candidate |
+| --- | --- | --- |
+| d26187f, `burst`: p99 start, ms | 59, 38, 44 | 37, 31, 40 |
+| 39f5ad1, `burst`: p99 start, ms | 78, 41, 53 | 31, 25, 38 |
+| 39f5ad1, `cold`: p99 start, ms | 66, 44, 56 | 46, 37, 48 |
+| 80ae328, `rate-overload --duration 30s`: decided in 50 ms at the client, % | 24, 27, 32 | 99.7, 99.7, 99.8 |
+| The same: invocations with a late decision, of 180,310 | 121,037, 116,297, 102,434 | 488, 603, 387 |
+| The same: goodput, %; second function accepted, % | 59, 67, 99; 8, 11, 18 | 105, 89, 96; 98, 98, 98 |
+
+## A second reader of the changed tests
+
+A model that had written none of them read every removed or changed line of the tests from 21284de to 8f06508. Of 112 files, 79 were as strict, 25 followed a documented change, and 8 were weaker.
+Four tests got their strictness back: two of upgrades, one of large commands and the simulation. These stay weaker:
+
+- `TestBrokenHostTakesItselfOutAndCostsNoAttempt` retries refusals. Without that, 1 of 13 runs got a 503 for a late decision.
+- `TestWarmAccessSendsNoRequest` needs one clean mount of five, and six counts of faults excuse pages that the kernel has reclaimed.
+- `burst verify` waits 12 s after four interruptions of hosts, because a fifth and sixth would rightly exhaust the attempts.
+- `.ci/run` has a longer timeout, and runs the herding test alone under the race detector.
+
+No test covers the rerun at the limit of the wait for a CPU, or that the gateway forwards `keep_disk`. Both ran on real binaries.
+
 ## Leads that proved real
 
 [Rejoined stores](rejoined-stores-lost-a-deploy.md), two stores at one address, a restore beside a starting store, an empty store during an outage of S3, and a replay after its named callee had expired were all bugs, and are fixed.
@@ -90,8 +118,10 @@ Restarts during a drain with a missing store stop the catalog until that store r
 - A deploy got 408 once, with four clusters on two cores under the race detector.
 - After an upgrade, an idle shard may refuse replays that are older than half the retention time. Two equal calls of an earlier release may refuse each other's replay after a 429.
 - A caller's rerun does not check an earlier call again after it has waited for a later one.
-- With a bucket that fails now and then, a run that always fails for another reason may exceed six attempts. An object that is refused for good may keep callers waiting, and their host's drain, without a limit.
-- A real call may share the refusal of a probe with its ID. One free slot may end the waits of many callers. Two failed invocations that have joined each other may wait an hour for their reruns.
+- An object that is refused for good keeps its readers' callers waiting. One failed read still killed all of its version's sandboxes.
+- A real call may share the refusal of a probe with its ID. About one unreserved callee started every 5 s while others should have held all unreserved slots.
+- `fully_replicated` once turned true after a restart during a drain that lacked space. The chunks were not checked, and it did not recur.
+- Python output without a final newline is lost at a timeout. An asynchronous try that later succeeds is still exported as `burst.invocation_failed`.
 - A prewarmed Node.js copy whose connection from an after-restore hook dies before its first event may save that error.
 - A freed Ruby generator that malloc has merged with its predecessor is still filled. That matters only if a thread without Ruby's lock reuses it at once.
 - postgres.js failed one query in each reused sandbox after its connection was terminated. Env files keep backticks and `\u` escapes.
