@@ -16,3 +16,8 @@ at each gateway for a leader, and the store crashed after the check, while anoth
 **Test.** `TestDrainRepeatsItsPollsButNotItsRequest`. It failed once when the last poll coincided with the timeout, so a timeout now always returns its own error.
 
 **Cost.** In a lasting outage, the command fails only after `--timeout`. The Go client exports `IsTemporaryError`.
+
+## A replaced store
+
+An independent tester (a model) sent `keep_disk=true` for a store that had been down for 125 s, while another had lost its disk. 31 of 120 results were lost, because a replaced store is removed at once,
+which ends every wait for it. Such a request is now refused until the cluster is fully replicated (`TestDrainThatCannotKeepTheDiskOfAReplacedStoreIsRefused`).

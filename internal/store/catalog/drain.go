@@ -59,6 +59,10 @@ func (l *leader) commitStoreDrain(ctx context.Context, request *wire.SetDraining
 	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_DrainStore_{DrainStore: drain}}
 	for _, store := range cluster.Stores {
 		isDown = isDown || store.Entry.Name == request.Name && !store.IsLive
+		// The removal of a replaced store ends every wait for its disk.
+		if store.Entry.Name == request.Name && store.Entry.State == wire.StoreState_STORE_STATE_DEAD && request.KeepDisk && !cluster.FullyReplicated {
+			return 0, false, status.Errorf(codes.FailedPrecondition, "store %s has been replaced and the cluster is not fully replicated, so a drain cannot keep its disk; start that store, or drain it without keep_disk if its disk is lost", request.Name)
+		}
 		if store.Entry.State == wire.StoreState_STORE_STATE_ACTIVE {
 			drain.ActiveStores = append(drain.ActiveStores, store.Entry.Name)
 		}

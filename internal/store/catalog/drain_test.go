@@ -27,6 +27,20 @@ func TestStoreThatWasReplacedCanBeRemoved(t *testing.T) {
 	waitForState(wire.StoreState_STORE_STATE_REMOVED)
 }
 
+func TestDrainThatCannotKeepTheDiskOfAReplacedStoreIsRefused(t *testing.T) {
+	f := startFixture(t, longLease, func(store *replicationtest.Store) { store.Config.DeadStoreTimeout = 2 * time.Second })
+	f.Kill(0)
+	f.AddStore()
+	f.WaitForStatus("store-0 has been replaced", func(status *wire.StoreClusterStatus) bool {
+		return status.Stores[0].Entry.State == wire.StoreState_STORE_STATE_DEAD
+	})
+	f.WaitFullyReplicated()
+	f.Kill(1)
+	f.WaitForStatus("store-1 is down", func(status *wire.StoreClusterStatus) bool { return !status.Stores[1].IsLive && !status.FullyReplicated })
+	_, err := call(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "store-0", Draining: true, KeepDisk: true})
+	require.ErrorContains(t, err, "cannot keep its disk")
+}
+
 // The request's first attempt finds no leader while store-3 is live. store-3 crashes before the router's next attempt.
 func TestDrainThatWaitsForALeaderKeepsTheDiskOfAStoreThatCrashes(t *testing.T) {
 	f := startFixture(t, longLease)
