@@ -37,6 +37,7 @@ Independent testers (models) ran unchanged binaries as separate processes. Each 
 | ef4d04e, bdb81b6 | The fixes of stores; of gateways and old SDKs | 3; 2, four of the five regressions |
 | 4b1fb2f | The second fixes of egress; the fixes of pages | 2; 3, four of the five regressions |
 | 4b1fb2f | Histories on 3 and 5 stores, with 59 faults and 15,584 IDs: no lost or changed result | 2 |
+| 3f63e50, e378b90 | The last fixes of drains, old SDKs, `--trust-disk` and reruns | 2; 3, three of the five regressions |
 
 Collection ran only with a shorter grace or with aged listings, and the daily scrub of disks not at all. Nobody has run AWS's Java SDK or Rust runtime, cgroup v2, or a .NET snapshot that was really 12 hours old.
 

@@ -6,7 +6,8 @@
 
 **Cause.** The host doubted an error only while a stalled call was open or abandoned. An answered call left no doubt.
 
-**Fix.** The stalls of calls count like [waits for pages](errors-after-a-wait-for-pages.md): from 250 ms on, an error that mentions a timeout runs again, on the first four attempts.
+**Fix.** The stalls of calls count like [waits for pages](errors-after-a-wait-for-pages.md): from 250 ms on, an error that mentions a timeout runs again, once. The first version did so on four attempts. On a full fleet, an independent tester (a model) then saw
+half of the callers that raised "order cancelled" run five times, if their payloads had a timestamp.
 
 **Test.** `TestTimeoutErrorAfterAnAnsweredStalledCallIsNotSaved`. Two rows of `TestErrorOfAHandlerThatMayHaveStoppedWaitingIsDoubted` expected such a `TimeoutError` to be saved. That test now uses
 an error that mentions no timeout, with the same rows.

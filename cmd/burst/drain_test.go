@@ -83,9 +83,14 @@ type outageTransport struct {
 	start, end time.Time
 	statusCode int
 	isDraining bool
+	// lastRequestAt is the time of the last request other than a poll.
+	lastRequestAt time.Time
 }
 
 func (o *outageTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method != http.MethodGet {
+		o.lastRequestAt = time.Now()
+	}
 	node := api.Node{Name: "node", Draining: o.isDraining && time.Now().After(o.end)}
 	response, err := statusTransport{Nodes: []api.Node{node}}.RoundTrip(request)
 	response.Header.Set(api.HeaderChangeID, "1")
@@ -131,6 +136,7 @@ func TestDrainRepeatsItsPollsButNotItsRequest(t *testing.T) {
 				} else {
 					require.ErrorContains(t, err, test.expectedError)
 				}
+				require.Less(t, transport.lastRequestAt.Sub(transport.start), drainPollInterval, "the request was repeated")
 			})
 		})
 	}

@@ -120,12 +120,32 @@ func TestRetriesOfIdenticalEventsClaimOneUnreadAnswerEach(t *testing.T) {
 	})
 }
 
+func (r *socketRun) readOnlyStatus(header string) {
+	conn := r.sendUnreadCall(header)
+	_, err := io.ReadFull(conn, make([]byte, len("HTTP/1.1 200 OK")))
+	require.NoError(r.t, err)
+	require.NoError(r.t, conn.Close())
+}
+
+func TestCallOfALegacySDKAfterAnAbortRuns(t *testing.T) {
+	acceptedCounts := countAcceptedAfterASecondCall(t, javaScriptV2Header, (*socketRun).readOnlyStatus)
+	knownfailure.Expect(t, "A legacy SDK's call after an abort is taken for a retry", func(t require.TestingT) {
+		require.Equal(t, []int{2, 2}, acceptedCounts)
+	})
+}
+
+func countAcceptedAfterASecondCall(t *testing.T, header string, sendFirstCall func(*socketRun, string)) (acceptedCounts []int) {
+	runWithSockets(t, func(r *socketRun) {
+		sendFirstCall(r, header)
+		r.completeCall(header)
+		acceptedCounts = append(acceptedCounts, len(r.listAcceptedIDs()))
+	})
+	return acceptedCounts
+}
+
 func TestDeliberateIdenticalCallWithoutAnIDRuns(t *testing.T) {
 	runWithSockets(t, func(r *socketRun) {
-		conn := r.sendUnreadCall(plainClientHeader)
-		_, err := io.ReadFull(conn, make([]byte, len("HTTP/1.1 200 OK")))
-		require.NoError(t, err)
-		require.NoError(t, conn.Close())
+		r.readOnlyStatus(plainClientHeader)
 		require.Equal(t, r.getIDPrefix()+"0-1", r.completeCall(plainClientHeader))
 	})
 	runWithSockets(t, func(r *socketRun) {
@@ -136,12 +156,7 @@ func TestDeliberateIdenticalCallWithoutAnIDRuns(t *testing.T) {
 }
 
 func TestRetryOfAPlainClientGetsTheUnreadAnswer(t *testing.T) {
-	var acceptedCounts []int
-	runWithSockets(t, func(r *socketRun) {
-		r.abandonCall(plainClientHeader)
-		r.completeCall(plainClientHeader)
-		acceptedCounts = append(acceptedCounts, len(r.listAcceptedIDs()))
-	})
+	acceptedCounts := countAcceptedAfterASecondCall(t, plainClientHeader, (*socketRun).abandonCall)
 	knownfailure.Expect(t, "The retry of a client without an invocation ID can run the callee again", func(t require.TestingT) {
 		require.Equal(t, []int{1, 1}, acceptedCounts)
 	})

@@ -219,15 +219,19 @@ func TestErrorOfAHandlerThatMayHaveStoppedWaitingIsDoubted(t *testing.T) {
 }
 
 func TestTimeoutErrorAfterAnAnsweredStalledCallIsNotSaved(t *testing.T) {
-	for stall, isSaved := range map[time.Duration]bool{200 * time.Millisecond: true, 3 * time.Second: false} {
+	for _, test := range []struct {
+		stall   time.Duration
+		attempt uint32
+		isSaved bool
+	}{{200 * time.Millisecond, 1, true}, {3 * time.Second, 1, false}, {3 * time.Second, 2, true}} {
 		runWithTable(t, func(t *testing.T, f *fixture) {
 			go f.Run(t.Context())
-			f.caller, f.functionError = &fakeCaller{stall: calls.Stall{Duration: stall}}, "TimeoutError"
+			f.caller, f.functionError = &fakeCaller{stall: calls.Stall{Duration: test.stall}}, "TimeoutError"
 			request := newRequest("a")
-			request.Version.Config.TimeoutMs = uint32(time.Hour.Milliseconds())
+			request.Attempt, request.Version.Config.TimeoutMs = test.attempt, uint32(time.Hour.Milliseconds())
 			f.release(request)
 			finishRuns()
-			require.Equal(t, isSaved, f.outcomes[0].Result != nil, stall)
+			require.Equal(t, test.isSaved, f.outcomes[0].Result != nil, "%+v", test)
 		})
 	}
 }

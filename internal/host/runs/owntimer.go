@@ -15,13 +15,13 @@ const minDoubtedPageStall = time.Second
 
 var timeoutPattern = regexp.MustCompile(`(?i)timed?[ _-]?out|deadline|abort|cancel`)
 
-// getDoubtedCPUWait returns the wait for a CPU that may explain a failure. It is zero after the first attempt, because
+// getDoubtedWait returns the wait for a CPU or for stalled calls that may explain a failure. It is zero after the first attempt, because
 // every run on a saturated fleet waits, and each rerun adds to that load.
-func getDoubtedCPUWait(request *wire.ReleaseRequest, failure string, getCPUWait func() time.Duration) time.Duration {
+func getDoubtedWait(request *wire.ReleaseRequest, failure string, getWait func() time.Duration) time.Duration {
 	if failure == "" || request.Attempt > 1+request.RetryCount+request.ExemptAttemptCount {
 		return 0
 	}
-	return getCPUWait()
+	return getWait()
 }
 
 // isDeadlineFault reports whether the platform may have caused a failure by taking time that the handler's deadline still counts.

@@ -40,6 +40,6 @@ func TestWaitForACPURepeatsARunOnlyOnce(t *testing.T) {
 		{Attempt: 3, RetryCount: 1, ExemptAttemptCount: 1}: time.Minute,
 		{Attempt: 4, RetryCount: 1, ExemptAttemptCount: 1}: 0,
 	} {
-		require.Equal(t, expected, getDoubtedCPUWait(request, "Error", getCPUWait), request)
+		require.Equal(t, expected, getDoubtedWait(request, "Error", getCPUWait), request)
 	}
 }

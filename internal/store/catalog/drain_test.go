@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -42,7 +43,7 @@ func TestDrainThatCannotKeepTheDiskOfAReplacedStoreIsRefused(t *testing.T) {
 }
 
 // The request's first attempt finds no leader while store-3 is live. store-3 crashes before the router's next attempt.
-func TestDrainThatWaitsForALeaderKeepsTheDiskOfAStoreThatCrashes(t *testing.T) {
+func isDiskLostAfterACrashDuringADrain(t *testing.T, keepDisk bool) bool {
 	f := startFixture(t, longLease)
 	index := f.AddStore()
 	var entry *wire.StoreEntry
@@ -68,8 +69,34 @@ func TestDrainThatWaitsForALeaderKeepsTheDiskOfAStoreThatCrashes(t *testing.T) {
 			return nil, err
 		}
 		return client.SetDraining(ctx, request, options...)
-	}, &wire.SetDrainingRequest{Name: "store-3", Draining: true, KeepDisk: true})
+	}, &wire.SetDrainingRequest{Name: "store-3", Draining: true, KeepDisk: keepDisk})
 	waitForStore("the drain has begun", func(_, isActive bool) bool { return !isActive })
 	// The mark ends with the store's removal, which may precede the status.
-	require.False(t, entry.IsLost, "store-3 was live when the request began")
+	return entry.IsLost
+}
+
+func TestDrainThatWaitsForALeaderKeepsTheDiskOfAStoreThatCrashes(t *testing.T) {
+	require.False(t, isDiskLostAfterACrashDuringADrain(t, true), "store-3 was live when the request began")
+}
+
+func TestDrainWithoutKeepDiskKeepsTheDiskOfAStoreThatCrashes(t *testing.T) {
+	isLost := isDiskLostAfterACrashDuringADrain(t, false)
+	knownfailure.ExpectIntermittent(t, "A drain without keep_disk gives up a store that crashes meanwhile", func(t require.TestingT) { require.False(t, isLost) })
+}
+
+func TestDrainOfARemovedStoreCanBeRepeated(t *testing.T) {
+	f := startFixture(t, longLease)
+	index := f.AddStore()
+	waitForState := func(expected wire.StoreState) {
+		f.WaitForStatus("store-3 is "+expected.String(), func(status *wire.StoreClusterStatus) bool {
+			return len(status.Stores) > index && status.Stores[index].Entry.State == expected
+		})
+	}
+	waitForState(wire.StoreState_STORE_STATE_ACTIVE)
+	f.WaitFullyReplicated()
+	request := &wire.SetDrainingRequest{Name: "store-3", Draining: true}
+	mustCall(f, wire.CatalogClient.SetDraining, request)
+	waitForState(wire.StoreState_STORE_STATE_REMOVED)
+	_, err := call(f, wire.CatalogClient.SetDraining, request)
+	knownfailure.ExpectIntermittent(t, "The drain of a removed store cannot be repeated", func(t require.TestingT) { require.NoError(t, err) })
 }
