@@ -45,7 +45,9 @@ About a quarter of the finds from 8b4118d to 80ae328 were regressions of fixes, 
 
 ## The first testers' scripts
 
-At 66987c7, 151 of the 163 scripts that had shown a bug in 21284de passed.
+At 66987c7, 151 of the 163 scripts that had shown a bug in 21284de passed, and the table has the others. So did 151 at 39679ac (two of them at f4b0190), with two differences.
+The one for a known ID under overload passed, which is chance. The one for a failed handler's leftover calls stopped at its check for attempt 2: the error was rerun for a stalled call, and
+for a wait for pages because its message quoted a callee's stack trace with the word "timeout". Without that check, all 80 refunds were paid once, at attempt 4.
 
 | Scripts | Outcome |
 | --- | --- |
@@ -54,7 +56,7 @@ At 66987c7, 151 of the 163 scripts that had shown a bug in 21284de passed.
 | Three with identical parallel calls, which are now refused | With numbered payloads the bugs are gone. One also needed a shorter timeout and more retries. |
 | Four whose set-up fails: three of drains, and one of a grown cluster | With an adapted set-up the bugs are gone, except for the known issue of old flags. The full store's write never blocked, so that path did not run. |
 
-Of the nine cluster scripts for the bugs of 2f3ee6b, seven passed at 22dae3e. One passed once its set-up restarted the first store to grow, and one needs a rolling upgrade.
+Of the nine cluster scripts for the bugs of 2f3ee6b, seven passed at 22dae3e and at 39679ac. At the former, one more passed once its set-up restarted the first store to grow, and one needs a rolling upgrade.
 
 ## What the fixes cost together
 
