@@ -55,7 +55,7 @@ func Command(root, runtime, handler string, memoryMB int) (argv, env []string, e
 		env = append(env, fmt.Sprintf("GOMAXPROCS=%d", min(max((memoryMB+memoryMBPerCore-1)/memoryMBPerCore, 2), 6)))
 		if memoryMB > 0 {
 			// Neither collector sees the limit, and each would grow past it instead of collecting.
-			// Go's heap may pass its goal by 10%, and .NET gets the share that it takes in a container.
+			// Go's limit is soft and needs a margin, and .NET gets the share that it takes in a container.
 			env = append(env, fmt.Sprintf("GOMEMLIMIT=%dMiB", memoryMB*4/5), fmt.Sprintf("DOTNET_GCHeapHardLimit=%#x", memoryMB<<20*3/4))
 		}
 		return []string{TaskRoot + "/" + bootstrapName}, env, nil

@@ -1,9 +1,14 @@
 package corpus
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func TestFunctionsSeeTheirMemoryLimitAsTheMachinesMemory(t *testing.T) {
@@ -34,5 +39,35 @@ func TestGoCollectsBeforeItReachesTheMemoryLimit(t *testing.T) {
 	t.Parallel()
 	f := golang.newFunction(t, "large_heap")
 	f.spec.MemoryMB = 220
+	// The heap's peak then depends on the goal that GOMEMLIMIT sets, and not on the scheduling of the collector's threads.
+	f.spec.Env["GODEBUG"] = "gcstoptheworld=1"
 	compareWithFresh(t, f, 2)
+	require.JSONEq(t, `{"byte": 1, "limit_mb": 176}`, f.boot().call("1"), "a concurrent collection needs the margin of 20%")
+}
+
+func TestGoStaysWithinTheMemoryLimitWhileItsCollectorWaitsForACPU(t *testing.T) {
+	t.Parallel()
+	f := golang.newFunction(t, "starved_large_heap")
+	f.spec.MemoryMB = 220
+	restore := f.takeSnapshot()
+	// Threads of the lowest priority may hardly run on a busy machine.
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	var result runtimeapi.Result
+	for result.FunctionError == "" {
+		restored := restore()
+		next, err := restored.Invoke(ctx, runtimeapi.Invocation{ID: "id-1", Event: []byte("1"), Timeout: waitTimeout})
+		if ctx.Err() != nil {
+			break
+		}
+		require.NoError(t, err)
+		result = next
+		restored.Kill()
+	}
+	if result.FunctionError != "" {
+		require.Contains(t, string(result.Body), "out of memory")
+	}
+	knownfailure.ExpectIntermittent(t, "a Go heap passes --memory while the collector waits for a CPU", func(t require.TestingT) {
+		require.Empty(t, result.FunctionError, "%s", result.Body)
+	})
 }

@@ -42,6 +42,7 @@ var programs = map[string]func() handler{
 	"pools":              newPools,
 	"unknown_state":      newUnknownState,
 	"large_heap":         newLargeHeap,
+	"starved_large_heap": newStarvedLargeHeap,
 	"hooks":              newHooks,
 	"egress":             newEgress,
 }

@@ -3,8 +3,12 @@ package main
 import (
 	"bytes"
 	"hash/crc32"
+	"os"
 	"runtime"
 	"runtime/debug"
+	"strconv"
+
+	"golang.org/x/sys/unix"
 )
 
 type node struct {
@@ -80,6 +84,31 @@ func newLargeHeap() handler {
 		for index := range 5 * len(blocks) {
 			blocks[index%len(blocks)] = bytes.Repeat([]byte{byte(step)}, 1_000_000)
 		}
-		return blocks[0][0]
+		return map[string]int64{"byte": int64(blocks[0][0]), "limit_mb": debug.SetMemoryLimit(-1) >> 20}
+	}
+}
+
+// newStarvedLargeHeap is newLargeHeap with all threads on one CPU, where the handler's thread has priority over
+// those of the collector. A saturated host schedules them like that by chance.
+func newStarvedLargeHeap() handler {
+	handle := newLargeHeap()
+	return func(step int) any {
+		runtime.GC() // This starts the collector's threads.
+		runtime.LockOSThread()
+		var allowed, selected unix.CPUSet
+		check(unix.SchedGetaffinity(0, &allowed))
+		for cpu := 0; selected.Count() == 0; cpu++ {
+			if allowed.IsSet(cpu) {
+				selected.Set(cpu)
+			}
+		}
+		for _, thread := range must(os.ReadDir("/proc/self/task")) {
+			threadID := must(strconv.Atoi(thread.Name()))
+			check(unix.SchedSetaffinity(threadID, &selected))
+			if threadID != unix.Gettid() {
+				check(unix.Setpriority(unix.PRIO_PROCESS, threadID, 19))
+			}
+		}
+		return handle(step)
 	}
 }
