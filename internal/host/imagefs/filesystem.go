@@ -91,6 +91,11 @@ func Mount(config Config) (*FileSystem, error) {
 	if f.notifier, err = startNotifier(device, &f.prefetchers); err != nil {
 		return nil, errors.Join(err, unmount(directory), f.connection.close())
 	}
+	// Until it has the reply to FUSE_INIT, the kernel delays requests such as this one, but refuses notifications.
+	f.notifier.run(func(notifyDevice) { err = unix.Statfs(directory, new(unix.Statfs_t)) })
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("initialize FUSE on %s: %w", directory, err), f.Close())
+	}
 	return f, nil
 }
 
