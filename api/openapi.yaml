@@ -362,9 +362,11 @@ paths:
       summary: Start or stop moving work away from a node
       parameters:
         - {name: node, in: path, required: true, schema: {type: string}}
-        - name: keep_disk
+        - name: disk_lost
           in: query
-          description: Unless it is true, the drain of a store that is down when the change commits declares its disk lost.
+          description: >-
+            Declares the disk of a store that is down lost, so that the other stores stop waiting for it. Without it, the drain of a store
+            that others have replaced gets 409 until the cluster is fully replicated.
           schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/ChangeID"
       requestBody:

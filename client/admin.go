@@ -43,14 +43,15 @@ func (c *Client) DeleteFunction(ctx context.Context, function string) error {
 	return c.callJSON(ctx, http.MethodDelete, formatFunctionPath(function), nil, nil)
 }
 
-// SetDraining starts or stops moving work away from a node. It declares the disk of a store lost that is down when the drain commits.
+// SetDraining starts or stops moving work away from a node. It never declares the disk of a store lost.
 func (c *Client) SetDraining(ctx context.Context, node string, draining bool) error {
 	return c.callJSON(ctx, http.MethodPut, formatDrainingPath(node), api.DrainRequest{Draining: draining}, nil)
 }
 
-// DrainKeepingDisk starts moving work away from a node, and never declares the disk of a store lost.
-func (c *Client) DrainKeepingDisk(ctx context.Context, node string) error {
-	return c.callJSON(ctx, http.MethodPut, formatDrainingPath(node)+"?keep_disk=true", api.DrainRequest{Draining: true}, nil)
+// DrainLostStore drains a node and, if it is a store that is down, declares its disk lost: the other stores stop waiting for it,
+// and writes that only it has are lost.
+func (c *Client) DrainLostStore(ctx context.Context, node string) error {
+	return c.callJSON(ctx, http.MethodPut, formatDrainingPath(node)+"?disk_lost=true", api.DrainRequest{Draining: true}, nil)
 }
 
 func formatDrainingPath(node string) string {

@@ -103,7 +103,7 @@ Four tests got their strictness back: two of upgrades, one of large commands and
 - `burst verify` waits 12 s after four interruptions of hosts, because a fifth and sixth would rightly exhaust the attempts.
 - `.ci/run` has a longer timeout, and runs the herding test alone under the race detector.
 
-No test covers the rerun at the limit of the wait for a CPU, or that the gateway forwards `keep_disk`. Both ran on real binaries.
+No test covers the rerun at the limit of the wait for a CPU. It ran on real binaries.
 
 ## Leads that proved real
 

@@ -7,11 +7,18 @@
 
 **Cause.** The request waits up to 10 s at each gateway for a leader of the catalog, and the leader decided on its arrival whether the store was down.
 
-**Fix.** A request with `keep_disk` never declares a disk lost. The command sets it unless its first status shows the store as down or dead, so also if that status fails. The same scenario keeps 40 of 40 results.
+**Fix.** Only a request with `disk_lost=true` declares a disk lost. The command sets it if its first status shows the store as down or dead, so not if that status fails.
+Any other drain of a store that is down removes it once the others are fully replicated. The directory applies that rule too, because a store can be replaced between the drain's commit and its removal.
 
-**Rejected.** A field in the JSON body: gateways of earlier releases refuse unknown fields, so the new command could not have drained their nodes. They ignore a query parameter.
+**First attempt.** The parameter was `keep_disk`, with the opposite meaning. That protected the command, but a plain HTTP request and Go's `SetDraining` still lost the results.
 
-**Tests.** `TestDrainThatWaitsForALeaderKeepsTheDiskOfAStoreThatCrashes` and `TestDrainKeepsTheDiskUnlessItsFirstStatusShowsTheStoreDown`.
+**Rejected.**
+
+- A field in the JSON body: gateways of earlier releases refuse unknown fields, so the new command could not have drained their nodes. They ignore a query parameter.
+- The gateway checks on arrival whether the store is down. A client repeats the request at other gateways, so the arrival can follow the crash too.
+- Refusing every plain request for a store that is down. The released API only promises to move work away, which needs no declaration.
+
+**Tests.** `TestDrainThatWaitsForALeaderKeepsTheDiskOfAStoreThatCrashes`, `TestDrainKeepsTheDiskUnlessItsFirstStatusShowsTheStoreDown`, `TestGatewayDeclaresADiskLostOnlyOnRequest` and `TestNoTimeoutEndsTheWaitForALateStore`.
 
 **Cost.** A field in `SetDrainingRequest`, in protocol 7. It is in the catalog's log too, but Apply does not read it. If the first status fails, the drain of a lost store may wait until the command is repeated.
-A request without `keep_disk` has its earlier meaning, and so has the window.
+A plain request, as from an earlier release's command, no longer ends the wait of restarted stores for a lost one.

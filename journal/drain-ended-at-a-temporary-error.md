@@ -19,5 +19,5 @@ at each gateway for a leader, and the store crashed after the check, while anoth
 
 ## A replaced store
 
-An independent tester (a model) sent `keep_disk=true` for a store that had been down for 125 s, while another had lost its disk. 31 of 120 results were lost, because a replaced store is removed at once,
+An independent tester (a model) sent a drain that was to keep the disk of a store that had been down for 125 s, while another had lost its disk. 31 of 120 results were lost, because a replaced store is removed at once,
 which ends every wait for it. Such a request is now refused until the cluster is fully replicated (`TestDrainThatCannotKeepTheDiskOfAReplacedStoreIsRefused`).

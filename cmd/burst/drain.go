@@ -50,10 +50,10 @@ func drainNode(ctx context.Context, c *client.Client, name string, undo bool) er
 	// A store may crash while the request waits for a leader. Only one that is down already may have its disk declared lost.
 	isDown := slices.ContainsFunc(slices.Concat(status.Nodes, status.AbsentNodes), func(node api.Node) bool { return node.Name == name && node.Down })
 	var err error
-	if undo || isDown {
-		err = c.SetDraining(ctx, name, !undo)
+	if isDown && !undo {
+		err = c.DrainLostStore(ctx, name)
 	} else {
-		err = c.DrainKeepingDisk(ctx, name)
+		err = c.SetDraining(ctx, name, !undo)
 	}
 	if err != nil || undo {
 		return err

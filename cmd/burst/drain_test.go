@@ -165,10 +165,10 @@ func TestDrainKeepsTheDiskUnlessItsFirstStatusShowsTheStoreDown(t *testing.T) {
 		status        api.Status
 		expectedQuery string
 	}{
-		"live store":     {api.Status{Nodes: []api.Node{{Name: "node", Roles: []string{api.RoleStore}}, {Name: "other", Down: true}}}, "keep_disk=true"},
-		"unlisted store": {api.Status{}, "keep_disk=true"},
-		"down store":     {api.Status{Nodes: downNodes}, ""},
-		"dead store":     {api.Status{AbsentNodes: downNodes}, ""},
+		"live store":     {api.Status{Nodes: []api.Node{{Name: "node", Roles: []string{api.RoleStore}}, {Name: "other", Down: true}}}, ""},
+		"unlisted store": {api.Status{}, ""},
+		"down store":     {api.Status{Nodes: downNodes}, "disk_lost=true"},
+		"dead store":     {api.Status{AbsentNodes: downNodes}, "disk_lost=true"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			transport := &drainQueryTransport{status: test.status}

@@ -15,12 +15,12 @@ func (g *Gateway) setDraining(_ http.ResponseWriter, r *http.Request) (any, erro
 	if err := readJSON(r, maxJSONBytes, &request); err != nil {
 		return nil, err
 	}
-	// keep_disk is not in the body, because gateways of earlier releases refuse unknown fields there.
-	keepDisk, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("keep_disk"), "false"))
+	// disk_lost is not in the body, because gateways of earlier releases refuse unknown fields there.
+	isDiskLost, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("disk_lost"), "false"))
 	if err != nil {
-		return nil, problem.New(http.StatusBadRequest, "keep_disk must be true or false, not %q", r.URL.Query().Get("keep_disk"))
+		return nil, problem.New(http.StatusBadRequest, "disk_lost must be true or false, not %q", r.URL.Query().Get("disk_lost"))
 	}
-	return g.catalog.SetDraining(r.Context(), &wire.SetDrainingRequest{Name: r.PathValue("node"), Draining: request.Draining, KeepDisk: keepDisk})
+	return g.catalog.SetDraining(r.Context(), &wire.SetDrainingRequest{Name: r.PathValue("node"), Draining: request.Draining, IsDiskLost: isDiskLost})
 }
 
 func (g *Gateway) forgetNode(_ http.ResponseWriter, r *http.Request) (any, error) {

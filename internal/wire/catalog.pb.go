@@ -574,8 +574,8 @@ type SetDrainingRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Draining bool                   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
-	// Prevents the drain of a store that is down from declaring its disk lost. Only the leader reads it, Apply does not.
-	KeepDisk      bool `protobuf:"varint,3,opt,name=keep_disk,json=keepDisk,proto3" json:"keep_disk,omitempty"`
+	// The operator declares the store's disk lost. It has no effect on a live store. Only the leader reads it, Apply does not.
+	IsDiskLost    bool `protobuf:"varint,4,opt,name=is_disk_lost,json=isDiskLost,proto3" json:"is_disk_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,9 +624,9 @@ func (x *SetDrainingRequest) GetDraining() bool {
 	return false
 }
 
-func (x *SetDrainingRequest) GetKeepDisk() bool {
+func (x *SetDrainingRequest) GetIsDiskLost() bool {
 	if x != nil {
-		return x.KeepDisk
+		return x.IsDiskLost
 	}
 	return false
 }
@@ -806,11 +806,12 @@ const file_catalog_proto_rawDesc = "" +
 	"knownCount\"g\n" +
 	"\x05Roots\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12/\n" +
-	"\x14oldest_intent_age_ms\x18\x02 \x01(\x03R\x11oldestIntentAgeMs\"a\n" +
+	"\x14oldest_intent_age_ms\x18\x02 \x01(\x03R\x11oldestIntentAgeMs\"l\n" +
 	"\x12SetDrainingRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1b\n" +
-	"\tkeep_disk\x18\x03 \x01(\bR\bkeepDisk\"\x85\x01\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\x12 \n" +
+	"\fis_disk_lost\x18\x04 \x01(\bR\n" +
+	"isDiskLostJ\x04\b\x03\x10\x04\"\x85\x01\n" +
 	"\x0ePrewarmRequest\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x1c\n" +

@@ -31,14 +31,14 @@ func (s server) SetDraining(ctx context.Context, request *wire.SetDrainingReques
 	return &wire.Empty{}, err
 }
 
-// drainStore gives up a store's disk only if the store is down during this request and KeepDisk is not set. A removal that is
+// drainStore gives up a store's disk only if IsDiskLost is set and the store is down during this request. A removal that is
 // carried out later may meet a store that is merely late after a power loss.
 func (l *leader) drainStore(ctx context.Context, request *wire.SetDrainingRequest) error {
 	changeID, isDown, err := l.commitStoreDrain(ctx, request)
 	if err != nil {
 		return err
 	}
-	if l.removeStores(ctx); isDown && request.Draining && !request.KeepDisk {
+	if l.removeStores(ctx); isDown && request.Draining && request.IsDiskLost {
 		return replication.RemoveLostStore(change.WithID(ctx, changeID), l.config.Router, request.Name)
 	}
 	return nil
@@ -60,8 +60,8 @@ func (l *leader) commitStoreDrain(ctx context.Context, request *wire.SetDraining
 	for _, store := range cluster.Stores {
 		isDown = isDown || store.Entry.Name == request.Name && !store.IsLive
 		// The removal of a replaced store ends every wait for its disk.
-		if store.Entry.Name == request.Name && store.Entry.State == wire.StoreState_STORE_STATE_DEAD && request.KeepDisk && !cluster.FullyReplicated {
-			return 0, false, status.Errorf(codes.FailedPrecondition, "store %s has been replaced and the cluster is not fully replicated, so a drain cannot keep its disk; start that store, or drain it without keep_disk if its disk is lost", request.Name)
+		if store.Entry.Name == request.Name && store.Entry.State == wire.StoreState_STORE_STATE_DEAD && request.Draining && !request.IsDiskLost && !cluster.FullyReplicated {
+			return 0, false, status.Errorf(codes.FailedPrecondition, "store %s has been replaced and the cluster is not fully replicated, so a drain cannot keep its disk; start that store; if its disk is lost, send disk_lost=true, as `burst drain` of this release does for a store that is down", request.Name)
 		}
 		if store.Entry.State == wire.StoreState_STORE_STATE_ACTIVE {
 			drain.ActiveStores = append(drain.ActiveStores, store.Entry.Name)

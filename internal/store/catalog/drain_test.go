@@ -24,7 +24,10 @@ func TestStoreThatWasReplacedCanBeRemoved(t *testing.T) {
 	f.AddStore()
 	waitForState(wire.StoreState_STORE_STATE_DEAD)
 	f.WaitFullyReplicated()
-	mustCall(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "store-0", Draining: true})
+	f.waitUntil(func() bool { // The drain is refused until the store that the catalog asks sees the full replication too.
+		_, err := call(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "store-0", Draining: true})
+		return err == nil
+	})
 	waitForState(wire.StoreState_STORE_STATE_REMOVED)
 }
 
@@ -38,12 +41,16 @@ func TestDrainThatCannotKeepTheDiskOfAReplacedStoreIsRefused(t *testing.T) {
 	f.WaitFullyReplicated()
 	f.Kill(1)
 	f.WaitForStatus("store-1 is down", func(status *wire.StoreClusterStatus) bool { return !status.Stores[1].IsLive && !status.FullyReplicated })
-	_, err := call(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "store-0", Draining: true, KeepDisk: true})
+	_, err := call(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "store-0", Draining: true})
 	require.ErrorContains(t, err, "cannot keep its disk")
+	mustCall(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "store-0", Draining: true, IsDiskLost: true})
+	f.WaitForStatus("store-0 is removed", func(status *wire.StoreClusterStatus) bool {
+		return status.Stores[0].Entry.State == wire.StoreState_STORE_STATE_REMOVED
+	})
 }
 
 // The request's first attempt finds no leader while store-3 is live. store-3 crashes before the router's next attempt.
-func isDiskLostAfterACrashDuringADrain(t *testing.T, keepDisk bool) bool {
+func TestDrainThatWaitsForALeaderKeepsTheDiskOfAStoreThatCrashes(t *testing.T) {
 	f := startFixture(t, longLease)
 	index := f.AddStore()
 	var entry *wire.StoreEntry
@@ -69,19 +76,10 @@ func isDiskLostAfterACrashDuringADrain(t *testing.T, keepDisk bool) bool {
 			return nil, err
 		}
 		return client.SetDraining(ctx, request, options...)
-	}, &wire.SetDrainingRequest{Name: "store-3", Draining: true, KeepDisk: keepDisk})
+	}, &wire.SetDrainingRequest{Name: "store-3", Draining: true})
 	waitForStore("the drain has begun", func(_, isActive bool) bool { return !isActive })
 	// The mark ends with the store's removal, which may precede the status.
-	return entry.IsLost
-}
-
-func TestDrainThatWaitsForALeaderKeepsTheDiskOfAStoreThatCrashes(t *testing.T) {
-	require.False(t, isDiskLostAfterACrashDuringADrain(t, true), "store-3 was live when the request began")
-}
-
-func TestDrainWithoutKeepDiskKeepsTheDiskOfAStoreThatCrashes(t *testing.T) {
-	isLost := isDiskLostAfterACrashDuringADrain(t, false)
-	knownfailure.ExpectIntermittent(t, "A drain without keep_disk gives up a store that crashes meanwhile", func(t require.TestingT) { require.False(t, isLost) })
+	require.False(t, entry.IsLost, "store-3 was live when the request began")
 }
 
 func TestDrainOfARemovedStoreCanBeRepeated(t *testing.T) {

@@ -270,6 +270,9 @@ func (e *engine) submitRemoval(name string, changeID uint64, isLost bool) (*Prop
 		return nil, nil
 	case isActive(entry) && len(listActiveIDs(e.directory)) <= MinStoreCount:
 		return nil, NewTooFewStoresError(name)
+	case entry.State == wire.StoreState_STORE_STATE_DEAD && !isLost && !e.isFullyReplicated():
+		// The store was replaced after the catalog had accepted its drain. The catalog repeats the request.
+		return nil, status.Errorf(codes.FailedPrecondition, "store %q has been replaced, and its disk may be needed until the cluster is fully replicated", name)
 	}
 	next := &wire.StoreEntry{Name: name, Address: entry.Address, State: wire.StoreState_STORE_STATE_DRAINING, IsLost: isLost || entry.IsLost, JoiningId: entry.JoiningId}
 	if !isMember(entry) {

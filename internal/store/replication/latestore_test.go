@@ -48,6 +48,9 @@ func TestNoTimeoutEndsTheWaitForALateStore(t *testing.T) {
 				require.NoError(t, replication.RemoveStore(t.Context(), c.routes, "store-1"))
 			}
 			c.waitForEntry(1, state)
+			if state == wire.StoreState_STORE_STATE_DEAD { // Such a drain is carried out only after the timeout.
+				require.ErrorContains(t, replication.RemoveStore(t.Context(), c.routes, "store-1"), "its disk may be needed")
+			}
 			time.Sleep(2 * unavailableTime) // Without the wait, the other replicas would elect leaders meanwhile.
 			c.waitForProblem("waits for store-1")
 			c.Restart(1)
