@@ -23,12 +23,19 @@ func (s server) SetDraining(ctx context.Context, request *wire.SetDrainingReques
 	if err != nil {
 		return nil, err
 	}
-	if !l.group.IsStore(request.Name) {
+	if !l.group.IsStore(request.Name) && !l.isRepeatedRemoval(request) {
 		_, err = s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_SetDraining{SetDraining: request}})
 	} else {
 		err = l.drainStore(ctx, request)
 	}
 	return &wire.Empty{}, err
+}
+
+// isRepeatedRemoval reports whether request drains a removed store that has no other role. Its chunks may not be copied yet.
+func (l *leader) isRepeatedRemoval(request *wire.SetDrainingRequest) bool {
+	l.state.mu.RLock()
+	defer l.state.mu.RUnlock()
+	return request.Draining && l.state.nodes.rows[request.Name] == nil && l.group.IsRemovedStore(request.Name)
 }
 
 // drainStore gives up a store's disk only if IsDiskLost is set and the store is down during this request. A removal that is

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -95,6 +94,11 @@ func TestDrainOfARemovedStoreCanBeRepeated(t *testing.T) {
 	request := &wire.SetDrainingRequest{Name: "store-3", Draining: true}
 	mustCall(f, wire.CatalogClient.SetDraining, request)
 	waitForState(wire.StoreState_STORE_STATE_REMOVED)
-	_, err := call(f, wire.CatalogClient.SetDraining, request)
-	knownfailure.ExpectIntermittent(t, "The drain of a removed store cannot be repeated", func(t require.TestingT) { require.NoError(t, err) })
+	mustCall(f, wire.CatalogClient.SetDraining, request)
+	waitForState(wire.StoreState_STORE_STATE_REMOVED)
+
+	f.Kill(index)
+	f.Wipe(index)
+	f.Restart(index)
+	waitForState(wire.StoreState_STORE_STATE_ACTIVE)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
@@ -223,6 +224,11 @@ func (r stateReader) Scan(start, end []byte, visit func(key, value []byte) bool)
 // IsStore reports whether this store knows of a store with the given name that has not been removed, live or not.
 func (g *Group) IsStore(name string) bool {
 	return isExpected(findEntry(g.replica.engine.published.Load(), getStoreID(name)))
+}
+
+// IsRemovedStore reports whether the store directory lists name as removed.
+func (g *Group) IsRemovedStore(name string) bool {
+	return findEntry(g.replica.engine.published.Load(), getStoreID(name)).GetState() == wire.StoreState_STORE_STATE_REMOVED
 }
 
 func (g *Group) makeNotLeaderError() error { return router.NotLeaderError(g.replica.groupID) }
