@@ -12,3 +12,20 @@ be told from a dead one, whose drain must end. Then the command says that its op
 **Cost.** The drain of a gateway that dies with a request open waits for its restart, `burst forget` or `--timeout`.
 
 **Test.** `TestDrainWaitsForAGatewayThatGoesDownWithARequest`.
+
+## A gateway that exits during its drain
+
+Another independent tester (a model) sent SIGTERM during the drain. The gateway answered its request and exited between two polls, so its last answer had reported work, and the command waited until `--timeout`.
+
+A gateway that has reported requests now runs for 3 s after the last one, so that the command gets another answer (`TestStoppingGatewayReportsThatItsRequestsHaveEnded`). A command that misses it waits as before.
+Taking a refused connection for the end of the process was rejected, because a firewall causes that too.
+
+## A repeated command
+
+The same tester paused a gateway until the command timed out. The repeat exited with 0, because only the first command knew of the request.
+
+The status now reports work for a gateway that lost its lease while draining, if its port still accepts connections (`TestStatusReportsWorkOfAnAbsentGatewayWhosePortIsOpen`).
+While such a gateway's machine is unreachable and it is not forgotten, the probe adds 250 ms to each status.
+
+**Open.** The repeat still exits with 0 if the port is unreachable (`TestRepeatedDrainWaitsForAnUnreachableGateway`). Waiting for every gateway that went down while draining would block
+the repeat for one that was drained, stopped and powered off. To tell them apart, the catalog would have to store that a gateway's requests have ended.

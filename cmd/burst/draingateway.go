@@ -12,7 +12,7 @@ import (
 type drainingGateway struct {
 	name   string
 	isDown bool
-	// hadWork is from the gateway's last answer.
+	// hadWork is set by a status that reports work, and cleared only by an answer of the gateway.
 	hadWork bool
 }
 
@@ -21,8 +21,8 @@ func (g *drainingGateway) observeStatus(status api.Status) (problems []string) {
 	g.isDown = false
 	for _, node := range slices.Concat(status.Nodes, status.AbsentNodes) {
 		if node.Name == g.name && slices.Contains(node.Roles, api.RoleGateway) {
-			if g.isDown = node.Down; !node.Down && !strings.HasPrefix(node.RemainingWork, api.UnknownWorkPrefix) {
-				g.hadWork = node.RemainingWork != ""
+			if g.isDown = node.Down; !strings.HasPrefix(node.RemainingWork, api.UnknownWorkPrefix) {
+				g.hadWork = node.RemainingWork != "" || node.Down && g.hadWork
 			}
 		}
 	}

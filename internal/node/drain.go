@@ -6,12 +6,16 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // shutdownTimeout outlasts the longest wait for a result.
 const shutdownTimeout = api.MaxWait + transferTimeout
+
+// drainReportDuration outlasts the interval between two polls of `burst drain`, also if each waits for a silent node.
+const drainReportDuration = 3 * time.Second
 
 // followDrain keeps drainStart. While the node is no member, the last state holds.
 func (n *node) followDrain(ctx context.Context) error {
@@ -33,7 +37,9 @@ func (s infoServer) GetDrainState(context.Context, *wire.Empty) (*wire.DrainStat
 	if drainStart == nil {
 		return &wire.DrainState{RemainingWork: "it has not learned of the drain yet"}, nil
 	}
-	if count := n.limiter.CountRequestsBefore(*drainStart); count > 0 && n.config.HasRole(api.RoleGateway) {
+	count := n.limiter.CountRequestsBefore(*drainStart)
+	n.hasReportedRequests.Store(count > 0)
+	if count > 0 && n.config.HasRole(api.RoleGateway) {
 		return &wire.DrainState{RemainingWork: fmt.Sprintf("it serves %d requests that began before the drain", count)}, nil
 	}
 	if n.describeHostWork != nil {
@@ -48,6 +54,11 @@ func (n *node) finishRequests(ctx context.Context) {
 		n.logger.Info("finishing open requests; a second signal stops the node at once")
 		ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
 		defer cancel()
+		hadReportedRequests := n.hasReportedRequests.Load()
 		(*shutDown)(ctx)
+		// A drain waits for a gateway whose last answer to it reported requests, so it needs another answer.
+		if hadReportedRequests || n.hasReportedRequests.Load() {
+			clock.Sleep(ctx, drainReportDuration)
+		}
 	}
 }

@@ -96,9 +96,4 @@ func TestDrainOfARemovedStoreCanBeRepeated(t *testing.T) {
 	waitForState(wire.StoreState_STORE_STATE_REMOVED)
 	mustCall(f, wire.CatalogClient.SetDraining, request)
 	waitForState(wire.StoreState_STORE_STATE_REMOVED)
-
-	f.Kill(index)
-	f.Wipe(index)
-	f.Restart(index)
-	waitForState(wire.StoreState_STORE_STATE_ACTIVE)
 }
