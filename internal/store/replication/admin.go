@@ -69,7 +69,7 @@ func (s *adminService) RemoveStore(ctx context.Context, request *wire.RemoveStor
 		proposal, err = e.submitRemoval(request.Name, change.GetID(ctx), request.IsLost)
 		return err
 	})
-	if proposal == nil {
+	if err != nil || proposal == nil {
 		return &wire.Empty{}, err
 	}
 	isAccepted, err := proposal.Wait(ctx)
