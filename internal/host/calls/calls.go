@@ -174,13 +174,18 @@ func (c *caller) serveCall(w http.ResponseWriter, r *http.Request) error {
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
 	c.openCount.Add(1)
-	endCall := sync.OnceFunc(func() { c.openCount.Add(-1) })
-	defer endCall()
 	call, err := c.readCall(ctx, w, r)
 	if err != nil {
+		c.openCount.Add(-1)
 		return err
 	}
-	defer c.payloadBytes.Release(int64(len(call.Payload)))
+	// A call ends before the first byte of its answer, because the handler may make more calls before it reads the body.
+	endCall := sync.OnceFunc(func() {
+		c.openCount.Add(-1)
+		c.payloadBytes.Release(int64(len(call.Payload)))
+		call.Payload = nil
+	})
+	defer endCall()
 	switch {
 	case call.IsDryRun:
 		timeout := time.Duration(c.config.TimeoutMs) * time.Millisecond

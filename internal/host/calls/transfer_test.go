@@ -4,6 +4,9 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -73,6 +77,39 @@ func TestWaitForAPartOfAResultIsAStall(t *testing.T) {
 			}
 			synctest.Wait()
 			require.Equal(t, expected, run.MeasureStall(t.Context()), delay)
+		})
+	}
+}
+
+// blockedReader is a handler that reads no body until isReading is closed.
+type blockedReader struct {
+	*httptest.ResponseRecorder
+	isReading chan struct{}
+}
+
+func (r blockedReader) Write(part []byte) (int, error) {
+	<-r.isReading
+	return r.ResponseRecorder.Write(part)
+}
+
+func TestUnreadAnswerHoldsNoPayloadBudget(t *testing.T) {
+	const callCount = 2 * maxPayloadBytes / api.MaxEventBytes
+	for _, isNamed := range []bool{false, true} {
+		runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+			run, isReading := f.startRun(t, 0, nil), make(chan struct{})
+			var group sync.WaitGroup
+			defer group.Wait()
+			defer close(isReading)
+			for index := range callCount {
+				payload := strconv.Itoa(index) + strings.Repeat(" ", api.MaxEventBytes-1)
+				request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/2015-03-31/functions/payment/invocations", strings.NewReader(payload))
+				if isNamed {
+					request.Header.Set("X-Amz-Durable-Execution-Name", "call-"+strconv.Itoa(index))
+				}
+				group.Go(func() { run.ServeHTTP(blockedReader{httptest.NewRecorder(), isReading}, request) })
+				time.Sleep(2 * calleeTime)
+				require.Len(t, f.listAcceptedIDs(), index+1, "isNamed=%t", isNamed)
+			}
 		})
 	}
 }
