@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"testing"
@@ -177,8 +178,12 @@ func runCommand(t *testing.T, command *exec.Cmd) string {
 	return string(output)
 }
 
+// undecidedReason matches the refusals of a gateway that got no decision from the shard, as during a transfer of its leadership.
+var undecidedReason = regexp.MustCompile(`the shard's (leader is unknown|leader did not decide|store has more requests)`)
+
 // sendRequest makes an HTTP/1.1 request to the first gateway with the administrator's token, unless
-// header has another. It repeats the request after a 503, which a busy machine can cause at any time.
+// header has another. It repeats the request after a 503, which a busy machine can cause at any time, and after
+// the 429 that the same causes give a submit without an ID.
 func (c *testCluster) sendRequest(t *testing.T, method, path string, header http.Header, body string) (*http.Response, string) {
 	t.Helper()
 	config, ctx := c.ClientConfig(), newContext(t)
@@ -194,7 +199,8 @@ func (c *testCluster) sendRequest(t *testing.T, method, path string, header http
 		content, err := io.ReadAll(response.Body)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
-		if response.StatusCode != http.StatusServiceUnavailable {
+		isUndecided := response.StatusCode == http.StatusTooManyRequests && undecidedReason.Match(content)
+		if response.StatusCode != http.StatusServiceUnavailable && !isUndecided {
 			return response, string(content)
 		}
 		time.Sleep(pollInterval)
