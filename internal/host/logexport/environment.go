@@ -92,7 +92,7 @@ func parseEndpoint(isGRPC bool) (endpoint *url.URL, isValid bool) {
 		value = "https://" + value
 	}
 	endpoint, err := url.Parse(value)
-	return endpoint, err == nil && endpoint.Hostname() != "" && (endpoint.Scheme == "http" || endpoint.Scheme == "https")
+	return endpoint, err == nil && endpoint.Hostname() != "" && (endpoint.Scheme == "http" || endpoint.Scheme == "https" || isGRPC && endpoint.Scheme == "grpc")
 }
 
 // parseHeaders skips empty and malformed entries. For one of those, the exporters' own parser logs the whole

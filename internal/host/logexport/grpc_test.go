@@ -27,6 +27,7 @@ func TestGRPCExportReachesAPlainCollector(t *testing.T) {
 	for name, settings := range map[string]map[string]string{
 		"URL":                    {"ENDPOINT": "http://127.0.0.1:PORT"},
 		"URL with a certificate": {"ENDPOINT": "http://127.0.0.1:PORT", "CERTIFICATE": writeCertificate(t), "COMPRESSION": "gzip"},
+		"grpc scheme":            {"ENDPOINT": "grpc://127.0.0.1:PORT"},
 		"name and port":          {"ENDPOINT": "localhost:PORT", "INSECURE": "true"},
 		"address and port":       {"LOGS_ENDPOINT": "127.0.0.1:PORT", "LOGS_INSECURE": "TRUE"},
 	} {
