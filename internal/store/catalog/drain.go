@@ -66,9 +66,13 @@ func (l *leader) commitStoreDrain(ctx context.Context, request *wire.SetDraining
 	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_DrainStore_{DrainStore: drain}}
 	for _, store := range cluster.Stores {
 		isDown = isDown || store.Entry.Name == request.Name && !store.IsLive
-		// The removal of a replaced store ends every wait for its disk.
-		if store.Entry.Name == request.Name && store.Entry.State == wire.StoreState_STORE_STATE_DEAD && request.Draining && !request.IsDiskLost && !cluster.FullyReplicated {
-			return 0, false, status.Errorf(codes.FailedPrecondition, "store %s has been replaced and the cluster is not fully replicated, so a drain cannot keep its disk; start that store; if its disk is lost, send disk_lost=true, as `burst drain` of this release does for a store that is down", request.Name)
+		if store.Entry.Name == request.Name && store.Entry.State == wire.StoreState_STORE_STATE_DEAD {
+			switch {
+			case !request.Draining:
+				command.Refusal = newRefusal(codes.FailedPrecondition, "store %s has been replaced, which an undo does not reverse; start it again with its data directory", request.Name)
+			case !request.IsDiskLost && !cluster.FullyReplicated: // The removal of a replaced store ends every wait for its disk.
+				command.Refusal = newRefusal(codes.FailedPrecondition, "store %s has been replaced and the cluster is not fully replicated, so a drain cannot keep its disk; start that store; if its disk is lost, send disk_lost=true, as `burst drain` of this release does for a store that is down", request.Name)
+			}
 		}
 		if store.Entry.State == wire.StoreState_STORE_STATE_ACTIVE {
 			drain.ActiveStores = append(drain.ActiveStores, store.Entry.Name)

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/store/change"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -42,10 +44,21 @@ func TestDrainThatCannotKeepTheDiskOfAReplacedStoreIsRefused(t *testing.T) {
 	f.WaitForStatus("store-1 is down", func(status *wire.StoreClusterStatus) bool { return !status.Stores[1].IsLive && !status.FullyReplicated })
 	_, err := call(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "store-0", Draining: true})
 	require.ErrorContains(t, err, "cannot keep its disk")
+	_, err = call(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "store-0"})
+	assert.ErrorContains(t, err, "start it again with its data directory", "an undo must not advise to erase the disk")
+	changeID := mustCall(f, wire.CatalogClient.BeginChange, &wire.Change{}).Id
+	repeatDrain := func() error {
+		_, err := call(f, func(client wire.CatalogClient, ctx context.Context, request *wire.SetDrainingRequest, options ...grpc.CallOption) (*wire.Empty, error) {
+			return client.SetDraining(change.WithID(ctx, changeID), request, options...)
+		}, &wire.SetDrainingRequest{Name: "store-0", Draining: true})
+		return err
+	}
+	require.Error(t, repeatDrain())
 	mustCall(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "store-0", Draining: true, IsDiskLost: true})
 	f.WaitForStatus("store-0 is removed", func(status *wire.StoreClusterStatus) bool {
 		return status.Stores[0].Entry.State == wire.StoreState_STORE_STATE_REMOVED
 	})
+	require.ErrorContains(t, repeatDrain(), "was refused", "the first answer to a change is final")
 }
 
 // The request's first attempt finds no leader while store-3 is live. store-3 crashes before the router's next attempt.
