@@ -22,11 +22,11 @@ On separate processes, a stall of 50 s left 232 unfinished, and all 221 accepted
 
 **Cost.** The refusals also reach requests that would not call the stalled callee. A token is idle while its rerun starts.
 
-**Left.** Calls are never refused for this reason, because their callers would fail, so `Event` calls from another function can still add delayed reruns: `TestDelayedRerunsCauseTheRefusalOfEventCalls` is an expected failure. A rerun that makes its call after more than 0.5 s competes for a token like any other caller.
+**Left.** Calls are never refused for this reason, because their callers would fail, so `Event` calls from another function can still add delayed reruns: `TestDelayedRerunsCauseTheRefusalOfEventCalls` is an expected failure.
 
 ## Reruns that call late
 
-**Found by** a model that read the fix. **Open;** `TestRerunThatCallsLateGetsItsReservedToken` is an expected failure.
+**Found by** a model that read the fix. **Partly fixed.**
 
 On separate processes on four busy cores, 12 delayed callers had a callee of 3 s with a cap of 1. Each case ran once, for up to 130 s after the stall.
 
@@ -37,5 +37,36 @@ On separate processes on four busy cores, 12 delayed callers had a callee of 3 s
 | 3 s | 32 | 10 succeed, 2 are unfinished. |
 | 5 s | 33 | 9 succeed, 3 are unfinished. |
 
-None saved an error. By the code, a timeout is saved if no other rerun reserves a token during the wait. In the three late cases the callee was also idle for 30 to 50 s while callers waited; the cause is unknown.
-No fix was built. On paper, a longer reservation idles a token whose call never comes, so the rerun's host would have to renew it.
+That none saved an error was misleading. The callers were `Event` invocations, whose asynchronous retries hid their timeouts. The retry delay of a minute also explains why the callee was idle for 30 to 50 s.
+
+**Cause.** The reservation ended after 0.5 s, so one free token started a rerun every 0.5 s until the first call arrived.
+
+| Option | Verdict |
+| --- | --- |
+| The reservation lasts until the call or the caller's timeout | Built. New orders time out at the idle token and become delayed too, so the backlog sustains itself. |
+| After 0.5 s, every request but a reserving probe revokes it | Built. 5 of 12 still saved a timeout, because the earlier probes of the same callers revoked it. |
+| **After 0.5 s, it keeps its token only from probes** | Built and kept. |
+| The cap's owner counts turns apart from tokens | On paper: it would also hold under other traffic, but needs a new exchange with the owner at the start and the end of a turn. |
+
+**Fix.** A reservation lasts until its call or for the caller's timeout. After 0.5 s it is overdue: calls, arrivals, retries and probes in a cycle revoke it, on any shard, so none of them can deadlock with it.
+So does a caller that has waited five minutes for its turn, after which the reruns begin 0.5 s apart for five more minutes. A host reserves in the order of the callees' names.
+
+These ran on separate processes on four overloaded cores, one run each, with a cap of 1, 12 delayed callers and `--async-retries 0`:
+
+| Time before the call; callee | Before | Never revoked | After |
+| --- | --- | --- | --- |
+| 2 s; 3 s | 8 timeouts | No error, 62 s | No error, 59 s |
+| 0 to 5 s at random; 3 s | 7 timeouts | | No error, 76 s |
+| 5 s; 0.05 s | No error, 11 s | No error, 59 s | No error, 59 s |
+| 35 s; 0.3 s; 20 callers | No error, 46 s | | No error in 385 s, when the last 3 reruns were under way |
+| 3 s; 0.05 s; a new order every second | No error, 43 s | 16 of 52 unfinished after 110 s | No error, 43 s |
+| 2 s; 3 s; a new order every 10 s | 4 timeouts of 16 | | 2 timeouts of 16 |
+
+The two runs before with a callee of 0.05 s allowed asynchronous retries and used none. The earlier testers' scripts for caps, callbacks and cycles had no more errors than before.
+
+**Tests.** `TestRerunThatCallsLateGetsItsReservedToken`, `TestOverdueReservationExpiresAfterTheCallersTimeout`, `TestOverdueReservationDelaysNoCallAndNoArrival`,
+`TestOverdueReservationUnderAnEarlierCapIsRevoked`, `TestProbeCanRevokeAnOverdueReservation`, `TestRerunRevokesOverdueReservationsAfterItsWaitAndReservesInOrder`.
+
+**Cost.** Late callers of a quick callee can finish minutes later. Until then their probes compete with the callee's clients, of which 2 of 10 got 429 in one run. Protocol 7; no stored state changes.
+
+**Still open.** Other requests for the callee end a turn, and the next rerun then collides with the late one. `TestRerunThatCallsLateKeepsItsTurnAfterAnotherRequest` is the expected failure.
