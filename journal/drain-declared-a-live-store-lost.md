@@ -9,6 +9,7 @@
 
 **Fix.** Only a request with `disk_lost=true` declares a disk lost. The command sets it if its first status shows the store as down or dead, so not if that status fails.
 Any other drain of a store that is down removes it once the others are fully replicated. The directory applies that rule too, because a store can be replaced between the drain's commit and its removal.
+An independent tester (a model) of the operator's tools showed that case at 46abffe, with a crash 6 to 15 ms after the request: 31 of 120 results were lost in 3 of 3 runs.
 
 **First attempt.** The parameter was `keep_disk`, with the opposite meaning. That protected the command, but a plain HTTP request and Go's `SetDraining` still lost the results: 11 of 40 over HTTP in 2 of 2 runs, and none in 2 runs with the fix.
 

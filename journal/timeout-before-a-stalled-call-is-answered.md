@@ -6,10 +6,8 @@
 
 **Cause.** The host doubted an error only while a stalled call was open or abandoned. An answered call left no doubt.
 
-**Fix.** The stalls of calls count like [waits for pages](errors-after-a-wait-for-pages.md): from 250 ms on, an error that mentions a timeout runs again, once. The first version did so on four attempts. On a full fleet, an independent tester (a model) then saw
-half of the callers that raised "order cancelled" run five times, if their payloads had a timestamp.
+**Attempt, undone.** The stalls of calls counted like [waits for pages](errors-after-a-wait-for-pages.md): from 250 ms on, an error that mentioned a timeout ran again. That repeated handlers' own errors five times, so it was limited to
+the first attempt, after which two stalls in turn saved the timeout in 12 of 12 orders. It also [confirmed orders whose seats had been released](rerun-after-a-compensation.md), which is worse than a saved timeout.
+The host does not know when a handler's timer starts or expires, so it cannot tell the two cases apart. The bug is open: 2 of 6 orders saved the timeout after the undo.
 
-**Test.** `TestTimeoutErrorAfterAnAnsweredStalledCallIsNotSaved`. Two rows of `TestErrorOfAHandlerThatMayHaveStoppedWaitingIsDoubted` expected such a `TimeoutError` to be saved. That test now uses
-an error that mentions no timeout, with the same rows.
-
-**Cost.** A caller's real timeout runs once more after a stall. The rerun gets its calls' saved results.
+**Test.** The known failure `TestTimeoutErrorAfterAnAnsweredStalledCallIsNotSaved`.

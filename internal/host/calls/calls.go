@@ -83,6 +83,8 @@ type Caller interface {
 	GetStall() Stall
 	// MeasureStall is GetStall after asking about the unanswered calls, which may take maxMeasureTime.
 	MeasureStall(ctx context.Context) Stall
+	// GetUnansweredTime follows MeasureStall. It returns the longest wait of an open or abandoned call, without its stall.
+	GetUnansweredTime() time.Duration
 	// HasOpenCall reports whether the sandbox still waits for an answer.
 	HasOpenCall() bool
 	// Close ends the open calls, and returns the value of wire.CompleteRequest.CallIds.

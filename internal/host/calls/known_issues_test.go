@@ -1,7 +1,12 @@
 package calls
 
 import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,5 +35,38 @@ func TestNestedInvocationOfAnEarlierReleaseKeepsTheIDsOfItsCallsAfterExpiry(t *t
 	})
 	knownfailure.Expect(t, "Nested calls that expire across an upgrade get new IDs", func(t require.TestingT) {
 		require.Equal(t, originalID, repeatedID)
+	})
+}
+
+func TestRerunDoesNotConfirmWhatAnEarlierRunHasUndone(t *testing.T) {
+	var isConfirmedWithoutSeat bool
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		// runOrder returns the IDs of the invocations that have answered.
+		runOrder := func() (holdID, paymentID string) {
+			run := f.startRun(t, 0, nil)
+			defer run.Close()
+			sendStep := func(payload string, timeout time.Duration) string {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				response := httptest.NewRecorder()
+				run.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodPost, "/2015-03-31/functions/payment/invocations", strings.NewReader(payload)))
+				if ctx.Err() != nil {
+					return ""
+				}
+				return response.Body.String()
+			}
+			if holdID, paymentID = sendStep(`"hold"`, time.Hour), sendStep(`"pay"`, calleeTime/2); paymentID == "" {
+				sendStep(`"release"`, time.Hour)
+			}
+			return holdID, paymentID
+		}
+		firstHoldID, paymentID := runOrder()
+		require.Empty(t, paymentID)
+		require.Len(t, f.listAcceptedIDs(), 3)
+		holdID, paymentID := runOrder()
+		isConfirmedWithoutSeat = holdID == firstHoldID && paymentID != ""
+	})
+	knownfailure.Expect(t, "a rerun gets the saved result of a call that an earlier run has undone", func(t require.TestingT) {
+		require.False(t, isConfirmedWithoutSeat)
 	})
 }

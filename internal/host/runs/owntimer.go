@@ -15,9 +15,9 @@ const minDoubtedPageStall = time.Second
 
 var timeoutPattern = regexp.MustCompile(`(?i)timed?[ _-]?out|deadline|abort|cancel`)
 
-// getDoubtedWait returns the wait for a CPU or for stalled calls that may explain a failure. It is zero after the first attempt, because
+// getDoubtedCPUWait returns the wait for a CPU that may explain a failure. It is zero after the first attempt, because
 // every run on a saturated fleet waits, and each rerun adds to that load.
-func getDoubtedWait(request *wire.ReleaseRequest, failure string, getWait func() time.Duration) time.Duration {
+func getDoubtedCPUWait(request *wire.ReleaseRequest, failure string, getWait func() time.Duration) time.Duration {
 	if failure == "" || request.Attempt > 1+request.RetryCount+request.ExemptAttemptCount {
 		return 0
 	}
@@ -32,16 +32,20 @@ func isDeadlineFault(remaining, timeout, stall, cpuWait time.Duration) bool {
 }
 
 // findTimerFault returns an error if the platform may have caused the failure by letting one of the handler's own timers
-// expire. They run on during a pause, and while the sandbox waits for pages. otherWait is its wait for a CPU and for stalled calls.
-// See journal/errors-after-a-wait-for-pages.md.
-func (r handlerResult) findTimerFault(pause, otherWait time.Duration) error {
+// expire. They run on during a pause, and while the sandbox waits for pages or a CPU. unansweredTime is the callee's own part of
+// the longest unanswered call. See journal/errors-after-a-wait-for-pages.md.
+func (r handlerResult) findTimerFault(pause, cpuWait, unansweredTime time.Duration) error {
 	if pause >= minLongPause {
 		return fmt.Errorf("the function failed with %s after the host had paused for %s", r.getFailure(), pause.Round(time.Millisecond))
 	}
+	platformWait := pause + r.pageStall + cpuWait
+	if unansweredTime > platformWait { // That call explains the failure better, and the handler may have undone its earlier calls.
+		return nil
+	}
 	// On a saturated host every run waits for a CPU, so that wait alone must not repeat every error.
-	if r.pageStall >= minDoubtedPageStall || pause+r.pageStall+otherWait >= minLongPause && r.mentionsTimeout() {
-		return fmt.Errorf("the function failed with %s after it had waited %s for pages and %s for a CPU or stalled calls",
-			r.getFailure(), r.pageStall.Round(time.Millisecond), otherWait.Round(time.Millisecond))
+	if r.pageStall >= minDoubtedPageStall || platformWait >= minLongPause && r.mentionsTimeout() {
+		return fmt.Errorf("the function failed with %s after it had waited %s for pages and %s for a CPU",
+			r.getFailure(), r.pageStall.Round(time.Millisecond), cpuWait.Round(time.Millisecond))
 	}
 	return nil
 }

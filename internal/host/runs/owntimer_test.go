@@ -19,9 +19,16 @@ func TestWaitForACPURepeatsOnlyErrorsThatMentionATimeout(t *testing.T) {
 		`{"errorMessage":"declined","stackTrace":["urlopen(url, timeout=5)"]}`: false,
 	} {
 		result := handlerResult{Result: runtimeapi.Result{FunctionError: "Error", Body: []byte(body)}}
-		require.Equal(t, isRepeated, result.findTimerFault(0, time.Minute) != nil, body)
-		require.NoError(t, result.findTimerFault(0, minLongPause-1), body)
+		require.Equal(t, isRepeated, result.findTimerFault(0, time.Minute, 0) != nil, body)
+		require.NoError(t, result.findTimerFault(0, minLongPause-1, 0), body)
 	}
+}
+
+func TestSlowCalleeExplainsATimeoutBetterThanAShorterWait(t *testing.T) {
+	result := handlerResult{Result: runtimeapi.Result{FunctionError: "TimeoutError"}, pageStall: time.Second}
+	require.NoError(t, result.findTimerFault(0, time.Second/2, 2*time.Second))
+	require.Error(t, result.findTimerFault(0, 2*time.Second, 2*time.Second))
+	require.Error(t, result.findTimerFault(minLongPause, 0, 2*time.Second))
 }
 
 func TestWaitForACPUExplainsOnlyAnErrorNearTheDeadline(t *testing.T) {
@@ -40,6 +47,6 @@ func TestWaitForACPURepeatsARunOnlyOnce(t *testing.T) {
 		{Attempt: 3, RetryCount: 1, ExemptAttemptCount: 1}: time.Minute,
 		{Attempt: 4, RetryCount: 1, ExemptAttemptCount: 1}: 0,
 	} {
-		require.Equal(t, expected, getDoubtedWait(request, "Error", getCPUWait), request)
+		require.Equal(t, expected, getDoubtedCPUWait(request, "Error", getCPUWait), request)
 	}
 }

@@ -191,7 +191,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	if err == nil {
 		err = clock.findCallFault(ctx, failure)
 	}
-	cpuWait := getDoubtedWait(request, failure, clock.cpuWait.GetTotal)
+	cpuWait := getDoubtedCPUWait(request, failure, clock.cpuWait.GetTotal)
 	switch {
 	case err != nil || failure == "":
 	case result.FunctionError == runtimeapi.ErrorTypeTimeout:
@@ -208,8 +208,11 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	case caller != nil && caller.GetStall().HasStalledOpenCall:
 		err = fmt.Errorf("the function failed with %s while a call waited for the platform", failure)
 	default:
-		callStall := getDoubtedWait(request, failure, func() time.Duration { return clock.getCallStall().Duration })
-		err = result.findTimerFault(t.suspension.getLongTotal()-initialPause, cpuWait+callStall)
+		var unansweredTime time.Duration
+		if caller != nil {
+			unansweredTime = caller.GetUnansweredTime()
+		}
+		err = result.findTimerFault(t.suspension.getLongTotal()-initialPause, cpuWait, unansweredTime)
 	}
 	return result, err
 }
