@@ -27,5 +27,9 @@ The same tester paused a gateway until the command timed out. The repeat exited 
 The status now reports work for a gateway that lost its lease while draining, if its port still accepts connections (`TestStatusReportsWorkOfAnAbsentGatewayWhosePortIsOpen`).
 While such a gateway's machine is unreachable and it is not forgotten, the probe adds 250 ms to each status.
 
+A third tester (a model) found that the first version waited until the timeout for an idle gateway that hung, even after its SIGKILL (7 of 7 runs), and for a stopped one whose address another node had taken (2 of 2).
+An open port now counts only in the current status, without an answer of the gateway, and if no live node has that address. The two tests have these cases.
+The drain of a gateway that hangs just before the command still waits until that process ends or is forgotten, because it may hold requests.
+
 **Open.** The repeat still exits with 0 if the port is unreachable (`TestRepeatedDrainWaitsForAnUnreachableGateway`). Waiting for every gateway that went down while draining would block
 the repeat for one that was drained, stopped and powered off. To tell them apart, the catalog would have to store that a gateway's requests have ended.

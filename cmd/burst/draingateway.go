@@ -12,21 +12,26 @@ import (
 type drainingGateway struct {
 	name   string
 	isDown bool
-	// hadWork is set by a status that reports work, and cleared only by an answer of the gateway.
-	hadWork bool
+	// hasAnswered is set if the gateway has answered during its drain, and hadWork is from its last answer.
+	hasAnswered, hadWork bool
 }
 
-// observeStatus returns a problem while a gateway that last reported work is down.
+// observeStatus returns a problem while a gateway is down that last reported work, or that has not answered and has an open port.
 func (g *drainingGateway) observeStatus(status api.Status) (problems []string) {
 	g.isDown = false
+	isPortOpen := false
 	for _, node := range slices.Concat(status.Nodes, status.AbsentNodes) {
 		if node.Name == g.name && slices.Contains(node.Roles, api.RoleGateway) {
 			if g.isDown = node.Down; !strings.HasPrefix(node.RemainingWork, api.UnknownWorkPrefix) {
-				g.hadWork = node.RemainingWork != "" || node.Down && g.hadWork
+				if node.Down {
+					isPortOpen = node.RemainingWork != ""
+				} else {
+					g.hasAnswered, g.hadWork = node.Draining, node.RemainingWork != ""
+				}
 			}
 		}
 	}
-	if g.isDown && g.hadWork {
+	if g.isDown && (g.hadWork || isPortOpen && !g.hasAnswered) {
 		return []string{fmt.Sprintf("%s is down, and may still hold requests; if its process has ended, run `burst forget %[1]s`", g.name)}
 	}
 	return nil

@@ -33,10 +33,11 @@ func TestDrainWaitsForAGatewayThatGoesDownWithARequest(t *testing.T) {
 	absent := api.Status{AbsentNodes: []api.Node{{Name: "node", Roles: roles, Draining: true, Down: true}}}
 	paused := api.Status{AbsentNodes: []api.Node{{Name: "node", Roles: roles, Draining: true, Down: true, RemainingWork: "its port accepts connections"}}}
 	for name, statuses := range map[string][]api.Status{
-		"it returns":            {busy, silent, absent, busy, idle},
-		"it is forgotten":       {busy, silent, absent, {}},
-		"it has never answered": {silent, absent},
-		"it is paused":          {paused, absent, idle},
+		"it returns":                {busy, silent, absent, busy, idle},
+		"it is forgotten":           {busy, silent, absent, {}},
+		"it has never answered":     {silent, absent},
+		"it is paused":              {paused, paused, idle},
+		"it is paused, then killed": {paused, paused, absent},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -54,6 +55,8 @@ func TestDrainWaitsForAGatewayThatGoesDownWithARequest(t *testing.T) {
 	gateway := drainingGateway{name: "node"}
 	require.Empty(t, gateway.observeStatus(absent))
 	require.Contains(t, gateway.describeCompletion(), "open requests are unknown")
+	gateway.observeStatus(idle)
+	require.Empty(t, gateway.observeStatus(paused), "the gateway's own answer outweighs its open port")
 }
 
 func TestRepeatedDrainWaitsForAnUnreachableGateway(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -71,4 +72,13 @@ func TestStatusReportsWorkOfAnAbsentGatewayWhosePortIsOpen(t *testing.T) {
 		return len(namesWithWork) > 0
 	}, time.Minute, 10*time.Millisecond)
 	require.Equal(t, []string{"paused"}, namesWithWork)
+
+	s := (&Gateway{Config: Config{Endpoint: endpoint}}).newStatusCollector()
+	s.rosters, s.nodes["successor"] = []*wire.RosterReport{roster}, &api.Node{Name: "successor", Address: endpoint.Address()}
+	s.addAbsentNodes()
+	s.probeAbsentGateways(t.Context())
+	require.NotEmpty(t, s.status.AbsentNodes)
+	for _, node := range s.status.AbsentNodes {
+		require.Empty(t, node.RemainingWork, "another node has the address of %s", node.Name)
+	}
 }

@@ -111,6 +111,9 @@ func (s *statusCollector) probeAbsentGateways(ctx context.Context) {
 			}
 		}
 	}
+	for _, node := range s.nodes { // Another node may have taken the address.
+		maps.DeleteFunc(addresses, func(_ int, address string) bool { return address == node.Address && !node.Down })
+	}
 	var probes sync.WaitGroup
 	for index, address := range addresses {
 		probes.Go(func() {

@@ -85,6 +85,12 @@ func parseEndpoint(isGRPC bool) (endpoint *url.URL, isValid bool) {
 	switch {
 	case value == "":
 		return &url.URL{}, true
+	case isGRPC && strings.HasPrefix(value, "grpc://"):
+		scheme := "http"
+		if getOTLPSetting("CERTIFICATE")+getOTLPSetting("CLIENT_CERTIFICATE") != "" {
+			scheme = "https"
+		}
+		value = scheme + strings.TrimPrefix(value, "grpc")
 	case !isGRPC || strings.Contains(value, "://"):
 	case strings.EqualFold(getOTLPSetting("INSECURE"), "true"):
 		value = "http://" + value
@@ -92,7 +98,7 @@ func parseEndpoint(isGRPC bool) (endpoint *url.URL, isValid bool) {
 		value = "https://" + value
 	}
 	endpoint, err := url.Parse(value)
-	return endpoint, err == nil && endpoint.Hostname() != "" && (endpoint.Scheme == "http" || endpoint.Scheme == "https" || isGRPC && endpoint.Scheme == "grpc")
+	return endpoint, err == nil && endpoint.Hostname() != "" && (endpoint.Scheme == "http" || endpoint.Scheme == "https")
 }
 
 // parseHeaders skips empty and malformed entries. For one of those, the exporters' own parser logs the whole

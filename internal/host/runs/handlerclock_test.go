@@ -20,13 +20,14 @@ import (
 type fakeCaller struct {
 	http.Handler
 	stall                            calls.Stall
+	unansweredTime                   time.Duration
 	hasOpenCall, hasCallAtStalledCap bool
 	isMeasured                       atomic.Bool
 	// waitForRelease is nil unless a callee is held.
 	waitForRelease func()
 }
 
-func (*fakeCaller) GetUnansweredTime() time.Duration { return 0 }
+func (c *fakeCaller) GetUnansweredTime() time.Duration { return c.unansweredTime }
 
 func (c *fakeCaller) WaitForCallees(context.Context) {
 	if c.waitForRelease != nil {
@@ -209,15 +210,17 @@ func TestErrorOfAHandlerThatMayHaveStoppedWaitingIsDoubted(t *testing.T) {
 		{handlerTime + 15*time.Second, calls.Stall{Duration: 10 * time.Second}, 1, true},
 		{handlerTime + time.Second, calls.Stall{Duration: 2 * time.Second}, 1, true},
 	} {
-		runWithTable(t, func(t *testing.T, f *fixture) {
-			go f.Run(t.Context())
-			f.caller, f.functionError = &fakeCaller{stall: test.stall}, "TimeoutError"
-			request := newRequest("a")
-			request.Attempt, request.Version.Config.TimeoutMs = test.attempt, uint32(test.timeout.Milliseconds())
-			f.release(request)
-			finishRuns()
-			require.Equal(t, test.isSaved, f.outcomes[0].Result != nil, "%+v", test)
-		})
+		for _, functionError := range []string{"PaymentFailed", "TimeoutError"} {
+			runWithTable(t, func(t *testing.T, f *fixture) {
+				go f.Run(t.Context())
+				f.caller, f.functionError = &fakeCaller{stall: test.stall}, functionError
+				request := newRequest("a")
+				request.Attempt, request.Version.Config.TimeoutMs = test.attempt, uint32(test.timeout.Milliseconds())
+				f.release(request)
+				finishRuns()
+				require.Equal(t, test.isSaved, f.outcomes[0].Result != nil, "%s: %+v", functionError, test)
+			})
+		}
 	}
 }
 
@@ -239,6 +242,21 @@ func isTimeoutErrorSaved(t *testing.T, stall calls.Stall) (isSaved bool) {
 func TestStallOfAnotherCallDoesNotRepeatATimeoutError(t *testing.T) {
 	for _, stall := range []time.Duration{200 * time.Millisecond, 800 * time.Millisecond} {
 		require.True(t, isTimeoutErrorSaved(t, calls.Stall{Duration: stall}), stall)
+	}
+}
+
+func TestWaitForPagesRepeatsNoTimeoutErrorOfASlowerCall(t *testing.T) {
+	for unansweredTime, isSaved := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
+		runWithTable(t, func(t *testing.T, f *fixture) {
+			go f.Run(t.Context())
+			f.caller, f.functionError = &fakeCaller{unansweredTime: unansweredTime}, "TimeoutError"
+			request := newRequest("a")
+			request.Version.Config.TimeoutMs = uint32(time.Hour.Milliseconds())
+			f.release(request)
+			f.update(func() { f.pageStall = 2 * time.Second })
+			finishRuns()
+			require.Equal(t, isSaved, f.outcomes[0].Result != nil, unansweredTime)
+		})
 	}
 }
 

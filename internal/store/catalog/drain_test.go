@@ -27,6 +27,9 @@ func TestStoreThatWasReplacedCanBeRemoved(t *testing.T) {
 	f.WaitFullyReplicated()
 	f.waitUntil(func() bool { // The drain is refused until the store that the catalog asks sees the full replication too.
 		_, err := call(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "store-0", Draining: true})
+		if err != nil {
+			assert.Regexp(t, "cannot keep its disk|was refused", err.Error())
+		}
 		return err == nil
 	})
 	waitForState(wire.StoreState_STORE_STATE_REMOVED)
