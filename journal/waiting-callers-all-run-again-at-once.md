@@ -26,7 +26,7 @@ On separate processes, a stall of 50 s left 232 unfinished, and all 221 accepted
 
 ## Reruns that call late
 
-**Found by** a model that read the fix. **Partly fixed.**
+**Found by** a model that read the fix. **Open;** `TestRerunThatCallsLateGetsItsReservedToken` is an expected failure.
 
 On separate processes on four busy cores, 12 delayed callers had a callee of 3 s with a cap of 1. Each case ran once, for up to 130 s after the stall.
 
@@ -45,10 +45,10 @@ That none saved an error was misleading. The callers were `Event` invocations, w
 | --- | --- |
 | The reservation lasts until the call or the caller's timeout | Built. New orders time out at the idle token and become delayed too, so the backlog sustains itself. |
 | After 0.5 s, every request but a reserving probe revokes it | Built. 5 of 12 still saved a timeout, because the earlier probes of the same callers revoked it. |
-| **After 0.5 s, it keeps its token only from probes** | Built and kept. |
+| **After 0.5 s, it keeps its token only from probes** | Built as ad26328, and undone. |
 | The cap's owner counts turns apart from tokens | On paper: it would also hold under other traffic, but needs a new exchange with the owner at the start and the end of a turn. |
 
-**Fix.** A reservation lasts until its call or for the caller's timeout. After 0.5 s it is overdue: calls, arrivals, retries and probes in a cycle revoke it, on any shard, so none of them can deadlock with it.
+**The attempt.** A reservation lasts until its call or for the caller's timeout. After 0.5 s it is overdue: calls, arrivals, retries and probes in a cycle revoke it, on any shard, so none of them can deadlock with it.
 So does a caller that has waited five minutes for its turn, after which the reruns begin 0.5 s apart for five more minutes. A host reserves in the order of the callees' names.
 
 These ran on separate processes on four overloaded cores, one run each, with a cap of 1, 12 delayed callers and `--async-retries 0`:
@@ -64,9 +64,6 @@ These ran on separate processes on four overloaded cores, one run each, with a c
 
 The two runs before with a callee of 0.05 s allowed asynchronous retries and used none. The earlier testers' scripts for caps, callbacks and cycles had no more errors than before.
 
-**Tests.** `TestRerunThatCallsLateGetsItsReservedToken`, `TestOverdueReservationExpiresAfterTheCallersTimeout`, `TestOverdueReservationDelaysNoCallAndNoArrival`,
-`TestOverdueReservationUnderAnEarlierCapIsRevoked`, `TestProbeCanRevokeAnOverdueReservation`, `TestRerunRevokesOverdueReservationsAfterItsWaitAndReservesInOrder`.
-
-**Cost.** Late callers of a quick callee can finish minutes later. Until then their probes compete with the callee's clients, of which 2 of 10 got 429 in one run. Protocol 7; no stored state changes.
-
-**Still open.** Other requests for the callee end a turn, and the next rerun then collides with the late one. `TestRerunThatCallsLateKeepsItsTurnAfterAnotherRequest` is the expected failure.
+**Why it was undone.** An independent tester (a model) of calls found that a rerun which skips its call, as in a fallback or for an expired order, kept the token for its whole timeout. With a timeout of 15 minutes,
+12 orders took 606 s instead of 15 s, and in another case 9 were unfinished after 1,250 s. Meanwhile 6 of 6 new orders of a capped recursive function saved `Platform.AttemptsExhausted`, long after the fault.
+That is worse than the old bug. A sound fix has to release the reservation when the rerun ends, on whichever host that is.

@@ -472,10 +472,8 @@ type SubmitRequest struct {
 	CallContext       *CallContext `protobuf:"bytes,33,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
 	// Makes a lookup a probe for a call by this function: the refusal's wait_cause says what that call would wait for.
 	ProbingFunction string `protobuf:"bytes,34,opt,name=probing_function,json=probingFunction,proto3" json:"probing_function,omitempty"`
-	// A probe that gets a token keeps it for the call with its ID. It does not go ahead of new arrivals.
+	// A probe that gets a token keeps it briefly for the call with its ID. It does not go ahead of new arrivals.
 	ReservesToken bool `protobuf:"varint,35,opt,name=reserves_token,json=reservesToken,proto3" json:"reserves_token,omitempty"`
-	// Makes a probe revoke overdue reservations, as calls, arrivals and probes in a cycle of allow_invoke do.
-	RevokesReservations bool `protobuf:"varint,37,opt,name=revokes_reservations,json=revokesReservations,proto3" json:"revokes_reservations,omitempty"`
 	// Makes a lookup a host's report about the invocation. The answer has no meaning.
 	RerunDelay    *RerunDelay `protobuf:"bytes,36,opt,name=rerun_delay,json=rerunDelay,proto3" json:"rerun_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -655,13 +653,6 @@ func (x *SubmitRequest) GetProbingFunction() string {
 func (x *SubmitRequest) GetReservesToken() bool {
 	if x != nil {
 		return x.ReservesToken
-	}
-	return false
-}
-
-func (x *SubmitRequest) GetRevokesReservations() bool {
-	if x != nil {
-		return x.RevokesReservations
 	}
 	return false
 }
@@ -2014,11 +2005,9 @@ type AcquireTokensRequest struct {
 	// A total, not an increment.
 	NeededCount uint32 `protobuf:"varint,5,opt,name=needed_count,json=neededCount,proto3" json:"needed_count,omitempty"`
 	// An accepted invocation or a call between functions waits, which goes ahead of every shard's arrivals.
-	IsUrgent bool `protobuf:"varint,6,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
-	// Only probes wait that revoke no reservation. It is never stored.
-	KeepsReservations bool `protobuf:"varint,7,opt,name=keeps_reservations,json=keepsReservations,proto3" json:"keeps_reservations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	IsUrgent      bool `protobuf:"varint,6,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcquireTokensRequest) Reset() {
@@ -2089,13 +2078,6 @@ func (x *AcquireTokensRequest) GetNeededCount() uint32 {
 func (x *AcquireTokensRequest) GetIsUrgent() bool {
 	if x != nil {
 		return x.IsUrgent
-	}
-	return false
-}
-
-func (x *AcquireTokensRequest) GetKeepsReservations() bool {
-	if x != nil {
-		return x.KeepsReservations
 	}
 	return false
 }
@@ -2414,11 +2396,9 @@ type RecallTokensRequest struct {
 	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Function string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
 	// The shard also gives up each token in use when its invocation ends.
-	IncludesUsed bool `protobuf:"varint,3,opt,name=includes_used,json=includesUsed,proto3" json:"includes_used,omitempty"`
-	// From AcquireTokensRequest.
-	KeepsReservations bool `protobuf:"varint,4,opt,name=keeps_reservations,json=keepsReservations,proto3" json:"keeps_reservations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	IncludesUsed  bool `protobuf:"varint,3,opt,name=includes_used,json=includesUsed,proto3" json:"includes_used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecallTokensRequest) Reset() {
@@ -2468,13 +2448,6 @@ func (x *RecallTokensRequest) GetFunction() string {
 func (x *RecallTokensRequest) GetIncludesUsed() bool {
 	if x != nil {
 		return x.IncludesUsed
-	}
-	return false
-}
-
-func (x *RecallTokensRequest) GetKeepsReservations() bool {
-	if x != nil {
-		return x.KeepsReservations
 	}
 	return false
 }
@@ -3824,7 +3797,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x15.burst.v1.LedgerReplyR\areplies\"W\n" +
 	"\vLedgerReply\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\x85\a\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xd2\x06\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -3849,8 +3822,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x14root_arrival_unix_ns\x18  \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
 	"\fcall_context\x18! \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x12)\n" +
 	"\x10probing_function\x18\" \x01(\tR\x0fprobingFunction\x12%\n" +
-	"\x0ereserves_token\x18# \x01(\bR\rreservesToken\x121\n" +
-	"\x14revokes_reservations\x18% \x01(\bR\x13revokesReservations\x125\n" +
+	"\x0ereserves_token\x18# \x01(\bR\rreservesToken\x125\n" +
 	"\vrerun_delay\x18$ \x01(\v2\x14.burst.v1.RerunDelayR\n" +
 	"rerunDelay\"\x8c\x01\n" +
 	"\n" +
@@ -3976,7 +3948,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12,\n" +
-	"\x12has_stalled_holder\x18\x05 \x01(\bR\x10hasStalledHolder\"\x9d\x02\n" +
+	"\x12has_stalled_holder\x18\x05 \x01(\bR\x10hasStalledHolder\"\xee\x01\n" +
 	"\x14AcquireTokensRequest\x12\x1f\n" +
 	"\vowner_shard\x18\x01 \x01(\rR\n" +
 	"ownerShard\x12\x1a\n" +
@@ -3984,8 +3956,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x120\n" +
 	"\aholding\x18\x04 \x01(\v2\x16.burst.v1.TokenHoldingR\aholding\x12!\n" +
 	"\fneeded_count\x18\x05 \x01(\rR\vneededCount\x12\x1b\n" +
-	"\tis_urgent\x18\x06 \x01(\bR\bisUrgent\x12-\n" +
-	"\x12keeps_reservations\x18\a \x01(\bR\x11keepsReservations\"v\n" +
+	"\tis_urgent\x18\x06 \x01(\bR\bisUrgent\"v\n" +
 	"\n" +
 	"TokenGrant\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12$\n" +
@@ -4007,12 +3978,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\tEqualCall\x12#\n" +
 	"\rinvocation_id\x18\x01 \x01(\tR\finvocationId\"*\n" +
 	"\x0fExpiryWatermark\x12\x17\n" +
-	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\x9b\x01\n" +
+	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"l\n" +
 	"\x13RecallTokensRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
-	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\x12-\n" +
-	"\x12keeps_reservations\x18\x04 \x01(\bR\x11keepsReservations\"l\n" +
+	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\"l\n" +
 	"\n" +
 	"LedgerSlot\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +

@@ -50,8 +50,6 @@ type fakeCluster struct {
 	// cyclicDelays is keyed by the ID of an accepted call.
 	cyclicDelays map[string]*wire.RerunDelay
 	reports      []delayReport
-	// hasOverdueReservation refuses every probe that would reserve a token and revokes none.
-	hasOverdueReservation bool
 	// reservationTime is when a probe can first reserve a token, and reservedIDs lists those that did.
 	reservationTime time.Time
 	reservedIDs     []string
@@ -98,7 +96,7 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 	case f.refusal != nil:
 		replies <- f.refusal
 		return func() {}
-	case call.Submit.ReservesToken && (time.Now().Before(f.reservationTime) || f.hasOverdueReservation && !call.Submit.RevokesReservations):
+	case call.Submit.ReservesToken && time.Now().Before(f.reservationTime):
 		replies <- buildRefusal(wire.WaitCause_WAIT_CAUSE_SETTINGS)
 		return func() {}
 	case call.Submit.IsLookupOnly:

@@ -2,8 +2,6 @@ package calls
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -25,10 +23,8 @@ const (
 	probeInterval = 150 * time.Millisecond
 	// maxCyclicWait bounds a wait that can be part of a deadlock: one at a cap, for a slot, or for an invocation that is no deeper than its caller.
 	maxCyclicWait = time.Hour
-	// maxOverdueReservationWait bounds the wait for other reruns that have a reserved token and have not reached their call.
-	maxOverdueReservationWait = 5 * time.Minute
 	// maxReservationWait bounds the wait for a reserved token, which any other call gets first.
-	maxReservationWait = maxOverdueReservationWait + 5*time.Minute
+	maxReservationWait = 5 * time.Minute
 	// cycleDetectionTime is enough for every host in a cycle of delayed reruns to find that cycle.
 	cycleDetectionTime = 3 * heldCalleePollInterval
 )
@@ -53,12 +49,10 @@ func (m *stallMeter) listUnansweredCalls() (calls []unansweredCall) {
 	return calls
 }
 
-// probeCall returns nil if the callee's shard does not answer. reservingSince is zero for a probe that reserves no token.
-func (c *caller) probeCall(ctx context.Context, key waitKey, reservingSince time.Time) *wire.InvocationState {
-	reservesToken := !reservingSince.IsZero()
+// probeCall returns nil if the callee's shard does not answer.
+func (c *caller) probeCall(ctx context.Context, key waitKey, reservesToken bool) *wire.InvocationState {
 	return c.invoker.SendProbe(ctx, &wire.SubmitRequest{
 		Function: key.function, InvocationId: key.id, CallDepth: c.depth + 1, ProbingFunction: c.function, ReservesToken: reservesToken,
-		RevokesReservations: reservesToken && time.Since(reservingSince) >= maxOverdueReservationWait,
 	})
 }
 
@@ -74,7 +68,7 @@ func (c *caller) HasCallAtStalledCap(ctx context.Context) bool {
 	}
 	for {
 		for function, key := range pending {
-			switch state := c.probeCall(ctx, key, time.Time{}); {
+			switch state := c.probeCall(ctx, key, false); {
 			case state == nil:
 			case state.WaitCause == wire.WaitCause_WAIT_CAUSE_STALLED_CAP:
 				return true
@@ -98,8 +92,8 @@ type rerunDelay struct {
 	report atomic.Pointer[wire.RerunDelay]
 	// admissibleCalls has, for each function, a refused call that would now be accepted.
 	admissibleCalls map[string]waitKey
-	// reservingSince is set once no call is held.
-	reservingSince time.Time
+	// reservesToken is set once no call is held.
+	reservesToken bool
 }
 
 func (c *caller) WaitForCallees(ctx context.Context) {
@@ -116,10 +110,9 @@ func (c *caller) WaitForCallees(ctx context.Context) {
 	// The reservations come last, because they would expire during another wait.
 	reservationCtx, cancel := context.WithTimeout(ctx, maxReservationWait)
 	defer cancel()
-	delay.reservingSince = time.Now()
-	// All reruns reserve in one order, so no two wait for each other's reservations.
-	for _, function := range slices.Sorted(maps.Keys(delay.admissibleCalls)) {
-		delay.waitForCall(reservationCtx, unansweredCall{waitKey: delay.admissibleCalls[function], isAsync: true})
+	delay.reservesToken = true
+	for _, key := range delay.admissibleCalls {
+		delay.waitForCall(reservationCtx, unansweredCall{waitKey: key, isAsync: true})
 	}
 }
 
@@ -166,7 +159,7 @@ func (d *rerunDelay) mayWaitForShard() bool { return time.Since(d.answeredAt) < 
 
 func (d *rerunDelay) isAdmissionHeld(ctx context.Context, key waitKey) bool {
 	d.setReport(key, true)
-	state := d.probeCall(ctx, key, d.reservingSince)
+	state := d.probeCall(ctx, key, d.reservesToken)
 	switch cause, now := state.GetWaitCause(), time.Now(); {
 	case cause == wire.WaitCause_WAIT_CAUSE_NONE:
 		d.admissibleCalls[key.function] = key
@@ -177,7 +170,7 @@ func (d *rerunDelay) isAdmissionHeld(ctx context.Context, key waitKey) bool {
 		return d.mayWaitForShard()
 	case cause == wire.WaitCause_WAIT_CAUSE_SETTINGS:
 		d.answeredAt = now
-		return !d.reservingSince.IsZero() || now.Sub(d.stalledAt) < d.timeout+CapVerdictDelay
+		return d.reservesToken || now.Sub(d.stalledAt) < d.timeout+CapVerdictDelay
 	case cause == wire.WaitCause_WAIT_CAUSE_SPACE:
 		d.answeredAt, d.stalledAt = now, now
 		return clock.Sleep(ctx, heldCalleePollInterval)
@@ -202,7 +195,7 @@ func (d *rerunDelay) isCalleeHeld(ctx context.Context, key waitKey, state *wire.
 	isDeeper := state.CallDepth > d.depth
 	// This invocation and its callers keep their tokens. A deeper callee has its own, and needs no other until its handler runs.
 	mayNeedToken := calleeTime > 0 || state.CyclicDelay.GetIsRefused() || !isDeeper
-	if mayNeedToken && d.probeCall(ctx, key, time.Time{}).GetWaitCause() == wire.WaitCause_WAIT_CAUSE_NONE {
+	if mayNeedToken && d.probeCall(ctx, key, false).GetWaitCause() == wire.WaitCause_WAIT_CAUSE_NONE {
 		return false
 	}
 	return calleeTime < d.timeout && (isDeeper || time.Since(d.startedAt) < maxCyclicWait)

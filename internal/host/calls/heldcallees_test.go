@@ -192,18 +192,3 @@ func TestRerunWaitsForAReservedToken(t *testing.T) {
 		})
 	}
 }
-
-func TestRerunRevokesOverdueReservationsAfterItsWaitAndReservesInOrder(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
-		f.hasOverdueReservation = true
-		run := f.startRun(t, 0, nil).(*caller)
-		run.Close()
-		for _, function := range []string{"payment", "mail", "export"} {
-			run.unanswered = append(run.unanswered, unansweredCall{waitKey: waitKey{function, function}})
-		}
-		closedAt := time.Now()
-		run.WaitForCallees(t.Context())
-		require.WithinDuration(t, closedAt.Add(maxOverdueReservationWait), time.Now(), probeInterval)
-		f.update(func() { require.Equal(t, []string{"export", "mail", "payment"}, f.reservedIDs) })
-	})
-}

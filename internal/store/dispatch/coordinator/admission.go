@@ -70,8 +70,6 @@ type admission struct {
 	probingFunction       string
 	// isCyclicProbe is set if the function can call probingFunction. Such a probe never has reservesToken.
 	isCyclicProbe, reservesToken bool
-	// keepsReservations is set for a probe that waits for the overdue reservations of other reruns.
-	keepsReservations bool
 	// eventBytes is the size of the event, offered or sent.
 	eventBytes int
 	// releaseBytes is set while the invocation holds a part of the store's byte budget.
@@ -133,7 +131,6 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 		isOffer:         request.OfferedEventHash != nil,
 		draft:           c.buildDraft(request, caller),
 	}
-	inv.admission.keepsReservations = inv.admission.isProbe() && !isCyclicProbe && !request.RevokesReservations
 	c.invocations[inv.key] = inv
 	c.env.FindResult(inv.key, func(result *wire.LedgerResult) {
 		if result != nil {

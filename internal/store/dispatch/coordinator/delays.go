@@ -12,8 +12,7 @@ const (
 	// maxDelayCount is the number of delayed reruns at which a shard refuses the arrivals of a function without a cap.
 	// They hold no slot, so nothing else bounds them.
 	maxDelayCount = 16
-	// tokenReservationTimeout covers the start of a rerun. The reservation is then overdue: until its call or the caller's
-	// timeout, it keeps its token from other delayed reruns, and any other request for a token revokes it.
+	// tokenReservationTimeout covers the start of a rerun. It bounds the idle time of a token whose call comes later or never.
 	tokenReservationTimeout = 500 * time.Millisecond
 )
 
@@ -42,41 +41,14 @@ func (c *Coordinator) passProbe(inv *invocation) {
 		id, holder := inv.key.InvocationID, &invocation{key: inv.key}
 		pool.takeToken(holder)
 		pool.reservations[id] = holder
-		callerTimeout := time.Duration(c.config.Ledger.GetVersion(inv.admission.probingFunction).GetConfig().GetTimeoutMs()) * time.Millisecond
-		c.env.StartTimer(tokenReservationTimeout, func() { c.markReservationOverdue(holder, callerTimeout) })
+		c.env.StartTimer(tokenReservationTimeout, func() {
+			if pool.reservations[id] == holder {
+				delete(pool.reservations, id)
+			}
+			c.returnToken(holder)
+		})
 	}
 	c.refuseInvocation(inv, causeProbe, nil)
-}
-
-// markReservationOverdue makes the reservation of holder revocable, and ends it after callerTimeout.
-func (c *Coordinator) markReservationOverdue(holder *invocation, callerTimeout time.Duration) {
-	pool := holder.pool
-	if pool == nil {
-		return
-	}
-	pool.overdueHolders[holder] = struct{}{}
-	c.env.StartTimer(callerTimeout, func() {
-		pool.endReservation(holder)
-		c.serveTokenWaiters(pool)
-	})
-	c.serveTokenWaiters(pool)
-}
-
-// endReservation frees the token of holder if it still has one, and serves no waiter.
-func (pool *tokenPool) endReservation(holder *invocation) {
-	if pool.reservations[holder.key.InvocationID] == holder {
-		delete(pool.reservations, holder.key.InvocationID)
-	}
-	delete(pool.overdueHolders, holder)
-	if holder.pool != nil {
-		pool.freeToken(holder)
-	}
-}
-
-func (pool *tokenPool) revokeOverdueReservations() {
-	for holder := range pool.overdueHolders {
-		pool.endReservation(holder)
-	}
 }
 
 // takeReservedToken transfers the token that is reserved for the ID of inv, and reports whether there was one.
@@ -85,8 +57,9 @@ func (c *Coordinator) takeReservedToken(pool *tokenPool, inv *invocation) bool {
 	if holder == nil || inv.admission.isProbe() && !inv.admission.reservesToken {
 		return false
 	}
-	pool.endReservation(holder)
+	delete(pool.reservations, inv.key.InvocationID)
 	inv.admission.maxConcurrency = pool.maxConcurrency
 	pool.takeToken(inv)
+	c.returnToken(holder)
 	return true
 }

@@ -84,8 +84,7 @@ func (recall *tokenRecall) isSufficient() bool {
 
 func (c *Coordinator) recallFromShard(recall *tokenRecall, shard uint32) {
 	recall.pendingCount++
-	request := &wire.RecallTokensRequest{Shard: shard, Function: recall.request.Function, IncludesUsed: recall.request.IsUrgent, KeepsReservations: recall.request.KeepsReservations}
-	c.env.RecallTokens(request, func(statement *wire.TokenHolding) {
+	c.env.RecallTokens(&wire.RecallTokensRequest{Shard: shard, Function: recall.request.Function, IncludesUsed: recall.request.IsUrgent}, func(statement *wire.TokenHolding) {
 		recall.pendingCount--
 		recall.usedCount += statement.GetCount()
 		recall.hasStalledHolder = recall.hasStalledHolder || statement == nil || statement.HasStalledHolder
@@ -112,8 +111,7 @@ func (c *Coordinator) maybeDecideGrant(recall *tokenRecall) {
 		reply(&wire.TokenGrant{IsCapReached: isCapReached, HasStalledHolder: recall.hasStalledHolder})
 		return
 	}
-	grant := &wire.LedgerCommand_GrantTokens{Request: proto.CloneOf(recall.request), Recalled: recall.statements}
-	grant.Request.KeepsReservations = false
+	grant := &wire.LedgerCommand_GrantTokens{Request: recall.request, Recalled: recall.statements}
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_GrantTokens_{GrantTokens: grant}}, func(outcome ledger.Outcome) {
 		reply(&wire.TokenGrant{Count: outcome.GrantedCount, IsCapReached: isCapReached, HasStalledHolder: recall.hasStalledHolder})
 	})

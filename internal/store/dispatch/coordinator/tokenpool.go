@@ -47,8 +47,6 @@ type tokenPool struct {
 
 	// reservations maps the ID of a call that a rerun is about to make to the holder that keeps a token for it.
 	reservations map[string]*invocation
-	// overdueHolders have kept a reserved token for over tokenReservationTimeout, under this cap or an earlier one.
-	overdueHolders map[*invocation]struct{}
 	// holders is the set that usedCount counts. hasStalledHolder is the verdict of the check that began at checkedAt.
 	holders          map[*invocation]struct{}
 	hasStalledHolder bool
@@ -60,10 +58,6 @@ type tokenPool struct {
 // isUrgent reports whether inv gets a token before new arrivals.
 func (inv *invocation) isUrgent() bool {
 	return inv.admission == nil || inv.isNested && !inv.admission.reservesToken
-}
-
-func (inv *invocation) revokesReservations() bool {
-	return inv.admission == nil || !inv.admission.keepsReservations
 }
 
 func (pool *tokenPool) countUrgentWaiters() int {
@@ -81,7 +75,7 @@ func (pool *tokenPool) findWaiterIndex(inv *invocation) int {
 func (c *Coordinator) getTokenPool(function string) *tokenPool {
 	pool := c.tokenPools[function]
 	if pool == nil {
-		pool = &tokenPool{function: function, holders: map[*invocation]struct{}{}, reservations: map[string]*invocation{}, overdueHolders: map[*invocation]struct{}{}}
+		pool = &tokenPool{function: function, holders: map[*invocation]struct{}{}, reservations: map[string]*invocation{}}
 		c.tokenPools[function] = pool
 	}
 	return pool
@@ -93,15 +87,11 @@ func (pool *tokenPool) takeToken(inv *invocation) {
 	inv.pool = pool
 }
 
-func (pool *tokenPool) freeToken(inv *invocation) {
-	inv.pool = nil
-	pool.usedCount--
-	delete(pool.holders, inv)
-}
-
 func (c *Coordinator) returnToken(inv *invocation) {
 	if pool := inv.pool; pool != nil {
-		pool.freeToken(inv)
+		inv.pool = nil
+		pool.usedCount--
+		delete(pool.holders, inv)
 		c.serveTokenWaiters(pool)
 	}
 }
@@ -142,7 +132,7 @@ func (c *Coordinator) getCap(record *wire.LedgerRecord) uint32 {
 func (pool *tokenPool) setLimit(maxConcurrency uint32) {
 	if maxConcurrency != pool.maxConcurrency {
 		pool.maxConcurrency, pool.usableCount = maxConcurrency, 0
-		clear(pool.reservations) // Their tokens return when they are revoked or expire.
+		clear(pool.reservations) // Their timers return the tokens.
 	}
 }
 
@@ -176,9 +166,6 @@ func (c *Coordinator) serveTokenWaiters(pool *tokenPool) {
 	if version := c.config.Ledger.GetVersion(pool.function); version != nil { // The cap may change while records wait.
 		pool.setLimit(version.GetConfig().GetMaxConcurrency())
 	}
-	if len(pool.overdueHolders) > 0 && slices.ContainsFunc(pool.waiters, (*invocation).revokesReservations) {
-		pool.revokeOverdueReservations()
-	}
 	for len(pool.waiters) > 0 && (pool.usedCount < pool.usableCount || pool.maxConcurrency == 0) {
 		inv := pool.waiters[0]
 		pool.waiters = slices.Delete(pool.waiters, 0, 1)
@@ -206,8 +193,6 @@ func (c *Coordinator) acquireTokens(pool *tokenPool) {
 		Holding:        c.stateHolding(pool.usedCount),
 		NeededCount:    neededCount,
 		IsUrgent:       urgentCount > 0,
-
-		KeepsReservations: !slices.ContainsFunc(pool.waiters, (*invocation).revokesReservations),
 	}
 	c.env.AcquireTokens(pool.acquisition, func(grant *wire.TokenGrant) {
 		grantedCount := grant.GetCount()
@@ -247,9 +232,6 @@ func (c *Coordinator) delayNextAcquisition(pool *tokenPool) {
 // owner is in flight it makes no statement, which would contradict the grant, unless the recall outranks that request.
 func (c *Coordinator) RecallTokens(request *wire.RecallTokensRequest) (statement *wire.TokenHolding) {
 	pool := c.getTokenPool(request.Function)
-	if !request.KeepsReservations {
-		pool.revokeOverdueReservations()
-	}
 	switch {
 	case request.IncludesUsed && !pool.acquisition.GetIsUrgent():
 		statement = c.surrenderTokens(pool)
