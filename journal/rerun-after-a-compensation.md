@@ -6,20 +6,20 @@
 
 **Cause.** Two rules blamed the platform for any error that mentioned a timeout: after 250 ms of stalls of any calls, even of the release, and after 250 ms of waits for a CPU and pages.
 
-**Fix.** [The first rule](timeout-before-a-stalled-call-is-answered.md) is undone. The second no longer applies if the callee of an open or abandoned call has taken longer than those waits.
-The tester suggested such an exception for the first rule too. It would miss a payment that is answered during the release.
+**Fix.** [The first rule](timeout-before-a-stalled-call-is-answered.md) is undone. The second no longer applies to a run with two or more calls, since only then can one call have undone another.
 
-| Orders confirmed without a seat, on real binaries | Before | After |
-| --- | --- | --- |
-| The hold or the release waits for a slot | 12 of 12 | 0 of 12 |
-| 60 busy loops on the cluster's two cores | 5 of 18 | 0 of 18 |
+On real binaries, none of 36 orders with the four triggers was confirmed afterwards.
 
-**Cost.** A timeout that a wait for a CPU or for pages has caused is saved if the handler also has a longer call open.
+The first version exempted a run only if the callee of an unanswered call had taken longer than those waits. It confirmed 0 of 12 orders after a wait for a slot (12 before) and 0 of 18 beside busy loops (5 before).
+Another tester (a model) still got 30 of 30 with a payment that is answered during the release, or with longer waits for a CPU. It also saved platform timeouts beside one healthy open call, in 22 of 24 runs.
 
-**Tests.** `TestStallOfAnotherCallDoesNotRepeatATimeoutError`, `TestSlowCalleeExplainsATimeoutBetterThanAShorterWait` and `TestUnansweredTimeIsThatOfAnAbandonedCall`.
+**Cost.** A handler with two or more calls saves a timeout that a wait for a CPU or for pages has caused, as at 80ae328 (`TestTimeoutErrorAfterTwoCallsAndALongWaitForPagesIsNotSaved`, a known failure).
+
+**Tests.** `TestStallOfAnotherCallDoesNotRepeatATimeoutError`, `TestWaitForPagesRepeatsNoRunThatMayHaveUndoneACall` and `TestOnlyAPauseRepeatsARunThatMayHaveUndoneACall`.
 
 ## Open
 
-Every other rerun after the release has the same effect: the host dies, the payment's wait was mostly a stall, or the timeout was of an outside server on a saturated host. The platform cannot know that one call undoes another.
+Every other rerun after the release has the same effect: the host dies or pauses, the payment's wait was mostly a stall, or stalls have pushed the error near the deadline (24 of 24 orders with `--timeout 3s`).
+So has an asynchronous retry (6 of 6). 80ae328 does the same. The platform cannot know that one call undoes another.
 It could replay the timeout, but would have to commit each abandonment before the run's next call, and a platform's stall would then be the order's answer for good. It does not see a timer that leaves the call open. That was not built.
 `TestRerunDoesNotConfirmWhatAnEarlierRunHasUndone` is the known failure.

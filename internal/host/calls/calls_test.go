@@ -489,3 +489,15 @@ func TestWaitBehindCallsThatDoNotEndIsTheCallersTime(t *testing.T) {
 		require.Equal(t, Stall{}, run.MeasureStall(t.Context()))
 	})
 }
+
+func TestCallCountIncludesAnsweredAndAbandonedCalls(t *testing.T) {
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		run := f.startRun(t, 0, nil)
+		invoke(t.Context(), run)
+		require.EqualValues(t, 1, run.GetCallCount())
+		ctx, cancel := context.WithTimeout(t.Context(), calleeTime/2)
+		defer cancel()
+		invoke(ctx, run)
+		require.EqualValues(t, 2, run.GetCallCount())
+	})
+}

@@ -200,15 +200,6 @@ func (c *caller) GetStall() (stall Stall) {
 	return stall
 }
 
-func (c *caller) GetUnansweredTime() (longest time.Duration) {
-	c.stalls.mu.Lock()
-	defer c.stalls.mu.Unlock()
-	for _, w := range c.stalls.waits {
-		longest = max(longest, min(w.calleeTime+w.excludedTime, w.getDurationLocked(time.Now())))
-	}
-	return longest
-}
-
 func (c *caller) MeasureStall(ctx context.Context) Stall {
 	ctx, cancel := context.WithTimeout(ctx, maxMeasureTime)
 	defer cancel()

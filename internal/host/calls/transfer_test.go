@@ -113,17 +113,3 @@ func TestUnreadAnswerHoldsNoPayloadBudget(t *testing.T) {
 		})
 	}
 }
-
-func TestUnansweredTimeIsThatOfAnAbandonedCall(t *testing.T) {
-	for timeout, expected := range map[time.Duration]time.Duration{calleeTime / 2: calleeTime / 2, 2 * calleeTime: 0} {
-		runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
-			run := f.startRun(t, 0, nil)
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			defer cancel()
-			run.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/2015-03-31/functions/payment/invocations", nil))
-			synctest.Wait()
-			run.MeasureStall(t.Context())
-			require.Equal(t, expected, run.GetUnansweredTime())
-		})
-	}
-}

@@ -20,14 +20,14 @@ import (
 type fakeCaller struct {
 	http.Handler
 	stall                            calls.Stall
-	unansweredTime                   time.Duration
+	callCount                        int64
 	hasOpenCall, hasCallAtStalledCap bool
 	isMeasured                       atomic.Bool
 	// waitForRelease is nil unless a callee is held.
 	waitForRelease func()
 }
 
-func (c *fakeCaller) GetUnansweredTime() time.Duration { return c.unansweredTime }
+func (c *fakeCaller) GetCallCount() int64 { return c.callCount }
 
 func (c *fakeCaller) WaitForCallees(context.Context) {
 	if c.waitForRelease != nil {
@@ -225,13 +225,14 @@ func TestErrorOfAHandlerThatMayHaveStoppedWaitingIsDoubted(t *testing.T) {
 }
 
 // isTimeoutErrorSaved runs a handler that fails long before its deadline.
-func isTimeoutErrorSaved(t *testing.T, stall calls.Stall) (isSaved bool) {
+func isTimeoutErrorSaved(t *testing.T, caller *fakeCaller, pageStall time.Duration) (isSaved bool) {
 	runWithTable(t, func(t *testing.T, f *fixture) {
 		go f.Run(t.Context())
-		f.caller, f.functionError = &fakeCaller{stall: stall}, "TimeoutError"
+		f.caller, f.functionError = caller, "TimeoutError"
 		request := newRequest("a")
 		request.Version.Config.TimeoutMs = uint32(time.Hour.Milliseconds())
 		f.release(request)
+		f.update(func() { f.pageStall = pageStall })
 		finishRuns()
 		isSaved = f.outcomes[0].Result != nil
 	})
@@ -241,27 +242,24 @@ func isTimeoutErrorSaved(t *testing.T, stall calls.Stall) (isSaved bool) {
 // The handler has timed out on a slow callee, and has undone its earlier call.
 func TestStallOfAnotherCallDoesNotRepeatATimeoutError(t *testing.T) {
 	for _, stall := range []time.Duration{200 * time.Millisecond, 800 * time.Millisecond} {
-		require.True(t, isTimeoutErrorSaved(t, calls.Stall{Duration: stall}), stall)
+		require.True(t, isTimeoutErrorSaved(t, &fakeCaller{stall: calls.Stall{Duration: stall}}, 0), stall)
 	}
 }
 
-func TestWaitForPagesRepeatsNoTimeoutErrorOfASlowerCall(t *testing.T) {
-	for unansweredTime, isSaved := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
-		runWithTable(t, func(t *testing.T, f *fixture) {
-			go f.Run(t.Context())
-			f.caller, f.functionError = &fakeCaller{unansweredTime: unansweredTime}, "TimeoutError"
-			request := newRequest("a")
-			request.Version.Config.TimeoutMs = uint32(time.Hour.Milliseconds())
-			f.release(request)
-			f.update(func() { f.pageStall = 2 * time.Second })
-			finishRuns()
-			require.Equal(t, isSaved, f.outcomes[0].Result != nil, unansweredTime)
-		})
-	}
+func TestWaitForPagesRepeatsNoRunThatMayHaveUndoneACall(t *testing.T) {
+	require.False(t, isTimeoutErrorSaved(t, &fakeCaller{callCount: 1}, time.Second/2))
+	require.True(t, isTimeoutErrorSaved(t, &fakeCaller{callCount: 2}, time.Second/2))
+}
+
+func TestTimeoutErrorAfterTwoCallsAndALongWaitForPagesIsNotSaved(t *testing.T) {
+	isSaved := isTimeoutErrorSaved(t, &fakeCaller{callCount: 2}, 10*time.Second)
+	knownfailure.Expect(t, "a handler with two calls saves a timeout that a wait for pages has caused", func(t require.TestingT) {
+		require.False(t, isSaved)
+	})
 }
 
 func TestTimeoutErrorAfterAnAnsweredStalledCallIsNotSaved(t *testing.T) {
-	isSaved := isTimeoutErrorSaved(t, calls.Stall{Duration: 3 * time.Second})
+	isSaved := isTimeoutErrorSaved(t, &fakeCaller{stall: calls.Stall{Duration: 3 * time.Second}}, 0)
 	knownfailure.Expect(t, "a caller saves its timeout if the stalled call is answered before it fails", func(t require.TestingT) {
 		require.False(t, isSaved)
 	})

@@ -32,18 +32,18 @@ func isDeadlineFault(remaining, timeout, stall, cpuWait time.Duration) bool {
 }
 
 // findTimerFault returns an error if the platform may have caused the failure by letting one of the handler's own timers
-// expire. They run on during a pause, and while the sandbox waits for pages or a CPU. unansweredTime is the callee's own part of
-// the longest unanswered call. See journal/errors-after-a-wait-for-pages.md.
-func (r handlerResult) findTimerFault(pause, cpuWait, unansweredTime time.Duration) error {
+// expire. They run on during a pause, and while the sandbox waits for pages or a CPU.
+// See journal/errors-after-a-wait-for-pages.md.
+func (r handlerResult) findTimerFault(pause, cpuWait time.Duration, mayHaveUndoneCall bool) error {
 	if pause >= minLongPause {
 		return fmt.Errorf("the function failed with %s after the host had paused for %s", r.getFailure(), pause.Round(time.Millisecond))
 	}
-	platformWait := pause + r.pageStall + cpuWait
-	if unansweredTime > platformWait { // That call explains the failure better, and the handler may have undone its earlier calls.
+	// A rerun would get the saved success of the undone call, and routine waits are too little evidence for that risk.
+	if mayHaveUndoneCall {
 		return nil
 	}
 	// On a saturated host every run waits for a CPU, so that wait alone must not repeat every error.
-	if r.pageStall >= minDoubtedPageStall || platformWait >= minLongPause && r.mentionsTimeout() {
+	if r.pageStall >= minDoubtedPageStall || pause+r.pageStall+cpuWait >= minLongPause && r.mentionsTimeout() {
 		return fmt.Errorf("the function failed with %s after it had waited %s for pages and %s for a CPU",
 			r.getFailure(), r.pageStall.Round(time.Millisecond), cpuWait.Round(time.Millisecond))
 	}

@@ -19,16 +19,15 @@ func TestWaitForACPURepeatsOnlyErrorsThatMentionATimeout(t *testing.T) {
 		`{"errorMessage":"declined","stackTrace":["urlopen(url, timeout=5)"]}`: false,
 	} {
 		result := handlerResult{Result: runtimeapi.Result{FunctionError: "Error", Body: []byte(body)}}
-		require.Equal(t, isRepeated, result.findTimerFault(0, time.Minute, 0) != nil, body)
-		require.NoError(t, result.findTimerFault(0, minLongPause-1, 0), body)
+		require.Equal(t, isRepeated, result.findTimerFault(0, time.Minute, false) != nil, body)
+		require.NoError(t, result.findTimerFault(0, minLongPause-1, false), body)
 	}
 }
 
-func TestSlowCalleeExplainsATimeoutBetterThanAShorterWait(t *testing.T) {
+func TestOnlyAPauseRepeatsARunThatMayHaveUndoneACall(t *testing.T) {
 	result := handlerResult{Result: runtimeapi.Result{FunctionError: "TimeoutError"}, pageStall: time.Second}
-	require.NoError(t, result.findTimerFault(0, time.Second/2, 2*time.Second))
-	require.Error(t, result.findTimerFault(0, 2*time.Second, 2*time.Second))
-	require.Error(t, result.findTimerFault(minLongPause, 0, 2*time.Second))
+	require.NoError(t, result.findTimerFault(0, time.Minute, true))
+	require.Error(t, result.findTimerFault(minLongPause, 0, true))
 }
 
 func TestWaitForACPUExplainsOnlyAnErrorNearTheDeadline(t *testing.T) {

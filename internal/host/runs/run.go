@@ -208,11 +208,8 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	case caller != nil && caller.GetStall().HasStalledOpenCall:
 		err = fmt.Errorf("the function failed with %s while a call waited for the platform", failure)
 	default:
-		var unansweredTime time.Duration
-		if caller != nil {
-			unansweredTime = caller.GetUnansweredTime()
-		}
-		err = result.findTimerFault(t.suspension.getLongTotal()-initialPause, cpuWait, unansweredTime)
+		mayHaveUndoneCall := caller != nil && caller.GetCallCount() > 1
+		err = result.findTimerFault(t.suspension.getLongTotal()-initialPause, cpuWait, mayHaveUndoneCall)
 	}
 	return result, err
 }
