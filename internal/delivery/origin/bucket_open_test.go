@@ -3,6 +3,7 @@ package origin_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -32,7 +33,9 @@ type mockBucket struct {
 // startMockBucket also hides the machine's AWS settings from the test.
 func startMockBucket(t *testing.T) *mockBucket {
 	bucket := new(mockBucket)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	listener, err := net.Listen("tcp", transporttest.DrawLoopbackIP()+":0")
+	require.NoError(t, err)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		bucket.authorization.Store(r.Header.Get("Authorization"))
 		switch {
 		case bucket.isUnavailable.Load():
@@ -50,6 +53,9 @@ func startMockBucket(t *testing.T) *mockBucket {
 			w.WriteHeader(http.StatusNoContent)
 		}
 	}))
+	require.NoError(t, server.Listener.Close())
+	server.Listener = listener
+	server.Start()
 	t.Cleanup(server.Close)
 	bucket.server = server
 	bucket.url = "s3://bucket?region=us-east-1&endpoint=" + server.URL

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -27,6 +26,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/transport/transporttest"
 )
 
 const bucketName = "burst-test"
@@ -46,7 +47,7 @@ type Bucket struct {
 func StartBucket(t testing.TB) *Bucket {
 	setDummyEnvironment(t)
 	// On 127.0.0.1, another test's connection could take a port before the server binds it.
-	ip := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(70), rand.IntN(256), 1+rand.IntN(254))
+	ip := transporttest.DrawLoopbackIP()
 	ports := startSeaweedFS(t, ip)
 	address := ip + ":" + ports["s3.port"]
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: "us-east-1", MaxRetries: 1})

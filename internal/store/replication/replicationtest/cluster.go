@@ -97,7 +97,7 @@ func StartCluster(t testing.TB, config Config) *Cluster {
 func (c *Cluster) allocateStore() *Store {
 	name := fmt.Sprintf("store-%d", len(c.stores))
 	// With a loopback address of its own, a killed store's port cannot go to another test's store.
-	address := fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(70), rand.IntN(256), 1+rand.IntN(254))
+	address := transporttest.DrawLoopbackIP() + ":0"
 	store := c.listen(name, len(c.stores), address)
 	c.stores, c.disks = append(c.stores, store), append(c.disks, vfs.NewCrashableMem())
 	return store
