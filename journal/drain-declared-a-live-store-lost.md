@@ -21,5 +21,5 @@ An independent tester (a model) of the operator's tools showed that case at 46ab
 
 **Tests.** `TestDrainThatWaitsForALeaderKeepsTheDiskOfAStoreThatCrashes`, `TestDrainKeepsTheDiskUnlessItsFirstStatusShowsTheStoreDown`, `TestGatewayDeclaresADiskLostOnlyOnRequest` and `TestNoTimeoutEndsTheWaitForALateStore`.
 
-**Cost.** A field in `SetDrainingRequest`, in protocol 7. It is in the catalog's log too, but Apply does not read it. If the first status fails, the drain of a lost store may wait until the command is repeated.
+**Cost.** A field in `SetDrainingRequest`, in protocol 7. It is in the catalog's log too, where earlier entries lack it. If the first status fails, the drain of a lost store may wait until the command is repeated.
 A plain request, as from an earlier release's command, no longer ends the wait of restarted stores for a lost one.

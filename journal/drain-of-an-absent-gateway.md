@@ -31,5 +31,5 @@ A third tester (a model) found that the first version waited until the timeout f
 An open port now counts only in the current status, without an answer of the gateway, and if no live node has that address. The two tests have these cases.
 The drain of a gateway that hangs just before the command still waits until that process ends or is forgotten, because it may hold requests.
 
-**Open.** The repeat still exits with 0 if the port is unreachable (`TestRepeatedDrainWaitsForAnUnreachableGateway`). Waiting for every gateway that went down while draining would block
+**Open.** The repeat still exits with 0 if the port is unreachable, even for a second: 5 of 5 runs (`TestRepeatedDrainWaitsForAnUnreachableGateway`). Waiting for every gateway that went down while draining would block
 the repeat for one that was drained, stopped and powered off. To tell them apart, the catalog would have to store that a gateway's requests have ended.

@@ -5,3 +5,4 @@ An independent tester (a model) of the clients found this regression of ba0ac9e:
 With that protocol, `grpc` now means `https` if a certificate variable is set, and `http` otherwise. The first fix passed the scheme to the exporter as the release did. Another tester found that it then
 exported in cleartext if the certificate was unreadable (`TestGRPCSchemeUsesTLSAlthoughItsCertificateIsUnreadable`).
 The case "grpc scheme" of `TestGRPCExportReachesAPlainCollector` fails without the fix.
+A third tester found that the mapping missed `GRPC://`, so it ignores case.

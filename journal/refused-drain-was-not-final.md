@@ -4,3 +4,5 @@ An independent tester (a model) of the operator's tools found this regression of
 The leader refused before it proposed the command, so the saved outcome was never read, and a refusal was never saved.
 
 The refusal now travels in the command, like the catalog's other ones. `TestDrainThatCannotKeepTheDiskOfAReplacedStoreIsRefused` shows the converse case without the fix: a refused change is decided anew at its repeat.
+
+Another tester (a model) found that a repeat could add `disk_lost=true` to a plain drain and declare the disk lost, where the API promises 400. The flag is now part of the change's description, and the same test checks that.

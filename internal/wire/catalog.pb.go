@@ -574,7 +574,7 @@ type SetDrainingRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Draining bool                   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
-	// The operator declares the store's disk lost. It has no effect on a live store. Only the leader reads it, Apply does not.
+	// The operator declares the store's disk lost. It has no effect on a live store.
 	IsDiskLost    bool `protobuf:"varint,4,opt,name=is_disk_lost,json=isDiskLost,proto3" json:"is_disk_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

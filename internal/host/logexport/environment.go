@@ -85,12 +85,12 @@ func parseEndpoint(isGRPC bool) (endpoint *url.URL, isValid bool) {
 	switch {
 	case value == "":
 		return &url.URL{}, true
-	case isGRPC && strings.HasPrefix(value, "grpc://"):
+	case isGRPC && strings.HasPrefix(strings.ToLower(value), "grpc://"):
 		scheme := "http"
 		if getOTLPSetting("CERTIFICATE")+getOTLPSetting("CLIENT_CERTIFICATE") != "" {
 			scheme = "https"
 		}
-		value = scheme + strings.TrimPrefix(value, "grpc")
+		value = scheme + value[len("grpc"):]
 	case !isGRPC || strings.Contains(value, "://"):
 	case strings.EqualFold(getOTLPSetting("INSECURE"), "true"):
 		value = "http://" + value

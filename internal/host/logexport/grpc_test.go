@@ -72,7 +72,7 @@ func TestMalformedEndpointTurnsTheExportOff(t *testing.T) {
 }
 
 func TestGRPCSchemeUsesTLSAlthoughItsCertificateIsUnreadable(t *testing.T) {
-	t.Setenv("OTEL_EXPORTER_OTLP_ENDPOINT", "grpc://127.0.0.1:1")
+	t.Setenv("OTEL_EXPORTER_OTLP_ENDPOINT", "GRPC://127.0.0.1:1")
 	t.Setenv("OTEL_EXPORTER_OTLP_CERTIFICATE", t.TempDir()+"/absent.pem")
 	endpoint, isValid := parseEndpoint(true)
 	require.True(t, isValid)

@@ -76,7 +76,11 @@ func describePrewarm(id uint64, request *wire.PrewarmRequest) changeRequest {
 }
 
 func describeDrain(id uint64, request *wire.SetDrainingRequest) changeRequest {
-	return changeRequest{id: id, description: fmt.Sprintf("set draining of %s to %t", request.Name, request.Draining), subjects: []string{"node/" + request.Name}}
+	description := fmt.Sprintf("set draining of %s to %t", request.Name, request.Draining)
+	if request.IsDiskLost {
+		description += " with disk_lost"
+	}
+	return changeRequest{id: id, description: description, subjects: []string{"node/" + request.Name}}
 }
 
 func (s *state) issueChange(store kv.ReadWriter, request *wire.Change) outcome {

@@ -28,7 +28,7 @@ func TestStoreThatWasReplacedCanBeRemoved(t *testing.T) {
 	f.waitUntil(func() bool { // The drain is refused until the store that the catalog asks sees the full replication too.
 		_, err := call(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "store-0", Draining: true})
 		if err != nil {
-			assert.Regexp(t, "cannot keep its disk|was refused", err.Error())
+			assert.ErrorContains(t, err, "cannot keep its disk")
 		}
 		return err == nil
 	})
@@ -50,18 +50,19 @@ func TestDrainThatCannotKeepTheDiskOfAReplacedStoreIsRefused(t *testing.T) {
 	_, err = call(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "store-0"})
 	assert.ErrorContains(t, err, "start it again with its data directory", "an undo must not advise to erase the disk")
 	changeID := mustCall(f, wire.CatalogClient.BeginChange, &wire.Change{}).Id
-	repeatDrain := func() error {
+	repeatDrain := func(isDiskLost bool) error {
 		_, err := call(f, func(client wire.CatalogClient, ctx context.Context, request *wire.SetDrainingRequest, options ...grpc.CallOption) (*wire.Empty, error) {
 			return client.SetDraining(change.WithID(ctx, changeID), request, options...)
-		}, &wire.SetDrainingRequest{Name: "store-0", Draining: true})
+		}, &wire.SetDrainingRequest{Name: "store-0", Draining: true, IsDiskLost: isDiskLost})
 		return err
 	}
-	require.Error(t, repeatDrain())
+	require.Error(t, repeatDrain(false))
+	require.ErrorContains(t, repeatDrain(true), "was used to")
 	mustCall(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "store-0", Draining: true, IsDiskLost: true})
 	f.WaitForStatus("store-0 is removed", func(status *wire.StoreClusterStatus) bool {
 		return status.Stores[0].Entry.State == wire.StoreState_STORE_STATE_REMOVED
 	})
-	require.ErrorContains(t, repeatDrain(), "was refused", "the first answer to a change is final")
+	require.ErrorContains(t, repeatDrain(false), "was refused", "the first answer to a change is final")
 }
 
 // The request's first attempt finds no leader while store-3 is live. store-3 crashes before the router's next attempt.
