@@ -6,16 +6,17 @@
 
 **Cause.** Two rules blamed the platform for any error that mentioned a timeout: after 250 ms of stalls of any calls, even of the release, and after 250 ms of waits for a CPU and pages.
 
-**Fix.** [The first rule](timeout-before-a-stalled-call-is-answered.md) is undone. The second no longer applies to a run with two or more calls, since only then can one call have undone another.
-
-On real binaries, none of 36 orders with the four triggers was confirmed afterwards.
+**Fix.** [The first rule](timeout-before-a-stalled-call-is-answered.md) is undone. The second no longer applies to a run that has made a call, and its wait for a CPU does not explain an error near the deadline either.
 
 The first version exempted a run only if the callee of an unanswered call had taken longer than those waits. It confirmed 0 of 12 orders after a wait for a slot (12 before) and 0 of 18 beside busy loops (5 before).
 Another tester (a model) still got 30 of 30 with a payment that is answered during the release, or with longer waits for a CPU. It also saved platform timeouts beside one healthy open call, in 22 of 24 runs.
 
-**Cost.** A handler with two or more calls saves a timeout that a wait for a CPU or for pages has caused, as at 80ae328 (`TestTimeoutErrorAfterTwoCallsAndALongWaitForPagesIsNotSaved`, a known failure).
+The second version exempted runs with two or more calls, and confirmed none of 36 orders with those triggers. A third tester (a model) got 24 of 24 with one call that the handler voids at an outside server,
+and 12 of 12 through the rule for deadlines, which still counted the wait for a CPU.
 
-**Tests.** `TestStallOfAnotherCallDoesNotRepeatATimeoutError`, `TestWaitForPagesRepeatsNoRunThatMayHaveUndoneACall` and `TestOnlyAPauseRepeatsARunThatMayHaveUndoneACall`.
+**Cost.** A handler that has made a call saves a timeout that a wait for a CPU or for pages has caused, as at 80ae328 (`TestTimeoutErrorAfterACallAndALongWaitForPagesIsNotSaved`, a known failure).
+
+**Tests.** `TestStallOfAnotherCallDoesNotRepeatATimeoutError`, `TestWaitForPagesRepeatsNoRunThatMayHaveUndoneACall`, `TestWaitForACPURepeatsNoRunThatMayHaveUndoneACall` and `TestOnlyAPauseRepeatsARunThatMayHaveUndoneACall`.
 
 ## Open
 

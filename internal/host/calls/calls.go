@@ -83,8 +83,8 @@ type Caller interface {
 	GetStall() Stall
 	// MeasureStall is GetStall after asking about the unanswered calls, which may take maxMeasureTime.
 	MeasureStall(ctx context.Context) Stall
-	// GetCallCount returns the number of valid requests, with those that an SDK has repeated.
-	GetCallCount() int64
+	// HasCalled reports whether the run has sent a valid call, other than a dry run.
+	HasCalled() bool
 	// HasOpenCall reports whether the sandbox still waits for an answer.
 	HasOpenCall() bool
 	// Close ends the open calls, and returns the value of wire.CompleteRequest.CallIds.
@@ -117,7 +117,7 @@ type caller struct {
 	// getMux builds the routes at the first call, off the start path.
 	getMux    func() *http.ServeMux
 	openCount atomic.Int32
-	callCount atomic.Int64
+	hasCalled atomic.Bool
 	stalls    stallMeter
 	watchers  watcherSet
 	// unanswered is set by Close.
@@ -162,7 +162,7 @@ func (c *caller) ServeHTTP(w http.ResponseWriter, r *http.Request) { c.getMux().
 
 func (c *caller) HasOpenCall() bool { return c.openCount.Load() > 0 }
 
-func (c *caller) GetCallCount() int64 { return c.callCount.Load() }
+func (c *caller) HasCalled() bool { return c.hasCalled.Load() }
 
 func (c *caller) Close() []string {
 	c.unanswered = c.stalls.listUnansweredCalls()
@@ -184,7 +184,9 @@ func (c *caller) serveCall(w http.ResponseWriter, r *http.Request) error {
 		c.openCount.Add(-1)
 		return err
 	}
-	c.callCount.Add(1)
+	if !call.IsDryRun {
+		c.hasCalled.Store(true)
+	}
 	// A call ends before the first byte of its answer, because the handler may make more calls before it reads the body.
 	endCall := sync.OnceFunc(func() {
 		c.openCount.Add(-1)

@@ -490,14 +490,15 @@ func TestWaitBehindCallsThatDoNotEndIsTheCallersTime(t *testing.T) {
 	})
 }
 
-func TestCallCountIncludesAnsweredAndAbandonedCalls(t *testing.T) {
-	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
-		run := f.startRun(t, 0, nil)
-		invoke(t.Context(), run)
-		require.EqualValues(t, 1, run.GetCallCount())
-		ctx, cancel := context.WithTimeout(t.Context(), calleeTime/2)
-		defer cancel()
-		invoke(ctx, run)
-		require.EqualValues(t, 2, run.GetCallCount())
-	})
+func TestRunHasCalledAfterAnAnsweredOrAbandonedCall(t *testing.T) {
+	for _, timeout := range []time.Duration{calleeTime / 2, 2 * calleeTime} {
+		runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+			run := f.startRun(t, 0, nil)
+			require.False(t, run.HasCalled())
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			invoke(ctx, run)
+			require.True(t, run.HasCalled())
+		})
+	}
 }

@@ -20,14 +20,14 @@ import (
 type fakeCaller struct {
 	http.Handler
 	stall                            calls.Stall
-	callCount                        int64
+	hasCalled                        bool
 	hasOpenCall, hasCallAtStalledCap bool
 	isMeasured                       atomic.Bool
 	// waitForRelease is nil unless a callee is held.
 	waitForRelease func()
 }
 
-func (c *fakeCaller) GetCallCount() int64 { return c.callCount }
+func (c *fakeCaller) HasCalled() bool { return c.hasCalled }
 
 func (c *fakeCaller) WaitForCallees(context.Context) {
 	if c.waitForRelease != nil {
@@ -247,13 +247,13 @@ func TestStallOfAnotherCallDoesNotRepeatATimeoutError(t *testing.T) {
 }
 
 func TestWaitForPagesRepeatsNoRunThatMayHaveUndoneACall(t *testing.T) {
-	require.False(t, isTimeoutErrorSaved(t, &fakeCaller{callCount: 1}, time.Second/2))
-	require.True(t, isTimeoutErrorSaved(t, &fakeCaller{callCount: 2}, time.Second/2))
+	require.False(t, isTimeoutErrorSaved(t, &fakeCaller{}, time.Second/2))
+	require.True(t, isTimeoutErrorSaved(t, &fakeCaller{hasCalled: true}, time.Second/2))
 }
 
-func TestTimeoutErrorAfterTwoCallsAndALongWaitForPagesIsNotSaved(t *testing.T) {
-	isSaved := isTimeoutErrorSaved(t, &fakeCaller{callCount: 2}, 10*time.Second)
-	knownfailure.Expect(t, "a handler with two calls saves a timeout that a wait for pages has caused", func(t require.TestingT) {
+func TestTimeoutErrorAfterACallAndALongWaitForPagesIsNotSaved(t *testing.T) {
+	isSaved := isTimeoutErrorSaved(t, &fakeCaller{hasCalled: true}, 10*time.Second)
+	knownfailure.Expect(t, "a handler that has made a call saves a timeout that a wait for pages has caused", func(t require.TestingT) {
 		require.False(t, isSaved)
 	})
 }

@@ -38,7 +38,6 @@ func (r handlerResult) findTimerFault(pause, cpuWait time.Duration, mayHaveUndon
 	if pause >= minLongPause {
 		return fmt.Errorf("the function failed with %s after the host had paused for %s", r.getFailure(), pause.Round(time.Millisecond))
 	}
-	// A rerun would get the saved success of the undone call, and routine waits are too little evidence for that risk.
 	if mayHaveUndoneCall {
 		return nil
 	}

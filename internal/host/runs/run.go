@@ -192,6 +192,12 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		err = clock.findCallFault(ctx, failure)
 	}
 	cpuWait := getDoubtedCPUWait(request, failure, clock.cpuWait.GetTotal)
+	// A handler may undo a call before it fails, and a rerun would get that call's saved success. Waits for a CPU and for
+	// pages are routine, and too little evidence for that risk.
+	mayHaveUndoneCall := caller != nil && caller.HasCalled() && result.FunctionError != runtimeapi.ErrorTypeTimeout
+	if mayHaveUndoneCall {
+		cpuWait = 0
+	}
 	switch {
 	case err != nil || failure == "":
 	case result.FunctionError == runtimeapi.ErrorTypeTimeout:
@@ -208,7 +214,6 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	case caller != nil && caller.GetStall().HasStalledOpenCall:
 		err = fmt.Errorf("the function failed with %s while a call waited for the platform", failure)
 	default:
-		mayHaveUndoneCall := caller != nil && caller.GetCallCount() > 1
 		err = result.findTimerFault(t.suspension.getLongTotal()-initialPause, cpuWait, mayHaveUndoneCall)
 	}
 	return result, err
