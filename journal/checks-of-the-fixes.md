@@ -38,6 +38,11 @@ Independent testers (models) ran unchanged binaries as separate processes. Each 
 | 4b1fb2f | The second fixes of egress; the fixes of pages | 2; 3, four of the five regressions |
 | 4b1fb2f | Histories on 3 and 5 stores, with 59 faults and 15,584 IDs: no lost or changed result | 2 |
 | 3f63e50, e378b90 | The last fixes of drains, old SDKs, `--trust-disk` and reruns | 2; 3, three of the five regressions |
+| 46abffe, d15f23f | The core, with 128 faults and 28,576 uses of IDs: no lost or changed result; clients, with 22,090 orders; the operator's tools | 2; 2; 3, one of which lost results |
+| ac5ab85 | The fixes of drains; of payloads, mounts and log export | 1; 1, both regressions |
+| ad26328 | Longer reservations for reruns, which were then undone | 2 regressions |
+| e5829fb, a9f23a2 | Two fixes of reruns after a compensation. Histories had 88 faults and 14,726 IDs. Two overloaded runs of the four had 31 timeouts and 10 reruns without a host fault, which were not all traced. | 4; 2, all variants or costs |
+| cc70292 | The second fixes of drains and log export | 3, two of them regressions |
 
 Collection ran only with a shorter grace or with aged listings, and the daily scrub of disks not at all. Nobody has run AWS's Java SDK or Rust runtime, cgroup v2, or a .NET snapshot that was really 12 hours old.
 
@@ -48,6 +53,8 @@ About a quarter of the finds from 8b4118d to 80ae328 were regressions of fixes, 
 At 66987c7, 151 of the 163 scripts that had shown a bug in 21284de passed, and the table has the others. So did 151 at 39679ac (two of them at f4b0190), with two differences.
 The one for a known ID under overload passed, which is chance. The one for a failed handler's leftover calls stopped at its check for attempt 2: the error was rerun for a stalled call, and
 for a wait for pages because its message quoted a callee's stack trace with the word "timeout". Without that check, all 80 refunds were paid once, at attempt 4.
+
+At 8859e31, 152 passed. The one for leftover calls did so only at its second try, and two of the three with identical parallel calls still stop.
 
 | Scripts | Outcome |
 | --- | --- |
@@ -89,6 +96,8 @@ Later comparisons, in the same way. [Performance](../docs/performance.md#on-one-
 | d26187f, `burst`: p99 start, ms | 59, 38, 44 | 37, 31, 40 |
 | 39f5ad1, `burst`: p99 start, ms | 78, 41, 53 | 31, 25, 38 |
 | 39f5ad1, `cold`: p99 start, ms | 66, 44, 56 | 46, 37, 48 |
+| e5829fb, `burst`: CPU in nodes for each start, ms | 37.2, 35.0, 34.7 | 32.0, 32.2, 30.9 |
+| e5829fb, `cold`: the same | 37.4, 31.9, 30.7 | 33.0, 32.9, 31.3 |
 | 80ae328, `rate-overload --duration 30s`: decided in 50 ms at the client, % | 24, 27, 32 | 99.7, 99.7, 99.8 |
 | The same: invocations with a late decision, of 180,310 | 121,037, 116,297, 102,434 | 488, 603, 387 |
 | The same: goodput, %; second function accepted, % | 59, 67, 99; 8, 11, 18 | 105, 89, 96; 98, 98, 98 |
@@ -103,7 +112,9 @@ Four tests got their strictness back: two of upgrades, one of large commands and
 - `burst verify` waits 12 s after four interruptions of hosts, because a fifth and sixth would rightly exhaust the attempts.
 - `.ci/run` has a longer timeout, and runs the herding test alone under the race detector.
 
-No test covers the rerun at the limit of the wait for a CPU. It ran on real binaries.
+Later readers found these weaker too: `TestGoCollectsBeforeItReachesTheMemoryLimit` stops the world for its collections, and the tests of a timeout after a stalled call and of a briefly unreachable gateway are known failures.
+
+No test covers the rerun at the limit of the wait for a CPU, which ran on real binaries.
 
 ## Leads that proved real
 
@@ -113,6 +124,10 @@ Restarts during a drain with a missing store stop the catalog until that store r
 
 ## Leads that nobody has followed
 
+- A restore rolls back the counter of change and token IDs, so a delayed request could name a reissued one.
+- After a restore, six invocations that were accepted before a cap of 2 all reran at once.
+- Each repeated drain of a removed store restarts the check of chunks.
+- With S3 on overloaded cores, a deploy of 16 MB took over 170 s, also at 80ae328.
 - Sixteen workers with calls of 5 MB kept a function with a timeout of 3 s going for 172 s and three attempts.
 - One `store:fill-disk` on six stores caused 8 s of 503s, which 27 more did not repeat.
 - A .NET 8 thread that loops on `GC.Collect` made initialization time out.

@@ -14,6 +14,8 @@ Another tester (a model) still got 30 of 30 with a payment that is answered duri
 The second version exempted runs with two or more calls, and confirmed none of 36 orders with those triggers. A third tester (a model) got 24 of 24 with one call that the handler voids at an outside server,
 and 12 of 12 through the rule for deadlines, which still counted the wait for a CPU.
 
+With the final rule, 2 of 48 orders with those triggers were confirmed on real binaries. Both were rerun because their payment had mostly waited for the platform, which is open.
+
 **Cost.** A handler that has made a call saves a timeout that a wait for a CPU or for pages has caused, as at 80ae328 (`TestTimeoutErrorAfterACallAndALongWaitForPagesIsNotSaved`, a known failure).
 
 **Tests.** `TestStallOfAnotherCallDoesNotRepeatATimeoutError`, `TestWaitForPagesRepeatsNoRunThatMayHaveUndoneACall`, `TestWaitForACPURepeatsNoRunThatMayHaveUndoneACall` and `TestOnlyAPauseRepeatsARunThatMayHaveUndoneACall`.
@@ -21,6 +23,6 @@ and 12 of 12 through the rule for deadlines, which still counted the wait for a 
 ## Open
 
 Every other rerun after the release has the same effect: the host dies or pauses, the payment's wait was mostly a stall, or stalls have pushed the error near the deadline (24 of 24 orders with `--timeout 3s`).
-So has an asynchronous retry (6 of 6). 80ae328 does the same. The platform cannot know that one call undoes another.
+So has an asynchronous retry (6 of 6). 80ae328 does the same, except that a callee's wait for a CPU was no stall there. A second reader (a model) found that difference in the code. The platform cannot know that one call undoes another.
 It could replay the timeout, but would have to commit each abandonment before the run's next call, and a platform's stall would then be the order's answer for good. It does not see a timer that leaves the call open. That was not built.
 `TestRerunDoesNotConfirmWhatAnEarlierRunHasUndone` is the known failure.
