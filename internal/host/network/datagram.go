@@ -104,6 +104,9 @@ func (r *datagramRelay) send(inner *net.UDPConn, client netip.AddrPort, allowed 
 		r.flows.Add(key, outer)
 		go relayReplies(inner, client, outer)
 	}
+	if err := forwarder.hooks.callBeforeWrite(); err != nil {
+		return err
+	}
 	if err := forwarder.waitForLease(r.epoch); err != nil {
 		return err
 	}

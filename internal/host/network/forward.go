@@ -29,6 +29,7 @@ const (
 var (
 	errEpochEnded        = errors.New("the host's epoch has ended")
 	errDestinationClosed = errors.New("the destination's connection has ended")
+	errWriteRefused      = errors.New("the hook of SetBeforeWrite has failed")
 	errSourceFailed      = errors.New("the source's connection has failed")
 )
 
@@ -45,6 +46,7 @@ type forwarder struct {
 	abandonedAt atomic.Pointer[time.Time]
 	// listThreadIDs is that of Network.SetThreadLister, or nil.
 	listThreadIDs func() []int
+	hooks         *hooks
 
 	mu          sync.Mutex
 	connections map[*connection]struct{}
@@ -53,7 +55,7 @@ type forwarder struct {
 }
 
 func newForwarder(pool *Pool, private *namespace) *forwarder {
-	f := &forwarder{pool: pool, namespace: private, slots: make(chan struct{}, maxEgressConnections), connections: map[*connection]struct{}{}}
+	f := &forwarder{pool: pool, namespace: private, hooks: new(hooks), slots: make(chan struct{}, maxEgressConnections), connections: map[*connection]struct{}{}}
 	f.dialCtx, f.cancelDials = context.WithCancel(context.Background())
 	return f
 }
@@ -159,7 +161,7 @@ func (f *forwarder) newConnection(inner, outer *net.TCPConn, releaseSlot func())
 	return &connection{
 		inner: inner, outer: outer, releaseSlot: releaseSlot, isOrphaned: make(chan struct{}), traffic: traffic,
 		innerRelay: &relaySocket{TCPConn: inner, onRead: traffic.recordRequest},
-		outerRelay: &relaySocket{TCPConn: outer, onRead: traffic.recordReply},
+		outerRelay: &relaySocket{TCPConn: outer, onRead: traffic.recordReply, beforeWrite: f.hooks.callBeforeWrite},
 		delays: &delayDetector{
 			inner: inner, outer: outer, waitingSince: map[*net.TCPConn]time.Time{}, onAbandoned: func() { f.abandonedAt.Store(new(time.Now())) },
 		},
@@ -204,6 +206,11 @@ func copyStream(destination, source *relaySocket, delays *delayDetector, waitToS
 		byteCount, readErr := source.Read(buffer)
 		if readErr != nil && !errors.Is(readErr, io.EOF) {
 			return errors.Join(errSourceFailed, readErr)
+		}
+		if byteCount > 0 && destination.beforeWrite != nil {
+			if err := destination.beforeWrite(); err != nil {
+				return errWriteRefused
+			}
 		}
 		if err := waitToSend(); err != nil {
 			return err

@@ -106,6 +106,7 @@ type Network struct {
 	serveRuntimeAPI func(net.Conn)
 	bufferLimit     BufferLimit
 	listThreadIDs   func() []int
+	hooks           hooks
 	isClosed        atomic.Bool
 	// openedForwarder is forwarder for those that must not wait for Close.
 	openedForwarder atomic.Pointer[forwarder]
@@ -244,7 +245,7 @@ func (n *Network) openLocked() error {
 		return err
 	}
 	n.forwarder = newForwarder(n.pool, private)
-	n.forwarder.listThreadIDs = n.listThreadIDs
+	n.forwarder.listThreadIDs, n.forwarder.hooks = n.listThreadIDs, &n.hooks
 	err = private.run(func() error {
 		private.setBufferSize(n.bufferLimit)
 		errs := []error{n.listenLocked(runtimeAPIAddress, nil, n.serveRuntimeAPI)}

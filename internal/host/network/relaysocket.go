@@ -25,6 +25,7 @@ const minRetryInterval, maxRetryInterval = 20 * time.Millisecond, time.Second
 type relaySocket struct {
 	*net.TCPConn
 	onRead       func()       // follows each read that returns bytes
+	beforeWrite  func() error // may be nil; copyStream calls it
 	writeTimeout atomic.Int64 // a time.Duration; 0 is no timeout
 
 	writeMu  sync.Mutex // held during a write

@@ -1,0 +1,34 @@
+package network
+
+import (
+	"errors"
+	"io"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestBeforeWriteDecidesWhetherBytesLeaveTheHost(t *testing.T) {
+	received := make(chan string, 1)
+	server := startServer(t, func(conn *net.TCPConn) {
+		request, _ := io.ReadAll(conn)
+		received <- string(request)
+		_, _ = conn.Write(request)
+	})
+	private := openNetwork(t, openPool(t), server.String())
+
+	private.SetBeforeWrite(func() error { return errors.New("not committed") })
+	_, err := exchange(t, private, server, "dropped")
+	require.ErrorIs(t, err, unix.ECONNRESET)
+	assert.Empty(t, <-received)
+
+	hookCalls := make(chan struct{}, 2)
+	private.SetBeforeWrite(func() error { hookCalls <- struct{}{}; return nil })
+	reply, err := exchange(t, private, server, "forwarded")
+	require.NoError(t, err)
+	assert.Equal(t, "forwarded", reply)
+	assert.Len(t, hookCalls, 1, "neither the reply nor the end of the stream is a write")
+}
