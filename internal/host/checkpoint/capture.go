@@ -29,6 +29,8 @@ type Target struct {
 	HasBootstrap  bool
 	// GeneratorStates is memory that the process has asked each copy to fill with random bytes.
 	GeneratorStates []entropy.Span
+	// Reference has the Process.Fingerprints of the first initialization. It is nil unless this is the second.
+	Reference []string
 
 	// PID is a child of this process that leads its process group. It is alone
 	// in its PID namespace, apart from that namespace's init.
@@ -143,26 +145,6 @@ func (c *capture) runIfGo(step func() error) func() error {
 		}
 		return step()
 	}
-}
-
-// prepareNativeGenerators makes each copy renew the state that the program itself derived from entropy.
-func (c *capture) prepareNativeGenerators() (err error) {
-	scanWords := func(within entropy.Span, windowWords int, visit func(address uint64, window []uint64)) {
-		for index := range c.areas {
-			if part, isWithin := c.areas[index].Intersect(Range{within.Address, within.Address + within.Length}); err == nil && isWithin && c.areas[index].isPrivateData() {
-				err = c.scanPrivateWords(part, windowWords, visit)
-			}
-		}
-	}
-	var spans []entropy.Span
-	spans, c.process.EntropyCallSites = c.mask.Entropy.Finish(entropy.StoppedProcess{
-		Memory: c.memory, ScanWords: scanWords, Constants: c.target.SeedConstants, HasBootstrap: c.target.HasBootstrap,
-	})
-	for _, span := range append(spans, c.target.GeneratorStates...) {
-		c.process.RandomSeeds = append(c.process.RandomSeeds, Range{span.Address, span.Address + span.Length})
-	}
-	c.process.SeedCopies = findSeedCopies(c.memory, c.process.RandomSeeds)
-	return err
 }
 
 func (c *capture) captureAttributes() (err error) {

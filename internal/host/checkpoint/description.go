@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/host/barrier"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 )
@@ -100,6 +101,10 @@ type Process struct {
 	TemporaryFiles []TemporaryFile `json:",omitempty"`
 	// EntropyCallSites drew values that no copy renews. They are not stored.
 	EntropyCallSites []entropy.CallSite `json:"-"`
+	// Report has what the capture has found that copies cannot share. It is not stored.
+	Report barrier.Report `json:"-"`
+	// Fingerprints describe seeded generators, which only a second initialization can judge. They are not stored.
+	Fingerprints []string `json:"-"`
 	// ClosedPeers are the remote addresses of the connections that a copy finds closed. They are not stored.
 	ClosedPeers []netip.AddrPort `json:"-"`
 }

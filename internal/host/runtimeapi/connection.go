@@ -167,14 +167,6 @@ func (s *Session) route(poll Poll, request *http.Request, body []byte, isTooLarg
 			return nil
 		}
 		return s.acceptPoll(poll)
-	case "POST /init/egress":
-		return s.waitForEgress()
-	case "POST /init/entropy":
-		return s.acceptEntropyCallSites(body)
-	case "POST /init/generators":
-		return s.acceptGeneratorStates(body)
-	case "POST /init/seeds":
-		return s.selectUnknownSeeds(body)
 	case "POST /restore/hooks":
 		s.ReportHooksStarted()
 		return replyAccepted
@@ -183,6 +175,9 @@ func (s *Session) route(poll Poll, request *http.Request, body []byte, isTooLarg
 		return replyAccepted
 	case "POST /init/error", "POST /restore/error":
 		return s.acceptStartError(request.Header.Get(errorTypeHeader), body)
+	}
+	if request.Method == http.MethodPost && strings.HasPrefix(path, "/init/") {
+		return s.routeInitialization(path, body)
 	}
 
 	path, ok = strings.CutPrefix(path, "/invocation/")
@@ -262,6 +257,8 @@ func (s *Session) acceptPoll(poll Poll) []byte {
 		s.setStateLocked(stateIdle)
 	case s.state == stateInitializing || s.state == stateSnapshotPoint:
 		s.setStateLocked(stateSnapshotPoint)
+	case s.isInDeferredInitializationLocked():
+		return replyRestored
 	default:
 		return replyInvalidState
 	}

@@ -88,7 +88,7 @@ func (s *Session) waitIdle(ctx context.Context, timeout time.Duration, stallTime
 	}
 	timeout = max(timeout, minHookTimeout)
 	defer startTimeout(timeout, stallTime, nil, func() {
-		message := fmt.Sprintf("After-restore hooks timed out after %.2f seconds", timeout.Seconds())
+		message := fmt.Sprintf("%s timed out after %.2f seconds", s.describeStartPhase(), timeout.Seconds())
 		s.end(&startError{errorObject{Type: ErrorTypeTimeout, Message: message}})
 	})()
 	return s.waitUntil(ctx, s.isIdleLocked)

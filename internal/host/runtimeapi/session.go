@@ -48,6 +48,11 @@ type Session struct {
 	hasHooks bool  // the function's own after-restore hooks have begun
 	cause    error // why the session ended; nil while it is alive
 
+	snapshotOptions SnapshotOptions
+	findings        Findings
+	// isInitializationDeferred is set if stateRestoring includes a part of initialization.
+	isInitializationDeferred bool
+
 	hasFinishedRun       bool
 	onRestorePollTimeout func() // see HandleRestorePollTimeout
 	onEgressWait         func() // see HandleEgressWait
@@ -121,7 +126,7 @@ func (s *Session) ReportExit(cause error) {
 	isInHooks := s.isInHooksLocked()
 	s.mu.Unlock()
 	if isInHooks {
-		s.end(&startError{errorObject{Type: ErrorTypeExit, Message: "After-restore hooks did not finish: " + exit.Error()}})
+		s.end(&startError{errorObject{Type: ErrorTypeExit, Message: s.describeStartPhase() + " did not finish: " + exit.Error()}})
 	} else {
 		s.end(exit)
 	}
