@@ -19,6 +19,13 @@ const (
 	RuntimeProvided = "provided"
 )
 
+// Snapshot modes, from the fastest start to the slowest. See docs/snapshots.md.
+const (
+	SnapshotFull  = "full"
+	SnapshotEarly = "early"
+	SnapshotExec  = "exec"
+)
+
 // Defaults and limits of a FunctionConfig.
 const (
 	DefaultMemoryMB = 1024
@@ -79,9 +86,12 @@ type FunctionConfig struct {
 	// With CORSOrigins, the gateway answers CORS requests in place of the function.
 	CORSOrigins     []string `json:"cors_origins,omitempty"`
 	CORSCredentials bool     `json:"cors_credentials,omitempty"`
-	// AcceptSharedRandom names the call sites whose generators and pools may give the same values in every
+	// AcceptSharedRandom names the call sites whose random values may be the same in every
 	// copy. Like the environment, it is stored with the snapshot, and the description of a version omits it.
 	AcceptSharedRandom []string `json:"accept_shared_random,omitempty"`
+	// Snapshot is the snapshot mode that the deploy must use. If it is empty, the deploy selects the fastest one that is safe.
+	// It is stored as AcceptSharedRandom is; Version.SnapshotMode has the outcome.
+	Snapshot string `json:"snapshot,omitempty"`
 }
 
 // DeploySpec is the first part of a deploy request.
@@ -99,6 +109,10 @@ func (s *DeploySpec) Normalize() error {
 		return fmt.Errorf("runtime %.40q must be python, nodejs or provided", s.Runtime)
 	case s.Runtime != RuntimeProvided && s.Handler == "":
 		return fmt.Errorf("runtime %s needs a handler, such as app.handler", s.Runtime)
+	case !slices.Contains([]string{"", SnapshotFull, SnapshotEarly, SnapshotExec}, s.Snapshot):
+		return fmt.Errorf("snapshot mode %.40q must be full, early or exec", s.Snapshot)
+	case s.Snapshot == SnapshotEarly && s.Runtime == RuntimeProvided:
+		return fmt.Errorf("snapshot mode %s needs runtime python or nodejs; runtime %s has full and exec", s.Snapshot, s.Runtime)
 	case len(s.Handler) > MaxHandlerBytes:
 		return fmt.Errorf("handler %.80q has %d bytes, above the limit of %d", s.Handler, len(s.Handler), MaxHandlerBytes)
 	case s.MemoryMB < MinMemoryMB || s.MemoryMB > MaxMemoryMB:
@@ -179,6 +193,8 @@ func validateEnv(env map[string]string) error {
 type Version struct {
 	Function string `json:"function"`
 	Version  string `json:"version"`
+	// SnapshotMode is SnapshotFull, SnapshotEarly or SnapshotExec.
+	SnapshotMode string `json:"snapshot_mode"`
 	// SnapshotBytes counts memory and disk without all-zero pages.
 	SnapshotBytes uint64 `json:"snapshot_bytes"`
 	// StoredBytes counts the version's chunks as the origin stores them.

@@ -487,6 +487,7 @@ components:
         cors_origins: {type: array, maxItems: 32, items: {type: string}}
         cors_credentials: {type: boolean}
         accept_shared_random: {type: array, maxItems: 64, writeOnly: true, items: {type: string}, description: See docs/randomness.md.}
+        snapshot: {enum: [full, early, exec], writeOnly: true, description: By default the fastest mode that is safe; see docs/snapshots.md.}
     Token:
       type: object
       required: [functions, scopes]
@@ -509,6 +510,7 @@ components:
         function: {type: string}
         version: {$ref: "#/components/schemas/VersionID"}
         previous_config: {$ref: "#/components/schemas/FunctionConfig"}
+        snapshot_mode: {enum: [full, early, exec]}
         snapshot_bytes: {type: integer}
         stored_bytes: {type: integer}
         working_set_bytes: {type: integer}
@@ -520,6 +522,17 @@ components:
           type: object
           description: Only in the response to a deploy.
           properties:
+            start_ms: {type: number, description: The time in which a sandbox asked for its first event.}
+            barriers:
+              type: array
+              description: Why the version does not have a faster snapshot mode.
+              items:
+                type: object
+                properties:
+                  kind: {enum: [draw, clock, connection, file, pending, state]}
+                  location: {type: string}
+                  description: {type: string}
+                  remedy: {type: string}
             output: {type: string, description: The last 64 KiB that initialization printed.}
             closed_connections: {type: array, items: {type: string}}
             entropy_call_sites: {type: array, items: {type: string}}

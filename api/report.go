@@ -2,6 +2,10 @@ package api
 
 // DeployReport is what the author of a function should know about its initialization.
 type DeployReport struct {
+	// StartMs is the time in which a sandbox asked for its first event at the deploy, on a host that had its pages.
+	StartMs float64 `json:"start_ms"`
+	// Barriers are the first 10 reasons why the version does not have a faster snapshot mode.
+	Barriers []Barrier `json:"barriers,omitempty"`
 	// Output is the last 64 KiB that initialization printed.
 	Output string `json:"output,omitempty"`
 	// ClosedConnections has the HOST:PORT of each connection that every copy finds closed.
@@ -9,6 +13,16 @@ type DeployReport struct {
 	// EntropyCallSites drew random values during initialization. Those values are the same in every copy.
 	EntropyCallSites []string        `json:"entropy_call_sites,omitempty"`
 	WarmupFailures   []WarmupFailure `json:"warmup_failures,omitempty"`
+}
+
+// Barrier is a step of initialization, or its result, that the copies of a snapshot cannot share.
+type Barrier struct {
+	// Kind is draw, clock, connection, file, pending or state.
+	Kind string `json:"kind"`
+	// Location is the responsible line, function or file, if it is known.
+	Location    string `json:"location,omitempty"`
+	Description string `json:"description"`
+	Remedy      string `json:"remedy"`
 }
 
 // WarmupFailure describes a warm-up event that ended in a function error.

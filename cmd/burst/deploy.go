@@ -48,6 +48,9 @@ func newDeployCommand() *cobra.Command {
 
 func writeDeployed(w io.Writer, version api.Version) {
 	fmt.Fprintf(w, "Deployed %s\nVersion:\t%s\n", version.Function, version.Version)
+	if version.Report != nil {
+		fmt.Fprintf(w, "Snapshot mode:\t%s; a sandbox started in %.1f ms\n", version.SnapshotMode, version.Report.StartMs)
+	}
 	fmt.Fprintf(w, "Snapshot:\t%s, stored in %s, of which %s new\n",
 		humanize.Bytes(version.SnapshotBytes), humanize.Bytes(version.StoredBytes), humanize.Bytes(*version.NewBytes))
 	fmt.Fprintf(w, "Working set:\t%s\n", humanize.Bytes(version.WorkingSetBytes))

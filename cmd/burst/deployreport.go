@@ -16,7 +16,12 @@ func printDeployReport(w io.Writer, report *api.DeployReport) {
 		return
 	}
 	printSection(w, "Output of initialization", report.Output)
-	printSection(w, "Connections that every copy finds closed (reconnect on first use or in an after-restore hook)",
+	var barriers strings.Builder
+	for _, cause := range report.Barriers {
+		fmt.Fprintf(&barriers, "%s\n  Remedy: %s\n", strings.TrimPrefix(cause.Location+": "+cause.Description, ": "), cause.Remedy)
+	}
+	printSection(w, "Every sandbox repeats initialization or its last part, because copies of a full snapshot cannot share", barriers.String())
+	printSection(w, "Connections that every copy finds closed, and that its after-restore hooks replace",
 		strings.Join(report.ClosedConnections, "\n"))
 	printSection(w, "Random values drawn during initialization, which every copy shares unless a line says otherwise (draw unique values in the handler or in an after-restore hook)",
 		strings.Join(report.EntropyCallSites, "\n"))

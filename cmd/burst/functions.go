@@ -36,10 +36,10 @@ func newVersionsCommand() *cobra.Command {
 }
 
 func writeVersions(w io.Writer, versions []api.Version) {
-	fmt.Fprintln(w, "FUNCTION\tVERSION\tRUNTIME\tSNAPSHOT\tSTORED\tCREATED")
+	fmt.Fprintln(w, "FUNCTION\tVERSION\tRUNTIME\tSNAPSHOT\tSTORED\tCREATED\tMODE")
 	for _, version := range versions {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", version.Function, version.Version, version.Config.Runtime,
-			humanize.Bytes(version.SnapshotBytes), humanize.Bytes(version.StoredBytes), version.CreatedAt.Format(time.RFC3339))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", version.Function, version.Version, version.Config.Runtime,
+			humanize.Bytes(version.SnapshotBytes), humanize.Bytes(version.StoredBytes), version.CreatedAt.Format(time.RFC3339), version.SnapshotMode)
 	}
 }
 

@@ -45,8 +45,11 @@ func (f *settingFlags) addTo(command *cobra.Command) {
 	flags.StringArrayVar(&config.CORSOrigins, "cors-origin", nil, "`ORIGIN` whose pages may call the URL, or * (repeatable)")
 	flags.BoolVar(&config.CORSCredentials, "cors-credentials", false, "let the pages of each --cors-origin send cookies")
 	flags.StringArrayVar(&config.AcceptSharedRandom, "accept-shared-random", nil,
-		"`SITE` (file, FILE:LINE or function) whose generator or pool may give the same values in every sandbox (repeatable)")
+		"`SITE` (file, FILE:LINE or function) whose random values may be the same in every sandbox (repeatable)")
+	flags.StringVar(&config.Snapshot, "snapshot", "", "snapshot `MODE`: full, early or exec (default: the fastest one that is safe)")
 	command.Flags().AddFlagSet(flags)
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("snapshot",
+		cobra.FixedCompletions([]string{api.SnapshotFull, api.SnapshotEarly, api.SnapshotExec}, cobra.ShellCompDirectiveNoFileComp)))
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("url",
 		cobra.FixedCompletions([]string{api.URLPublic, api.URLToken, api.URLOff}, cobra.ShellCompDirectiveNoFileComp)))
 }

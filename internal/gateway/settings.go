@@ -84,6 +84,7 @@ func (g *Gateway) loadSettings(ctx context.Context, version *wire.Version) (spec
 	spec.FunctionConfig = describeVersion(version).Config
 	if input, err = buildinput.Load(ctx, g.chunks, chunk.Hash(version.Manifest)); err == nil {
 		spec.Env, spec.WarmupEvents, spec.AcceptSharedRandom = input.Spec.Env, input.Spec.WarmupEvents, input.Spec.AcceptSharedRandom
+		spec.Snapshot = input.Spec.SnapshotMode
 	}
 	return spec, input, err
 }

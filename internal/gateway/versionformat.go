@@ -13,7 +13,7 @@ import (
 
 func encodeSpec(function string, spec api.DeploySpec) *wire.BuildSpec {
 	return &wire.BuildSpec{
-		Function: function, Env: spec.Env, WarmupEvents: spec.WarmupEvents, AcceptSharedRandom: spec.AcceptSharedRandom,
+		Function: function, Env: spec.Env, WarmupEvents: spec.WarmupEvents, AcceptSharedRandom: spec.AcceptSharedRandom, SnapshotMode: spec.Snapshot,
 		Config: &wire.FunctionConfig{
 			Runtime: spec.Runtime, Handler: spec.Handler, MemoryMb: spec.MemoryMB, TimeoutMs: spec.TimeoutMs,
 			MaxConcurrency: spec.MaxConcurrency, AllowEgress: spec.AllowEgress, NoReuse: spec.NoReuse, NoPreseed: spec.NoPreseed,
@@ -35,6 +35,7 @@ func describeVersion(version *wire.Version) api.Version {
 	return api.Version{
 		Function:        version.Function,
 		Version:         hex.EncodeToString(version.Manifest),
+		SnapshotMode:    cmp.Or(version.SnapshotMode, api.SnapshotFull),
 		SnapshotBytes:   version.SnapshotBytes,
 		StoredBytes:     version.StoredBytes,
 		WorkingSetBytes: version.WorkingSetBytes,
@@ -71,6 +72,10 @@ func describeURLAccess(config *wire.FunctionConfig) string {
 func describeBuildReport(built *wire.BuildReport) *api.DeployReport {
 	report := &api.DeployReport{
 		Output: string(built.GetOutput()), ClosedConnections: built.GetClosedConnections(), EntropyCallSites: built.GetEntropyCallSites(),
+		StartMs: float64(built.GetStartUs()) / 1000,
+	}
+	for _, cause := range built.GetBarriers() {
+		report.Barriers = append(report.Barriers, api.Barrier{Kind: cause.Kind, Location: cause.Location, Description: cause.Description, Remedy: cause.Remedy})
 	}
 	for _, failure := range built.GetWarmupFailures() {
 		report.WarmupFailures = append(report.WarmupFailures, api.WarmupFailure{

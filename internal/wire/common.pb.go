@@ -347,8 +347,10 @@ type Version struct {
 	// A cpufeature.Set.
 	RequiredCpuFeatures uint64 `protobuf:"fixed64,9,opt,name=required_cpu_features,json=requiredCpuFeatures,proto3" json:"required_cpu_features,omitempty"`
 	CreatedUnixMs       int64  `protobuf:"varint,10,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A barrier.Mode. It is empty, which means full, in a version of an earlier release.
+	SnapshotMode  string `protobuf:"bytes,11,opt,name=snapshot_mode,json=snapshotMode,proto3" json:"snapshot_mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -449,6 +451,13 @@ func (x *Version) GetCreatedUnixMs() int64 {
 		return x.CreatedUnixMs
 	}
 	return 0
+}
+
+func (x *Version) GetSnapshotMode() string {
+	if x != nil {
+		return x.SnapshotMode
+	}
+	return ""
 }
 
 // Member is one role of one running process.
@@ -997,7 +1006,7 @@ const file_common_proto_rawDesc = "" +
 	"\vFunctionURL\x12\x1b\n" +
 	"\tis_public\x18\x01 \x01(\bR\bisPublic\x12!\n" +
 	"\fcors_origins\x18\x02 \x03(\tR\vcorsOrigins\x12)\n" +
-	"\x10cors_credentials\x18\x03 \x01(\bR\x0fcorsCredentials\"\x88\x03\n" +
+	"\x10cors_credentials\x18\x03 \x01(\bR\x0fcorsCredentials\"\xad\x03\n" +
 	"\aVersion\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12\x1e\n" +
@@ -1011,7 +1020,8 @@ const file_common_proto_rawDesc = "" +
 	"\x11working_set_bytes\x18\b \x01(\x04R\x0fworkingSetBytes\x122\n" +
 	"\x15required_cpu_features\x18\t \x01(\x06R\x13requiredCpuFeatures\x12&\n" +
 	"\x0fcreated_unix_ms\x18\n" +
-	" \x01(\x03R\rcreatedUnixMs\"\xa7\x02\n" +
+	" \x01(\x03R\rcreatedUnixMs\x12#\n" +
+	"\rsnapshot_mode\x18\v \x01(\tR\fsnapshotMode\"\xa7\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x0e.burst.v1.RoleR\x04role\x12\x18\n" +

@@ -243,8 +243,10 @@ type BuildSpec struct {
 	CpuFeatures uint64 `protobuf:"fixed64,5,opt,name=cpu_features,json=cpuFeatures,proto3" json:"cpu_features,omitempty"`
 	// Call sites whose generators and pools may repeat in copies.
 	AcceptSharedRandom []string `protobuf:"bytes,6,rep,name=accept_shared_random,json=acceptSharedRandom,proto3" json:"accept_shared_random,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The only barrier.Mode to try. If it is empty, the build selects the fastest one that is safe.
+	SnapshotMode  string `protobuf:"bytes,7,opt,name=snapshot_mode,json=snapshotMode,proto3" json:"snapshot_mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuildSpec) Reset() {
@@ -317,6 +319,13 @@ func (x *BuildSpec) GetAcceptSharedRandom() []string {
 		return x.AcceptSharedRandom
 	}
 	return nil
+}
+
+func (x *BuildSpec) GetSnapshotMode() string {
+	if x != nil {
+		return x.SnapshotMode
+	}
+	return ""
 }
 
 type BuildRequest struct {
@@ -482,8 +491,12 @@ type BuildReport struct {
 	// Call sites whose random values are the same in every copy.
 	EntropyCallSites []string         `protobuf:"bytes,3,rep,name=entropy_call_sites,json=entropyCallSites,proto3" json:"entropy_call_sites,omitempty"`
 	WarmupFailures   []*WarmupFailure `protobuf:"bytes,4,rep,name=warmup_failures,json=warmupFailures,proto3" json:"warmup_failures,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Why the version does not have a faster snapshot mode.
+	Barriers []*Barrier `protobuf:"bytes,5,rep,name=barriers,proto3" json:"barriers,omitempty"`
+	// The time in which a sandbox asked for its first event, on a host that had its pages.
+	StartUs       uint64 `protobuf:"varint,6,opt,name=start_us,json=startUs,proto3" json:"start_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuildReport) Reset() {
@@ -544,6 +557,89 @@ func (x *BuildReport) GetWarmupFailures() []*WarmupFailure {
 	return nil
 }
 
+func (x *BuildReport) GetBarriers() []*Barrier {
+	if x != nil {
+		return x.Barriers
+	}
+	return nil
+}
+
+func (x *BuildReport) GetStartUs() uint64 {
+	if x != nil {
+		return x.StartUs
+	}
+	return 0
+}
+
+// Barrier is a barrier.Barrier.
+type Barrier struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Location      string                 `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	Description   string                 `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	Remedy        string                 `protobuf:"bytes,4,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Barrier) Reset() {
+	*x = Barrier{}
+	mi := &file_host_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Barrier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Barrier) ProtoMessage() {}
+
+func (x *Barrier) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
+func (*Barrier) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Barrier) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Barrier) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *Barrier) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *Barrier) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
 type WarmupFailure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first event is number 1.
@@ -558,7 +654,7 @@ type WarmupFailure struct {
 
 func (x *WarmupFailure) Reset() {
 	*x = WarmupFailure{}
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +666,7 @@ func (x *WarmupFailure) String() string {
 func (*WarmupFailure) ProtoMessage() {}
 
 func (x *WarmupFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +679,7 @@ func (x *WarmupFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmupFailure.ProtoReflect.Descriptor instead.
 func (*WarmupFailure) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{8}
+	return file_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WarmupFailure) GetEventNumber() uint32 {
@@ -632,14 +728,15 @@ const file_host_proto_rawDesc = "" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"F\n" +
 	"\vFaultSample\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12!\n" +
-	"\fpage_indexes\x18\x02 \x03(\rR\vpageIndexes\"\xbb\x02\n" +
+	"\fpage_indexes\x18\x02 \x03(\rR\vpageIndexes\"\xe0\x02\n" +
 	"\tBuildSpec\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.burst.v1.FunctionConfigR\x06config\x12.\n" +
 	"\x03env\x18\x03 \x03(\v2\x1c.burst.v1.BuildSpec.EnvEntryR\x03env\x12#\n" +
 	"\rwarmup_events\x18\x04 \x03(\fR\fwarmupEvents\x12!\n" +
 	"\fcpu_features\x18\x05 \x01(\x06R\vcpuFeatures\x120\n" +
-	"\x14accept_shared_random\x18\x06 \x03(\tR\x12acceptSharedRandom\x1a6\n" +
+	"\x14accept_shared_random\x18\x06 \x03(\tR\x12acceptSharedRandom\x12#\n" +
+	"\rsnapshot_mode\x18\a \x01(\tR\fsnapshotMode\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"[\n" +
@@ -651,12 +748,19 @@ const file_host_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x1b\n" +
 	"\tnew_bytes\x18\x02 \x01(\x04R\bnewBytes\x12-\n" +
 	"\x06report\x18\x03 \x01(\v2\x15.burst.v1.BuildReportR\x06report\x12#\n" +
-	"\rupload_stores\x18\x04 \x03(\tR\fuploadStores\"\xc4\x01\n" +
+	"\rupload_stores\x18\x04 \x03(\tR\fuploadStores\"\x8e\x02\n" +
 	"\vBuildReport\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\fR\x06output\x12-\n" +
 	"\x12closed_connections\x18\x02 \x03(\tR\x11closedConnections\x12,\n" +
 	"\x12entropy_call_sites\x18\x03 \x03(\tR\x10entropyCallSites\x12@\n" +
-	"\x0fwarmup_failures\x18\x04 \x03(\v2\x17.burst.v1.WarmupFailureR\x0ewarmupFailures\"\x8c\x01\n" +
+	"\x0fwarmup_failures\x18\x04 \x03(\v2\x17.burst.v1.WarmupFailureR\x0ewarmupFailures\x12-\n" +
+	"\bbarriers\x18\x05 \x03(\v2\x11.burst.v1.BarrierR\bbarriers\x12\x19\n" +
+	"\bstart_us\x18\x06 \x01(\x04R\astartUs\"s\n" +
+	"\aBarrier\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
+	"\blocation\x18\x02 \x01(\tR\blocation\x12 \n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\x16\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\x8c\x01\n" +
 	"\rWarmupFailure\x12!\n" +
 	"\fevent_number\x18\x01 \x01(\rR\veventNumber\x12\x1d\n" +
 	"\n" +
@@ -680,7 +784,7 @@ func file_host_proto_rawDescGZIP() []byte {
 	return file_host_proto_rawDescData
 }
 
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_host_proto_goTypes = []any{
 	(*HandlerTimeRequest)(nil), // 0: burst.v1.HandlerTimeRequest
 	(*HandlerTime)(nil),        // 1: burst.v1.HandlerTime
@@ -690,29 +794,31 @@ var file_host_proto_goTypes = []any{
 	(*BuildRequest)(nil),       // 5: burst.v1.BuildRequest
 	(*BuildResponse)(nil),      // 6: burst.v1.BuildResponse
 	(*BuildReport)(nil),        // 7: burst.v1.BuildReport
-	(*WarmupFailure)(nil),      // 8: burst.v1.WarmupFailure
-	nil,                        // 9: burst.v1.BuildSpec.EnvEntry
-	(*FunctionConfig)(nil),     // 10: burst.v1.FunctionConfig
-	(*Version)(nil),            // 11: burst.v1.Version
+	(*Barrier)(nil),            // 8: burst.v1.Barrier
+	(*WarmupFailure)(nil),      // 9: burst.v1.WarmupFailure
+	nil,                        // 10: burst.v1.BuildSpec.EnvEntry
+	(*FunctionConfig)(nil),     // 11: burst.v1.FunctionConfig
+	(*Version)(nil),            // 12: burst.v1.Version
 }
 var file_host_proto_depIdxs = []int32{
-	10, // 0: burst.v1.BuildSpec.config:type_name -> burst.v1.FunctionConfig
-	9,  // 1: burst.v1.BuildSpec.env:type_name -> burst.v1.BuildSpec.EnvEntry
+	11, // 0: burst.v1.BuildSpec.config:type_name -> burst.v1.FunctionConfig
+	10, // 1: burst.v1.BuildSpec.env:type_name -> burst.v1.BuildSpec.EnvEntry
 	4,  // 2: burst.v1.BuildRequest.spec:type_name -> burst.v1.BuildSpec
-	11, // 3: burst.v1.BuildResponse.version:type_name -> burst.v1.Version
+	12, // 3: burst.v1.BuildResponse.version:type_name -> burst.v1.Version
 	7,  // 4: burst.v1.BuildResponse.report:type_name -> burst.v1.BuildReport
-	8,  // 5: burst.v1.BuildReport.warmup_failures:type_name -> burst.v1.WarmupFailure
-	5,  // 6: burst.v1.Host.Build:input_type -> burst.v1.BuildRequest
-	2,  // 7: burst.v1.Host.GetFaultSample:input_type -> burst.v1.FaultSampleRequest
-	0,  // 8: burst.v1.Host.GetHandlerTime:input_type -> burst.v1.HandlerTimeRequest
-	6,  // 9: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
-	3,  // 10: burst.v1.Host.GetFaultSample:output_type -> burst.v1.FaultSample
-	1,  // 11: burst.v1.Host.GetHandlerTime:output_type -> burst.v1.HandlerTime
-	9,  // [9:12] is the sub-list for method output_type
-	6,  // [6:9] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	9,  // 5: burst.v1.BuildReport.warmup_failures:type_name -> burst.v1.WarmupFailure
+	8,  // 6: burst.v1.BuildReport.barriers:type_name -> burst.v1.Barrier
+	5,  // 7: burst.v1.Host.Build:input_type -> burst.v1.BuildRequest
+	2,  // 8: burst.v1.Host.GetFaultSample:input_type -> burst.v1.FaultSampleRequest
+	0,  // 9: burst.v1.Host.GetHandlerTime:input_type -> burst.v1.HandlerTimeRequest
+	6,  // 10: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
+	3,  // 11: burst.v1.Host.GetFaultSample:output_type -> burst.v1.FaultSample
+	1,  // 12: burst.v1.Host.GetHandlerTime:output_type -> burst.v1.HandlerTime
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -731,7 +837,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,8 +1,8 @@
 package e2e
 
 import (
-	"net"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,39 +13,36 @@ import (
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
-func TestDeployFailsIfACopyFailsBeforeItsHandler(t *testing.T) {
+func TestDeployUsesNoSnapshotWhoseCopyFailsBeforeItsHandler(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Hosts: 1})
-	database, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer database.Close()
-	address := database.Addr().String()
 	// The dry run's stand-in fails here, because it prints to sys.__stdout__. No real invocation does.
 	cluster.deployPython(t, "shop", `import io, sys
 sys.stdout = io.TextIOWrapper(sys.stdout.detach())
 def handler(event, context):
     return "previous"`)
 
-	source := writeFiles(t, map[string]string{"event.json": "{}", "app.mjs": `import { once } from "node:events";
-import { connect } from "node:net";
-const [host, port] = process.env.DATABASE.split(":");
-await once(connect(port, host).on("end", () => eval(process.env.ON_END)).resume(), "connect");
+	// Only a copy has another process ID than its initialization had.
+	source := writeFiles(t, map[string]string{"event.json": "{}", "app.mjs": `import { readlinkSync } from "node:fs";
+const id = readlinkSync("/proc/self");
+setInterval(() => readlinkSync("/proc/self") === id || eval(process.env.IN_COPY), 1);
 export const handler = async () => "next";`})
+	deploy := []string{"deploy", "shop", source, "--runtime", "nodejs", "--handler", "app.handler"}
 	for _, test := range []struct {
 		flags    []string
 		expected string
 	}{
-		{[]string{"--env", "ON_END=throw new Error('socket closed')"}, "socket closed"},
-		{[]string{"--env", "ON_END=process.exit(7)"}, "exit status 7"},
-		{[]string{"--env", "ON_END=Promise.reject(1)", "--warmup-event", filepath.Join(source, "event.json")}, "Runtime.UnhandledPromiseRejection"},
+		{[]string{"--env", "IN_COPY=throw new Error('lock lost')"}, "lock lost"},
+		{[]string{"--env", "IN_COPY=process.exit(7)"}, "exit status 7"},
+		{[]string{"--env", "IN_COPY=Promise.reject(1)", "--warmup-event", filepath.Join(source, "event.json")}, "Runtime.UnhandledPromiseRejection"},
 	} {
-		output, err := cluster.newCommand(t, append([]string{
-			"deploy", "shop", source, "--runtime", "nodejs", "--handler", "app.handler", "--env", "DATABASE=" + address, "--allow-egress", address,
-		}, test.flags...)...).CombinedOutput()
+		output, err := cluster.newCommand(t, slices.Concat(deploy, test.flags, []string{"--snapshot", "full"})...).CombinedOutput()
 		assert.Error(t, err, test.flags)
 		assert.Contains(t, string(output), "failed before it called the handler")
 		assert.Contains(t, string(output), test.expected)
 		assert.Equal(t, `"previous"`, string(cluster.invoke(t, "shop", "", "{}").Body))
 	}
+	assert.Contains(t, runCommand(t, cluster.newCommand(t, append(deploy, "--env", "IN_COPY=process.exit(7)")...)), "exit status 7")
+	assert.Equal(t, `"next"`, string(cluster.invoke(t, "shop", "", "{}").Body))
 }
 
 func TestErrorBetweenInvocationsIsNotTheNextResult(t *testing.T) {

@@ -27,13 +27,15 @@ def handler(event, context):
     return event["seat"]`})
 	arguments := []string{
 		"deploy", "report", source, "--runtime", "python", "--handler", "app.handler", "--env", "DATABASE=" + address, "--allow-egress", address,
+		"--accept-shared-random", "app.py:2",
 		"--warmup-event", filepath.Join(source, "good.json"), "--warmup-event", filepath.Join(source, "bad.json"),
 	}
 
 	report := decodeJSON[api.Version](t, runCommand(t, cluster.newCommand(t, append(arguments, "--json")...))).Report
 	require.Equal(t, "first line \x1b[2J\uFFFD\n"+strings.Repeat("filler\n", 1000), report.Output)
-	require.Equal(t, []string{address}, report.ClosedConnections)
-	require.Equal(t, []string{"app.py:2"}, report.EntropyCallSites)
+	require.NotEmpty(t, report.Barriers)
+	require.Equal(t, "an open connection to "+address, report.Barriers[0].Description)
+	require.Positive(t, report.StartMs)
 	require.Len(t, report.WarmupFailures, 1)
 	failure := report.WarmupFailures[0]
 	require.EqualValues(t, 2, failure.EventNumber)
@@ -42,7 +44,7 @@ def handler(event, context):
 	require.Contains(t, failure.Output, "in the handler")
 
 	text := runCommand(t, cluster.newCommand(t, arguments...))
-	for _, expected := range []string{`  first line \x1b[2J`, "\n  " + address + "\n", "\n  app.py:2\n", "Warm-up event 2 failed with KeyError"} {
+	for _, expected := range []string{`  first line \x1b[2J`, address + "\n    Remedy: close it", "a sandbox started in", "Warm-up event 2 failed with KeyError"} {
 		require.Contains(t, text, expected)
 	}
 }

@@ -8,23 +8,23 @@ import (
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
-func TestDeployRefusesAPoolUntilItsCallSiteIsAccepted(t *testing.T) {
+func TestFullSnapshotRefusesAPoolUntilItsCallSiteIsAccepted(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Hosts: 1})
 	source := writeFiles(t, map[string]string{"app.py": `import io, os
 pool = io.BytesIO(os.urandom(4096))
 def handler(event, context):
     return pool.read(16).hex()`})
-	deploy := []string{"deploy", "codes", source, "--runtime", "python", "--handler", "app.handler"}
+	deploy := []string{"deploy", "codes", source, "--runtime", "python", "--handler", "app.handler", "--snapshot", "full"}
 	requireRefusal := func(arguments ...string) {
 		output, err := cluster.newCommand(t, arguments...).CombinedOutput()
 		require.Error(t, err, "%s", output)
-		require.Contains(t, string(output), `"app.py:2": "a pool of 4096 random bytes"`)
+		require.Regexp(t, `(?s)Sandbox.SharedRandomState.*app.py:2: .*--accept-shared-random "app.py:2"`, string(output))
 	}
 
 	requireRefusal(deploy...)
 	requireRefusal(append(deploy, "--accept-shared-random", "app.py:20", "--accept-shared-random", "pp.py")...)
-	const accepted = "app.py:2: a pool of 4096 random bytes (accepted)"
-	require.Contains(t, runCommand(t, cluster.newCommand(t, append(deploy, "--accept-shared-random", "app.py:2")...)), accepted)
-	require.Contains(t, runCommand(t, cluster.newCommand(t, "update", "codes", "--env", "A=1")), accepted)
+	const accepted = `app.py:2: .* \(accepted\)`
+	require.Regexp(t, accepted, runCommand(t, cluster.newCommand(t, append(deploy, "--accept-shared-random", "app.py:2")...)))
+	require.Regexp(t, accepted, runCommand(t, cluster.newCommand(t, "update", "codes", "--env", "A=1")))
 	requireRefusal("update", "codes", "--accept-shared-random", "")
 }

@@ -2,7 +2,7 @@
 //
 // A build extracts the bundle, initializes and checkpoints the function, and chunks the snapshot.
 // While the chunks upload, it restores throwaway copies from those same chunks, which proves the
-// snapshot and records its working sets.
+// snapshot and records its working sets. A barrier, or a copy that fails, makes it start over with a slower mode.
 package builder
 
 import (
@@ -25,6 +25,7 @@ import (
 	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/host/barrier"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
@@ -76,13 +77,16 @@ type build struct {
 	manifests *manifest.Builder
 	spec      *wire.BuildSpec
 	directory string
-	spool     *spool
-	version   *wire.Version
-	report    *wire.BuildReport
-	// goHandlerGates are empty unless the function has the Go client.
-	goHandlerGates []uint64
+	// The fields up to report belong to the latest mode that has been tried. causes are the barriers of the faster modes.
+	snapshot sandbox.SnapshotInfo
+	causes   []barrier.Barrier
+	spool    *spool
+	response *wire.BuildResponse
+	version  *wire.Version
+	report   *wire.BuildReport
 	// stageTimes holds slog attributes.
-	stageTimes []any
+	stageTimes     []any
+	stageStartedAt time.Time
 }
 
 // New returns a builder.
@@ -133,15 +137,7 @@ func (b *Builder) Build(ctx context.Context, spec *wire.BuildSpec, bundleReader 
 		return nil, err
 	}
 	defer b.cleanups.Go(func() error { return os.RemoveAll(directory) })
-	spool, err := createSpool(filepath.Join(directory, "chunks"))
-	if err != nil {
-		return nil, err
-	}
-	defer spool.file.Close()
-	current := &build{
-		Config: &b.config, manifests: b.manifests, spec: spec, directory: filepath.Join(directory, "snapshot"), spool: spool,
-		version: &wire.Version{Function: spec.Function, Config: spec.Config}, report: &wire.BuildReport{},
-	}
+	current := &build{Config: &b.config, manifests: b.manifests, spec: spec, directory: filepath.Join(directory, "snapshot"), stageStartedAt: time.Now()}
 	response, err := current.run(ctx, bundleReader)
 	if _, statErr := os.Stat(directory); err != nil && statErr != nil {
 		// A function whose files vanish fails with an error of its own, which would end the deploy.
@@ -162,25 +158,25 @@ func checkFreeSpace(directory string) error {
 }
 
 func (b *build) run(ctx context.Context, bundleReader io.Reader) (*wire.BuildResponse, error) {
-	response := &wire.BuildResponse{Version: b.version, Report: b.report}
-	for _, stage := range []struct {
-		name string
-		run  func(context.Context) error
-	}{
-		{"extract", func(ctx context.Context) error { return b.extractBundle(ctx, bundleReader) }},
-		{"snapshot", b.takeSnapshot},
-		{"chunk", b.chunkSnapshot},
-		{"upload", func(ctx context.Context) error { return b.uploadAndRecord(ctx, response) }},
-	} {
-		startedAt := time.Now()
-		if err := stage.run(ctx); err != nil {
-			return nil, err
-		}
-		b.stageTimes = append(b.stageTimes, slog.Duration(stage.name, time.Since(startedAt).Round(time.Millisecond)))
+	if err := b.extractBundle(ctx, bundleReader); err != nil {
+		return nil, err
 	}
-	b.Logger.Info("version built", "function", b.spec.Function, "version", chunk.Hash(b.version.Manifest),
+	b.finishStage("extract")
+	err := b.Sandboxes.SelectSnapshot(ctx, b.directory, b.newSandboxSpec(), func(info sandbox.SnapshotInfo, causes []barrier.Barrier) ([]barrier.Barrier, error) {
+		b.finishStage("snapshot")
+		return b.trySnapshot(ctx, info, causes)
+	})
+	if err != nil {
+		return nil, err
+	}
+	b.Logger.Info("version built", "function", b.spec.Function, "version", chunk.Hash(b.version.Manifest), "mode", b.snapshot.Mode,
 		"stored_bytes", b.version.StoredBytes, "working_set_bytes", b.version.WorkingSetBytes, slog.Group("time", b.stageTimes...))
-	return response, nil
+	return b.response, nil
+}
+
+func (b *build) finishStage(name string) {
+	b.stageTimes = append(b.stageTimes, slog.Duration(name, time.Since(b.stageStartedAt).Round(time.Millisecond)))
+	b.stageStartedAt = time.Now()
 }
 
 func (b *build) extractBundle(ctx context.Context, bundleReader io.Reader) error {
@@ -190,31 +186,38 @@ func (b *build) extractBundle(ctx context.Context, bundleReader io.Reader) error
 	return bundle.Extract(ctx, bundleReader, filepath.Join(b.directory, sandbox.RootDirectory))
 }
 
-func (b *build) takeSnapshot(ctx context.Context) error {
+func (b *build) newSandboxSpec() sandbox.Spec {
 	config := b.spec.GetConfig()
 	env := b.spec.Env
 	if len(config.GetAllowInvoke()) > 0 {
 		env = runtimeapi.CallEnvironment()
 		maps.Copy(env, b.spec.Env)
 	}
-	info, err := b.Sandboxes.Snapshot(ctx, b.directory, sandbox.Spec{
+	return sandbox.Spec{
 		Function: b.spec.Function, Runtime: config.GetRuntime(), Handler: config.GetHandler(), Env: env,
 		MemoryMB: int(config.GetMemoryMb()), AllowEgress: config.GetAllowEgress(), CPUFeatures: cpufeature.Set(b.spec.CpuFeatures),
-	})
-	b.version.RequiredCpuFeatures = uint64(info.RequiredCPUFeatures)
-	b.report.Output, b.report.ClosedConnections = info.Output, info.ClosedConnections
-	b.goHandlerGates = info.HandlerGates
-	if err == nil {
-		b.report.EntropyCallSites, err = checkRandomState(info.EntropyCallSites, b.spec.AcceptSharedRandom)
+		Timeout: b.getFunctionTimeout(), Mode: barrier.Mode(b.spec.SnapshotMode), AcceptedSites: b.spec.AcceptSharedRandom,
 	}
-	return err
+}
+
+func (b *build) storeSnapshot(ctx context.Context) (err error) {
+	if b.spool, err = createSpool(filepath.Join(filepath.Dir(b.directory), "chunks")); err != nil {
+		return err
+	}
+	defer b.spool.file.Close()
+	if err := b.chunkSnapshot(ctx); err != nil {
+		return err
+	}
+	b.finishStage("chunk")
+	defer b.finishStage("upload")
+	return b.uploadAndRecord(ctx, b.response)
 }
 
 func (b *build) chunkSnapshot(ctx context.Context) error {
 	if err := buildinput.SaveSpec(b.directory, b.spec); err != nil {
 		return err
 	}
-	estimate, err := loadUsePrior(b.directory)
+	estimate, err := loadUsePrior(b.directory, b.snapshot.Mode)
 	if err != nil {
 		return err
 	}

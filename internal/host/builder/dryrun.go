@@ -63,16 +63,14 @@ func (b *build) chooseDryRun(ctx context.Context, volume *imagefs.Volume) func(*
 	}
 }
 
-// checkHandlerReached fails the deploy if a copy failed on the path that every event takes. A later error
+// checkHandlerReached returns a startError if a copy failed on the path that every event takes. A later error
 // may be that of the dry run's stand-in or of one warm-up event.
 func checkHandlerReached(result runtimeapi.Result) error {
 	if !result.FailedBeforeHandler {
 		return nil
 	}
-	return &sandbox.InitError{Type: result.FunctionError, LogTail: result.LogTail, Message: fmt.Sprintf(
-		"a restored copy failed before it called the handler: %s\nConnections from initialization are closed in a copy: "+
-			"connect in the handler or an after-restore hook instead. An error listener is enough only for a pool or a client that reconnects by itself",
-		result.Body[:min(len(result.Body), maxErrorObjectBytes)])}
+	return startError{&sandbox.InitError{Type: result.FunctionError, LogTail: result.LogTail, Message: fmt.Sprintf(
+		"the process failed before it called the handler: %s", result.Body[:min(len(result.Body), maxErrorObjectBytes)])}}
 }
 
 // hasKnownClient reports whether a dry run would reach one of our bootstraps or the Go client. A program
@@ -90,7 +88,7 @@ func waitSettled(ctx context.Context, process *sandbox.Sandbox, volume *imagefs.
 		select {
 		case <-time.After(settleInterval):
 		case <-process.Done():
-			return cmp.Or(process.WaitIdle(ctx, 0, nil), errors.New("restored copy exited before any event"))
+			return cmp.Or(markStartError(process.WaitIdle(ctx, 0, nil)), errors.New("restored copy exited before any event"))
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -101,7 +99,7 @@ func waitSettled(ctx context.Context, process *sandbox.Sandbox, volume *imagefs.
 // hasGoClient reports whether the function's process has aws-lambda-go's invocation loop. A fork of
 // that module may call the handler in other ways.
 func (b *build) hasGoClient() bool {
-	if len(b.goHandlerGates) == 0 {
+	if len(b.snapshot.HandlerGates) == 0 {
 		return false
 	}
 	executable, err := os.OpenInRoot(b.directory, bootstrapPath)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/host/barrier"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
 )
@@ -51,7 +52,10 @@ type usePrior struct {
 	fileWeights map[string]uint8
 }
 
-func loadUsePrior(directory string) (manifest.EstimateFunc, error) {
+func loadUsePrior(directory string, mode barrier.Mode) (manifest.EstimateFunc, error) {
+	if mode == barrier.Exec {
+		return newUsePrior(directory, &checkpoint.Process{}).estimateWeight, nil
+	}
 	process, err := checkpoint.Load(os.DirFS(directory))
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/host/barrier"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
@@ -73,6 +74,9 @@ func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]ma
 		return nil, err
 	}
 	traces := [][]manifest.Page{volume.StopTrace()}
+	if err := b.measureStart(ctx, image, volume); err != nil {
+		return nil, err
+	}
 	if len(b.spec.WarmupEvents) == 0 {
 		return [][]manifest.Page{appendNewPages(traces[0], b.traceIsolatedCopies(ctx, volume))}, nil
 	}
@@ -91,10 +95,10 @@ func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]ma
 // The Go client knows no dry run, and faults on about 100 pages between its check of the client context and the
 // handler. It gets a real event, and exits wherever it would call the handler.
 func (b *build) traceIsolatedCopies(ctx context.Context, volume *imagefs.Volume) []manifest.Page {
-	if b.spec.GetConfig().GetRuntime() == bundle.RuntimeProvided && !b.hasGoClient() {
+	if b.snapshot.Mode != barrier.Full || b.spec.GetConfig().GetRuntime() == bundle.RuntimeProvided && !b.hasGoClient() {
 		return nil
 	}
-	image, err := b.Sandboxes.OpenIsolatedImage(volume.Directory(), volume, b.goHandlerGates)
+	image, err := b.Sandboxes.OpenIsolatedImage(volume.Directory(), volume, b.snapshot.HandlerGates)
 	if err != nil {
 		return nil
 	}
@@ -133,7 +137,7 @@ func (b *build) useCopies(ctx context.Context, image *sandbox.Image, volume *ima
 		if err != nil {
 			return err
 		}
-		if b.spec.GetConfig().GetRuntime() != bundle.RuntimeProvided || time.Since(startedAt) > repeatBudget {
+		if b.spec.GetConfig().GetRuntime() != bundle.RuntimeProvided || b.snapshot.Mode != barrier.Full || time.Since(startedAt) > repeatBudget {
 			break
 		}
 	}
@@ -153,7 +157,7 @@ func (b *build) useCopy(ctx context.Context, image *sandbox.Image, volume *image
 		<-process.Done()
 	}()
 	meter := volume.StartStallMeter(process)
-	err = process.WaitIdle(ctx, b.getFunctionTimeout(), meter.GetTotal)
+	err = markStartError(process.WaitIdle(ctx, b.getFunctionTimeout(), meter.GetTotal))
 	meter.Stop()
 	if err != nil {
 		return fmt.Errorf("restore the new snapshot: %w", err)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -42,8 +41,10 @@ type Target struct {
 	RuntimeAPIServer *net.TCPAddr
 	// HasDotnetClient is set if AWS's .NET runtime client has sent that request.
 	HasDotnetClient bool
-	// IsReplyInProgress, unless it is nil, reports whether more bytes are due on a TCP socket that has no unread ones.
-	IsReplyInProgress func(local, peer netip.AddrPort, hasBlockedReader bool) bool
+	// IsEarly is set if the process is in the middle of its initialization, and HasEgress if it may reach a server.
+	IsEarly, HasEgress bool
+	// HasSentDatagrams reports whether the process has sent a datagram to a server from localPort.
+	HasSentDatagrams func(localPort uint16) bool
 	// LogInode identifies the pipe that carries the process's output.
 	LogInode uint64
 	// InitialLimits are those that the host gave the process.
@@ -60,6 +61,7 @@ type capture struct {
 	process Process
 
 	threads        []*tracee.Thread   // the main thread first
+	stoppedAt      time.Time          // when threads last ran
 	memory         *os.File           // /proc/PID/mem
 	goProgram      *entropy.GoProgram // nil for any other program
 	areas          []area
@@ -103,8 +105,7 @@ func (c *capture) captureAll() (err error) {
 		subject string
 		run     func() error
 	}{
-		// Work that is in progress at the checkpoint is repeated by every copy.
-		{"an idle process", func() error { return c.runUntil(c.isQuiescent, quiescenceTimeout) }},
+		{"an idle process", c.waitForIdleProcess},
 		{"stopped threads", c.stopThreads},
 		{"an idle Go collector", c.runIfGo(c.settleGoCollector)},
 		{"the Go client", c.runIfGo(c.probeGoClient)},
@@ -129,6 +130,7 @@ func (c *capture) captureAll() (err error) {
 		{"loaded libraries", c.findLinkerFileIDs},
 		{"SQLite connections", c.findSQLiteFileIDs},
 		{"memory", c.captureMemory},
+		{"open files of /tmp", c.findFileBarriers},
 	} {
 		if err := step.run(); err != nil {
 			return fmt.Errorf("capture %s: %w", step.subject, err)
@@ -166,8 +168,10 @@ func (c *capture) captureAttributes() (err error) {
 
 // captureClocks follows the reading of timers, so that none fires early in a copy.
 func (c *capture) captureClocks() error {
+	stoppedTime := time.Since(c.stoppedAt)
 	now := ReadClocks()
 	c.process.CapturedAt = time.Now().Add(coarseClockLag).Round(0)
+	c.process.StoppedTime = stoppedTime
 	c.process.Clocks = Clocks{now.Monotonic + coarseClockLag, now.BootTime + coarseClockLag}
 	return nil
 }

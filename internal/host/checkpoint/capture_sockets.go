@@ -34,12 +34,13 @@ func convertAddress(address unix.Sockaddr, _ error) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
+func isSameAddress(actual netip.AddrPort, expected *net.TCPAddr) bool {
+	return int(actual.Port()) == expected.Port && actual.Addr() == expected.AddrPort().Addr().Unmap()
+}
+
 func (c *capture) isRuntimeAPI(file *openFile) bool {
-	isEqual := func(actual netip.AddrPort, expected *net.TCPAddr) bool {
-		return int(actual.Port()) == expected.Port && actual.Addr() == expected.AddrPort().Addr().Unmap()
-	}
-	return isEqual(convertAddress(unix.Getsockname(file.local)), c.target.RuntimeAPIClient) &&
-		isEqual(convertAddress(unix.Getpeername(file.local)), c.target.RuntimeAPIServer) && getSocketOption(file, unix.SO_TYPE) == unix.SOCK_STREAM
+	return isSameAddress(convertAddress(unix.Getsockname(file.local)), c.target.RuntimeAPIClient) &&
+		isSameAddress(convertAddress(unix.Getpeername(file.local)), c.target.RuntimeAPIServer) && getSocketOption(file, unix.SO_TYPE) == unix.SOCK_STREAM
 }
 
 // hasPeer reports whether a socket is connected, is connecting or was connected. UDP has no connections.
@@ -61,6 +62,9 @@ func (c *capture) describeSocket(file *openFile, saved *File) error {
 	}
 	if socket.Domain == unix.AF_NETLINK {
 		return file.newUnsupportedError("netlink sockets are not supported")
+	}
+	if socket.Protocol == unix.IPPROTO_UDP {
+		c.recordDatagramFlow(file)
 	}
 	events, err := file.poll(unix.POLLIN)
 	if events&unix.POLLIN != 0 && socket.Type == unix.SOCK_DGRAM {
@@ -133,19 +137,14 @@ func readSocketAddress(file *openFile, call uintptr) ([]byte, error) {
 
 // captureConnectedSockets keeps Unix sockets whose peer is in the process. Every
 // other connection becomes a socket whose peer has closed, so reads see the end
-// of the stream and writes fail with EPIPE. If that would truncate a reply, a read first fails with ECONNRESET.
+// of the stream and writes fail with EPIPE. If it had unread bytes, a read first fails with ECONNRESET.
 func (c *capture) captureConnectedSockets(sockets []*openFile) error {
 	var local []*openFile
 	for _, socket := range sockets {
 		if getSocketOption(socket, unix.SO_DOMAIN) != unix.AF_UNIX {
-			if peer := convertAddress(unix.Getpeername(socket.local)); peer.IsValid() {
-				c.process.ClosedPeers = append(c.process.ClosedPeers, peer)
-			}
-			var closedPeer End
-			if isTruncated, err := c.isReplyTruncated(socket); err != nil {
+			closedPeer, err := c.recordConnection(socket)
+			if err != nil {
 				return err
-			} else if isTruncated {
-				closedPeer.Unread = [][]byte{{0}} // the close of a Unix socket with unread data resets its peer
 			}
 			c.addSocketPair(unix.SOCK_STREAM, socket.End, closedPeer)
 			continue

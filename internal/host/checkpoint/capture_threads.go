@@ -92,6 +92,7 @@ func (c *capture) stopThreads() error {
 		}
 		tids = slices.DeleteFunc(all, func(tid int) bool { return seen[tid] })
 	}
+	c.stoppedAt = time.Now()
 	return nil
 }
 

@@ -11,7 +11,6 @@ package checkpoint
 import (
 	"encoding/json"
 	"fmt"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -66,7 +65,8 @@ type Process struct {
 	Settings         []Setting `json:",omitempty"`
 	CapturedAt       time.Time // when the wall clock agreed with Clocks
 	Clocks           Clocks
-	Threads          []Thread // the main thread first
+	StoppedTime      time.Duration `json:",omitempty"` // from the stop of the threads until Clocks
+	Threads          []Thread      // the main thread first
 	SignalActions    map[int]SignalAction
 	PendingSignals   uint64                 // those that are not in SignalQueue
 	SignalQueue      []SignalInfo           `json:",omitempty"`
@@ -105,8 +105,8 @@ type Process struct {
 	Report barrier.Report `json:"-"`
 	// Fingerprints describe seeded generators, which only a second initialization can judge. They are not stored.
 	Fingerprints []string `json:"-"`
-	// ClosedPeers are the remote addresses of the connections that a copy finds closed. They are not stored.
-	ClosedPeers []netip.AddrPort `json:"-"`
+	// Connections are not stored.
+	Connections []Connection `json:"-"`
 }
 
 // Clocks are the readings of the clocks that a time namespace offsets.

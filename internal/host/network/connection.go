@@ -23,7 +23,6 @@ type connection struct {
 	innerRelay, outerRelay *relaySocket
 	releaseSlot            func()
 	delays                 *delayDetector
-	traffic                *trafficRecorder
 
 	orphanOnce sync.Once
 	isOrphaned chan struct{} // closed by orphan
@@ -121,8 +120,8 @@ type socketQuery []byte
 func (q socketQuery) Len() int          { return len(q) }
 func (q socketQuery) Serialize() []byte { return q }
 
-// Offsets in struct inet_diag_msg.
-const unreadBytesOffset, inodeOffset = 56, 68
+// inodeOffset is in struct inet_diag_msg.
+const inodeOffset = 68
 
 // findSocketInode returns 0 for a TCP socket that no descriptor refers to.
 func findSocketInode(local, remote *net.TCPAddr) (uint32, error) {

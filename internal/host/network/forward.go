@@ -50,7 +50,6 @@ type forwarder struct {
 
 	mu          sync.Mutex
 	connections map[*connection]struct{}
-	endedCount  uint64      // of the connections that have been removed
 	optionTimer *time.Timer // nil unless pollOptions is pending or running
 }
 
@@ -157,11 +156,10 @@ func (f *forwarder) expandReceiveBuffer(c *connection) {
 }
 
 func (f *forwarder) newConnection(inner, outer *net.TCPConn, releaseSlot func()) *connection {
-	traffic := new(trafficRecorder)
 	return &connection{
-		inner: inner, outer: outer, releaseSlot: releaseSlot, isOrphaned: make(chan struct{}), traffic: traffic,
-		innerRelay: &relaySocket{TCPConn: inner, onRead: traffic.recordRequest},
-		outerRelay: &relaySocket{TCPConn: outer, onRead: traffic.recordReply, beforeWrite: f.hooks.callBeforeWrite},
+		inner: inner, outer: outer, releaseSlot: releaseSlot, isOrphaned: make(chan struct{}),
+		innerRelay: &relaySocket{TCPConn: inner},
+		outerRelay: &relaySocket{TCPConn: outer, beforeWrite: f.hooks.callBeforeWrite},
 		delays: &delayDetector{
 			inner: inner, outer: outer, waitingSince: map[*net.TCPConn]time.Time{}, onAbandoned: func() { f.abandonedAt.Store(new(time.Now())) },
 		},
@@ -180,7 +178,6 @@ func (f *forwarder) addConnection(c *connection) (remove func()) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		delete(f.connections, c)
-		f.endedCount++
 	}
 }
 

@@ -24,7 +24,6 @@ const minRetryInterval, maxRetryInterval = 20 * time.Millisecond, time.Second
 // relaySocket is a socket that one direction of a relay reads and the other writes. See journal/egress-reset-as-eof.md.
 type relaySocket struct {
 	*net.TCPConn
-	onRead       func()       // follows each read that returns bytes
 	beforeWrite  func() error // may be nil; copyStream calls it
 	writeTimeout atomic.Int64 // a time.Duration; 0 is no timeout
 
@@ -36,9 +35,6 @@ type relaySocket struct {
 // a write gets that error, a read returns 0 bytes.
 func (s *relaySocket) Read(buffer []byte) (int, error) {
 	byteCount, err := s.TCPConn.Read(buffer)
-	if byteCount > 0 {
-		s.onRead()
-	}
 	if errors.Is(err, io.EOF) && readTCPInfo(s.TCPConn).State == unix.BPF_TCP_CLOSE {
 		s.writeMu.Lock() // no write blocks in this state
 		defer s.writeMu.Unlock()

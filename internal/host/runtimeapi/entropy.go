@@ -17,7 +17,7 @@ func (s *Session) acceptEntropyCallSites(body []byte) []byte {
 	defer s.mu.Unlock()
 	var callSites []entropy.CallSite
 	switch {
-	case s.state != stateInitializing:
+	case s.state != stateInitializing && !s.isInDeferredInitializationLocked():
 		return replyInvalidState
 	case len(body) > maxEntropyReportBytes || json.Unmarshal(body, &callSites) != nil:
 		return replyMalformed
@@ -34,7 +34,7 @@ func (s *Session) acceptGeneratorStates(body []byte) []byte {
 	defer s.mu.Unlock()
 	var pairs [][2]uint64
 	switch {
-	case s.state != stateInitializing:
+	case s.state != stateInitializing && !s.isInDeferredInitializationLocked():
 		return replyInvalidState
 	case len(body) > maxEntropyReportBytes || json.Unmarshal(body, &pairs) != nil || len(pairs) > maxStateCount:
 		return replyMalformed
@@ -64,7 +64,7 @@ func (s *Session) SetSeedConstants(constants *entropy.Constants) { s.seedConstan
 // selectUnknownSeeds takes a JSON array of seeds as text, and replies with those that are not known to be constant.
 func (s *Session) selectUnknownSeeds(body []byte) []byte {
 	s.mu.Lock()
-	isInitializing := s.state == stateInitializing
+	isInitializing := s.state == stateInitializing || s.isInDeferredInitializationLocked()
 	s.mu.Unlock()
 	var texts []string
 	switch {

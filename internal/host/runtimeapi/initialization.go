@@ -85,8 +85,6 @@ func (s *Session) routeInitialization(path string, body []byte) []byte {
 			encoded, _ := json.Marshal(s.snapshotOptions.Reference) // strings always encode
 			return formatReply(http.StatusOK, encoded)
 		})
-	case "/init/egress":
-		return s.waitForEgress()
 	case "/init/entropy":
 		return s.acceptEntropyCallSites(body)
 	case "/init/generators":

@@ -55,7 +55,6 @@ type Session struct {
 
 	hasFinishedRun       bool
 	onRestorePollTimeout func() // see HandleRestorePollTimeout
-	onEgressWait         func() // see HandleEgressWait
 }
 
 // NewSession returns a session whose process is initializing.
@@ -81,25 +80,6 @@ func (s *Session) WaitInitialized(ctx context.Context) (Poll, error) {
 		return Poll{}, s.convertToInitError(err)
 	}
 	return poll, nil
-}
-
-// HandleEgressWait sets the function whose return answers POST /init/egress during initialization.
-func (s *Session) HandleEgressWait(waitForRequests func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.onEgressWait = waitForRequests
-}
-
-func (s *Session) waitForEgress() []byte {
-	s.mu.Lock()
-	isInitializing, waitForRequests := s.state == stateInitializing, s.onEgressWait
-	s.mu.Unlock()
-	if !isInitializing {
-		return replyInvalidState
-	} else if waitForRequests != nil {
-		waitForRequests()
-	}
-	return replyAccepted
 }
 
 // WaitEventPoll waits until the process asks for an event. Unlike WaitIdle, it starts no timeout.

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/bundle"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 // openDatabase takes the journal mode and a row count. The first file shifts the inode numbers of the others.
@@ -89,13 +88,6 @@ assert ctypes.CDLL("/tmp/alias.so", mode=os.RTLD_NOLOAD)._handle == loaded._hand
 			invoke[any](t, restore(t, openImage(t, sharedManager, moved)), test.check)
 		})
 	}
-}
-
-func TestFileNumbersThatAProgramHasStoredStayValid(t *testing.T) {
-	t.Parallel()
-	s := restore(t, python.withInit(pythonPrelude+`tempfile.gettempdir(); file = open("/tmp/seats", "w"); stored = os.fstat(file.fileno())`).openImage(t))
-	isSame := invoke[bool](t, s, `return os.path.samestat(stored, os.stat("/tmp/seats"))`)
-	knownfailure.Expect(t, "a copy's files have other device and inode numbers", func(t require.TestingT) { require.True(t, isSame) })
 }
 
 func TestFilesOfTmpBehaveAsInAFreshProcess(t *testing.T) {

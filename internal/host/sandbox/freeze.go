@@ -45,6 +45,9 @@ func (s *Sandbox) Freeze() {
 }
 
 func (s *Sandbox) freezeWhenIdle(ctx context.Context) {
+	if s.image != nil && s.image.defersInitialization() && !s.waitUnusedInitialization(ctx) {
+		return
+	}
 	waitCtx, cancel := context.WithTimeout(ctx, maxHookWait)
 	defer cancel()
 	if err := s.session.WaitEventPoll(waitCtx); err != nil && waitCtx.Err() == nil {
@@ -64,6 +67,20 @@ func (s *Sandbox) freezeWhenIdle(ctx context.Context) {
 			go s.killAfterMaxIdleTime(ctx)
 		}
 	}
+}
+
+// waitUnusedInitialization reports whether the sandbox is past its initialization. Unless ctx ends first, it kills one that hangs:
+// freezing it would expire the timeouts of the step that it is in, and a later invocation would get that error.
+func (s *Sandbox) waitUnusedInitialization(ctx context.Context) bool {
+	waitCtx, cancel := context.WithTimeout(ctx, DefaultInitTimeout)
+	defer cancel()
+	err := s.session.WaitReady(waitCtx)
+	s.freezer.mu.Lock()
+	defer s.freezer.mu.Unlock()
+	if err != nil && ctx.Err() == nil {
+		s.Kill()
+	}
+	return err == nil
 }
 
 // thaw undoes Freeze and does not wait.

@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io/fs"
 	"path/filepath"
@@ -32,6 +31,10 @@ type metadata struct {
 	// ResumesInHooks is set if a copy runs the function's code from its first instruction, as a
 	// provided runtime does.
 	ResumesInHooks bool `json:",omitempty"`
+	// IsEarly is set if the process was saved in the middle of its initialization.
+	IsEarly bool `json:",omitempty"`
+	// Command is nil unless no process was saved.
+	Command *command `json:",omitempty"`
 }
 
 // Image is a snapshot from which copies can be restored. It is safe for
@@ -41,7 +44,7 @@ type Image struct {
 	metadata      metadata
 	allowlist     network.Allowlist
 	entry         *launcher.Entry
-	process       *checkpoint.Process
+	process       *checkpoint.Process // empty if metadata has a Command
 	writableBytes uint64
 	// hasBacklog is set if a copy can read its first event before it has seen its connections close. See freezer.
 	hasBacklog bool
@@ -85,13 +88,9 @@ func (m *Manager) openImage(directory string, files fs.FS, edit func(*checkpoint
 			err = fmt.Errorf("open snapshot %s: %w", directory, err)
 		}
 	}()
-	process, err := checkpoint.Load(files)
+	process, settings, err := loadSnapshot(files)
 	if err != nil {
 		return nil, err
-	}
-	var settings metadata
-	if err := json.Unmarshal(process.Metadata, &settings); err != nil {
-		return nil, fmt.Errorf("parse metadata: %w", err)
 	}
 	edit(process, &settings)
 	if missing := cpufeature.Detect().Missing(settings.CPUFeatures); missing != 0 {
@@ -105,13 +104,18 @@ func (m *Manager) openImage(directory string, files fs.FS, edit func(*checkpoint
 	if directory, err = filepath.Abs(directory); err != nil {
 		return nil, err
 	}
-	image := &Image{manager: m, metadata: settings, entry: launcher.NewRestoreEntry(directory, process), process: process}
+	image := &Image{manager: m, metadata: settings, process: process}
 	image.hasBacklog = process.HasClosedConnections() && (settings.Endpoint == runtimeapi.InvocationNext || settings.ResumesInHooks)
-	if settings.IsFromDotnetClient {
+	if settings.IsFromDotnetClient || settings.Command != nil { // the client of a Command is unknown
 		image.maxIdleTime = maxDotnetPollTime
 	}
-	if image.hasRubyClient, err = hasRubyClient(process, files); err != nil {
-		return nil, err
+	if settings.Command != nil {
+		image.entry, image.hasRubyClient = settings.Command.newEntry(), settings.Command.HasRubyClient
+	} else {
+		image.entry = launcher.NewRestoreEntry(directory, process)
+		if image.hasRubyClient, err = hasRubyClient(process, files); err != nil {
+			return nil, err
+		}
 	}
 	var largeFileDirectory string
 	if checkpoint.HasLargeFiles(process.TemporaryFiles) {
@@ -134,6 +138,9 @@ func (m *Manager) openImage(directory string, files fs.FS, edit func(*checkpoint
 	go func() { _, _ = image.getMounts(context.Background()) }()
 	return image, nil
 }
+
+// defersInitialization reports whether each sandbox runs a part of initialization, or all of it.
+func (i *Image) defersInitialization() bool { return i.metadata.IsEarly || i.metadata.Command != nil }
 
 // Restore starts a copy. It returns before the copy runs; a later failure is returned by
 // WaitIdle or Invoke. ctx bounds only this call.

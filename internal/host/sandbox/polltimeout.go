@@ -20,6 +20,10 @@ var elapsedLimits = [...]time.Duration{math.MaxInt64, maxDotnetPollTime, 0}
 
 // prepareEntry returns the entry for a new copy, whose session it lets lower the limit.
 func (i *Image) prepareEntry(s *Sandbox) *launcher.Entry {
+	if i.defersInitialization() {
+		// A timeout that is pending belongs to a step that the copy has yet to make, so the time since the stop must not count.
+		return i.entry.WithMaxElapsed(-i.process.StoppedTime)
+	}
 	index := i.elapsedLimitIndex.Load()
 	if elapsed := min(i.process.GetElapsed(), elapsedLimits[index]); elapsed > 0 {
 		s.session.HandleRestorePollTimeout(func() {

@@ -14,10 +14,14 @@ const rubyClientFile = "aws_lambda_ric.rb"
 
 // hasRubyClient reports whether process is Ruby, and its package has AWS's runtime client. A snapshot does not record
 // the User-Agent of its poll.
-func hasRubyClient(process *checkpoint.Process, files fs.FS) (isFound bool, err error) {
+func hasRubyClient(process *checkpoint.Process, files fs.FS) (bool, error) {
 	if !slices.ContainsFunc(process.Mappings, func(mapping checkpoint.Mapping) bool { return entropy.IsRubyInterpreter(mapping.Path) }) {
 		return false, nil
 	}
+	return findRubyClient(files)
+}
+
+func findRubyClient(files fs.FS) (isFound bool, err error) {
 	err = fs.WalkDir(files, path.Join(RootDirectory, bundle.TaskRoot), func(name string, _ fs.DirEntry, err error) error {
 		if isFound = path.Base(name) == rubyClientFile; isFound {
 			return fs.SkipAll

@@ -61,14 +61,21 @@ type Sandbox struct {
 
 // newSandbox takes a spare. The caller must call start or waitAndRelease.
 func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, allowlist network.Allowlist) (*Sandbox, error) {
-	s := &Sandbox{
-		manager: m, image: image, memoryMB: memoryMB, session: runtimeapi.NewSession(), createdAt: time.Now(), done: make(chan struct{}),
-	}
-	var err error
-	if s.spare, err = m.spares.take(ctx, image); err != nil {
+	createdAt := time.Now()
+	prepared, err := m.spares.take(ctx, image)
+	if err != nil {
 		return nil, err
 	}
-	s.supervisor = tracee.NewSupervisor(s.process.PID, s.process.HostUserID, image != nil && !image.process.KeepsProcessID(), tracee.Observer{
+	return m.adoptSpare(prepared, image, memoryMB, allowlist, createdAt)
+}
+
+// adoptSpare is newSandbox with a given spare, which it discards after an error.
+func (m *Manager) adoptSpare(prepared spare, image *Image, memoryMB int, allowlist network.Allowlist, createdAt time.Time) (_ *Sandbox, err error) {
+	s := &Sandbox{
+		spare: prepared, manager: m, image: image, memoryMB: memoryMB, session: runtimeapi.NewSession(), createdAt: createdAt, done: make(chan struct{}),
+	}
+	hasIdleLeader := image != nil && image.metadata.Command == nil && !image.process.KeepsProcessID()
+	s.supervisor = tracee.NewSupervisor(s.process.PID, s.process.HostUserID, hasIdleLeader, tracee.Observer{
 		OnAttached: s.resumeCopy, OnOutsideSignal: s.handleOutsideSignal, OnKilled: s.handleKilledThread, OnExited: s.reapProcess,
 	})
 	s.network = m.networks.NewNetwork(allowlist, s.session.Serve)
@@ -103,6 +110,8 @@ func (s *Sandbox) supervise(entry *launcher.Entry) {
 		s.reportStart(err)
 	} else if s.image != nil {
 		s.supervisor.Run()
+	} else {
+		s.process.Resume()
 	}
 	s.waitAndRelease(entry)
 }
@@ -122,16 +131,26 @@ func (s *Sandbox) resumeCopy(attachErr error) {
 		return
 	}
 	// An event that was sent earlier would lose the waits for the mount lock and the tracer thread from its timeout.
+	s.resumeSession()
+	s.process.Resume()
+	s.hasResumed.Store(true)
+	s.manager.metrics.restoreSeconds.Observe(time.Since(s.createdAt).Seconds())
+}
+
+func (s *Sandbox) resumeSession() {
 	settings := &s.image.metadata
+	if settings.Command != nil {
+		s.session.ReportProgramStarted()
+		return
+	} else if settings.IsEarly {
+		s.session.DeferInitialization()
+	}
 	s.session.Resume(runtimeapi.Poll{
 		Endpoint: settings.Endpoint, Conn: s.process.RuntimeAPI, ClosesConnection: settings.ClosesConnection, IsFromGoClient: settings.IsFromGoClient,
 	})
 	if settings.ResumesInHooks {
 		s.session.ReportHooksStarted()
 	}
-	s.process.Resume()
-	s.hasResumed.Store(true)
-	s.manager.metrics.restoreSeconds.Observe(time.Since(s.createdAt).Seconds())
 }
 
 // reapProcess must follow the process's exit.
@@ -226,11 +245,16 @@ func (s *Sandbox) CheckStart(ctx context.Context) error {
 	const hookTimeout = 100 * time.Millisecond // reaching the hooks is enough
 	err := s.WaitIdle(ctx, hookTimeout, nil)
 	_, hasFailedItself := errors.AsType[*InitError](err)
-	if hasFailedItself || errors.Is(err, runtimeapi.ErrRestorePollTimeout) || errors.Is(err, context.DeadlineExceeded) && s.hasResumed.Load() && !threadstate.Read(s.ListThreadIDs()).IsBlocked {
+	// Initialization may read files for as long as it likes. A page that cannot be fetched would have ended it.
+	isInOwnCode := errors.Is(err, context.DeadlineExceeded) && s.hasResumed.Load() && (s.image.defersInitialization() || !threadstate.Read(s.ListThreadIDs()).IsBlocked)
+	if hasFailedItself || errors.Is(err, runtimeapi.ErrRestorePollTimeout) || isInOwnCode {
 		return nil
 	}
 	return err
 }
+
+// TakeInitOutput returns the end of what a sandbox has printed before its first event.
+func (s *Sandbox) TakeInitOutput() []byte { return s.session.TakeInitOutput() }
 
 // HostUserID returns the user that runs the sandbox's processes, and no others.
 func (s *Sandbox) HostUserID() uint32 { return s.process.HostUserID }

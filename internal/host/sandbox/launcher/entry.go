@@ -46,6 +46,7 @@ func NewBootEntry(workingDirectory string, argv, env []string) *Entry {
 	p.Call(unix.SYS_CHDIR, p.String(workingDirectory))
 	appendDropCapabilities(p)
 	appendProgressMessage(p, fdControl)
+	p.Call(unix.SYS_READ, fdControl, p.Words(0), 1) // returns at Process.Resume
 	p.Call(unix.SYS_EXECVE, p.String(argv[0]), p.Strings(argv), p.Strings(env))
 	return entry
 }

@@ -78,7 +78,7 @@ func (p *Process) WaitStarted(entry *Entry) error {
 	return p.readProgress(entry.program.Bytes())
 }
 
-// Resume lets a process that runs an entry from NewRestoreEntry go on to the function's code. It must follow WaitStarted.
+// Resume lets the process go on to the function's code. It must follow WaitStarted.
 func (p *Process) Resume() { _ = unix.Shutdown(int(p.controlFile.Fd()), unix.SHUT_WR) }
 
 // GetLateFailure returns the error with which entry failed after WaitStarted, or nil. It does not wait.
