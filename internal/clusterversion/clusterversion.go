@@ -7,6 +7,8 @@ const (
 	Initial = 1
 	// V2 added checksums, results in parts and the listing index.
 	V2 = 2
+	// V6 put the version into every command.
+	V6 = 6
 	// Latest is the version that this binary writes.
-	Latest = 5
+	Latest = V6
 )

@@ -14,7 +14,7 @@ import (
 
 // protocolVersion covers every message between nodes. Nodes of different versions refuse each other in
 // the TLS handshake, so no other code handles an older or a newer peer.
-const protocolVersion = "7"
+const protocolVersion = "8"
 
 // The ALPN names of the two kinds of connections.
 const (

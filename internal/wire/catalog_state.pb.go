@@ -24,6 +24,8 @@ const (
 // CatalogCommand is one entry of the catalog group's log.
 type CatalogCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster version whose rules apply to the command. It is zero in logs of versions 1 to 5.
+	Version uint32 `protobuf:"varint,19,opt,name=version,proto3" json:"version,omitempty"`
 	// The proposer's wall clock.
 	UnixMs int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The administrative change that the operation belongs to. Cluster version 2.
@@ -90,6 +92,13 @@ func (x *CatalogCommand) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CatalogCommand.ProtoReflect.Descriptor instead.
 func (*CatalogCommand) Descriptor() ([]byte, []int) {
 	return file_catalog_state_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *CatalogCommand) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 func (x *CatalogCommand) GetUnixMs() int64 {
@@ -968,7 +977,7 @@ type CatalogCommand_Register struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Request  *RegisterRequest       `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	CellSize uint32                 `protobuf:"varint,2,opt,name=cell_size,json=cellSize,proto3" json:"cell_size,omitempty"`
-	// Fail if the name and role have a live epoch. Entries of earlier releases lack it, and end that epoch.
+	// Only in commands without a version: fail if the name and role have a live epoch, instead of ending it.
 	IsExclusive   bool `protobuf:"varint,3,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1028,7 +1037,7 @@ func (x *CatalogCommand_Register) GetIsExclusive() bool {
 type CatalogCommand_EndEpochs struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Epochs []uint64               `protobuf:"varint,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
-	// Sets CatalogNode.last_members. Cluster version 2.
+	// Only in commands without a version: set CatalogNode.last_members.
 	RecordsMembers bool `protobuf:"varint,2,opt,name=records_members,json=recordsMembers,proto3" json:"records_members,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1248,8 +1257,9 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\"\x97\x11\n" +
-	"\x0eCatalogCommand\x12\x17\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\"\xb1\x11\n" +
+	"\x0eCatalogCommand\x12\x18\n" +
+	"\aversion\x18\x13 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
 	"\tchange_id\x18\x0f \x01(\x04R\bchangeId\x12+\n" +
 	"\arefusal\x18( \x01(\v2\x11.burst.v1.RefusalR\arefusal\x12?\n" +

@@ -2452,292 +2452,7 @@ func (x *RecallTokensRequest) GetIncludesUsed() bool {
 	return false
 }
 
-// LedgerSlot is a reservation on a host.
-type LedgerSlot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	HostEpoch     uint64                 `protobuf:"varint,2,opt,name=host_epoch,json=hostEpoch,proto3" json:"host_epoch,omitempty"`
-	ReservationId uint64                 `protobuf:"fixed64,3,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LedgerSlot) Reset() {
-	*x = LedgerSlot{}
-	mi := &file_ledger_proto_msgTypes[30]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerSlot) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerSlot) ProtoMessage() {}
-
-func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerSlot.ProtoReflect.Descriptor instead.
-func (*LedgerSlot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
-}
-
-func (x *LedgerSlot) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *LedgerSlot) GetHostEpoch() uint64 {
-	if x != nil {
-		return x.HostEpoch
-	}
-	return 0
-}
-
-func (x *LedgerSlot) GetReservationId() uint64 {
-	if x != nil {
-		return x.ReservationId
-	}
-	return 0
-}
-
-// LedgerRecord is an accepted invocation without a result. Its event is stored separately.
-type LedgerRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
-	InvocationId  string                 `protobuf:"bytes,2,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
-	EventHash     []byte                 `protobuf:"bytes,3,opt,name=event_hash,json=eventHash,proto3" json:"event_hash,omitempty"`
-	EventBytes    uint32                 `protobuf:"varint,4,opt,name=event_bytes,json=eventBytes,proto3" json:"event_bytes,omitempty"`
-	ClientContext string                 `protobuf:"bytes,5,opt,name=client_context,json=clientContext,proto3" json:"client_context,omitempty"`
-	ArrivalUnixNs int64                  `protobuf:"varint,6,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
-	Version       *Version               `protobuf:"bytes,7,opt,name=version,proto3" json:"version,omitempty"`
-	Assignment    uint32                 `protobuf:"varint,8,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// Unset while the invocation waits for a slot.
-	Slot *LedgerSlot `protobuf:"bytes,10,opt,name=slot,proto3" json:"slot,omitempty"`
-	// When the handler of an earlier attempt first received the event; zero if none is known to have.
-	FirstStartedUnixNs int64 `protobuf:"varint,11,opt,name=first_started_unix_ns,json=firstStartedUnixNs,proto3" json:"first_started_unix_ns,omitempty"`
-	// Since cluster version 2.
-	TraceId string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
-	// Set from a restore or a retry until the next slot: the invocation holds no token of its function's cap.
-	NeedsToken bool `protobuf:"varint,13,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"`
-	// Lambda's invocation type Event: a run whose handler fails may be retried.
-	IsAsync bool `protobuf:"varint,20,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
-	// The retries so far, which attempt includes, and the wall time at which the last one is due.
-	RetryCount  uint32 `protobuf:"varint,21,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
-	RetryUnixNs int64  `protobuf:"varint,22,opt,name=retry_unix_ns,json=retryUnixNs,proto3" json:"retry_unix_ns,omitempty"`
-	// The number of invocations in the chain of calls that has led to this one.
-	CallDepth uint32 `protobuf:"varint,23,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
-	// CompleteRequest.call_ids of the run that caused the last retry. Since cluster version 4.
-	CallIds []string `protobuf:"bytes,24,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
-	// The caller used a public function URL.
-	IsAnonymous bool `protobuf:"varint,30,opt,name=is_anonymous,json=isAnonymous,proto3" json:"is_anonymous,omitempty"`
-	// The arrival time of the first invocation in the chain of calls. It is zero in that one, and in the records of earlier releases.
-	RootArrivalUnixNs int64        `protobuf:"varint,31,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
-	CallContext       *CallContext `protobuf:"bytes,32,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
-	// The runs that have failed in an outage of the origin. attempt includes them, and its limit does not. Since cluster version 5.
-	ExemptAttemptCount uint32 `protobuf:"varint,40,opt,name=exempt_attempt_count,json=exemptAttemptCount,proto3" json:"exempt_attempt_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
-}
-
-func (x *LedgerRecord) Reset() {
-	*x = LedgerRecord{}
-	mi := &file_ledger_proto_msgTypes[31]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerRecord) ProtoMessage() {}
-
-func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerRecord.ProtoReflect.Descriptor instead.
-func (*LedgerRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
-}
-
-func (x *LedgerRecord) GetFunction() string {
-	if x != nil {
-		return x.Function
-	}
-	return ""
-}
-
-func (x *LedgerRecord) GetInvocationId() string {
-	if x != nil {
-		return x.InvocationId
-	}
-	return ""
-}
-
-func (x *LedgerRecord) GetEventHash() []byte {
-	if x != nil {
-		return x.EventHash
-	}
-	return nil
-}
-
-func (x *LedgerRecord) GetEventBytes() uint32 {
-	if x != nil {
-		return x.EventBytes
-	}
-	return 0
-}
-
-func (x *LedgerRecord) GetClientContext() string {
-	if x != nil {
-		return x.ClientContext
-	}
-	return ""
-}
-
-func (x *LedgerRecord) GetArrivalUnixNs() int64 {
-	if x != nil {
-		return x.ArrivalUnixNs
-	}
-	return 0
-}
-
-func (x *LedgerRecord) GetVersion() *Version {
-	if x != nil {
-		return x.Version
-	}
-	return nil
-}
-
-func (x *LedgerRecord) GetAssignment() uint32 {
-	if x != nil {
-		return x.Assignment
-	}
-	return 0
-}
-
-func (x *LedgerRecord) GetAttempt() uint32 {
-	if x != nil {
-		return x.Attempt
-	}
-	return 0
-}
-
-func (x *LedgerRecord) GetSlot() *LedgerSlot {
-	if x != nil {
-		return x.Slot
-	}
-	return nil
-}
-
-func (x *LedgerRecord) GetFirstStartedUnixNs() int64 {
-	if x != nil {
-		return x.FirstStartedUnixNs
-	}
-	return 0
-}
-
-func (x *LedgerRecord) GetTraceId() string {
-	if x != nil {
-		return x.TraceId
-	}
-	return ""
-}
-
-func (x *LedgerRecord) GetNeedsToken() bool {
-	if x != nil {
-		return x.NeedsToken
-	}
-	return false
-}
-
-func (x *LedgerRecord) GetIsAsync() bool {
-	if x != nil {
-		return x.IsAsync
-	}
-	return false
-}
-
-func (x *LedgerRecord) GetRetryCount() uint32 {
-	if x != nil {
-		return x.RetryCount
-	}
-	return 0
-}
-
-func (x *LedgerRecord) GetRetryUnixNs() int64 {
-	if x != nil {
-		return x.RetryUnixNs
-	}
-	return 0
-}
-
-func (x *LedgerRecord) GetCallDepth() uint32 {
-	if x != nil {
-		return x.CallDepth
-	}
-	return 0
-}
-
-func (x *LedgerRecord) GetCallIds() []string {
-	if x != nil {
-		return x.CallIds
-	}
-	return nil
-}
-
-func (x *LedgerRecord) GetIsAnonymous() bool {
-	if x != nil {
-		return x.IsAnonymous
-	}
-	return false
-}
-
-func (x *LedgerRecord) GetRootArrivalUnixNs() int64 {
-	if x != nil {
-		return x.RootArrivalUnixNs
-	}
-	return 0
-}
-
-func (x *LedgerRecord) GetCallContext() *CallContext {
-	if x != nil {
-		return x.CallContext
-	}
-	return nil
-}
-
-func (x *LedgerRecord) GetExemptAttemptCount() uint32 {
-	if x != nil {
-		return x.ExemptAttemptCount
-	}
-	return 0
-}
-
-// FailedEvent is what a replay needs.
+// FailedEvent is what a replay needs. It is also stored in a shard's state.
 type FailedEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Event         []byte                 `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
@@ -2758,7 +2473,7 @@ type FailedEvent struct {
 
 func (x *FailedEvent) Reset() {
 	*x = FailedEvent{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2485,7 @@ func (x *FailedEvent) String() string {
 func (*FailedEvent) ProtoMessage() {}
 
 func (x *FailedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2498,7 @@ func (x *FailedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedEvent.ProtoReflect.Descriptor instead.
 func (*FailedEvent) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FailedEvent) GetEvent() []byte {
@@ -2838,943 +2553,6 @@ func (x *FailedEvent) GetEarliestCompletionUnixNs() int64 {
 func (x *FailedEvent) GetReplayIntentUnixNs() int64 {
 	if x != nil {
 		return x.ReplayIntentUnixNs
-	}
-	return 0
-}
-
-// LedgerResult is a completed invocation.
-type LedgerResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EventHash     []byte                 `protobuf:"bytes,1,opt,name=event_hash,json=eventHash,proto3" json:"event_hash,omitempty"`
-	State         *InvocationState       `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LedgerResult) Reset() {
-	*x = LedgerResult{}
-	mi := &file_ledger_proto_msgTypes[33]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerResult) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerResult) ProtoMessage() {}
-
-func (x *LedgerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerResult.ProtoReflect.Descriptor instead.
-func (*LedgerResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{33}
-}
-
-func (x *LedgerResult) GetEventHash() []byte {
-	if x != nil {
-		return x.EventHash
-	}
-	return nil
-}
-
-func (x *LedgerResult) GetState() *InvocationState {
-	if x != nil {
-		return x.State
-	}
-	return nil
-}
-
-// LedgerMetadata lists a shard's result buckets, oldest first. The last one receives new results.
-type LedgerMetadata struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	FormatVersion uint32                   `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Buckets       []*LedgerMetadata_Bucket `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
-	// ExpiryWatermark.unix_ns, or zero if no AdvanceTime with now_unix_ns has deleted a bucket.
-	ExpiryWatermarkUnixNs int64 `protobuf:"varint,3,opt,name=expiry_watermark_unix_ns,json=expiryWatermarkUnixNs,proto3" json:"expiry_watermark_unix_ns,omitempty"`
-	// The highest max_root_period of the deleted buckets.
-	MaxExpiredRootPeriod int64 `protobuf:"varint,4,opt,name=max_expired_root_period,json=maxExpiredRootPeriod,proto3" json:"max_expired_root_period,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
-}
-
-func (x *LedgerMetadata) Reset() {
-	*x = LedgerMetadata{}
-	mi := &file_ledger_proto_msgTypes[34]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerMetadata) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerMetadata) ProtoMessage() {}
-
-func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerMetadata.ProtoReflect.Descriptor instead.
-func (*LedgerMetadata) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{34}
-}
-
-func (x *LedgerMetadata) GetFormatVersion() uint32 {
-	if x != nil {
-		return x.FormatVersion
-	}
-	return 0
-}
-
-func (x *LedgerMetadata) GetBuckets() []*LedgerMetadata_Bucket {
-	if x != nil {
-		return x.Buckets
-	}
-	return nil
-}
-
-func (x *LedgerMetadata) GetExpiryWatermarkUnixNs() int64 {
-	if x != nil {
-		return x.ExpiryWatermarkUnixNs
-	}
-	return 0
-}
-
-func (x *LedgerMetadata) GetMaxExpiredRootPeriod() int64 {
-	if x != nil {
-		return x.MaxExpiredRootPeriod
-	}
-	return 0
-}
-
-// LedgerTokenAccount holds every shard's tokens of one function.
-type LedgerTokenAccount struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holdings      []*TokenHolding        `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LedgerTokenAccount) Reset() {
-	*x = LedgerTokenAccount{}
-	mi := &file_ledger_proto_msgTypes[35]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerTokenAccount) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerTokenAccount) ProtoMessage() {}
-
-func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerTokenAccount.ProtoReflect.Descriptor instead.
-func (*LedgerTokenAccount) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35}
-}
-
-func (x *LedgerTokenAccount) GetHoldings() []*TokenHolding {
-	if x != nil {
-		return x.Holdings
-	}
-	return nil
-}
-
-// LedgerCommand is one entry of a shard's log.
-type LedgerCommand struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Kind:
-	//
-	//	*LedgerCommand_Accept_
-	//	*LedgerCommand_Move_
-	//	*LedgerCommand_Complete_
-	//	*LedgerCommand_SetFunction
-	//	*LedgerCommand_GrantTokens_
-	//	*LedgerCommand_AdvanceTime_
-	//	*LedgerCommand_SplitResult_
-	//	*LedgerCommand_Retry_
-	//	*LedgerCommand_MarkReplayed
-	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LedgerCommand) Reset() {
-	*x = LedgerCommand{}
-	mi := &file_ledger_proto_msgTypes[36]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerCommand) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerCommand) ProtoMessage() {}
-
-func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerCommand.ProtoReflect.Descriptor instead.
-func (*LedgerCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36}
-}
-
-func (x *LedgerCommand) GetKind() isLedgerCommand_Kind {
-	if x != nil {
-		return x.Kind
-	}
-	return nil
-}
-
-func (x *LedgerCommand) GetAccept() *LedgerCommand_Accept {
-	if x != nil {
-		if x, ok := x.Kind.(*LedgerCommand_Accept_); ok {
-			return x.Accept
-		}
-	}
-	return nil
-}
-
-func (x *LedgerCommand) GetMove() *LedgerCommand_Move {
-	if x != nil {
-		if x, ok := x.Kind.(*LedgerCommand_Move_); ok {
-			return x.Move
-		}
-	}
-	return nil
-}
-
-func (x *LedgerCommand) GetComplete() *LedgerCommand_Complete {
-	if x != nil {
-		if x, ok := x.Kind.(*LedgerCommand_Complete_); ok {
-			return x.Complete
-		}
-	}
-	return nil
-}
-
-func (x *LedgerCommand) GetSetFunction() *SetFunctionRequest {
-	if x != nil {
-		if x, ok := x.Kind.(*LedgerCommand_SetFunction); ok {
-			return x.SetFunction
-		}
-	}
-	return nil
-}
-
-func (x *LedgerCommand) GetGrantTokens() *LedgerCommand_GrantTokens {
-	if x != nil {
-		if x, ok := x.Kind.(*LedgerCommand_GrantTokens_); ok {
-			return x.GrantTokens
-		}
-	}
-	return nil
-}
-
-func (x *LedgerCommand) GetAdvanceTime() *LedgerCommand_AdvanceTime {
-	if x != nil {
-		if x, ok := x.Kind.(*LedgerCommand_AdvanceTime_); ok {
-			return x.AdvanceTime
-		}
-	}
-	return nil
-}
-
-func (x *LedgerCommand) GetSplitResult() *LedgerCommand_SplitResult {
-	if x != nil {
-		if x, ok := x.Kind.(*LedgerCommand_SplitResult_); ok {
-			return x.SplitResult
-		}
-	}
-	return nil
-}
-
-func (x *LedgerCommand) GetRetry() *LedgerCommand_Retry {
-	if x != nil {
-		if x, ok := x.Kind.(*LedgerCommand_Retry_); ok {
-			return x.Retry
-		}
-	}
-	return nil
-}
-
-func (x *LedgerCommand) GetMarkReplayed() *MarkReplayedRequest {
-	if x != nil {
-		if x, ok := x.Kind.(*LedgerCommand_MarkReplayed); ok {
-			return x.MarkReplayed
-		}
-	}
-	return nil
-}
-
-type isLedgerCommand_Kind interface {
-	isLedgerCommand_Kind()
-}
-
-type LedgerCommand_Accept_ struct {
-	Accept *LedgerCommand_Accept `protobuf:"bytes,1,opt,name=accept,proto3,oneof"`
-}
-
-type LedgerCommand_Move_ struct {
-	Move *LedgerCommand_Move `protobuf:"bytes,2,opt,name=move,proto3,oneof"`
-}
-
-type LedgerCommand_Complete_ struct {
-	Complete *LedgerCommand_Complete `protobuf:"bytes,3,opt,name=complete,proto3,oneof"`
-}
-
-type LedgerCommand_SetFunction struct {
-	SetFunction *SetFunctionRequest `protobuf:"bytes,4,opt,name=set_function,json=setFunction,proto3,oneof"`
-}
-
-type LedgerCommand_GrantTokens_ struct {
-	GrantTokens *LedgerCommand_GrantTokens `protobuf:"bytes,5,opt,name=grant_tokens,json=grantTokens,proto3,oneof"`
-}
-
-type LedgerCommand_AdvanceTime_ struct {
-	AdvanceTime *LedgerCommand_AdvanceTime `protobuf:"bytes,6,opt,name=advance_time,json=advanceTime,proto3,oneof"`
-}
-
-type LedgerCommand_SplitResult_ struct {
-	SplitResult *LedgerCommand_SplitResult `protobuf:"bytes,7,opt,name=split_result,json=splitResult,proto3,oneof"`
-}
-
-type LedgerCommand_Retry_ struct {
-	Retry *LedgerCommand_Retry `protobuf:"bytes,12,opt,name=retry,proto3,oneof"`
-}
-
-type LedgerCommand_MarkReplayed struct {
-	// Since cluster version 4.
-	MarkReplayed *MarkReplayedRequest `protobuf:"bytes,8,opt,name=mark_replayed,json=markReplayed,proto3,oneof"`
-}
-
-func (*LedgerCommand_Accept_) isLedgerCommand_Kind() {}
-
-func (*LedgerCommand_Move_) isLedgerCommand_Kind() {}
-
-func (*LedgerCommand_Complete_) isLedgerCommand_Kind() {}
-
-func (*LedgerCommand_SetFunction) isLedgerCommand_Kind() {}
-
-func (*LedgerCommand_GrantTokens_) isLedgerCommand_Kind() {}
-
-func (*LedgerCommand_AdvanceTime_) isLedgerCommand_Kind() {}
-
-func (*LedgerCommand_SplitResult_) isLedgerCommand_Kind() {}
-
-func (*LedgerCommand_Retry_) isLedgerCommand_Kind() {}
-
-func (*LedgerCommand_MarkReplayed) isLedgerCommand_Kind() {}
-
-type LedgerMetadata_Bucket struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Time since the bucket was opened if it is the last, or else since it was closed.
-	AgeNs      int64 `protobuf:"varint,2,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
-	HasResults bool  `protobuf:"varint,3,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
-	// Keys and values of the results that were saved with use_parts.
-	ByteCount int64 `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	// The highest ChainID.root_period of the results. Since cluster version 5.
-	MaxRootPeriod int64 `protobuf:"varint,5,opt,name=max_root_period,json=maxRootPeriod,proto3" json:"max_root_period,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LedgerMetadata_Bucket) Reset() {
-	*x = LedgerMetadata_Bucket{}
-	mi := &file_ledger_proto_msgTypes[39]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerMetadata_Bucket) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerMetadata_Bucket) ProtoMessage() {}
-
-func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerMetadata_Bucket.ProtoReflect.Descriptor instead.
-func (*LedgerMetadata_Bucket) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{34, 0}
-}
-
-func (x *LedgerMetadata_Bucket) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *LedgerMetadata_Bucket) GetAgeNs() int64 {
-	if x != nil {
-		return x.AgeNs
-	}
-	return 0
-}
-
-func (x *LedgerMetadata_Bucket) GetHasResults() bool {
-	if x != nil {
-		return x.HasResults
-	}
-	return false
-}
-
-func (x *LedgerMetadata_Bucket) GetByteCount() int64 {
-	if x != nil {
-		return x.ByteCount
-	}
-	return 0
-}
-
-func (x *LedgerMetadata_Bucket) GetMaxRootPeriod() int64 {
-	if x != nil {
-		return x.MaxRootPeriod
-	}
-	return 0
-}
-
-type LedgerCommand_Accept struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without version, assignment and attempt.
-	Record *LedgerRecord `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	Event  []byte        `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
-	// The cap under which the leader admitted the invocation.
-	MaxConcurrency uint32 `protobuf:"varint,3,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
-	// Since cluster version 2.
-	CallerKind CallerKind `protobuf:"varint,8,opt,name=caller_kind,json=callerKind,proto3,enum=burst.v1.CallerKind" json:"caller_kind,omitempty"`
-	// The submit has stated the record's chain ID, as a replay does, so the ledger leaves it unchanged.
-	ContinuesChain bool `protobuf:"varint,9,opt,name=continues_chain,json=continuesChain,proto3" json:"continues_chain,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *LedgerCommand_Accept) Reset() {
-	*x = LedgerCommand_Accept{}
-	mi := &file_ledger_proto_msgTypes[40]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerCommand_Accept) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerCommand_Accept) ProtoMessage() {}
-
-func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerCommand_Accept.ProtoReflect.Descriptor instead.
-func (*LedgerCommand_Accept) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36, 0}
-}
-
-func (x *LedgerCommand_Accept) GetRecord() *LedgerRecord {
-	if x != nil {
-		return x.Record
-	}
-	return nil
-}
-
-func (x *LedgerCommand_Accept) GetEvent() []byte {
-	if x != nil {
-		return x.Event
-	}
-	return nil
-}
-
-func (x *LedgerCommand_Accept) GetMaxConcurrency() uint32 {
-	if x != nil {
-		return x.MaxConcurrency
-	}
-	return 0
-}
-
-func (x *LedgerCommand_Accept) GetCallerKind() CallerKind {
-	if x != nil {
-		return x.CallerKind
-	}
-	return CallerKind_CALLER_KIND_UNSPECIFIED
-}
-
-func (x *LedgerCommand_Accept) GetContinuesChain() bool {
-	if x != nil {
-		return x.ContinuesChain
-	}
-	return false
-}
-
-// Move supersedes the named assignment.
-type LedgerCommand_Move struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Run   *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	Slot  *LedgerSlot            `protobuf:"bytes,2,opt,name=slot,proto3" json:"slot,omitempty"`
-	// Whether the superseded assignment may have run.
-	Rerun         bool  `protobuf:"varint,3,opt,name=rerun,proto3" json:"rerun,omitempty"`
-	StartedUnixNs int64 `protobuf:"varint,4,opt,name=started_unix_ns,json=startedUnixNs,proto3" json:"started_unix_ns,omitempty"`
-	// Set for a rerun whose handler has failed: the invocation gives up its token, and runs again at this time.
-	RetryUnixNs int64 `protobuf:"varint,5,opt,name=retry_unix_ns,json=retryUnixNs,proto3" json:"retry_unix_ns,omitempty"`
-	// Replaces those of the record if retry_unix_ns is set. Since cluster version 4.
-	CallIds []string `protobuf:"bytes,6,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
-	// Set with rerun to increment LedgerRecord.exempt_attempt_count. Since cluster version 5.
-	IsAttemptExempt bool `protobuf:"varint,7,opt,name=is_attempt_exempt,json=isAttemptExempt,proto3" json:"is_attempt_exempt,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *LedgerCommand_Move) Reset() {
-	*x = LedgerCommand_Move{}
-	mi := &file_ledger_proto_msgTypes[41]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerCommand_Move) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerCommand_Move) ProtoMessage() {}
-
-func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerCommand_Move.ProtoReflect.Descriptor instead.
-func (*LedgerCommand_Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36, 1}
-}
-
-func (x *LedgerCommand_Move) GetRun() *RunID {
-	if x != nil {
-		return x.Run
-	}
-	return nil
-}
-
-func (x *LedgerCommand_Move) GetSlot() *LedgerSlot {
-	if x != nil {
-		return x.Slot
-	}
-	return nil
-}
-
-func (x *LedgerCommand_Move) GetRerun() bool {
-	if x != nil {
-		return x.Rerun
-	}
-	return false
-}
-
-func (x *LedgerCommand_Move) GetStartedUnixNs() int64 {
-	if x != nil {
-		return x.StartedUnixNs
-	}
-	return 0
-}
-
-func (x *LedgerCommand_Move) GetRetryUnixNs() int64 {
-	if x != nil {
-		return x.RetryUnixNs
-	}
-	return 0
-}
-
-func (x *LedgerCommand_Move) GetCallIds() []string {
-	if x != nil {
-		return x.CallIds
-	}
-	return nil
-}
-
-func (x *LedgerCommand_Move) GetIsAttemptExempt() bool {
-	if x != nil {
-		return x.IsAttemptExempt
-	}
-	return false
-}
-
-type LedgerCommand_Complete struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Run    *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	Result *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	// Store a large body in parts, index the result for listing, and count its bytes. Since cluster version 2.
-	UseParts bool `protobuf:"varint,3,opt,name=use_parts,json=useParts,proto3" json:"use_parts,omitempty"`
-	// Save the event with the result. Logs of earlier releases lack it.
-	KeepsEvent bool `protobuf:"varint,4,opt,name=keeps_event,json=keepsEvent,proto3" json:"keeps_event,omitempty"`
-	// Count the bytes for the function too. Logs of earlier releases lack it.
-	CountsUsage bool `protobuf:"varint,5,opt,name=counts_usage,json=countsUsage,proto3" json:"counts_usage,omitempty"`
-	// Set is_replayed in the saved event. Since cluster version 4.
-	TracksReplay  bool `protobuf:"varint,6,opt,name=tracks_replay,json=tracksReplay,proto3" json:"tracks_replay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LedgerCommand_Complete) Reset() {
-	*x = LedgerCommand_Complete{}
-	mi := &file_ledger_proto_msgTypes[42]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerCommand_Complete) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerCommand_Complete) ProtoMessage() {}
-
-func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[42]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerCommand_Complete.ProtoReflect.Descriptor instead.
-func (*LedgerCommand_Complete) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36, 2}
-}
-
-func (x *LedgerCommand_Complete) GetRun() *RunID {
-	if x != nil {
-		return x.Run
-	}
-	return nil
-}
-
-func (x *LedgerCommand_Complete) GetResult() *Result {
-	if x != nil {
-		return x.Result
-	}
-	return nil
-}
-
-func (x *LedgerCommand_Complete) GetUseParts() bool {
-	if x != nil {
-		return x.UseParts
-	}
-	return false
-}
-
-func (x *LedgerCommand_Complete) GetKeepsEvent() bool {
-	if x != nil {
-		return x.KeepsEvent
-	}
-	return false
-}
-
-func (x *LedgerCommand_Complete) GetCountsUsage() bool {
-	if x != nil {
-		return x.CountsUsage
-	}
-	return false
-}
-
-func (x *LedgerCommand_Complete) GetTracksReplay() bool {
-	if x != nil {
-		return x.TracksReplay
-	}
-	return false
-}
-
-// Retry is a Move with retry_unix_ns. It is only in logs of cluster version 3.
-type LedgerCommand_Retry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	DueUnixNs     int64                  `protobuf:"varint,2,opt,name=due_unix_ns,json=dueUnixNs,proto3" json:"due_unix_ns,omitempty"`
-	StartedUnixNs int64                  `protobuf:"varint,3,opt,name=started_unix_ns,json=startedUnixNs,proto3" json:"started_unix_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LedgerCommand_Retry) Reset() {
-	*x = LedgerCommand_Retry{}
-	mi := &file_ledger_proto_msgTypes[43]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerCommand_Retry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerCommand_Retry) ProtoMessage() {}
-
-func (x *LedgerCommand_Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[43]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerCommand_Retry.ProtoReflect.Descriptor instead.
-func (*LedgerCommand_Retry) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36, 3}
-}
-
-func (x *LedgerCommand_Retry) GetRun() *RunID {
-	if x != nil {
-		return x.Run
-	}
-	return nil
-}
-
-func (x *LedgerCommand_Retry) GetDueUnixNs() int64 {
-	if x != nil {
-		return x.DueUnixNs
-	}
-	return 0
-}
-
-func (x *LedgerCommand_Retry) GetStartedUnixNs() int64 {
-	if x != nil {
-		return x.StartedUnixNs
-	}
-	return 0
-}
-
-// SplitResult rewrites a large result that was saved without use_parts. Since cluster version 2.
-type LedgerCommand_SplitResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
-	InvocationId  string                 `protobuf:"bytes,2,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LedgerCommand_SplitResult) Reset() {
-	*x = LedgerCommand_SplitResult{}
-	mi := &file_ledger_proto_msgTypes[44]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerCommand_SplitResult) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerCommand_SplitResult) ProtoMessage() {}
-
-func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[44]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerCommand_SplitResult.ProtoReflect.Descriptor instead.
-func (*LedgerCommand_SplitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36, 4}
-}
-
-func (x *LedgerCommand_SplitResult) GetFunction() string {
-	if x != nil {
-		return x.Function
-	}
-	return ""
-}
-
-func (x *LedgerCommand_SplitResult) GetInvocationId() string {
-	if x != nil {
-		return x.InvocationId
-	}
-	return ""
-}
-
-type LedgerCommand_GrantTokens struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       *AcquireTokensRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Recalled      []*TokenHolding        `protobuf:"bytes,2,rep,name=recalled,proto3" json:"recalled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LedgerCommand_GrantTokens) Reset() {
-	*x = LedgerCommand_GrantTokens{}
-	mi := &file_ledger_proto_msgTypes[45]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerCommand_GrantTokens) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerCommand_GrantTokens) ProtoMessage() {}
-
-func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[45]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerCommand_GrantTokens.ProtoReflect.Descriptor instead.
-func (*LedgerCommand_GrantTokens) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36, 5}
-}
-
-func (x *LedgerCommand_GrantTokens) GetRequest() *AcquireTokensRequest {
-	if x != nil {
-		return x.Request
-	}
-	return nil
-}
-
-func (x *LedgerCommand_GrantTokens) GetRecalled() []*TokenHolding {
-	if x != nil {
-		return x.Recalled
-	}
-	return nil
-}
-
-// AdvanceTime carries monotonic time, so that a wrong wall clock cannot expire a result early.
-type LedgerCommand_AdvanceTime struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	ElapsedNs   int64                  `protobuf:"varint,1,opt,name=elapsed_ns,json=elapsedNs,proto3" json:"elapsed_ns,omitempty"`
-	RetentionNs int64                  `protobuf:"varint,2,opt,name=retention_ns,json=retentionNs,proto3" json:"retention_ns,omitempty"`
-	// Cluster time after elapsed_ns. It decides no expiry. Since cluster version 5.
-	NowUnixNs     int64 `protobuf:"varint,3,opt,name=now_unix_ns,json=nowUnixNs,proto3" json:"now_unix_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LedgerCommand_AdvanceTime) Reset() {
-	*x = LedgerCommand_AdvanceTime{}
-	mi := &file_ledger_proto_msgTypes[46]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerCommand_AdvanceTime) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerCommand_AdvanceTime) ProtoMessage() {}
-
-func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[46]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerCommand_AdvanceTime.ProtoReflect.Descriptor instead.
-func (*LedgerCommand_AdvanceTime) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36, 6}
-}
-
-func (x *LedgerCommand_AdvanceTime) GetElapsedNs() int64 {
-	if x != nil {
-		return x.ElapsedNs
-	}
-	return 0
-}
-
-func (x *LedgerCommand_AdvanceTime) GetRetentionNs() int64 {
-	if x != nil {
-		return x.RetentionNs
-	}
-	return 0
-}
-
-func (x *LedgerCommand_AdvanceTime) GetNowUnixNs() int64 {
-	if x != nil {
-		return x.NowUnixNs
 	}
 	return 0
 }
@@ -3982,44 +2760,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x13RecallTokensRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
-	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\"l\n" +
-	"\n" +
-	"LedgerSlot\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
-	"\n" +
-	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xb8\x06\n" +
-	"\fLedgerRecord\x12\x1a\n" +
-	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
-	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
-	"\n" +
-	"event_hash\x18\x03 \x01(\fR\teventHash\x12\x1f\n" +
-	"\vevent_bytes\x18\x04 \x01(\rR\n" +
-	"eventBytes\x12%\n" +
-	"\x0eclient_context\x18\x05 \x01(\tR\rclientContext\x12&\n" +
-	"\x0farrival_unix_ns\x18\x06 \x01(\x03R\rarrivalUnixNs\x12+\n" +
-	"\aversion\x18\a \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x1e\n" +
-	"\n" +
-	"assignment\x18\b \x01(\rR\n" +
-	"assignment\x12\x18\n" +
-	"\aattempt\x18\t \x01(\rR\aattempt\x12(\n" +
-	"\x04slot\x18\n" +
-	" \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x121\n" +
-	"\x15first_started_unix_ns\x18\v \x01(\x03R\x12firstStartedUnixNs\x12\x19\n" +
-	"\btrace_id\x18\f \x01(\tR\atraceId\x12\x1f\n" +
-	"\vneeds_token\x18\r \x01(\bR\n" +
-	"needsToken\x12\x19\n" +
-	"\bis_async\x18\x14 \x01(\bR\aisAsync\x12\x1f\n" +
-	"\vretry_count\x18\x15 \x01(\rR\n" +
-	"retryCount\x12\"\n" +
-	"\rretry_unix_ns\x18\x16 \x01(\x03R\vretryUnixNs\x12\x1d\n" +
-	"\n" +
-	"call_depth\x18\x17 \x01(\rR\tcallDepth\x12\x19\n" +
-	"\bcall_ids\x18\x18 \x03(\tR\acallIds\x12!\n" +
-	"\fis_anonymous\x18\x1e \x01(\bR\visAnonymous\x12/\n" +
-	"\x14root_arrival_unix_ns\x18\x1f \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
-	"\fcall_context\x18  \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x120\n" +
-	"\x14exempt_attempt_count\x18( \x01(\rR\x12exemptAttemptCount\"\xef\x02\n" +
+	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\"\xef\x02\n" +
 	"\vFailedEvent\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
 	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +
@@ -4030,75 +2771,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\fcall_context\x18\x06 \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x12=\n" +
 	"\x1bearliest_completion_unix_ns\x18\a \x01(\x03R\x18earliestCompletionUnixNs\x121\n" +
 	"\x15replay_intent_unix_ns\x18\b \x01(\x03R\x12replayIntentUnixNsB\x0e\n" +
-	"\f_is_replayed\"^\n" +
-	"\fLedgerResult\x12\x1d\n" +
-	"\n" +
-	"event_hash\x18\x01 \x01(\fR\teventHash\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xfc\x02\n" +
-	"\x0eLedgerMetadata\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
-	"\abuckets\x18\x02 \x03(\v2\x1f.burst.v1.LedgerMetadata.BucketR\abuckets\x127\n" +
-	"\x18expiry_watermark_unix_ns\x18\x03 \x01(\x03R\x15expiryWatermarkUnixNs\x125\n" +
-	"\x17max_expired_root_period\x18\x04 \x01(\x03R\x14maxExpiredRootPeriod\x1a\x97\x01\n" +
-	"\x06Bucket\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
-	"\x06age_ns\x18\x02 \x01(\x03R\x05ageNs\x12\x1f\n" +
-	"\vhas_results\x18\x03 \x01(\bR\n" +
-	"hasResults\x12\x1d\n" +
-	"\n" +
-	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12&\n" +
-	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"H\n" +
-	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xce\r\n" +
-	"\rLedgerCommand\x128\n" +
-	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
-	"\x04move\x18\x02 \x01(\v2\x1c.burst.v1.LedgerCommand.MoveH\x00R\x04move\x12>\n" +
-	"\bcomplete\x18\x03 \x01(\v2 .burst.v1.LedgerCommand.CompleteH\x00R\bcomplete\x12A\n" +
-	"\fset_function\x18\x04 \x01(\v2\x1c.burst.v1.SetFunctionRequestH\x00R\vsetFunction\x12H\n" +
-	"\fgrant_tokens\x18\x05 \x01(\v2#.burst.v1.LedgerCommand.GrantTokensH\x00R\vgrantTokens\x12H\n" +
-	"\fadvance_time\x18\x06 \x01(\v2#.burst.v1.LedgerCommand.AdvanceTimeH\x00R\vadvanceTime\x12H\n" +
-	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x125\n" +
-	"\x05retry\x18\f \x01(\v2\x1d.burst.v1.LedgerCommand.RetryH\x00R\x05retry\x12D\n" +
-	"\rmark_replayed\x18\b \x01(\v2\x1d.burst.v1.MarkReplayedRequestH\x00R\fmarkReplayed\x1a\xd7\x01\n" +
-	"\x06Accept\x12.\n" +
-	"\x06record\x18\x01 \x01(\v2\x16.burst.v1.LedgerRecordR\x06record\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\x12'\n" +
-	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x125\n" +
-	"\vcaller_kind\x18\b \x01(\x0e2\x14.burst.v1.CallerKindR\n" +
-	"callerKind\x12'\n" +
-	"\x0fcontinues_chain\x18\t \x01(\bR\x0econtinuesChain\x1a\xfc\x01\n" +
-	"\x04Move\x12!\n" +
-	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
-	"\x04slot\x18\x02 \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x12\x14\n" +
-	"\x05rerun\x18\x03 \x01(\bR\x05rerun\x12&\n" +
-	"\x0fstarted_unix_ns\x18\x04 \x01(\x03R\rstartedUnixNs\x12\"\n" +
-	"\rretry_unix_ns\x18\x05 \x01(\x03R\vretryUnixNs\x12\x19\n" +
-	"\bcall_ids\x18\x06 \x03(\tR\acallIds\x12*\n" +
-	"\x11is_attempt_exempt\x18\a \x01(\bR\x0fisAttemptExempt\x1a\xdd\x01\n" +
-	"\bComplete\x12!\n" +
-	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
-	"\x06result\x18\x02 \x01(\v2\x10.burst.v1.ResultR\x06result\x12\x1b\n" +
-	"\tuse_parts\x18\x03 \x01(\bR\buseParts\x12\x1f\n" +
-	"\vkeeps_event\x18\x04 \x01(\bR\n" +
-	"keepsEvent\x12!\n" +
-	"\fcounts_usage\x18\x05 \x01(\bR\vcountsUsage\x12#\n" +
-	"\rtracks_replay\x18\x06 \x01(\bR\ftracksReplay\x1ar\n" +
-	"\x05Retry\x12!\n" +
-	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x1e\n" +
-	"\vdue_unix_ns\x18\x02 \x01(\x03R\tdueUnixNs\x12&\n" +
-	"\x0fstarted_unix_ns\x18\x03 \x01(\x03R\rstartedUnixNs\x1aN\n" +
-	"\vSplitResult\x12\x1a\n" +
-	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
-	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x1a{\n" +
-	"\vGrantTokens\x128\n" +
-	"\arequest\x18\x01 \x01(\v2\x1e.burst.v1.AcquireTokensRequestR\arequest\x122\n" +
-	"\brecalled\x18\x02 \x03(\v2\x16.burst.v1.TokenHoldingR\brecalled\x1ao\n" +
-	"\vAdvanceTime\x12\x1d\n" +
-	"\n" +
-	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x12!\n" +
-	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x12\x1e\n" +
-	"\vnow_unix_ns\x18\x03 \x01(\x03R\tnowUnixNsB\x06\n" +
-	"\x04kind*k\n" +
+	"\f_is_replayed*k\n" +
 	"\n" +
 	"CallerKind\x12\x1b\n" +
 	"\x17CALLER_KIND_UNSPECIFIED\x10\x00\x12\x1d\n" +
@@ -4152,64 +2825,49 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_ledger_proto_goTypes = []any{
-	(CallerKind)(0),                   // 0: burst.v1.CallerKind
-	(InvocationStatus)(0),             // 1: burst.v1.InvocationStatus
-	(WaitCause)(0),                    // 2: burst.v1.WaitCause
-	(*LedgerCalls)(nil),               // 3: burst.v1.LedgerCalls
-	(*LedgerCall)(nil),                // 4: burst.v1.LedgerCall
-	(*LedgerReplies)(nil),             // 5: burst.v1.LedgerReplies
-	(*LedgerReply)(nil),               // 6: burst.v1.LedgerReply
-	(*SubmitRequest)(nil),             // 7: burst.v1.SubmitRequest
-	(*RerunDelay)(nil),                // 8: burst.v1.RerunDelay
-	(*GetFunctionURLRequest)(nil),     // 9: burst.v1.GetFunctionURLRequest
-	(*CurrentURL)(nil),                // 10: burst.v1.CurrentURL
-	(*GetRequest)(nil),                // 11: burst.v1.GetRequest
-	(*BodyReference)(nil),             // 12: burst.v1.BodyReference
-	(*ReadResultPartRequest)(nil),     // 13: burst.v1.ReadResultPartRequest
-	(*ResultPart)(nil),                // 14: burst.v1.ResultPart
-	(*StoreSpace)(nil),                // 15: burst.v1.StoreSpace
-	(*ListInvocationsRequest)(nil),    // 16: burst.v1.ListInvocationsRequest
-	(*InvocationList)(nil),            // 17: burst.v1.InvocationList
-	(*InvocationSummary)(nil),         // 18: burst.v1.InvocationSummary
-	(*ActivityReport)(nil),            // 19: burst.v1.ActivityReport
-	(*FunctionActivity)(nil),          // 20: burst.v1.FunctionActivity
-	(*InvocationState)(nil),           // 21: burst.v1.InvocationState
-	(*SetFunctionRequest)(nil),        // 22: burst.v1.SetFunctionRequest
-	(*ShardStatusRequest)(nil),        // 23: burst.v1.ShardStatusRequest
-	(*ShardStatus)(nil),               // 24: burst.v1.ShardStatus
-	(*TokenHolding)(nil),              // 25: burst.v1.TokenHolding
-	(*AcquireTokensRequest)(nil),      // 26: burst.v1.AcquireTokensRequest
-	(*TokenGrant)(nil),                // 27: burst.v1.TokenGrant
-	(*MarkReplayedRequest)(nil),       // 28: burst.v1.MarkReplayedRequest
-	(*FindEqualCallRequest)(nil),      // 29: burst.v1.FindEqualCallRequest
-	(*EqualCall)(nil),                 // 30: burst.v1.EqualCall
-	(*ExpiryWatermark)(nil),           // 31: burst.v1.ExpiryWatermark
-	(*RecallTokensRequest)(nil),       // 32: burst.v1.RecallTokensRequest
-	(*LedgerSlot)(nil),                // 33: burst.v1.LedgerSlot
-	(*LedgerRecord)(nil),              // 34: burst.v1.LedgerRecord
-	(*FailedEvent)(nil),               // 35: burst.v1.FailedEvent
-	(*LedgerResult)(nil),              // 36: burst.v1.LedgerResult
-	(*LedgerMetadata)(nil),            // 37: burst.v1.LedgerMetadata
-	(*LedgerTokenAccount)(nil),        // 38: burst.v1.LedgerTokenAccount
-	(*LedgerCommand)(nil),             // 39: burst.v1.LedgerCommand
-	nil,                               // 40: burst.v1.StoreSpace.FunctionBytesEntry
-	nil,                               // 41: burst.v1.ShardStatus.UnfinishedCountsEntry
-	(*LedgerMetadata_Bucket)(nil),     // 42: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),      // 43: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),        // 44: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),    // 45: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_Retry)(nil),       // 46: burst.v1.LedgerCommand.Retry
-	(*LedgerCommand_SplitResult)(nil), // 47: burst.v1.LedgerCommand.SplitResult
-	(*LedgerCommand_GrantTokens)(nil), // 48: burst.v1.LedgerCommand.GrantTokens
-	(*LedgerCommand_AdvanceTime)(nil), // 49: burst.v1.LedgerCommand.AdvanceTime
-	(*CallContext)(nil),               // 50: burst.v1.CallContext
-	(*FunctionURL)(nil),               // 51: burst.v1.FunctionURL
-	(*Result)(nil),                    // 52: burst.v1.Result
-	(*Version)(nil),                   // 53: burst.v1.Version
-	(*RunID)(nil),                     // 54: burst.v1.RunID
-	(*Empty)(nil),                     // 55: burst.v1.Empty
+	(CallerKind)(0),                // 0: burst.v1.CallerKind
+	(InvocationStatus)(0),          // 1: burst.v1.InvocationStatus
+	(WaitCause)(0),                 // 2: burst.v1.WaitCause
+	(*LedgerCalls)(nil),            // 3: burst.v1.LedgerCalls
+	(*LedgerCall)(nil),             // 4: burst.v1.LedgerCall
+	(*LedgerReplies)(nil),          // 5: burst.v1.LedgerReplies
+	(*LedgerReply)(nil),            // 6: burst.v1.LedgerReply
+	(*SubmitRequest)(nil),          // 7: burst.v1.SubmitRequest
+	(*RerunDelay)(nil),             // 8: burst.v1.RerunDelay
+	(*GetFunctionURLRequest)(nil),  // 9: burst.v1.GetFunctionURLRequest
+	(*CurrentURL)(nil),             // 10: burst.v1.CurrentURL
+	(*GetRequest)(nil),             // 11: burst.v1.GetRequest
+	(*BodyReference)(nil),          // 12: burst.v1.BodyReference
+	(*ReadResultPartRequest)(nil),  // 13: burst.v1.ReadResultPartRequest
+	(*ResultPart)(nil),             // 14: burst.v1.ResultPart
+	(*StoreSpace)(nil),             // 15: burst.v1.StoreSpace
+	(*ListInvocationsRequest)(nil), // 16: burst.v1.ListInvocationsRequest
+	(*InvocationList)(nil),         // 17: burst.v1.InvocationList
+	(*InvocationSummary)(nil),      // 18: burst.v1.InvocationSummary
+	(*ActivityReport)(nil),         // 19: burst.v1.ActivityReport
+	(*FunctionActivity)(nil),       // 20: burst.v1.FunctionActivity
+	(*InvocationState)(nil),        // 21: burst.v1.InvocationState
+	(*SetFunctionRequest)(nil),     // 22: burst.v1.SetFunctionRequest
+	(*ShardStatusRequest)(nil),     // 23: burst.v1.ShardStatusRequest
+	(*ShardStatus)(nil),            // 24: burst.v1.ShardStatus
+	(*TokenHolding)(nil),           // 25: burst.v1.TokenHolding
+	(*AcquireTokensRequest)(nil),   // 26: burst.v1.AcquireTokensRequest
+	(*TokenGrant)(nil),             // 27: burst.v1.TokenGrant
+	(*MarkReplayedRequest)(nil),    // 28: burst.v1.MarkReplayedRequest
+	(*FindEqualCallRequest)(nil),   // 29: burst.v1.FindEqualCallRequest
+	(*EqualCall)(nil),              // 30: burst.v1.EqualCall
+	(*ExpiryWatermark)(nil),        // 31: burst.v1.ExpiryWatermark
+	(*RecallTokensRequest)(nil),    // 32: burst.v1.RecallTokensRequest
+	(*FailedEvent)(nil),            // 33: burst.v1.FailedEvent
+	nil,                            // 34: burst.v1.StoreSpace.FunctionBytesEntry
+	nil,                            // 35: burst.v1.ShardStatus.UnfinishedCountsEntry
+	(*CallContext)(nil),            // 36: burst.v1.CallContext
+	(*FunctionURL)(nil),            // 37: burst.v1.FunctionURL
+	(*Result)(nil),                 // 38: burst.v1.Result
+	(*Version)(nil),                // 39: burst.v1.Version
+	(*Empty)(nil),                  // 40: burst.v1.Empty
 }
 var file_ledger_proto_depIdxs = []int32{
 	4,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
@@ -4218,77 +2876,53 @@ var file_ledger_proto_depIdxs = []int32{
 	6,  // 3: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
 	21, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
 	0,  // 5: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	50, // 6: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
+	36, // 6: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
 	8,  // 7: burst.v1.SubmitRequest.rerun_delay:type_name -> burst.v1.RerunDelay
-	51, // 8: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
-	40, // 9: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
+	37, // 8: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	34, // 9: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
 	18, // 10: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
 	18, // 11: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
 	20, // 12: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
 	1,  // 13: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	52, // 14: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	38, // 14: burst.v1.InvocationState.result:type_name -> burst.v1.Result
 	12, // 15: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
 	2,  // 16: burst.v1.InvocationState.wait_cause:type_name -> burst.v1.WaitCause
 	8,  // 17: burst.v1.InvocationState.cyclic_delay:type_name -> burst.v1.RerunDelay
-	53, // 18: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	41, // 19: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	39, // 18: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	35, // 19: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
 	25, // 20: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	53, // 21: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
-	33, // 22: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	50, // 23: burst.v1.LedgerRecord.call_context:type_name -> burst.v1.CallContext
-	50, // 24: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
-	21, // 25: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	42, // 26: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	25, // 27: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	43, // 28: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	44, // 29: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	45, // 30: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	22, // 31: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	48, // 32: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	49, // 33: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	47, // 34: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	46, // 35: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
-	28, // 36: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
-	34, // 37: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	0,  // 38: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	54, // 39: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	33, // 40: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	54, // 41: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	52, // 42: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	54, // 43: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
-	26, // 44: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	25, // 45: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	16, // 46: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	13, // 47: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	11, // 48: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	28, // 49: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
-	29, // 50: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
-	23, // 51: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
-	9,  // 52: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	55, // 53: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	22, // 54: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	23, // 55: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	26, // 56: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	32, // 57: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	26, // 58: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
-	17, // 59: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	14, // 60: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	35, // 61: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	55, // 62: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
-	30, // 63: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
-	31, // 64: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
-	10, // 65: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	19, // 66: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	55, // 67: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	24, // 68: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	27, // 69: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	25, // 70: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	55, // 71: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
-	59, // [59:72] is the sub-list for method output_type
-	46, // [46:59] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	36, // 21: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
+	16, // 22: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	13, // 23: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	11, // 24: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	28, // 25: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
+	29, // 26: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
+	23, // 27: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
+	9,  // 28: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	40, // 29: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	22, // 30: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	23, // 31: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	26, // 32: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	32, // 33: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	26, // 34: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
+	17, // 35: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	14, // 36: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	33, // 37: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	40, // 38: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	30, // 39: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
+	31, // 40: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
+	10, // 41: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	19, // 42: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	40, // 43: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	24, // 44: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	27, // 45: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	25, // 46: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	40, // 47: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	35, // [35:48] is the sub-list for method output_type
+	22, // [22:35] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -4297,25 +2931,14 @@ func file_ledger_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_ledger_proto_msgTypes[32].OneofWrappers = []any{}
-	file_ledger_proto_msgTypes[36].OneofWrappers = []any{
-		(*LedgerCommand_Accept_)(nil),
-		(*LedgerCommand_Move_)(nil),
-		(*LedgerCommand_Complete_)(nil),
-		(*LedgerCommand_SetFunction)(nil),
-		(*LedgerCommand_GrantTokens_)(nil),
-		(*LedgerCommand_AdvanceTime_)(nil),
-		(*LedgerCommand_SplitResult_)(nil),
-		(*LedgerCommand_Retry_)(nil),
-		(*LedgerCommand_MarkReplayed)(nil),
-	}
+	file_ledger_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   47,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

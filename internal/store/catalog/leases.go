@@ -247,7 +247,7 @@ func (l *leader) endEpochs(members []*wire.Member, cause string) error {
 	if len(members) == 0 {
 		return nil
 	}
-	command := &wire.CatalogCommand_EndEpochs{RecordsMembers: true}
+	command := &wire.CatalogCommand_EndEpochs{}
 	for _, member := range members {
 		command.Epochs = append(command.Epochs, member.Epoch)
 	}

@@ -16,14 +16,14 @@ import (
 // maxDeltaRevisions is how far behind a watcher may be and still get a delta.
 const maxDeltaRevisions = 8192
 
-func (s *state) register(store kv.ReadWriter, command *wire.CatalogCommand_Register) outcome {
+func (s *state) register(store kv.ReadWriter, command *wire.CatalogCommand_Register, isExclusive bool) outcome {
 	request := command.Request
 	member := request.Member
 	if holder := s.findNameHolderLocked(member); holder != nil {
 		switch {
 		case holder.Token == request.Token:
 			return outcome{member: holder.Member}
-		case command.IsExclusive:
+		case isExclusive:
 			return outcome{err: newNameInUseError(holder.Member)}
 		}
 		s.endEpochs(store, []uint64{holder.Member.Epoch})

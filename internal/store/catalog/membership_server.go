@@ -44,7 +44,7 @@ func (s server) Register(ctx context.Context, request *wire.RegisterRequest) (*w
 	if err := l.checkReachable(ctx, member); err != nil {
 		return nil, err
 	}
-	command := &wire.CatalogCommand_Register{Request: request, CellSize: uint32(min(s.config.CellSize, math.MaxInt32)), IsExclusive: true}
+	command := &wire.CatalogCommand_Register{Request: request, CellSize: uint32(min(s.config.CellSize, math.MaxInt32))}
 	result, err := l.propose(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_Register_{Register: command}})
 	if err != nil {
 		return nil, err

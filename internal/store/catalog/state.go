@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -120,6 +121,9 @@ func (s *state) Apply(store kv.ReadWriter, encoded []byte) any {
 	if err := proto.Unmarshal(encoded, command); err != nil {
 		return kv.UnknownCommand{Cause: fmt.Errorf("decode catalog command: %w", err)}
 	}
+	if command.Version > clusterversion.Latest {
+		return kv.UnknownCommand{Cause: fmt.Errorf("catalog command has version %d, and this binary supports up to %d", command.Version, clusterversion.Latest)}
+	}
 	if unknown := command.ProtoReflect().GetUnknown(); len(unknown) > 0 || command.Operation == nil {
 		return kv.UnknownCommand{Cause: fmt.Errorf("catalog command has operation %T and unknown fields %.32x", command.Operation, []byte(unknown))}
 	}
@@ -137,9 +141,9 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 	}
 	switch operation := command.Operation.(type) {
 	case *wire.CatalogCommand_Register_:
-		return s.register(store, operation.Register)
+		return s.register(store, operation.Register, command.Version != 0 || operation.Register.IsExclusive)
 	case *wire.CatalogCommand_EndEpochs_:
-		if operation.EndEpochs.RecordsMembers {
+		if command.Version != 0 || operation.EndEpochs.RecordsMembers {
 			s.recordLastMembers(store, operation.EndEpochs.Epochs, command.UnixMs)
 		}
 		return s.endEpochs(store, operation.EndEpochs.Epochs)

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
@@ -39,6 +40,7 @@ func (l *leader) StartTimer(delay time.Duration, expire func()) func() bool {
 }
 
 func (l *leader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome)) {
+	command.Version = clusterversion.Latest
 	l.proposals = append(l.proposals, proposal{command, done})
 }
 

@@ -103,7 +103,7 @@ func (l *Ledger) applyMove(state kv.ReadWriter, move *wire.LedgerCommand_Move) O
 	return Outcome{Record: record}
 }
 
-func (l *Ledger) applyComplete(state kv.ReadWriter, complete *wire.LedgerCommand_Complete) Outcome {
+func (l *Ledger) applyComplete(state kv.ReadWriter, version uint32, complete *wire.LedgerCommand_Complete) Outcome {
 	key := GetRunKey(complete.Run)
 	current := l.findInvocation(state, key)
 	record := current.Record
@@ -123,17 +123,18 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, complete *wire.LedgerCommand
 		result.State.StartLatencyNs = max(0, started-record.ArrivalUnixNs)
 	}
 	w := &bucketWriter{state: state, bucketID: l.metadata.Buckets[len(l.metadata.Buckets)-1].Id, rootPeriod: record.CallContext.GetChainId().GetRootPeriod()}
-	if complete.UseParts {
+	layout := getResultLayout(version, complete)
+	if layout.usesParts {
 		w.saveInParts(key, result)
 		w.addToListing(record, complete.Result)
 	} else {
 		state.Set(encodeResultKey(w.bucketID, key), encodeMessage(result))
 		addBodyReference(result, w.bucketID)
 	}
-	if complete.KeepsEvent {
-		w.keepFailedEvent(record, complete.TracksReplay)
+	if layout.keepsEvent {
+		w.keepFailedEvent(record, layout.tracksReplay)
 	}
-	if complete.CountsUsage {
+	if layout.countsUsage {
 		l.addUsage(state, usageKey{w.bucketID, key.Function}, w.byteCount)
 	}
 	l.updateBucket(w)

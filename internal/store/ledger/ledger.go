@@ -118,10 +118,9 @@ func (l *Ledger) applyCommand(state kv.ReadWriter, command *wire.LedgerCommand) 
 	case *wire.LedgerCommand_Move_:
 		return l.applyMove(state, kind.Move)
 	case *wire.LedgerCommand_Complete_:
-		return l.applyComplete(state, kind.Complete)
+		return l.applyComplete(state, command.Version, kind.Complete)
 	case *wire.LedgerCommand_Retry_:
-		retry := kind.Retry
-		return l.applyMove(state, &wire.LedgerCommand_Move{Run: retry.Run, Rerun: true, StartedUnixNs: retry.StartedUnixNs, RetryUnixNs: retry.DueUnixNs})
+		return l.applyMove(state, convertRetry(kind.Retry))
 	case *wire.LedgerCommand_GrantTokens_:
 		return Outcome{GrantedCount: l.applyGrantTokens(state, kind.GrantTokens)}
 	case *wire.LedgerCommand_SetFunction:

@@ -305,8 +305,7 @@ func (c *Coordinator) buildFinalError(record *wire.LedgerRecord, cause string) *
 }
 
 func (c *Coordinator) buildComplete(record *wire.LedgerRecord, result *wire.Result) *wire.LedgerCommand {
-	keepsEvent := ledger.IsFailure(result)
-	complete := &wire.LedgerCommand_Complete{Run: c.buildRunID(record), Result: result, UseParts: true, CountsUsage: true, KeepsEvent: keepsEvent, TracksReplay: keepsEvent}
+	complete := &wire.LedgerCommand_Complete{Run: c.buildRunID(record), Result: result}
 	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Complete_{Complete: complete}}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/dispatch/bytebudget"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
@@ -157,6 +158,7 @@ func (l *simLeader) IsEpochEnded(epoch uint64) bool {
 
 func (l *simLeader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome)) {
 	if l.isCurrent() {
+		command.Version = clusterversion.Latest
 		l.uncommitted = append(l.uncommitted, proposal{proto.CloneOf(command), done})
 		l.schedule(l.world.commitDelay+l.world.drawLatency(), l.commitNext)
 	}

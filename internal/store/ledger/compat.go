@@ -1,0 +1,28 @@
+package ledger
+
+import "github.com/burst-runtime/burst/internal/wire"
+
+// This file holds the rules for the commands of earlier releases. A replica may apply such a command after an upgrade
+// while another applied it before, so both must write the same bytes. The logs in testdata/golden check that.
+
+// resultLayout selects what a Complete command stores beside the result.
+type resultLayout struct {
+	// usesParts stores a large body in parts, indexes the result for listing, and counts its bytes.
+	usesParts bool
+	// countsUsage counts the bytes for the function too.
+	countsUsage bool
+	// keepsEvent saves the event, and tracksReplay sets its is_replayed.
+	keepsEvent, tracksReplay bool
+}
+
+func getResultLayout(version uint32, complete *wire.LedgerCommand_Complete) resultLayout {
+	if version == 0 {
+		return resultLayout{complete.UseParts, complete.CountsUsage, complete.KeepsEvent, complete.TracksReplay}
+	}
+	return resultLayout{usesParts: true, countsUsage: true, keepsEvent: IsFailure(complete.Result), tracksReplay: true}
+}
+
+// convertRetry translates a command of cluster version 3.
+func convertRetry(retry *wire.LedgerCommand_Retry) *wire.LedgerCommand_Move {
+	return &wire.LedgerCommand_Move{Run: retry.Run, Rerun: true, StartedUnixNs: retry.StartedUnixNs, RetryUnixNs: retry.DueUnixNs}
+}
