@@ -20,6 +20,10 @@ func (f *function) restoreAnHourLater() process { return f.takeAgedSnapshot(time
 func (f *function) takeAgedSnapshot(age time.Duration) (restore func() process) {
 	_, err := manager.Snapshot(f.t.Context(), f.directory, f.spec)
 	require.NoError(f.t, err)
+	return f.openAgedSnapshot(age)
+}
+
+func (f *function) openAgedSnapshot(age time.Duration) (restore func() process) {
 	description, err := checkpoint.Load(os.DirFS(f.directory))
 	require.NoError(f.t, err)
 	description.CapturedAt = description.CapturedAt.Add(-age)

@@ -153,3 +153,18 @@ mapped.truncate(4096)
 table = mmap.mmap(mapped.fileno(), 0)
 def handler(event, context): return database.execute("select price from prices").fetchone()[0]`).deployAs(barrier.Full))
 }
+
+// A stat is no barrier, because every import makes one. See journal/snapshot-modes.md.
+func TestFileNumbersOfClosedAndPackageFilesStayValidWithoutASnapshot(t *testing.T) {
+	t.Parallel()
+	const source = `
+import os
+open("/tmp/seats", "w").close()
+stored = {path: os.stat(path) for path in ("/tmp/seats", __file__)}
+def handler(compares_with_stored, context):
+    return all(os.path.samestat(stored[path] if compares_with_stored else os.fstat(os.open(path, 0)), os.stat(path)) for path in stored)`
+	assert.Equal(t, "true", python.newInlineFunction(t, ".py", source).deployAs(barrier.Full).restore().call("false"))
+	f := python.newInlineFunction(t, ".py", source)
+	f.spec.Mode = barrier.Exec
+	assert.Equal(t, "true", f.deploy().restore().call("true"))
+}

@@ -105,3 +105,15 @@ done`})}
 		assert.Equal(t, "95", string(cluster.invoke(t, "script", "", "{}").Body))
 	}
 }
+
+// The benchmarks refuse another mode for their own functions, all of which TestEveryExampleGivesItsOracleAnswer deploys.
+func TestExamplesOutsideTheBenchmarksHaveFullSnapshots(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	for _, name := range []string{"hello", "seat-hold-redis"} {
+		deployment := client.Deployment{Function: name, Path: "../../examples/" + name}
+		deployment.Runtime, deployment.Handler = api.RuntimePython, "app.handler"
+		deployment.Env, deployment.AllowEgress = map[string]string{"REDIS_ADDRESS": "localhost:1"}, []string{"localhost:1"} // initialization does not connect
+		version := cluster.deploy(t, deployment)
+		assert.Equal(t, api.SnapshotFull, version.SnapshotMode, "%s: %v", name, version.Report.Barriers)
+	}
+}

@@ -97,5 +97,8 @@ func (d *Deployer) Deploy(ctx context.Context, function Function) (api.Version, 
 	if err != nil {
 		return version, fmt.Errorf("deploy %s: %w", function.Name, err)
 	}
+	if version.SnapshotMode == api.SnapshotEarly || version.SnapshotMode == api.SnapshotExec {
+		return version, fmt.Errorf("deploy %s: the snapshot mode is %s, expected full: %v", function.Name, version.SnapshotMode, version.Report)
+	}
 	return version, nil
 }
