@@ -54,8 +54,8 @@ func (s service) Build(stream wire.Host_BuildServer) error {
 	return status.Errorf(code, "build on %s: %v", s.config.Endpoint.Name(), err)
 }
 
-func (s service) GetHandlerTime(ctx context.Context, request *wire.HandlerTimeRequest) (*wire.HandlerTime, error) {
-	return &wire.HandlerTime{DurationNs: int64(s.runs.GetHandlerTime(ctx, request))}, nil
+func (s service) GetHandlerTime(_ context.Context, request *wire.HandlerTimeRequest) (*wire.HandlerTime, error) {
+	return s.runs.GetHandlerTime(request), nil
 }
 
 // bundleReader reads the bundle from the messages that follow the spec. Its first Read tells the

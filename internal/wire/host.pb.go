@@ -22,13 +22,9 @@ const (
 )
 
 type HandlerTimeRequest struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Function     string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
-	InvocationId string                 `protobuf:"bytes,2,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
-	// The host measures the run's own calls only if the run is deeper than this, so that requests form no cycle.
-	CallerDepth uint32 `protobuf:"varint,3,opt,name=caller_depth,json=callerDepth,proto3" json:"caller_depth,omitempty"`
-	// A shard asks, for the calls that wait at the function's cap. The host measures the run's own calls at any depth.
-	IsTokenHolder bool `protobuf:"varint,4,opt,name=is_token_holder,json=isTokenHolder,proto3" json:"is_token_holder,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	InvocationId  string                 `protobuf:"bytes,2,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,24 +73,13 @@ func (x *HandlerTimeRequest) GetInvocationId() string {
 	return ""
 }
 
-func (x *HandlerTimeRequest) GetCallerDepth() uint32 {
-	if x != nil {
-		return x.CallerDepth
-	}
-	return 0
-}
-
-func (x *HandlerTimeRequest) GetIsTokenHolder() bool {
-	if x != nil {
-		return x.IsTokenHolder
-	}
-	return false
-}
-
+// HandlerTime is a runclock.Report.
 type HandlerTime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time of the invocation's run on this host, without its waits for the platform. It is zero without a run.
 	DurationNs    int64 `protobuf:"varint,1,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	ElapsedNs     int64 `protobuf:"varint,70,opt,name=elapsed_ns,json=elapsedNs,proto3" json:"elapsed_ns,omitempty"`
+	UnknownNs     int64 `protobuf:"varint,71,opt,name=unknown_ns,json=unknownNs,proto3" json:"unknown_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +117,20 @@ func (*HandlerTime) Descriptor() ([]byte, []int) {
 func (x *HandlerTime) GetDurationNs() int64 {
 	if x != nil {
 		return x.DurationNs
+	}
+	return 0
+}
+
+func (x *HandlerTime) GetElapsedNs() int64 {
+	if x != nil {
+		return x.ElapsedNs
+	}
+	return 0
+}
+
+func (x *HandlerTime) GetUnknownNs() int64 {
+	if x != nil {
+		return x.UnknownNs
 	}
 	return 0
 }
@@ -715,15 +714,17 @@ var File_host_proto protoreflect.FileDescriptor
 const file_host_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"host.proto\x12\bburst.v1\x1a\fcommon.proto\"\xa0\x01\n" +
+	"host.proto\x12\bburst.v1\x1a\fcommon.proto\"U\n" +
 	"\x12HandlerTimeRequest\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
-	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12!\n" +
-	"\fcaller_depth\x18\x03 \x01(\rR\vcallerDepth\x12&\n" +
-	"\x0fis_token_holder\x18\x04 \x01(\bR\risTokenHolder\".\n" +
+	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\"l\n" +
 	"\vHandlerTime\x12\x1f\n" +
 	"\vduration_ns\x18\x01 \x01(\x03R\n" +
-	"durationNs\"0\n" +
+	"durationNs\x12\x1d\n" +
+	"\n" +
+	"elapsed_ns\x18F \x01(\x03R\telapsedNs\x12\x1d\n" +
+	"\n" +
+	"unknown_ns\x18G \x01(\x03R\tunknownNs\"0\n" +
 	"\x12FaultSampleRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"F\n" +
 	"\vFaultSample\x12\x14\n" +

@@ -15,7 +15,7 @@ import (
 )
 
 // Each host has one slot, so the run that fills the cap is on host-1, and the caller on host-0.
-func TestCallerTimesOutAtACapOnlyWhileItsHolderRuns(t *testing.T) {
+func TestWaitAtACapDoesNotCountAgainstTheCaller(t *testing.T) {
 	const callerTimeout = 3 * time.Second
 	cluster := startCluster(t, localcluster.Options{Hosts: 2, Slots: 1})
 	var runs idCounter
@@ -45,12 +45,12 @@ def handler(event, context):
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return runs.get("holder") > 0 }, waitTimeout, pollInterval)
 	require.NoError(t, cluster.Restart(newContext(t), "host-0"))
-	require.Equal(t, "Sandbox.Timeout", cluster.invoke(t, "relay", "order-1", `[["callee", "first"]]`).FunctionError)
 
-	require.NoError(t, cluster.Pause(t.Context(), "host-1"))
 	request := client.Request{Function: "relay", ID: "order-2", Event: []byte(`[["callee", "second"]]`)}
 	_, err = cluster.client.Enqueue(newContext(t), request)
 	require.NoError(t, err)
+	time.Sleep(callerTimeout + time.Second)
+	require.NoError(t, cluster.Pause(t.Context(), "host-1"))
 	time.Sleep(callerTimeout + 2*time.Second)
 	close(isReleased)
 	require.NoError(t, cluster.Resume(t.Context(), "host-1"))

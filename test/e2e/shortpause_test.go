@@ -9,11 +9,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
-// A UDP client closes no connection when it times out, so the host cannot tell that the handler has given up.
+// A UDP client closes no connection when it times out, so the pause is the only evidence.
 func TestTimeoutThatAShortPauseCausesIsNotSaved(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Hosts: 1})
 	host, err := cluster.GetNode("host-0")
@@ -49,7 +48,5 @@ def handler(event, context):
 	deployment.AllowEgress = []string{server.LocalAddr().String()}
 	cluster.deploy(t, deployment)
 	body := cluster.invoke(t, "lookup", "", `"`+server.LocalAddr().String()+`"`).Body
-	knownfailure.ExpectIntermittent(t, "a timeout that a pause under 250 ms causes is saved", func(t require.TestingT) {
-		require.Equal(t, `"reply"`, string(body))
-	})
+	require.Equal(t, `"reply"`, string(body))
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
 	"github.com/burst-runtime/burst/internal/gateway/ledgerclient"
+	"github.com/burst-runtime/burst/internal/host/runclock"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -79,19 +80,16 @@ func (s *Server) Run(ctx context.Context) {
 // Caller serves the calls of one run. It is safe for concurrent use.
 type Caller interface {
 	http.Handler
-	// GetStall returns how long the calls are known to have waited for the platform.
-	GetStall() Stall
-	// MeasureStall is GetStall after asking about the unanswered calls, which may take maxMeasureTime.
-	MeasureStall(ctx context.Context) Stall
+	// GetLoss returns how long the calls have waited for the platform.
+	GetLoss() runclock.CallLoss
+	// MeasureFinalLoss is GetLoss once the handler has ended. It asks about the unanswered calls, which may take reportTimeout.
+	MeasureFinalLoss() runclock.CallLoss
 	// HasCalled reports whether the run has sent a valid call, other than a dry run.
 	HasCalled() bool
 	// HasOpenCall reports whether the sandbox still waits for an answer.
 	HasOpenCall() bool
 	// Close ends the open calls, and returns the value of wire.CompleteRequest.CallIds.
 	Close() (callIDs []string)
-	// HasCallAtStalledCap follows Close. It reports whether the wait of an unanswered call proves to have been mostly a stall
-	// at a cap, which may take CapVerdictDelay.
-	HasCallAtStalledCap(ctx context.Context) bool
 	// WaitForCallees follows Close. It returns once the platform would not delay the unanswered calls in a rerun, or ctx ends.
 	WaitForCallees(ctx context.Context)
 }
@@ -150,6 +148,7 @@ func (s *Server) NewCaller(release *wire.ReleaseRequest) Caller {
 		c.usedIDs.add(formatLostRunMark(release.RetryCount))
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.stalls.ctx, c.stalls.server = c.ctx, s
 	c.getMux = sync.OnceValue(func() *http.ServeMux {
 		mux := http.NewServeMux()
 		lambdaapi.Route(mux, c.serveCall)
@@ -301,7 +300,7 @@ type submission struct {
 func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, call *lambdaapi.NestedCall, s submission) error {
 	wait := c.stalls.beginWait(call.Function, s.id, call.IsAsync)
 	defer func() { c.endWait(wait, ctx.Err() != nil) }()
-	return repeatUntilFinal(ctx, wait, func() (*wire.InvocationState, error) {
+	return repeatUntilFinal(ctx, func() (*wire.InvocationState, error) {
 		if s.onSubmit != nil {
 			s.onSubmit()
 		}
@@ -338,18 +337,14 @@ func (c *caller) getSeries(call *lambdaapi.NestedCall) *series {
 
 // repeatUntilFinal waits out refusals and failovers. The caller is accepted work, which would fail halfway once
 // its SDK had used up its few tries.
-func repeatUntilFinal(ctx context.Context, wait *wait, try func() (*wire.InvocationState, error)) error {
+func repeatUntilFinal(ctx context.Context, try func() (*wire.InvocationState, error)) error {
 	for {
-		startedAt := time.Now()
-		state, err := try()
+		_, err := try()
 		if err == nil {
 			return nil
 		}
 		delay, isTemporary := lambdaapi.GetRetryAfter(err)
-		if delay = max(delay, minRetryDelay); state.GetStatus() == wire.InvocationStatus_INVOCATION_STATUS_REFUSED {
-			wait.recordRefusal(state.WaitCause, startedAt, time.Now().Add(delay))
-		}
-		if !isTemporary || !clock.Sleep(ctx, delay) {
+		if !isTemporary || !clock.Sleep(ctx, max(delay, minRetryDelay)) {
 			return err
 		}
 	}

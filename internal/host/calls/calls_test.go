@@ -16,7 +16,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -128,7 +127,8 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 func (f *fakeCluster) getHandlerTime(ctx context.Context, _ string, request *wire.HandlerTimeRequest) (answer *wire.HandlerTime, err error) {
 	f.update(func() {
 		if !f.isHostPaused {
-			answer = &wire.HandlerTime{DurationNs: int64(max(0, time.Since(f.acceptedAt[request.InvocationId])-f.startDelay))}
+			elapsed := max(0, time.Since(f.acceptedAt[request.InvocationId])-f.startDelay)
+			answer = &wire.HandlerTime{DurationNs: int64(min(elapsed, calleeTime)), ElapsedNs: int64(elapsed)}
 		}
 	})
 	if answer == nil {
@@ -312,84 +312,6 @@ func TestEndOfARunEndsItsCalls(t *testing.T) {
 	})
 }
 
-func TestOnlyAWaitForThePlatformIsAStall(t *testing.T) {
-	const waitTime = 10 * time.Second
-	for name, test := range map[string]struct {
-		prepare       func(*fakeCluster)
-		expectedStall time.Duration
-	}{
-		"full fleet":  {func(f *fakeCluster) { f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_UNSPECIFIED) }, waitTime},
-		"full disk":   {func(f *fakeCluster) { f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_SPACE) }, waitTime},
-		"cap":         {func(f *fakeCluster) { f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_SETTINGS) }, 0},
-		"late start":  {func(f *fakeCluster) { f.startDelay = waitTime }, waitTime},
-		"paused host": {func(f *fakeCluster) { f.startDelay, f.isHostPaused = waitTime, true }, waitTime},
-	} {
-		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
-			test.prepare(f)
-			run, answer := f.startRun(t, 0, nil), make(chan string)
-			go func() { answer <- invoke(t.Context(), run) }()
-			time.AfterFunc(waitTime, func() { f.update(func() { f.refusal = nil }) })
-			time.Sleep(waitTime / 2)
-			require.GreaterOrEqual(t, run.MeasureStall(t.Context()).Duration, test.expectedStall/2-callOverhead, name)
-			require.Equal(t, f.getIDPrefix()+"0-0", <-answer, name)
-			require.InDelta(t, test.expectedStall, run.GetStall().Duration, float64(200*time.Millisecond), name)
-		})
-	}
-}
-
-func TestRunningCalleeIsNoStall(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
-		run := f.startRun(t, 0, nil)
-		ctx, cancel := context.WithTimeout(t.Context(), calleeTime*3/4)
-		defer cancel()
-		invoke(ctx, run)
-		require.Zero(t, run.MeasureStall(t.Context()))
-	})
-}
-
-func TestStallIsLimitedUnlessSpaceIsShort(t *testing.T) {
-	for cause, isAtLimit := range map[wire.WaitCause]bool{wire.WaitCause_WAIT_CAUSE_UNSPECIFIED: true, wire.WaitCause_WAIT_CAUSE_SPACE: false} {
-		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
-			f.refusal = buildRefusal(cause)
-			run := f.startRun(t, 0, nil)
-			ctx, cancel := context.WithTimeout(t.Context(), 2*maxStall)
-			defer cancel()
-			invoke(ctx, run)
-			stall := run.MeasureStall(t.Context())
-			require.Equal(t, isAtLimit, stall.IsAtLimit, cause)
-			require.Equal(t, isAtLimit, stall.Duration == maxStall, cause)
-			require.True(t, stall.HasAbandonedCall, cause)
-		})
-	}
-}
-
-func TestAbandonedCallStaysStalledWhenItsCalleeRunsLater(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
-		f.startDelay = calleeTime
-		run := f.startRun(t, 0, nil)
-		ctx, cancel := context.WithTimeout(t.Context(), f.startDelay)
-		defer cancel()
-		invoke(ctx, run)
-		time.Sleep(2 * calleeTime)
-		require.Equal(t, Stall{Duration: f.startDelay - callOverhead, HasAbandonedCall: true}, run.MeasureStall(t.Context()))
-	})
-}
-
-func TestOpenCallIsStalledOnlyAfterALongWaitForThePlatform(t *testing.T) {
-	for _, test := range []struct {
-		startDelay, waitTime time.Duration
-		isStalled            bool
-	}{{time.Minute, minOpenCallStall, false}, {time.Minute, time.Second, true}, {0, calleeTime * 3 / 4, false}} {
-		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
-			f.startDelay = test.startDelay
-			run := f.startRun(t, 0, nil)
-			go invoke(t.Context(), run)
-			time.Sleep(test.waitTime)
-			require.Equal(t, test.isStalled, run.MeasureStall(t.Context()).HasStalledOpenCall, "%+v", test)
-		})
-	}
-}
-
 func TestCallsOfANestedInvocationFollowFromItsRoot(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
 		findCallID := func(arrivalUnixNs, rootArrivalUnixNs int64) string {
@@ -444,49 +366,6 @@ func TestSecondAcceptanceKeepsTheIDsOfItsCallsOnlyInTheSameChain(t *testing.T) {
 			f.callContext = &wire.CallContext{ChainId: chainID}
 			require.NotEqual(t, expectedID, findCallID("order-1", "a", 20))
 		}
-	})
-}
-
-func TestWaitForThePayloadBudgetIsNotTheCallersTime(t *testing.T) {
-	const callCount = 2 * maxPayloadBytes / api.MaxEventBytes
-	for paddingBytes, expectedStall := range map[int]time.Duration{0: 0, api.MaxEventBytes - 1: calleeTime} {
-		runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
-			run, startedAt := f.startRun(t, 0, nil), time.Now()
-			var group sync.WaitGroup
-			for index := range callCount {
-				group.Go(func() {
-					payload, response := strconv.Itoa(index)+strings.Repeat(" ", paddingBytes), httptest.NewRecorder()
-					request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/2015-03-31/functions/payment/invocations", strings.NewReader(payload))
-					request.ContentLength = -1
-					run.ServeHTTP(response, request)
-				})
-			}
-			group.Wait()
-			require.Len(t, f.listAcceptedIDs(), callCount)
-			require.Equal(t, calleeTime+expectedStall, time.Since(startedAt))
-			require.InDelta(t, expectedStall, run.GetStall().Duration, float64(200*time.Millisecond))
-		})
-	}
-}
-
-func TestWaitBehindCallsThatDoNotEndIsTheCallersTime(t *testing.T) {
-	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
-		run := f.startRun(t, 0, nil)
-		var group sync.WaitGroup
-		defer group.Wait()
-		defer run.Close()
-		send := func(ctx context.Context, index int) {
-			payload := strconv.Itoa(index) + strings.Repeat(" ", api.MaxEventBytes-1)
-			run.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/2015-03-31/functions/payment/invocations", strings.NewReader(payload)))
-		}
-		for index := range maxPayloadBytes/api.MaxEventBytes + 1 {
-			group.Go(func() { send(t.Context(), index) })
-		}
-		synctest.Wait()
-		ctx, cancel := context.WithTimeout(t.Context(), calleeTime/2)
-		defer cancel()
-		send(ctx, 9) // This client gives up in the queue.
-		require.Equal(t, Stall{}, run.MeasureStall(t.Context()))
 	})
 }
 

@@ -19,6 +19,9 @@ import (
 // shard, where the hosts of its callers read it, and no rerun waits for one that may be waiting for it.
 const (
 	heldCalleePollInterval = time.Second
+	maxStall               = time.Minute
+	// capVerdictDelay bounds the time from the stall of an invocation that fills a cap to the first refusal that names it.
+	capVerdictDelay = 900 * time.Millisecond
 	// probeInterval is as short as the delay of a refused call, so that the next token is kept from new arrivals.
 	probeInterval = 150 * time.Millisecond
 	// maxCyclicWait bounds a wait that can be part of a deadlock: one at a cap, for a slot, or for an invocation that is no deeper than its caller.
@@ -33,18 +36,13 @@ const (
 type unansweredCall struct {
 	waitKey
 	isAsync bool
-	// needsCapVerdict is set if WAIT_CAUSE_STALLED_CAP would make most of its wait a stall, or if the wait was too short to tell.
-	needsCapVerdict bool
 }
 
 func (m *stallMeter) listUnansweredCalls() (calls []unansweredCall) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := time.Now()
-	for _, w := range m.waits {
-		duration := w.getDurationLocked(now)
-		needsCapVerdict := duration < minOpenCallStall || w.isAtCapLocked(now) && 2*(w.stall+w.unconfirmedTime) > duration
-		calls = append(calls, unansweredCall{w.key, w.isAsync, needsCapVerdict})
+	for key, w := range m.waits {
+		calls = append(calls, unansweredCall{key, w.isAsync})
 	}
 	return calls
 }
@@ -54,32 +52,6 @@ func (c *caller) probeCall(ctx context.Context, key waitKey, reservesToken bool)
 	return c.invoker.SendProbe(ctx, &wire.SubmitRequest{
 		Function: key.function, InvocationId: key.id, CallDepth: c.depth + 1, ProbingFunction: c.function, ReservesToken: reservesToken,
 	})
-}
-
-func (c *caller) HasCallAtStalledCap(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, CapVerdictDelay)
-	defer cancel()
-	// The calls of one function share its cap.
-	pending := map[string]waitKey{}
-	for _, call := range c.unanswered {
-		if call.needsCapVerdict {
-			pending[call.function] = call.waitKey
-		}
-	}
-	for {
-		for function, key := range pending {
-			switch state := c.probeCall(ctx, key, false); {
-			case state == nil:
-			case state.WaitCause == wire.WaitCause_WAIT_CAUSE_STALLED_CAP:
-				return true
-			case state.WaitCause == wire.WaitCause_WAIT_CAUSE_NONE, state.Status != wire.InvocationStatus_INVOCATION_STATUS_REFUSED:
-				delete(pending, function)
-			}
-		}
-		if len(pending) == 0 || !clock.Sleep(ctx, probeInterval) {
-			return false
-		}
-	}
 }
 
 // rerunDelay is shared by the unanswered calls of a run, so that their limits do not add up.
@@ -170,7 +142,7 @@ func (d *rerunDelay) isAdmissionHeld(ctx context.Context, key waitKey) bool {
 		return d.mayWaitForShard()
 	case cause == wire.WaitCause_WAIT_CAUSE_SETTINGS:
 		d.answeredAt = now
-		return d.reservesToken || now.Sub(d.stalledAt) < d.timeout+CapVerdictDelay
+		return d.reservesToken || now.Sub(d.stalledAt) < d.timeout+capVerdictDelay
 	case cause == wire.WaitCause_WAIT_CAUSE_SPACE:
 		d.answeredAt, d.stalledAt = now, now
 		return clock.Sleep(ctx, heldCalleePollInterval)
@@ -188,10 +160,14 @@ func (d *rerunDelay) isCalleeHeld(ctx context.Context, key waitKey, state *wire.
 		clock.Sleep(ctx, cycleDetectionTime)
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxMeasureTime)
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	// The time is zero if the callee's host does not answer. The callee then ends there or runs again.
-	calleeTime, _ := d.readCalleeTime(ctx, key, state, d.timeout)
+	calleeTime := d.timeout
+	if state.WaitCause != wire.WaitCause_WAIT_CAUSE_SETTINGS {
+		report, _ := d.fetchReport(ctx, key, state.HostAddress)
+		calleeTime = report.Progress
+	}
 	isDeeper := state.CallDepth > d.depth
 	// This invocation and its callers keep their tokens. A deeper callee has its own, and needs no other until its handler runs.
 	mayNeedToken := calleeTime > 0 || state.CyclicDelay.GetIsRefused() || !isDeeper
@@ -203,7 +179,7 @@ func (d *rerunDelay) isCalleeHeld(ctx context.Context, key waitKey, state *wire.
 
 // isAwaitedBy reports whether a chain of delayed reruns leads from the invocation with state to this one.
 func (d *rerunDelay) isAwaitedBy(ctx context.Context, state *wire.InvocationState) bool {
-	ctx, cancel := context.WithTimeout(ctx, maxMeasureTime)
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	for range api.MaxCallChainLength {
 		awaited := state.CyclicDelay

@@ -30,7 +30,7 @@ func checkRerunDelay(t *testing.T, invocationType string, expectedDelay time.Dur
 			time.Sleep(runTime)
 			run.Close()
 			run.WaitForCallees(t.Context())
-			require.WithinRange(t, time.Now(), startedAt.Add(expectedDelay), startedAt.Add(expectedDelay+heldCalleePollInterval+maxMeasureTime))
+			require.WithinRange(t, time.Now(), startedAt.Add(expectedDelay), startedAt.Add(expectedDelay+heldCalleePollInterval+reportTimeout))
 			require.Equal(t, isRefused, len(f.listAcceptedIDs()) == 0, "only a handler may submit a call")
 		})
 	}
@@ -69,7 +69,7 @@ func TestRerunDelayIsLimitedIfItsCauseIsUnknown(t *testing.T) {
 
 func TestCallersTimeoutLimitsTheFunctionsOwnPartOfARerunDelay(t *testing.T) {
 	const callerTimeout = 3 * time.Second
-	checkRerunDelay(t, "", callerTimeout+CapVerdictDelay, func(f *fakeCluster) { f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_SETTINGS) })
+	checkRerunDelay(t, "", callerTimeout+capVerdictDelay, func(f *fakeCluster) { f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_SETTINGS) })
 	checkRerunDelay(t, "", callerTimeout, func(f *fakeCluster) {
 		startedAt := time.Now()
 		f.startDelay, f.server.getHandlerTime = outageTime, func(context.Context, string, *wire.HandlerTimeRequest) (*wire.HandlerTime, error) {
@@ -180,7 +180,7 @@ func TestRerunWaitsForAReservedToken(t *testing.T) {
 			f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_STALLED_CAP)
 			run := f.startRun(t, 0, nil)
 			go invoke(t.Context(), run)
-			time.Sleep(time.Second + callOverhead)
+			time.Sleep(time.Second + 50*time.Millisecond)
 			run.Close()
 			closedAt := time.Now()
 			f.update(func() { f.refusal, f.reservationTime = nil, closedAt.Add(tokenDelay) })

@@ -206,7 +206,7 @@ func (c *caller) buildCallContext(ctx context.Context, call *lambdaapi.NestedCal
 func (c *caller) readState(ctx context.Context, function, id string) (state *wire.InvocationState, err error) {
 	wait := c.stalls.beginWait(function+"/state", id, true)
 	defer func() { c.endWait(wait, ctx.Err() != nil) }()
-	err = repeatUntilFinal(ctx, wait, func() (_ *wire.InvocationState, err error) {
+	err = repeatUntilFinal(ctx, func() (_ *wire.InvocationState, err error) {
 		state, err = c.invoker.Get(ctx, function, id, 0)
 		return state, err
 	})

@@ -37,7 +37,7 @@ func (f *fakeCluster) retryAfterUnseenFailure(t *testing.T, first Caller, ledger
 	ctx, cancel := context.WithTimeout(t.Context(), calleeTime/2)
 	defer cancel()
 	invoke(ctx, first)
-	first.MeasureStall(t.Context())
+	first.MeasureFinalLoss()
 	callIDs := first.Close()
 	require.Equal(t, []string{ledger.failedID}, f.listAcceptedIDs())
 	time.Sleep(calleeTime)

@@ -150,7 +150,7 @@ func (c *caller) readOutcome(ctx context.Context, call *lambdaapi.NestedCall, id
 	wait := c.stalls.beginWait(call.Function, id, call.IsAsync)
 	defer func() { c.endWait(wait, ctx.Err() != nil) }()
 	var state *wire.InvocationState
-	err := repeatUntilFinal(ctx, wait, func() (_ *wire.InvocationState, err error) {
+	err := repeatUntilFinal(ctx, func() (_ *wire.InvocationState, err error) {
 		state, err = c.invoker.Get(ctx, call.Function, id, timeout)
 		if !call.IsAsync && state.GetStatus() == wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED {
 			err = problem.New(http.StatusServiceUnavailable, "call %s of an earlier run has not finished", id)

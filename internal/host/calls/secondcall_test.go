@@ -22,6 +22,6 @@ func TestOnlyTheSecondCallDelaysARerunWhoseTokenACalleeNeeds(t *testing.T) {
 		closedAt := time.Now()
 		defer time.AfterFunc(silentTime, func() { f.update(func() { f.silentFunction = "" }) }).Stop()
 		run.WaitForCallees(t.Context())
-		require.WithinRange(t, time.Now(), closedAt.Add(silentTime), closedAt.Add(silentTime+heldCalleePollInterval+maxMeasureTime))
+		require.WithinRange(t, time.Now(), closedAt.Add(silentTime), closedAt.Add(silentTime+heldCalleePollInterval+reportTimeout))
 	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/host/runclock"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -58,10 +59,10 @@ func (r slowReader) Write(part []byte) (int, error) {
 }
 
 func TestWaitForAPartOfAResultIsAStall(t *testing.T) {
-	for delay, expected := range map[time.Duration]Stall{
+	for delay, expected := range map[time.Duration]runclock.CallLoss{
 		0:               {},
-		5 * time.Second: {Duration: 5*time.Second - callOverhead},
-		time.Hour:       {Duration: invoker.OutageTimeout - callOverhead, HasAbandonedCall: true},
+		5 * time.Second: {Total: 5*time.Second - runclock.CallOverhead},
+		time.Hour:       {Total: invoker.OutageTimeout - runclock.CallOverhead, Abandoned: invoker.OutageTimeout, Blocked: invoker.OutageTimeout},
 	} {
 		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
 			store := slowStore{fakeCluster: f, delay: delay}
@@ -70,13 +71,13 @@ func TestWaitForAPartOfAResultIsAStall(t *testing.T) {
 			serve := func() {
 				run.ServeHTTP(slowReader{httptest.NewRecorder()}, httptest.NewRequest(http.MethodPost, "/2015-03-31/functions/payment/invocations", nil))
 			}
-			if expected.HasAbandonedCall {
+			if expected.Abandoned > 0 {
 				require.PanicsWithValue(t, http.ErrAbortHandler, serve)
 			} else {
 				serve()
 			}
 			synctest.Wait()
-			require.Equal(t, expected, run.MeasureStall(t.Context()), delay)
+			require.Equal(t, expected, run.MeasureFinalLoss(), delay)
 		})
 	}
 }

@@ -20,6 +20,8 @@ const (
 	minSampleInterval = 5 * time.Millisecond
 	// minSampleCount is the number of samples that are too few to show how often the sandbox is runnable.
 	minSampleCount = 10
+	// A host that is not saturated adds under one routineQueueDivisor-th to a thread's CPU time.
+	routineQueueDivisor = 10
 )
 
 // GetMaxExtension returns the longest wait that extends timeout.
@@ -40,6 +42,8 @@ type Meter struct {
 	settledWait time.Duration
 	// runnableTime bounds the total, because the queue times of threads that wake together overlap.
 	runnableTime time.Duration
+	// threadDelay is the highest one of any interval that ends at the last sample, and maxThreadDelay of any interval.
+	threadDelay, maxThreadDelay time.Duration
 }
 
 type sample struct {
@@ -73,11 +77,21 @@ func (m *Meter) GetTotal() time.Duration {
 	return min(m.settledWait+m.period.wait, m.runnableTime)
 }
 
+// GetThreadDelay returns the most that the threads together have waited in any interval, beyond the waits of a host that is
+// not saturated. It includes the waits of one thread while another ran, and takes no sample.
+func (m *Meter) GetThreadDelay() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.maxThreadDelay
+}
+
 func (m *Meter) addSampleLocked(current sample) {
 	// The times are zero on a kernel without schedstat, and decrease if a thread has gone unrecorded.
 	isComparable := m.previous.RunTime > 0 && current.RunTime >= m.previous.RunTime && current.QueueTime >= m.previous.QueueTime
 	if isComparable {
 		m.period.addInterval(m.previous, current)
+		m.threadDelay = max(m.threadDelay+current.QueueTime-m.previous.QueueTime-(current.RunTime-m.previous.RunTime)/routineQueueDivisor, 0)
+		m.maxThreadDelay = max(m.maxThreadDelay, m.threadDelay)
 		if m.sampleCount++; m.previous.IsRunnable || m.sampleCount <= minSampleCount {
 			m.runnableTime += current.takenAt.Sub(m.previous.takenAt)
 		}

@@ -1,104 +1,72 @@
 package runs
 
 import (
-	"cmp"
-	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
-	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/cpuwait"
-	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/host/runclock"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const capPollInterval = 20 * time.Millisecond
-
-// handlerClock measures the time that counts against one run's timeout.
+// handlerClock gathers the runclock.Loss of one run from the host's meters.
 type handlerClock struct {
-	function, invocationID string
-	callDepth              uint32
-	startedAt              time.Time
-	// stoppedAt is nil until the handler has ended.
-	stoppedAt atomic.Pointer[time.Time]
+	startedAt time.Time
 	// getPageStall and getSuspension return the times for which this host has kept the sandbox from running.
 	getPageStall, getSuspension func() time.Duration
 	// cpuWait is started by the sandbox, which adds it to getStall.
 	cpuWait cpuwait.Meter
 	// caller is nil if the function may make no calls.
 	caller calls.Caller
-	// hasAbandonedCall is measured when the timeout is due. The end of the sandbox abandons its open calls too.
-	hasAbandonedCall atomic.Bool
+	// finalReport is nil until the handler has ended.
+	finalReport atomic.Pointer[runclock.Report]
 }
 
-// stop keeps the time that the host takes to judge a failure out of the handler's time.
-func (c *handlerClock) stop() { c.stoppedAt.Store(new(time.Now())) }
-
-func (c *handlerClock) getCallStall() calls.Stall {
-	if c.caller == nil {
-		return calls.Stall{}
-	}
-	return c.caller.GetStall()
-}
-
-// getStall returns the platform's part of the time since startedAt, as far as it extends the run's timeout.
+// getStall is runtimeapi.Invocation.StallTime.
 func (c *handlerClock) getStall() time.Duration {
-	return c.getSuspension() + min(c.getPageStall(), maxPageStall) + c.getCallStall().Duration
+	return c.getSuspension() + min(c.getPageStall(), runclock.MaxPageLoss)
 }
 
-// getHandlerTime returns the time that counts against the run's callers. It excludes stalls beyond their limits too.
-func (c *handlerClock) getHandlerTime() time.Duration {
-	elapsed, callStall := cmp.Or(c.stoppedAt.Load(), new(time.Now())).Sub(c.startedAt), c.getCallStall()
-	return max(elapsed-c.getSuspension()-c.getPageStall()-c.cpuWait.GetTotal()-callStall.Duration-callStall.Excess, time.Nanosecond)
+func (c *handlerClock) getLoss() runclock.Loss {
+	loss := runclock.Loss{Pause: c.getSuspension(), Pages: c.getPageStall(), CPU: c.cpuWait.GetTotal()}
+	if c.caller != nil {
+		loss.Calls = c.caller.GetLoss()
+	}
+	return loss
 }
 
-// measureStall asks about the unanswered calls of a handler whose timeout is due. For a call at a cap, it first waits for
-// the refusals that show whose wait that has been.
-func (c *handlerClock) measureStall(ctx context.Context) {
-	if c.caller == nil {
-		return
-	}
-	for end := time.Now().Add(calls.CapVerdictDelay); c.caller.GetStall().HasCallAtCap && time.Now().Before(end); {
-		if !clock.Sleep(ctx, capPollInterval) {
-			return
-		}
-	}
-	c.hasAbandonedCall.Store(c.caller.MeasureStall(ctx).HasAbandonedCall)
+// stop keeps the time that the platform takes to judge and save the result out of the run's progress.
+func (c *handlerClock) stop() runclock.Loss {
+	elapsed, loss := time.Since(c.startedAt), c.getLoss()
+	c.finalReport.Store(&runclock.Report{Progress: loss.BuildReport(elapsed).Progress})
+	return loss
 }
 
-// findCallFault returns an error if the platform has caused functionError by delaying the handler's calls.
-func (c *handlerClock) findCallFault(ctx context.Context, functionError string) error {
-	if c.caller == nil || functionError == "" {
-		return nil
+func (c *handlerClock) getReport() runclock.Report {
+	elapsed := time.Since(c.startedAt)
+	if final := c.finalReport.Load(); final != nil {
+		return runclock.Report{Elapsed: elapsed, Progress: final.Progress}
 	}
-	isTimeout := functionError == runtimeapi.ErrorTypeTimeout
-	if stall := c.caller.GetStall(); isTimeout && stall.IsAtLimit {
-		return fmt.Errorf("the function timed out after its calls had waited for the platform for %s", stall.Duration.Round(time.Second))
-	} else if isTimeout && c.hasAbandonedCall.Load() || !isTimeout && c.caller.MeasureStall(ctx).HasAbandonedCall {
-		return fmt.Errorf("the function failed with %s after it had given up on a call that waited for the platform", functionError)
-	}
-	return nil
+	return c.getLoss().BuildReport(elapsed)
 }
 
-// GetHandlerTime answers wire.HostServer.GetHandlerTime.
-func (t *Table[S]) GetHandlerTime(ctx context.Context, request *wire.HandlerTimeRequest) time.Duration {
+// GetHandlerTime answers wire.HostServer.GetHandlerTime. It sends no request, so a report costs the same at any depth.
+func (t *Table[S]) GetHandlerTime(request *wire.HandlerTimeRequest) *wire.HandlerTime {
 	var latest *handlerClock
-	var finalTime time.Duration
 	t.mutex.Lock()
 	for _, r := range t.active {
-		clock := r.clock.Load()
-		if clock != nil && clock.function == request.Function && clock.invocationID == request.InvocationId && (latest == nil || clock.startedAt.After(latest.startedAt)) {
-			latest, finalTime = clock, time.Duration(r.outcome.GetResult().GetHandlerTimeNs())
+		if r.id.InvocationId != request.InvocationId || r.id.Function != request.Function {
+			continue
+		}
+		if clock := r.clock.Load(); clock != nil && (latest == nil || clock.startedAt.After(latest.startedAt)) {
+			latest = clock
 		}
 	}
 	t.mutex.Unlock()
-	if latest == nil || finalTime > 0 {
-		return finalTime
+	if latest == nil {
+		return &wire.HandlerTime{}
 	}
-	if latest.caller != nil && (latest.callDepth > request.CallerDepth || request.IsTokenHolder) {
-		latest.caller.MeasureStall(ctx)
-	}
-	return latest.getHandlerTime()
+	report := latest.getReport()
+	return &wire.HandlerTime{DurationNs: int64(report.Progress), ElapsedNs: int64(report.Elapsed), UnknownNs: int64(report.Unknown)}
 }

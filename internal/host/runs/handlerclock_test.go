@@ -3,26 +3,24 @@ package runs_test
 import (
 	"context"
 	"net/http"
-	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/host/calls"
-	"github.com/burst-runtime/burst/internal/host/runtimeapi"
-	"github.com/burst-runtime/burst/internal/knownfailure"
+	"github.com/burst-runtime/burst/internal/host/runclock"
+	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/urlresponse"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// fakeCaller knows its stall once it has been measured.
 type fakeCaller struct {
 	http.Handler
-	stall                            calls.Stall
-	hasCalled                        bool
-	hasOpenCall, hasCallAtStalledCap bool
-	isMeasured                       atomic.Bool
+	loss runclock.CallLoss
+	// openLoss is added to loss.Abandoned by the end of the handler.
+	openLoss               time.Duration
+	hasCalled, hasOpenCall bool
 	// waitForRelease is nil unless a callee is held.
 	waitForRelease func()
 }
@@ -35,21 +33,13 @@ func (c *fakeCaller) WaitForCallees(context.Context) {
 	}
 }
 
-func (c *fakeCaller) HasCallAtStalledCap(context.Context) bool { return c.hasCallAtStalledCap }
-
 func (c *fakeCaller) HasOpenCall() bool { return c.hasOpenCall }
 func (*fakeCaller) Close() []string     { return []string{"call-1"} }
 
-func (c *fakeCaller) GetStall() (stall calls.Stall) {
-	if c.isMeasured.Load() {
-		return c.stall
-	}
-	return stall
-}
+func (c *fakeCaller) GetLoss() runclock.CallLoss { return c.loss }
 
-func (c *fakeCaller) MeasureStall(context.Context) calls.Stall {
-	c.isMeasured.Store(true)
-	return c.stall
+func (c *fakeCaller) MeasureFinalLoss() runclock.CallLoss {
+	return runclock.CallLoss{Total: c.loss.Total, Abandoned: c.loss.Abandoned + c.openLoss}
 }
 
 func TestSandboxThatMayHoldCallsIsNotReused(t *testing.T) {
@@ -72,23 +62,13 @@ func TestSandboxThatMayHoldCallsIsNotReused(t *testing.T) {
 	}
 }
 
-func TestRerunAtTheStallLimitWaitsForAHeldCallee(t *testing.T) {
-	checkRerunWaitsForCallee(t, calls.Stall{IsAtLimit: true}, runtimeapi.ErrorTypeTimeout)
-}
-
-func TestRerunBelowTheStallLimitWaitsForAHeldCallee(t *testing.T) {
-	checkRerunWaitsForCallee(t, calls.Stall{HasAbandonedCall: true}, "TimeoutError")
-	checkRerunWaitsForCallee(t, calls.Stall{HasStalledOpenCall: true}, "TimeoutError")
-}
-
-func checkRerunWaitsForCallee(t *testing.T, stall calls.Stall, functionError string) {
+func TestRerunWaitsForAHeldCallee(t *testing.T) {
 	runWithTable(t, func(t *testing.T, f *fixture) {
 		go f.Run(t.Context())
 		held, releaseCallee := context.WithCancel(t.Context())
 		defer releaseCallee()
-		caller := &fakeCaller{stall: stall, waitForRelease: func() { <-held.Done() }}
-		caller.isMeasured.Store(true)
-		f.caller, f.functionError = caller, functionError
+		caller := &fakeCaller{openLoss: time.Second, waitForRelease: func() { <-held.Done() }}
+		f.caller, f.functionError = caller, "TimeoutError"
 		f.release(newRequest("a"))
 		finishRuns()
 		require.Empty(t, f.outcomes)
@@ -101,10 +81,10 @@ func checkRerunWaitsForCallee(t *testing.T, stall calls.Stall, functionError str
 
 // The fake sandbox's answer is no valid response of a function URL.
 func TestServerErrorOfAURLCountsAsTheCallersFailure(t *testing.T) {
-	for _, hasAbandonedCall := range []bool{false, true} {
+	for hasAbandonedCall, loss := range map[bool]time.Duration{false: 0, true: time.Second} {
 		runWithTable(t, func(t *testing.T, f *fixture) {
 			go f.Run(t.Context())
-			f.caller = &fakeCaller{stall: calls.Stall{HasAbandonedCall: hasAbandonedCall}}
+			f.caller = &fakeCaller{loss: runclock.CallLoss{Abandoned: loss}}
 			for index, id := range []string{"a", "b"} {
 				request := newRequest(urlresponse.IDPrefix + id)
 				request.Event = []byte(`{"requestContext": {"requestId": "` + request.Run.InvocationId + `"}}`)
@@ -131,156 +111,41 @@ func TestNativeInvocationWithTheIDPrefixOfAURLHasNoHTTPError(t *testing.T) {
 	})
 }
 
-func TestFailureThatAStalledCallHasCausedIsAPlatformError(t *testing.T) {
-	for _, test := range []struct {
-		functionError string
-		timeout       time.Duration
-		stall         calls.Stall
-		isSaved       bool
-	}{
-		{runtimeapi.ErrorTypeTimeout, time.Second, calls.Stall{Duration: 59 * time.Second}, true},
-		{runtimeapi.ErrorTypeTimeout, time.Second, calls.Stall{Duration: time.Minute, IsAtLimit: true}, false},
-		{runtimeapi.ErrorTypeTimeout, time.Second, calls.Stall{Duration: time.Second, HasAbandonedCall: true}, false},
-		{"DeadlineExceeded", handlerTime, calls.Stall{Duration: 10 * time.Second}, false},
-		{"ReadTimeoutError", time.Hour, calls.Stall{Duration: time.Second, HasAbandonedCall: true}, false},
-		{"KeyError", time.Hour, calls.Stall{Duration: time.Second}, true},
-	} {
+// A caller can join a replay or a client's invocation, whose depth is zero.
+func TestHandlerTimeOfAJoinedRunExcludesTheStallsOfItsCalls(t *testing.T) {
+	for callDepth := range uint32(2) {
 		runWithTable(t, func(t *testing.T, f *fixture) {
 			go f.Run(t.Context())
-			f.caller, f.functionError = &fakeCaller{stall: test.stall}, test.functionError
+			f.caller = &fakeCaller{loss: runclock.CallLoss{Total: 3 * time.Second, Unknown: time.Second}}
 			request := newRequest("a")
-			request.Version.Config.TimeoutMs = uint32(test.timeout.Milliseconds())
+			request.CallDepth = callDepth
 			f.release(request)
-			require.Zero(t, f.invocations[0].StallTime(), "no call is measured before the timeout")
-			if test.timeout < handlerTime {
-				time.Sleep(test.timeout)
-				f.invocations[0].MeasureStall()
-				require.Equal(t, test.stall.Duration, f.invocations[0].StallTime())
-			}
+			time.Sleep(10 * time.Second)
+			require.Zero(t, f.GetHandlerTime(&wire.HandlerTimeRequest{Function: "f", InvocationId: "b"}).ElapsedNs)
+			report := f.GetHandlerTime(&wire.HandlerTimeRequest{Function: "f", InvocationId: "a"})
+			require.Equal(t, []int64{10e9, 7e9, 1e9}, []int64{report.ElapsedNs, report.DurationNs, report.UnknownNs})
 			finishRuns()
-			require.Equal(t, test.isSaved, f.outcomes[0].Result != nil, "%+v", test)
+			require.EqualValues(t, handlerTime-3*time.Second, f.outcomes[0].Result.HandlerTimeNs)
+			require.Equal(t, request.ReservationId, f.outcomes[0].ReservationId)
 		})
 	}
 }
 
-func TestHandlerTimeExcludesTheStallsOfDeeperCalls(t *testing.T) {
+func TestBlockedCallerEndsAMinuteAfterItsTimeout(t *testing.T) {
 	runWithTable(t, func(t *testing.T, f *fixture) {
 		go f.Run(t.Context())
-		f.caller = &fakeCaller{stall: calls.Stall{Duration: 3 * time.Second}}
+		f.caller, f.extraHandlerTime = &fakeCaller{loss: runclock.CallLoss{Total: time.Minute, Blocked: time.Minute}}, time.Hour
 		request := newRequest("a")
-		request.CallDepth = 1
+		request.Version.Config.TimeoutMs = 1000
 		f.release(request)
-		time.Sleep(10 * time.Second)
-		getHandlerTime := func(id string, callerDepth uint32) time.Duration {
-			return f.GetHandlerTime(t.Context(), &wire.HandlerTimeRequest{Function: "f", InvocationId: id, CallerDepth: callerDepth})
+		for _, expectedRunningCount := range []int{1, 0} {
+			time.Sleep(time.Minute)
+			require.Equal(t, time.Minute, f.invocations[0].CallLoss())
+			synctest.Wait()
+			require.Equal(t, expectedRunningCount, f.pool.GetCounts().Running)
 		}
-		require.Zero(t, getHandlerTime("b", 0))
-		require.Equal(t, 10*time.Second, getHandlerTime("a", 1))
-		require.Equal(t, 7*time.Second, getHandlerTime("a", 0))
-		finishRuns()
-		require.EqualValues(t, handlerTime-3*time.Second, f.outcomes[0].Result.HandlerTimeNs)
-		require.Equal(t, request.ReservationId, f.outcomes[0].ReservationId)
+		require.Contains(t, f.outcomes[0].PlatformError, runs.ErrBlocked.Error())
 	})
-}
-
-func TestHandlerTimeOfATokenHolderExcludesTheStallsOfItsCalls(t *testing.T) {
-	runWithTable(t, func(t *testing.T, f *fixture) {
-		go f.Run(t.Context())
-		f.caller = &fakeCaller{stall: calls.Stall{Duration: 3 * time.Second}}
-		f.release(newRequest("a"))
-		time.Sleep(10 * time.Second)
-		require.Equal(t, 7*time.Second, f.GetHandlerTime(t.Context(), &wire.HandlerTimeRequest{Function: "f", InvocationId: "a", IsTokenHolder: true}))
-		finishRuns()
-	})
-}
-
-func TestErrorOfAHandlerThatMayHaveStoppedWaitingIsDoubted(t *testing.T) {
-	for _, test := range []struct {
-		timeout time.Duration
-		stall   calls.Stall
-		attempt uint32
-		isSaved bool
-	}{
-		{time.Hour, calls.Stall{Duration: time.Second, HasStalledOpenCall: true}, 1, false},
-		{time.Hour, calls.Stall{Duration: time.Second, HasStalledOpenCall: true}, 5, true},
-		{handlerTime + 5*time.Second, calls.Stall{Duration: 10 * time.Second}, 1, false},
-		{handlerTime + 5*time.Second, calls.Stall{Duration: 10 * time.Second}, 5, true},
-		{handlerTime, calls.Stall{Duration: 10 * time.Second}, 4, false},
-		{handlerTime, calls.Stall{Duration: 10 * time.Second}, 5, true},
-		{handlerTime + 15*time.Second, calls.Stall{Duration: 10 * time.Second}, 1, true},
-		{handlerTime + time.Second, calls.Stall{Duration: 2 * time.Second}, 1, true},
-	} {
-		for _, functionError := range []string{"PaymentFailed", "TimeoutError"} {
-			runWithTable(t, func(t *testing.T, f *fixture) {
-				go f.Run(t.Context())
-				f.caller, f.functionError = &fakeCaller{stall: test.stall}, functionError
-				request := newRequest("a")
-				request.Attempt, request.Version.Config.TimeoutMs = test.attempt, uint32(test.timeout.Milliseconds())
-				f.release(request)
-				finishRuns()
-				require.Equal(t, test.isSaved, f.outcomes[0].Result != nil, "%s: %+v", functionError, test)
-			})
-		}
-	}
-}
-
-// isTimeoutErrorSaved runs a handler that fails long before its deadline.
-func isTimeoutErrorSaved(t *testing.T, caller *fakeCaller, pageStall time.Duration) (isSaved bool) {
-	runWithTable(t, func(t *testing.T, f *fixture) {
-		go f.Run(t.Context())
-		f.caller, f.functionError = caller, "TimeoutError"
-		request := newRequest("a")
-		request.Version.Config.TimeoutMs = uint32(time.Hour.Milliseconds())
-		f.release(request)
-		f.update(func() { f.pageStall = pageStall })
-		finishRuns()
-		isSaved = f.outcomes[0].Result != nil
-	})
-	return isSaved
-}
-
-// The handler has timed out on a slow callee, and has undone its earlier call.
-func TestStallOfAnotherCallDoesNotRepeatATimeoutError(t *testing.T) {
-	for _, stall := range []time.Duration{200 * time.Millisecond, 800 * time.Millisecond} {
-		require.True(t, isTimeoutErrorSaved(t, &fakeCaller{stall: calls.Stall{Duration: stall}}, 0), stall)
-	}
-}
-
-func TestWaitForPagesRepeatsNoRunThatMayHaveUndoneACall(t *testing.T) {
-	require.False(t, isTimeoutErrorSaved(t, &fakeCaller{}, time.Second/2))
-	require.True(t, isTimeoutErrorSaved(t, &fakeCaller{hasCalled: true}, time.Second/2))
-}
-
-func TestTimeoutErrorAfterACallAndALongWaitForPagesIsNotSaved(t *testing.T) {
-	isSaved := isTimeoutErrorSaved(t, &fakeCaller{hasCalled: true}, 10*time.Second)
-	knownfailure.Expect(t, "a handler that has made a call saves a timeout that a wait for pages has caused", func(t require.TestingT) {
-		require.False(t, isSaved)
-	})
-}
-
-func TestTimeoutErrorAfterAnAnsweredStalledCallIsNotSaved(t *testing.T) {
-	isSaved := isTimeoutErrorSaved(t, &fakeCaller{stall: calls.Stall{Duration: 3 * time.Second}}, 0)
-	knownfailure.Expect(t, "a caller saves its timeout if the stalled call is answered before it fails", func(t require.TestingT) {
-		require.False(t, isSaved)
-	})
-}
-
-// The calls of this callee wait for the platform throughout.
-func TestHandlerTimeExcludesAStallBeyondItsLimit(t *testing.T) {
-	const stallLimit, excessStall = 7 * time.Second, 3 * time.Second
-	var calleeTime time.Duration
-	runWithTable(t, func(t *testing.T, f *fixture) {
-		go f.Run(t.Context())
-		f.caller = &fakeCaller{stall: calls.Stall{Duration: stallLimit, Excess: excessStall, IsAtLimit: true, HasStalledOpenCall: true}}
-		request := newRequest("a")
-		request.CallDepth = 1
-		f.release(request)
-		time.Sleep(stallLimit + excessStall)
-		calleeTime = f.GetHandlerTime(t.Context(), &wire.HandlerTimeRequest{Function: "f", InvocationId: "a"})
-		require.Positive(t, calleeTime)
-		finishRuns()
-	})
-	require.Less(t, calleeTime, excessStall)
 }
 
 func TestHandlerTimeExcludesAPageStallBeyondItsLimit(t *testing.T) {

@@ -70,7 +70,7 @@ func runFixtureDuringOutage(t *testing.T, f *fixture, hasStarted bool, attempt, 
 		finishRuns()
 		require.Zero(t, f.pool.GetCounts().Running)
 		isDelayed = len(f.outcomes) == 0
-		require.Zero(t, f.GetHandlerTime(t.Context(), &wire.HandlerTimeRequest{Function: "f", InvocationId: "a"}), "a lost attempt is not the callee's time")
+		require.Zero(t, f.GetHandlerTime(&wire.HandlerTimeRequest{Function: "f", InvocationId: "a"}).DurationNs, "a lost attempt is not the callee's time")
 		endOutage()
 		finishRuns()
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/calls"
+	"github.com/burst-runtime/burst/internal/host/runclock"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -32,7 +33,7 @@ func (r handlerResult) hasTimedOutOnPages(err error, hasStarted bool) bool {
 	if !hasStarted || errors.Is(err, runtimeapi.ErrUnfetchablePage) {
 		return errors.Is(err, context.DeadlineExceeded)
 	}
-	return !r.hasSandboxFailed && r.pageStall >= maxPageStall
+	return !r.hasSandboxFailed && r.pageStall >= runclock.MaxPageLoss
 }
 
 // hasReceivedChunks reports whether the host has received a chunk of version since the release of r.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/calls"
+	"github.com/burst-runtime/burst/internal/host/runclock"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/slots"
@@ -29,7 +30,7 @@ func TestDrainEndsTheDelayOfAnEarlierRunWithoutUsingAnAttempt(t *testing.T) {
 	for _, isReleasedInDrain := range []bool{false, true} {
 		runWithTable(t, func(t *testing.T, f *fixture) {
 			go f.Run(t.Context())
-			f.caller = &blockedCaller{fakeCaller{stall: calls.Stall{HasAbandonedCall: true}}}
+			f.caller = &blockedCaller{fakeCaller{loss: runclock.CallLoss{Abandoned: time.Second}}}
 			f.functionError, f.isDraining = "TimeoutError", isReleasedInDrain
 			f.release(newRequest("a"))
 			finishRuns()

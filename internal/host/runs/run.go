@@ -1,7 +1,6 @@
 package runs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,12 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/burst-runtime/burst/internal/host/calls"
-	"github.com/burst-runtime/burst/internal/host/cpuwait"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/slots"
 	"github.com/burst-runtime/burst/internal/membership"
-	"github.com/burst-runtime/burst/internal/urlresponse"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -22,20 +18,13 @@ const (
 	leasePollInterval = 20 * time.Millisecond
 	// restoreTimeout ends a run whose sandbox never starts, so that it moves to another host.
 	restoreTimeout = time.Minute
-	// maxPageStall bounds the extension of a timeout, so that a run on a host that pages this slowly moves to another.
-	maxPageStall = time.Minute
-	// A handler can watch its deadline, which no stall moves. Its error is the platform's if stalls
-	// took one lateErrorStallDivisor-th of the timeout or more, and more than was left of it.
-	lateErrorStallDivisor = 10
-	// maxDoubtedAttempt is the last attempt, without asynchronous retries and exempt ones, whose error is the platform's on mere suspicion.
-	// An error that every attempt has is the function's, and a host that pauses often must not turn it into Platform.AttemptsExhausted.
-	maxDoubtedAttempt = 4
 )
 
 // run is an assignment from its release until its outcome has committed.
 type run struct {
 	isReused      bool
 	key           runKey
+	id            *wire.RunID
 	shard         uint32
 	releasedAt    time.Time
 	startedUnixNs atomic.Int64
@@ -74,11 +63,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	}
 	var callIDs []string
 	if caller != nil {
-		// Close comes first, so that no open call of a failed handler is accepted during the wait for the verdict.
 		callIDs = caller.Close()
-		if failure := result.getFailure(); err == nil && failure != "" && isAttemptDoubted(request) && caller.HasCallAtStalledCap(ctx) {
-			err = fmt.Errorf("the function failed with %s after a call had waited at a cap that a stalled invocation fills", failure)
-		}
 	}
 	if err != nil {
 		r.clock.Store(nil)
@@ -127,96 +112,8 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	if outcome.Result.HttpError = result.httpError; result.FunctionError != "" {
 		outcome.CallIds = callIDs
 	}
-	outcome.Result.HandlerTimeNs = int64(r.clock.Load().getHandlerTime())
+	outcome.Result.HandlerTimeNs = int64(r.clock.Load().getReport().Progress)
 	return outcome
-}
-
-// handlerResult adds the failure of a handler that has caught its error, as web frameworks do, and answered with a 5xx.
-type handlerResult struct {
-	runtimeapi.Result
-	httpError string
-	// hasSandboxFailed is set if the platform ended the run before the handler had a result, for example by a signal.
-	hasSandboxFailed bool
-	pageStall        time.Duration
-}
-
-func (r handlerResult) getFailure() string { return cmp.Or(r.FunctionError, r.httpError) }
-
-func isAttemptDoubted(request *wire.ReleaseRequest) bool {
-	return request.Attempt <= maxDoubtedAttempt+request.RetryCount+request.ExemptAttemptCount
-}
-
-func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Claim[S], caller calls.Caller, onOutput func([]byte)) (handlerResult, error) {
-	sandbox, err := t.waitForSandbox(ctx, r, slot)
-	if err != nil {
-		return handlerResult{}, err
-	}
-	restoredAt, initialStall := time.Now(), sandbox.StallTime()
-	t.observeStage("release_to_restored", restoredAt.Sub(r.releasedAt))
-	initialSuspension, initialPause := t.suspension.advance(), t.suspension.getLongTotal()
-	clock := &handlerClock{
-		function: request.Run.Function, invocationID: request.Run.InvocationId, callDepth: request.CallDepth, startedAt: restoredAt, caller: caller,
-		getPageStall:  func() time.Duration { return sandbox.StallTime() - initialStall },
-		getSuspension: func() time.Duration { return t.suspension.advance() - initialSuspension },
-	}
-	r.clock.Store(clock)
-	timeout := time.Duration(request.Version.GetConfig().GetTimeoutMs()) * time.Millisecond
-	invocation := runtimeapi.Invocation{
-		ID: calls.GetRequestID(request), Event: request.Event, ClientContext: request.ClientContext,
-		TraceID: request.TraceId, OnOutput: onOutput, Calls: caller,
-		MayReturnEarly: caller == nil, // a call needs the run, which ends with its outcome
-		FunctionARN:    runtimeapi.FormatFunctionARN(request.Run.Function),
-		Timeout:        timeout,
-		StallTime:      clock.getStall,
-		CPUWait:        &clock.cpuWait,
-		MeasureStall:   func() { clock.measureStall(ctx) },
-		OnDelivered: func(deliveredAt time.Time) {
-			r.startedUnixNs.Store(deliveredAt.Add(t.config.Clock.Offset()).UnixNano())
-			t.answerCalls(r)
-			t.config.SelfTest.RecordStart(request.Version)
-			t.observeStage("restored_to_handler", deliveredAt.Sub(restoredAt))
-		},
-	}
-	var result handlerResult
-	if result.Result, err = sandbox.Invoke(ctx, invocation); err == nil && result.FunctionError == "" {
-		result.httpError = urlresponse.DescribeFailure(request.Run.InvocationId, result.Body, func() []byte { return request.Event })
-	}
-	result.hasSandboxFailed, result.pageStall = err != nil, clock.getPageStall()
-	clock.stop()
-	failure := result.getFailure()
-	// The SDK may still hold calls, which it would send under the identity of the sandbox's next invocation.
-	if caller != nil && (failure != "" || caller.HasOpenCall()) {
-		result.Reusable = false
-	}
-	if err == nil {
-		err = clock.findCallFault(ctx, failure)
-	}
-	cpuWait := getDoubtedCPUWait(request, failure, clock.cpuWait.GetTotal)
-	// A handler may undo a call before it fails, and a rerun would get that call's saved success. Waits for a CPU and for
-	// pages are routine, and too little evidence for that risk.
-	mayHaveUndoneCall := caller != nil && caller.HasCalled() && result.FunctionError != runtimeapi.ErrorTypeTimeout
-	if mayHaveUndoneCall {
-		cpuWait = 0
-	}
-	switch {
-	case err != nil || failure == "":
-	case result.FunctionError == runtimeapi.ErrorTypeTimeout:
-		if clock.getPageStall() >= maxPageStall {
-			err = fmt.Errorf("the function timed out after waiting for pages for %s or more", maxPageStall)
-		} else if cpuWait >= cpuwait.GetMaxExtension(timeout) {
-			err = fmt.Errorf("the function timed out after waiting for a CPU for %s", cpuWait.Round(time.Second))
-		}
-	case !isAttemptDoubted(request):
-	case sandbox.HasAbandonedDelayedBytes(restoredAt):
-		err = fmt.Errorf("the function failed with %s after it had given up on a connection that the host had delayed", failure)
-	case isDeadlineFault(time.Until(result.DeliveredAt.Add(timeout)), timeout, clock.getStall(), cpuWait):
-		err = fmt.Errorf("the function failed with %s near or after its deadline, of which the platform had taken %s", failure, clock.getStall()+cpuWait)
-	case caller != nil && caller.GetStall().HasStalledOpenCall:
-		err = fmt.Errorf("the function failed with %s while a call waited for the platform", failure)
-	default:
-		err = result.findTimerFault(t.suspension.getLongTotal()-initialPause, cpuWait, mayHaveUndoneCall)
-	}
-	return result, err
 }
 
 // waitForSandbox returns the slot's sandbox at a moment when the lease is valid.

@@ -3,15 +3,15 @@ package runs
 import (
 	"sync"
 	"time"
+
+	"github.com/burst-runtime/burst/internal/host/runclock"
 )
 
 const (
 	// TickInterval is the period at which pauses are sampled while a run is active.
-	TickInterval = 10 * time.Millisecond
+	TickInterval = runclock.MinFaultLoss / 2
 	// idleTickInterval is the period otherwise.
 	idleTickInterval = time.Second
-	// minLongPause is the length from which a pause may have made one of a handler's own timers expire.
-	minLongPause = 250 * time.Millisecond
 )
 
 // suspensionClock measures the time for which sandboxes could not run, because the lease had lapsed
@@ -19,12 +19,10 @@ const (
 type suspensionClock struct {
 	mutex       sync.Mutex
 	isSuspended bool
-	// interval is the expected time between two calls of advance. A gap half as long again is a pause.
+	// interval is the expected time between two calls of advance. A gap of twice that length is a pause.
 	interval   time.Duration
 	advancedAt time.Time
 	total      time.Duration
-	// longTotal leaves out the pauses under minLongPause, which a busy machine has all the time.
-	longTotal time.Duration
 }
 
 // advance returns the total.
@@ -32,21 +30,11 @@ func (c *suspensionClock) advance() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	if gap := now.Sub(c.advancedAt); !c.advancedAt.IsZero() && (c.isSuspended || gap > c.interval*3/2) {
+	if gap := now.Sub(c.advancedAt); !c.advancedAt.IsZero() && (c.isSuspended || gap >= 2*c.interval) {
 		c.total += gap
-		if c.isSuspended || gap >= minLongPause {
-			c.longTotal += gap
-		}
 	}
 	c.advancedAt = now
 	return c.total
-}
-
-func (c *suspensionClock) getLongTotal() time.Duration {
-	c.advance()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.longTotal
 }
 
 func (c *suspensionClock) setSuspended(isSuspended bool) {

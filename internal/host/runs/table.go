@@ -42,8 +42,6 @@ type Sandbox interface {
 	Invoke(context.Context, runtimeapi.Invocation) (runtimeapi.Result, error)
 	// StallTime is a cumulative count of the time for which the sandbox has waited for pages.
 	StallTime() time.Duration
-	// HasAbandonedDelayedBytes reports whether it has given up on a connection that the host had delayed, at since or later.
-	HasAbandonedDelayedBytes(since time.Time) bool
 }
 
 // SelfTest is implemented by *selftest.Tester.
@@ -222,7 +220,7 @@ func (t *Table[S]) admitRunLocked(peer *Peer, request *wire.ReleaseRequest, isLe
 		t.outcomes.WithLabelValues("rejected").Inc()
 		return nil, answer
 	}
-	r, ctx := &run{key: key, shard: request.Run.Shard, releasedAt: time.Now(), isReleasedInDrain: t.isDraining()}, t.ctx
+	r, ctx := &run{key: key, id: request.Run, shard: request.Run.Shard, releasedAt: time.Now(), isReleasedInDrain: t.isDraining()}, t.ctx
 	t.active[key] = r
 	t.setTickIntervalLocked(TickInterval)
 	t.goroutines.Go(func() { t.reportOutcome(r, t.execute(ctx, r, request, slot)) })

@@ -49,7 +49,7 @@ func (s *fakeSandbox) StallTime() (stall time.Duration) {
 	return stall
 }
 
-func (s *fakeSandbox) Invoke(_ context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
+func (s *fakeSandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
 	if s.fixture.startErr != nil {
 		return runtimeapi.Result{}, s.fixture.startErr
 	}
@@ -59,6 +59,8 @@ func (s *fakeSandbox) Invoke(_ context.Context, invocation runtimeapi.Invocation
 	select {
 	case <-time.After(handlerTime + s.fixture.extraHandlerTime):
 		return runtimeapi.Result{Body: s.version.Manifest, FunctionError: s.fixture.functionError, DeliveredAt: deliveredAt, EnteredAt: deliveredAt, Reusable: true, BecameIdle: s.fixture.becameIdle}, nil
+	case <-ctx.Done():
+		return runtimeapi.Result{}, context.Cause(ctx)
 	case <-s.exited.Done():
 		return runtimeapi.Result{}, errors.Join(errors.New("sandbox was killed"), s.fixture.killCause)
 	}
@@ -339,34 +341,6 @@ func TestLapseAndPauseDoNotCountAgainstTimeout(t *testing.T) {
 	})
 }
 
-func TestFailureThatAStallMayHaveCausedIsAPlatformError(t *testing.T) {
-	for _, test := range []struct {
-		functionError      string
-		timeout, pageStall time.Duration
-		isSaved            bool
-	}{
-		{runtimeapi.ErrorTypeTimeout, time.Second, 59 * time.Second, true},
-		{runtimeapi.ErrorTypeTimeout, time.Second, time.Hour, false},
-		{"KeyError", handlerTime, 900 * time.Millisecond, true},
-		{"KeyError", 5 * time.Second, 900 * time.Millisecond, false},
-		{"DeadlineExceeded", handlerTime, time.Second, false},
-		{"DeadlineExceeded", handlerTime, 10 * time.Second, false},
-		{"KeyError", 2 * handlerTime, 50 * time.Second, false},
-		{"", time.Second, time.Hour, true},
-	} {
-		runWithTable(t, func(t *testing.T, f *fixture) {
-			go f.Run(t.Context())
-			f.functionError = test.functionError
-			request := newRequest("a")
-			request.Version.Config.TimeoutMs = uint32(test.timeout.Milliseconds())
-			f.release(request)
-			f.update(func() { f.pageStall = test.pageStall })
-			finishRuns()
-			require.Equal(t, test.isSaved, f.outcomes[0].Result != nil, "%+v", test)
-		})
-	}
-}
-
 func TestTimeoutOfARestorePollUsesNoAttempt(t *testing.T) {
 	for startErr, usesAttempt := range map[error]bool{runtimeapi.ErrRestorePollTimeout: false, errors.New("sandbox failed"): true} {
 		runWithTable(t, func(t *testing.T, f *fixture) {
@@ -377,4 +351,19 @@ func TestTimeoutOfARestorePollUsesNoAttempt(t *testing.T) {
 			require.Equal(t, usesAttempt, !f.outcomes[0].IsHostFault)
 		})
 	}
+}
+
+func TestEarlyResultIsReportedWhileItsSandboxKeepsTheSlot(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		becameIdle := make(chan bool, 1)
+		f.becameIdle = becameIdle
+		f.release(newRequest("a"))
+		finishRuns()
+		require.True(t, f.invocations[0].MayReturnEarly)
+		require.NotNil(t, f.outcomes[0].Result)
+		require.Equal(t, 1, f.pool.GetCounts().Running)
+		becameIdle <- true
+		finishRuns()
+		require.Equal(t, 1, f.pool.GetCounts().Idle)
+	})
 }

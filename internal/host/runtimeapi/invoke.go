@@ -67,7 +67,7 @@ func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, er
 	}
 
 	// Ending the session closes the connection, which also interrupts a blocked write.
-	stopTimeout := startTimeout(invocation.Timeout, invocation.StallTime, invocation.MeasureStall, func() { s.end(errHandlerTimeout) })
+	stopTimeout := startTimeout(invocation.Timeout, invocation.StallTime, invocation.CallLoss, func() { s.end(errHandlerTimeout) })
 	stopCancel := context.AfterFunc(ctx, func() { s.Fail(context.Cause(ctx)) })
 	finish := func() {
 		stopTimeout()

@@ -68,8 +68,8 @@ type Invocation struct {
 	// platform has kept the sandbox from running. Its growth during the
 	// invocation is added to Timeout.
 	StallTime func() time.Duration
-	// MeasureStall, if set, is called before Timeout would expire, and may make StallTime grow.
-	MeasureStall func()
+	// CallLoss, if set, is like StallTime for the waits of calls, during which the sandbox can run. It may decrease.
+	CallLoss func() time.Duration
 	// CPUWait, if set, is the unstarted meter with which a sandbox adds its wait for a CPU to StallTime.
 	CPUWait *cpuwait.Meter
 

@@ -34,13 +34,18 @@ func WithTimeoutCause(parent context.Context, timeout time.Duration, stallTime f
 }
 
 // startTimeout calls expire once timeout has passed, not counting the growth
-// of stallTime (which may be nil), unless stop is called first. Each time that it is due, it first
-// lets measureStall (which may be nil) bring stallTime up to date.
-func startTimeout(timeout time.Duration, stallTime func() time.Duration, measureStall, expire func()) (stop func()) {
-	if stallTime == nil {
-		stallTime = func() time.Duration { return 0 }
+// of stallTime and callLoss (which may be nil), unless stop is called first.
+func startTimeout(timeout time.Duration, stallTime, callLoss func() time.Duration, expire func()) (stop func()) {
+	getLoss := func() (loss time.Duration) {
+		if stallTime != nil {
+			loss = stallTime()
+		}
+		if callLoss != nil {
+			loss += callLoss()
+		}
+		return loss
 	}
-	startedAt, initialStall := time.Now(), stallTime()
+	startedAt, initialLoss := time.Now(), getLoss()
 	interval := getSampleInterval(timeout)
 
 	var mu sync.Mutex // guards timer, which is nil once stopped
@@ -48,13 +53,7 @@ func startTimeout(timeout time.Duration, stallTime func() time.Duration, measure
 	mu.Lock()
 	defer mu.Unlock()
 	timer = time.AfterFunc(GetFirstSampleDelay(timeout), func() {
-		remaining := timeout - time.Since(startedAt) - initialStall
-		stall := stallTime()
-		if remaining+stall <= 0 && measureStall != nil {
-			measureStall()
-			stall = stallTime()
-		}
-		remaining += stall
+		remaining := timeout - time.Since(startedAt) + getLoss() - initialLoss
 		mu.Lock()
 		defer mu.Unlock()
 		switch {

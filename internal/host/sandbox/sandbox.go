@@ -231,11 +231,6 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 	return result, err
 }
 
-// HasAbandonedDelayedBytes is as for a network.Network.
-func (s *Sandbox) HasAbandonedDelayedBytes(since time.Time) bool {
-	return s.network.HasAbandonedDelayedBytes(since)
-}
-
 // IsGoClientPolling reports whether aws-lambda-go would receive an idle sandbox's next event.
 func (s *Sandbox) IsGoClientPolling() bool { return s.session.IsGoClientPolling() }
 

@@ -58,7 +58,7 @@ func (c *Coordinator) hasStalledHolder(pool *tokenPool) bool {
 func (c *Coordinator) probeHolder(pool *tokenPool, inv *invocation, isRecursive bool) {
 	record, askedAt := inv.record, c.env.Now()
 	inv.run.probe.isPending = true
-	request := &wire.HandlerTimeRequest{Function: record.Function, InvocationId: record.InvocationId, CallerDepth: record.CallDepth, IsTokenHolder: !isRecursive}
+	request := &wire.HandlerTimeRequest{Function: record.Function, InvocationId: record.InvocationId}
 	c.env.GetHandlerTime(record.Slot.Address, request, func(answer *wire.HandlerTime) {
 		if inv.record != record {
 			return
