@@ -17,6 +17,7 @@ import (
 const (
 	// maxRebuiltMB bounds the memory that a fallback may make every sandbox build for itself.
 	maxRebuiltMB = 100
+	maxNoteCount = 256
 	// errorTypeAfterRestore is how a runtime client reports an exception of an after-restore hook.
 	errorTypeAfterRestore = "Runtime.AfterRestoreError"
 )
@@ -40,7 +41,10 @@ func (b *build) trySnapshot(ctx context.Context, info sandbox.SnapshotInfo, caus
 	b.version = &wire.Version{
 		Function: b.spec.Function, Config: b.spec.Config, SnapshotMode: string(info.Mode), RequiredCpuFeatures: uint64(info.RequiredCPUFeatures),
 	}
-	b.report = &wire.BuildReport{Output: info.Output, ClosedConnections: info.ClosedConnections, EntropyCallSites: info.Notes}
+	b.report = &wire.BuildReport{Output: info.Output, ClosedConnections: info.ClosedConnections}
+	for _, note := range info.Notes[:min(len(info.Notes), maxNoteCount)] {
+		b.report.EntropyCallSites = append(b.report.EntropyCallSites, limitText(note))
+	}
 	for _, cause := range causes {
 		b.report.Barriers = append(b.report.Barriers, &wire.Barrier{
 			Kind: limitText(string(cause.Kind)), Location: limitText(cause.Location), Description: limitText(cause.Description), Remedy: limitText(cause.GetRemedy()),

@@ -13,6 +13,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/barrier"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/network"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 )
 
 // A hook may leave connecting to the threads of a pool, which get reconnectTimeout for it.
@@ -74,7 +75,7 @@ func (m *Manager) tryReconnectingHooks(ctx context.Context, directory string, sp
 	}
 	defer func() { s.Kill(); <-s.done }()
 	err = s.WaitIdle(ctx, spec.Timeout, nil)
-	if _, isInitError := errors.AsType[*InitError](err); isInitError {
+	if _, isInitError := errors.AsType[*InitError](err); isInitError || errors.Is(err, runtimeapi.ErrRestorePollTimeout) {
 		return false, nil // a closed connection may be the cause
 	} else if err != nil {
 		return false, err

@@ -74,7 +74,7 @@ func (s *Sandbox) freezeWhenIdle(ctx context.Context) {
 func (s *Sandbox) waitUnusedInitialization(ctx context.Context) bool {
 	waitCtx, cancel := context.WithTimeout(ctx, DefaultInitTimeout)
 	defer cancel()
-	err := s.session.WaitReady(waitCtx)
+	err := s.session.WaitEventPoll(waitCtx)
 	s.freezer.mu.Lock()
 	defer s.freezer.mu.Unlock()
 	if err != nil && ctx.Err() == nil {

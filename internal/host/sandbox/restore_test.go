@@ -46,7 +46,7 @@ func runPythonCases(t *testing.T, cases map[string]pythonCase) {
 			t.Parallel()
 			fixture := python.withInit(pythonPrelude + test.init)
 			image := fixture.openImage(t)
-			for _, s := range []*Sandbox{fixture.boot(t), restore(t, image), restore(t, image)} {
+			for _, s := range []*Sandbox{fixture.boot(t), restore(t, image), restore(t, image), restore(t, fixture.openExecImage(t))} {
 				invoke[any](t, s, test.check)
 			}
 		})
