@@ -40,8 +40,8 @@ var rootFiles = map[string]string{
 	"etc/passwd":        "root:x:0:0::/tmp:/bin/sh\nsandbox:x:1000:1000::/tmp:/bin/sh\nnobody:x:65534:65534::/tmp:/bin/sh\n",
 	"etc/group":         "root:x:0:\nsandbox:x:1000:\nnogroup:x:65534:\n",
 	"etc/hosts":         "127.0.0.1 localhost\n",
-	"etc/nsswitch.conf": "passwd: files\ngroup: files\nhosts: files\n",
-	// No server listens there, so resolvers that ignore nsswitch.conf fail at once.
+	"etc/nsswitch.conf": "passwd: files\ngroup: files\nhosts: files dns\n",
+	// The host answers there from the function's allowlist, and logs the names that are not in it.
 	"etc/resolv.conf": "nameserver 127.0.0.1\noptions timeout:1 attempts:1\n",
 }
 

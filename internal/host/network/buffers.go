@@ -107,7 +107,7 @@ func (n *Network) measureBuffers() {
 		return
 	}
 	// unlistedCount is left with the sockets that have neither an address nor a connection yet.
-	socketCount, unlistedCount, totalBytes := 0, -len(n.allowlist.rules), int64(0) // each gate has a raw socket
+	socketCount, unlistedCount, totalBytes := 0, -len(n.allowlist.rules)-1, int64(0) // each gate and the denialMonitor have a raw socket
 	add := func(socket *netlink.Socket) {
 		if unlistedCount--; n.isHostAddress(socket.ID.Source, socket.ID.SourcePort) {
 			return
@@ -155,5 +155,5 @@ func countQueuedBytes(socket *netlink.Socket) int64 {
 func (n *Network) isHostAddress(ip net.IP, port uint16) bool {
 	address, _ := netip.AddrFromSlice(ip)
 	local := netip.AddrPortFrom(address.Unmap(), port)
-	return local == runtimeAPIAddress || slices.ContainsFunc(n.allowlist.rules, func(allowed rule) bool { return allowed.listenAddress == local })
+	return local == runtimeAPIAddress || local == nameServerAddress || slices.ContainsFunc(n.allowlist.rules, func(allowed rule) bool { return allowed.listenAddress == local })
 }

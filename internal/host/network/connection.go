@@ -22,7 +22,6 @@ type connection struct {
 	// innerRelay and outerRelay wrap inner and outer.
 	innerRelay, outerRelay *relaySocket
 	releaseSlot            func()
-	delays                 *delayDetector
 
 	orphanOnce sync.Once
 	isOrphaned chan struct{} // closed by orphan
@@ -59,7 +58,7 @@ func (c *connection) relay(waitForLease func() error, expandReceiveBuffer func()
 	defer discarding.Wait()
 	isDiscardingRequests := make(chan struct{})
 	copyOrAbort := func(destination, source *relaySocket) {
-		switch err := copyStream(destination, source, c.delays, waitForLease); {
+		switch err := copyStream(destination, source, waitForLease); {
 		case errors.Is(err, errDestinationClosed):
 			// The other direction still delivers what destination had sent.
 			discarding.Go(source.discardInput)
@@ -162,4 +161,15 @@ func getRawConn(conn syscall.Conn) syscall.RawConn {
 func setSocketOption(conn syscall.Conn, level, name, value int) (err error) {
 	controlErr := getRawConn(conn).Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), level, name, value) })
 	return errors.Join(controlErr, os.NewSyscallError("setsockopt", err))
+}
+
+// readTCPInfo gives a connection that has been closed the state BPF_TCP_CLOSE.
+func readTCPInfo(conn *net.TCPConn) *unix.TCPInfo {
+	result := &unix.TCPInfo{State: unix.BPF_TCP_CLOSE}
+	_ = getRawConn(conn).Control(func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.SOL_TCP, unix.TCP_INFO); err == nil {
+			result = info
+		}
+	})
+	return result
 }

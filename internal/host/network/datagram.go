@@ -6,16 +6,19 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// maxDatagramFlows bounds the UDP sockets that one sandbox can hold in the host.
-	maxDatagramFlows = 64
-	maxDatagramBytes = 64 << 10
+	// minFlowSweepCount is the number of flows from which those of closed sockets are searched.
+	minFlowSweepCount = 64
+	maxDatagramBytes  = 64 << 10
 	// datagramBufferBytes is divided among a sandbox's allowed addresses. Loopback never slows a sender down, so
 	// it must hold a whole burst. The kernel doubles the value, and charges a small datagram about 1 KiB.
 	datagramBufferBytes = 16 << 20
@@ -25,19 +28,29 @@ const (
 type flowKey struct{ client, server netip.AddrPort }
 
 // datagramRelay carries one sandbox's UDP egress. Each flow has a socket of its own in the host, as
-// behind a NAT, and the least recently used flow makes room for a new one.
+// behind a NAT, at least as long as the sandbox's socket is open.
 type datagramRelay struct {
 	forwarder *forwarder
 	epoch     uint64
 	flows     *lru.Cache[flowKey, net.Conn]
 	listeners []*net.UDPConn
 	finished  chan struct{} // gets a value when a listener is closed
+
+	// sweepMu is shared by the sends in progress, whose flows must stay open.
+	sweepMu    sync.RWMutex
+	sweepCount int // the number of flows at which the next search is due
 }
+
+var replyBuffers = sync.Pool{New: func() any { return new([maxDatagramBytes]byte) }}
 
 func newDatagramRelay(forwarder *forwarder) *datagramRelay {
 	relay := &datagramRelay{forwarder: forwarder, finished: make(chan struct{})}
 	relay.epoch, _ = forwarder.pool.getLease()
-	relay.flows, _ = lru.NewWithEvict(maxDatagramFlows, func(_ flowKey, outer net.Conn) { outer.Close() }) // the size is valid
+	// Each listener can add a flow after the check of makeRoom, so the cache never evicts one by itself.
+	relay.flows, _ = lru.NewWithEvict(maxEgressConnections+MaxEgressRules, func(_ flowKey, outer net.Conn) { // the size is valid
+		outer.Close()
+		forwarder.pool.connectionCount.Add(-1)
+	})
 	return relay
 }
 
@@ -91,37 +104,92 @@ func hasDatagram(conn *net.UDPConn) (isReady bool) {
 	return isReady
 }
 
-func (r *datagramRelay) send(inner *net.UDPConn, client netip.AddrPort, allowed rule, datagram []byte) (err error) {
+func (r *datagramRelay) send(inner *net.UDPConn, client netip.AddrPort, allowed rule, datagram []byte) error {
 	key, forwarder := flowKey{client, allowed.listenAddress}, r.forwarder
-	outer, isOpen := r.flows.Get(key)
-	if !isOpen {
-		// No handshake shows which of a name's addresses has a server, so IPv4 comes first.
-		if outer, err = forwarder.pool.dial(context.Background(), "udp4", allowed.destination); err != nil {
-			if outer, err = forwarder.pool.dial(context.Background(), "udp6", allowed.destination); err != nil {
-				return err
-			}
-		}
-		r.flows.Add(key, outer)
-		go relayReplies(inner, client, outer)
-	}
 	if err := forwarder.hooks.callBeforeWrite(); err != nil {
 		return err
 	}
-	if err := forwarder.waitForLease(r.epoch); err != nil {
+	if isOpen, err := r.writeToFlow(key, nil, datagram); isOpen || err != nil {
 		return err
 	}
-	_, err = outer.Write(datagram)
+	if !r.makeRoom() {
+		forwarder.reportExhaustion(allowed.destination, errSandboxLimit)
+		return errSandboxLimit
+	}
+	outer, err := forwarder.dial(context.Background(), "udp", allowed.destination)
+	if err != nil {
+		return err
+	}
+	go relayReplies(inner, client, outer)
+	_, err = r.writeToFlow(key, outer, datagram)
 	return err
 }
 
+// writeToFlow sends datagram if the flow of key is open. It first opens the flow with newOuter, unless that is nil.
+func (r *datagramRelay) writeToFlow(key flowKey, newOuter net.Conn, datagram []byte) (isOpen bool, err error) {
+	r.sweepMu.RLock()
+	defer r.sweepMu.RUnlock()
+	if newOuter != nil {
+		r.forwarder.pool.connectionCount.Add(1)
+		r.flows.Add(key, newOuter)
+	}
+	outer, isOpen := r.flows.Get(key)
+	if !isOpen {
+		return false, nil
+	}
+	if err = r.forwarder.waitForLease(r.epoch); err == nil {
+		_, err = outer.Write(datagram)
+	}
+	return true, err
+}
+
+// makeRoom reports whether the sandbox may have another flow.
+func (r *datagramRelay) makeRoom() bool {
+	r.sweepMu.Lock()
+	defer r.sweepMu.Unlock()
+	if r.flows.Len() >= max(r.sweepCount, minFlowSweepCount) {
+		if err := r.forwarder.namespace.run(r.removeClosedFlows); err != nil {
+			r.forwarder.pool.logger.Warn("cannot search for closed UDP sockets", "error", err)
+		}
+		r.sweepCount = min(2*r.flows.Len(), maxEgressConnections)
+	}
+	return r.flows.Len() < maxEgressConnections
+}
+
+// removeClosedFlows must run inside the namespace.
+func (r *datagramRelay) removeClosedFlows() error {
+	proc, err := procfs.NewFS("/proc/thread-self")
+	if err != nil {
+		return err
+	}
+	sockets, err := proc.NetUDP()
+	ipv6Sockets, ipv6Err := proc.NetUDP6()
+	if err != nil || ipv6Err != nil && !errors.Is(ipv6Err, os.ErrNotExist) {
+		return errors.Join(err, ipv6Err)
+	}
+	isPortOpen := map[uint16]bool{}
+	for _, socket := range slices.Concat(sockets, ipv6Sockets) {
+		isPortOpen[uint16(socket.LocalPort)] = true
+	}
+	for _, key := range r.flows.Keys() {
+		if !isPortOpen[key.client.Port()] {
+			r.flows.Remove(key)
+		}
+	}
+	return nil
+}
+
+// relayReplies holds no buffer while it waits.
 func relayReplies(inner *net.UDPConn, client netip.AddrPort, outer net.Conn) {
-	buffer := make([]byte, maxDatagramBytes)
-	for {
-		byteCount, err := outer.Read(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err == nil {
+	relayReply := func(fd uintptr) (wasReadable bool) {
+		buffer := replyBuffers.Get().(*[maxDatagramBytes]byte)
+		defer replyBuffers.Put(buffer)
+		byteCount, err := unix.Read(int(fd), buffer[:])
+		if err == nil {
 			_, _ = inner.WriteToUDPAddrPort(buffer[:byteCount], client)
 		}
+		return !errors.Is(err, unix.EAGAIN)
+	}
+	for raw := getRawConn(outer.(*net.UDPConn)); raw.Read(relayReply) == nil; {
 	}
 }

@@ -55,7 +55,7 @@ func TestDatagramsReachAllowedAddressesAndOtherSendsFail(t *testing.T) {
 }
 
 func TestDatagramsSentBeforeCloseAreForwarded(t *testing.T) {
-	const datagramCount = 2 * maxDatagramFlows
+	const datagramCount = 2 * minFlowSweepCount
 	server, pool := startDatagramServer(t)
 	private := openNetwork(t, pool, innerAddresses[0].String())
 	for index := range datagramCount {

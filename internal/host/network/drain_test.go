@@ -92,24 +92,26 @@ func TestConnectionThatTheHostHasNotAcceptedYetIsForwarded(t *testing.T) {
 
 func TestClosedConnectionsFreeTheirSlotsAndHalfClosedOnesStay(t *testing.T) {
 	for _, address := range innerAddresses {
-		server, accepted := startPassiveServer(t)
-		private := openNetwork(t, openPool(t), address.String())
-		private.allowlist.rules[0].destination = server.String()
-		halfClosed := connectSocket(t, private, address)
-		raw, err := halfClosed.SyscallConn()
-		require.NoError(t, err)
-		require.NoError(t, raw.Control(func(fd uintptr) { require.NoError(t, unix.Shutdown(int(fd), unix.SHUT_WR)) }))
-		first := <-accepted
+		t.Run(address.String(), func(t *testing.T) {
+			server, accepted := startPassiveServer(t)
+			private := openNetwork(t, openPool(t), address.String())
+			private.allowlist.rules[0].destination = server.String()
+			halfClosed := connectSocket(t, private, address)
+			raw, err := halfClosed.SyscallConn()
+			require.NoError(t, err)
+			require.NoError(t, raw.Control(func(fd uintptr) { require.NoError(t, unix.Shutdown(int(fd), unix.SHUT_WR)) }))
+			first := <-accepted
 
-		for range 2 * maxEgressConnections {
-			require.NoError(t, connectSocket(t, private, address).Close())
-		}
-		_, err = first.Write([]byte("late reply"))
-		require.NoError(t, err)
-		require.NoError(t, first.Close())
-		reply, err := io.ReadAll(halfClosed)
-		require.NoError(t, err)
-		require.Equal(t, "late reply", string(reply))
+			for range 2 * maxEgressConnections {
+				require.NoError(t, connectSocket(t, private, address).Close())
+			}
+			_, err = first.Write([]byte("late reply"))
+			require.NoError(t, err)
+			require.NoError(t, first.Close())
+			reply, err := io.ReadAll(halfClosed)
+			require.NoError(t, err)
+			require.Equal(t, "late reply", string(reply))
+		})
 	}
 }
 

@@ -7,16 +7,14 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// maxEgressConnections bounds the descriptors that one sandbox can hold in the host.
-	maxEgressConnections = 256
-	dialTimeout          = 10 * time.Second
+	// minConnectionSweepCount is the number of connections from which those that the sandbox has closed are searched.
+	minConnectionSweepCount = 256
 	// drainTimeout ends an orphaned connection whose bytes the kernel has no memory for, or has lost. It does not depend on the server.
 	drainTimeout       = 5 * time.Minute
 	leasePollInterval  = 10 * time.Millisecond
@@ -42,40 +40,46 @@ type forwarder struct {
 	cancelDials context.CancelFunc
 	slots       chan struct{}
 	running     sync.WaitGroup
-	// abandonedAt is the time of the latest verdict of a delayDetector.
-	abandonedAt atomic.Pointer[time.Time]
 	// listThreadIDs is that of Network.SetThreadLister, or nil.
 	listThreadIDs func() []int
 	hooks         *hooks
 
 	mu          sync.Mutex
 	connections map[*connection]struct{}
+	sweepCount  int         // the number of connections at which the next search is due
 	optionTimer *time.Timer // nil unless pollOptions is pending or running
 }
 
 func newForwarder(pool *Pool, private *namespace) *forwarder {
 	f := &forwarder{pool: pool, namespace: private, hooks: new(hooks), slots: make(chan struct{}, maxEgressConnections), connections: map[*connection]struct{}{}}
 	f.dialCtx, f.cancelDials = context.WithCancel(context.Background())
+	pool.setForwarderOpen(f, true)
 	return f
 }
 
-// start calls forward in a new goroutine, unless the sandbox has ended or has maxEgressConnections.
+// start calls forward in a new goroutine, unless the sandbox has ended. It fails a sandbox that has maxEgressConnections.
 func (f *forwarder) start(destination string, acceptInner func(dialErr error) *net.TCPConn) (isStarted bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.dialCtx.Err() != nil {
 		return false
 	}
-	if len(f.slots) == cap(f.slots) {
+	if len(f.slots) >= max(f.sweepCount, minConnectionSweepCount) {
 		f.orphanClosedConnectionsLocked()
+		f.sweepCount = min(2*len(f.slots), maxEgressConnections)
 	}
 	select {
 	case f.slots <- struct{}{}:
 	default:
+		f.reportExhaustion(destination, errSandboxLimit)
 		return false
 	}
+	f.pool.connectionCount.Add(1)
 	f.running.Go(func() {
-		releaseSlot := sync.OnceFunc(func() { <-f.slots })
+		releaseSlot := sync.OnceFunc(func() {
+			<-f.slots
+			f.pool.connectionCount.Add(-1)
+		})
 		defer releaseSlot()
 		f.forward(destination, acceptInner, releaseSlot)
 	})
@@ -98,6 +102,7 @@ func (f *forwarder) orphanClosedConnectionsLocked() {
 
 // stop follows the sandbox's exit. It returns when the kernel has all that the sandbox had sent.
 func (f *forwarder) stop() {
+	defer f.pool.setForwarderOpen(f, false)
 	f.mu.Lock()
 	f.cancelDials()
 	if f.optionTimer != nil {
@@ -117,7 +122,7 @@ func (f *forwarder) forward(destination string, acceptInner func(dialErr error) 
 	var outer net.Conn
 	err := f.waitForLease(epoch)
 	if err == nil {
-		outer, err = f.pool.dial(f.dialCtx, "tcp", destination)
+		outer, err = f.dial(f.dialCtx, "tcp", destination)
 	}
 	switch inner := acceptInner(err); {
 	case err != nil:
@@ -160,9 +165,6 @@ func (f *forwarder) newConnection(inner, outer *net.TCPConn, releaseSlot func())
 		inner: inner, outer: outer, releaseSlot: releaseSlot, isOrphaned: make(chan struct{}),
 		innerRelay: &relaySocket{TCPConn: inner},
 		outerRelay: &relaySocket{TCPConn: outer, beforeWrite: f.hooks.callBeforeWrite},
-		delays: &delayDetector{
-			inner: inner, outer: outer, waitingSince: map[*net.TCPConn]time.Time{}, onAbandoned: func() { f.abandonedAt.Store(new(time.Now())) },
-		},
 	}
 }
 
@@ -196,10 +198,9 @@ func (f *forwarder) waitForLease(expectedEpoch uint64) error {
 }
 
 // copyStream calls waitToSend before it passes on any bytes or the end of the stream.
-func copyStream(destination, source *relaySocket, delays *delayDetector, waitToSend func() error) error {
+func copyStream(destination, source *relaySocket, waitToSend func() error) error {
 	buffer := make([]byte, forwardBufferBytes)
 	for {
-		_ = delays.waitReadable(source.TCPConn) // Read has the same error
 		byteCount, readErr := source.Read(buffer)
 		if readErr != nil && !errors.Is(readErr, io.EOF) {
 			return errors.Join(errSourceFailed, readErr)

@@ -21,6 +21,8 @@ const (
 	// acceptTimeout closes the outer connection of a client that has abandoned its connect.
 	acceptTimeout = 5 * time.Second
 	maxSYNBytes   = 2 << 10
+	// synBufferBytes holds a SYN of every connection. A dropped one would be repeated only after a second.
+	synBufferBytes = maxEgressConnections << 10
 )
 
 // gate delays each TCP handshake with one allowed address until the real server has answered, so the
@@ -39,8 +41,9 @@ type gate struct {
 
 // handshake lasts from a client's first SYN until its connection is accepted or has failed.
 type handshake struct {
-	syn      synSegment // the latest; guarded by gate.mu
-	accepted chan *net.TCPConn
+	syn        synSegment // the latest; guarded by gate.mu
+	isAdmitted bool       // guarded by gate.mu
+	accepted   chan *net.TCPConn
 }
 
 // openGate must run inside the namespace. The caller closes gate.raw.
@@ -51,8 +54,7 @@ func openGate(forwarder *forwarder, allowed rule) (*gate, error) {
 		network, level, option, loadHeaderLength = "ip4:6", unix.SOL_IP, unix.IP_HDRINCL, bpf.LoadMemShift{}
 	}
 	config := net.ListenConfig{Control: controlSocket(func(fd int) error {
-		return errors.Join(attachSYNFilter(fd, loadHeaderLength, true),
-			unix.SetsockoptInt(fd, level, option, 1), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, admittedMark))
+		return errors.Join(attachSYNFilter(fd, loadHeaderLength, true), configureRawSocket(fd, level, option))
 	})}
 	raw, err := config.ListenPacket(context.Background(), network, address.String())
 	if err != nil {
@@ -61,6 +63,12 @@ func openGate(forwarder *forwarder, allowed rule) (*gate, error) {
 	g := &gate{forwarder: forwarder, rule: allowed, raw: raw.(*net.IPConn), handshakes: map[netip.AddrPort]*handshake{}}
 	go g.readSYNs()
 	return g, nil
+}
+
+// configureRawSocket makes a socket send whole IP packets with admittedMark. headerOption, at level, is IP_HDRINCL or IPV6_HDRINCL.
+func configureRawSocket(fd, level, headerOption int) error {
+	return errors.Join(unix.SetsockoptInt(fd, level, headerOption, 1), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, admittedMark),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, synBufferBytes))
 }
 
 // dropUnadmittedSYNs is the ListenConfig.Control of a gate's listener.
@@ -75,7 +83,7 @@ func attachSYNFilter(fd int, loadHeaderLength bpf.Instruction, receivesUnadmitte
 	if receivesUnadmitted {
 		unadmitted, other = other, unadmitted
 	}
-	program, err := bpf.Assemble([]bpf.Instruction{
+	return attachFilter(fd, []bpf.Instruction{
 		loadHeaderLength,
 		bpf.LoadIndirect{Off: tcpFlagsOffset, Size: 1},
 		bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: flagSYN | flagACK},
@@ -85,6 +93,10 @@ func attachSYNFilter(fd int, loadHeaderLength bpf.Instruction, receivesUnadmitte
 		unadmitted,
 		other,
 	})
+}
+
+func attachFilter(fd int, instructions []bpf.Instruction) error {
+	program, err := bpf.Assemble(instructions)
 	if err != nil {
 		return err
 	}
@@ -123,14 +135,15 @@ func (g *gate) handleSYN(syn synSegment) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if pending := g.handshakes[syn.client]; pending != nil {
-		pending.syn = syn
+		// The first SYN may have only ended an earlier connection from the same port.
+		if pending.syn = syn; pending.isAdmitted {
+			g.send(syn.client, syn.encode())
+		}
 		return
 	}
 	pending := &handshake{syn: syn, accepted: make(chan *net.TCPConn, 1)}
 	if g.forwarder.start(g.rule.destination, func(dialErr error) *net.TCPConn { return g.finishHandshake(pending, dialErr) }) {
 		g.handshakes[syn.client] = pending
-	} else {
-		g.send(syn.client, syn.encodeReset())
 	}
 }
 
@@ -139,7 +152,7 @@ func (g *gate) finishHandshake(pending *handshake, dialErr error) *net.TCPConn {
 	g.mu.Lock()
 	syn := pending.syn
 	answer, isAdmitted := encodeAnswer(syn, dialErr)
-	if !isAdmitted {
+	if pending.isAdmitted = isAdmitted; !isAdmitted {
 		delete(g.handshakes, syn.client) // before the client can use its port again
 	}
 	g.mu.Unlock()
@@ -170,7 +183,7 @@ func encodeAnswer(syn synSegment, dialErr error) (packet []byte, isAdmitted bool
 // isTemporary reports a timeout, a resolver that did not answer, or the host's lack of resources.
 func isTemporary(err error) bool {
 	failure, ok := errors.AsType[*net.OpError](err)
-	return ok && failure.Temporary() || errors.Is(err, unix.EADDRNOTAVAIL) || errors.Is(err, unix.ENOBUFS) || errors.Is(err, unix.ENOMEM)
+	return ok && failure.Temporary() || isExhaustion(err)
 }
 
 // accept takes a connection from the listener.

@@ -91,19 +91,3 @@ func TestConnectToASilentServerWaitsAndIsRetried(t *testing.T) {
 	isAnswering.Store(true)
 	require.Zero(t, waitForConnect(t, fd, time.Minute))
 }
-
-func TestConnectionsBeyondTheLimitAreRefused(t *testing.T) {
-	pool, address := openPool(t), innerAddresses[0]
-	var dialCount atomic.Int64
-	pool.dial = func(ctx context.Context, _, _ string) (net.Conn, error) {
-		dialCount.Add(1)
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
-	private := openNetwork(t, pool, address.String())
-	for range maxEgressConnections {
-		startConnect(t, private, address)
-	}
-	require.Eventually(t, func() bool { return dialCount.Load() == maxEgressConnections }, time.Minute, time.Millisecond)
-	require.Equal(t, unix.ECONNREFUSED, waitForConnect(t, startConnect(t, private, address), time.Minute))
-}

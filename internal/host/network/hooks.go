@@ -2,9 +2,18 @@ package network
 
 import "sync/atomic"
 
-// hooks holds the callbacks that may change while a sandbox runs.
+// hooks connects a network to the owner of its sandbox.
 type hooks struct {
 	beforeWrite atomic.Pointer[func() error]
+	fail        func(error) // of SetFailureHandler, or nil
+	notices     noticeLog
+}
+
+func (h *hooks) reportFailure(err error) {
+	h.notices.add(err.Error())
+	if h.fail != nil {
+		h.fail(err)
+	}
 }
 
 // SetBeforeWrite makes the network call hook before it forwards each TCP chunk or UDP datagram of the sandbox's egress. hook may

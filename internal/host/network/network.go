@@ -44,11 +44,15 @@ var runtimeAPIAddress = netip.MustParseAddrPort(runtimeapi.Address)
 type Pool struct {
 	logger   *slog.Logger
 	getLease LeaseFunc
-	dial     func(ctx context.Context, network, address string) (net.Conn, error)
+	dial     dialFunc
+	// connectionCount counts the TCP connections and UDP flows of all sandboxes.
+	connectionCount    atomic.Int64
+	maxConnectionCount int64
 
-	mu       sync.Mutex
-	idle     []*namespace
-	isClosed bool
+	mu         sync.Mutex
+	idle       []*namespace
+	isClosed   bool
+	forwarders map[*forwarder]struct{}
 	// unmeasured is the queue of measureNetworks.
 	unmeasured []*Network
 }
@@ -64,7 +68,7 @@ func NewPool(logger *slog.Logger, getLease LeaseFunc) *Pool {
 	if getLease == nil {
 		getLease = func() (uint64, bool) { return 0, true }
 	}
-	return &Pool{logger: logger, getLease: getLease, dial: (&net.Dialer{Timeout: dialTimeout, KeepAliveConfig: defaultKeepAlive}).DialContext}
+	return &Pool{logger: logger, getLease: getLease, dial: newDialer().dial, maxConnectionCount: getMaxHostConnections(), forwarders: map[*forwarder]struct{}{}}
 }
 
 // Close releases the unused namespaces, and the others as their networks close.
@@ -107,6 +111,7 @@ type Network struct {
 	bufferLimit     BufferLimit
 	listThreadIDs   func() []int
 	hooks           hooks
+	denials         atomic.Pointer[denialMonitor] // nil until the first socket
 	isClosed        atomic.Bool
 	// openedForwarder is forwarder for those that must not wait for Close.
 	openedForwarder atomic.Pointer[forwarder]
@@ -162,6 +167,7 @@ func (n *Network) OpenSocket(domain, socketType, protocol int) (int, error) {
 				return fmt.Errorf("set up UDP: %v", err) //nolint:errorlint // its errno is not the call's
 			}
 		}
+		n.denials.Load().watchSocket(domain, baseType)
 		fd, err = unix.Socket(domain, socketType|unix.SOCK_CLOEXEC, protocol)
 		return err
 	})
@@ -178,7 +184,7 @@ func (n *Network) HasSockets() bool {
 // openDatagramsLocked must run inside the namespace.
 func (n *Network) openDatagramsLocked() error {
 	n.datagrams = newDatagramRelay(n.forwarder)
-	errs := []error{n.namespace.denyDatagrams()}
+	errs := []error{n.namespace.denyDatagrams(), n.openNameServerLocked()}
 	for _, rule := range n.allowlist.rules {
 		port := rule.listenAddress.Port()
 		errs = append(errs, n.datagrams.listen(rule, datagramBufferBytes/len(n.allowlist.rules)), n.namespace.allowDatagrams(rule.listenAddress.Addr(), netlink.RulePortRange{Start: port, End: port}))
@@ -248,7 +254,7 @@ func (n *Network) openLocked() error {
 	n.forwarder.listThreadIDs, n.forwarder.hooks = n.listThreadIDs, &n.hooks
 	err = private.run(func() error {
 		private.setBufferSize(n.bufferLimit)
-		errs := []error{n.listenLocked(runtimeAPIAddress, nil, n.serveRuntimeAPI)}
+		errs := []error{n.listenLocked(runtimeAPIAddress, nil, n.serveRuntimeAPI), n.openDenialMonitorLocked()}
 		for _, rule := range n.allowlist.rules {
 			errs = append(errs, private.addAddress(rule.listenAddress.Addr()), n.openGateLocked(rule))
 		}
@@ -262,6 +268,16 @@ func (n *Network) openLocked() error {
 	n.namespace = private
 	n.openedForwarder.Store(n.forwarder)
 	return nil
+}
+
+// openDenialMonitorLocked must run inside the namespace.
+func (n *Network) openDenialMonitorLocked() error {
+	monitor, err := openDenialMonitor(n.allowlist, &n.hooks.notices)
+	if err == nil {
+		n.listeners = append(n.listeners, monitor.raw)
+		n.denials.Store(monitor)
+	}
+	return err
 }
 
 // openGateLocked must run inside the namespace.
@@ -291,7 +307,10 @@ func (n *Network) listenLocked(address netip.AddrPort, control func(string, stri
 				serve(conn)
 			case errors.Is(err, net.ErrClosed), errors.Is(err, unix.EINVAL): // EINVAL follows shutdown
 				return
-			default: // out of descriptors or memory
+			default:
+				if isExhaustion(err) {
+					n.hooks.reportFailure(fmt.Errorf("accept a connection of the sandbox: %w", err))
+				}
 				time.Sleep(acceptRetryDelay)
 			}
 		}
@@ -310,6 +329,9 @@ func (n *Network) closeListenersLocked() {
 	}
 	if n.datagrams != nil {
 		n.datagrams.close()
+	}
+	if monitor := n.denials.Load(); monitor != nil {
+		monitor.closeCounters()
 	}
 	n.listeners, n.datagrams = nil, nil
 }

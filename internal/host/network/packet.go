@@ -19,7 +19,8 @@ const (
 	flagRST = 0x04
 	flagACK = 0x10
 
-	hopLimit = 64
+	hopLimit           = 64
+	icmpChecksumOffset = 2
 )
 
 // synSegment is the first segment of a connection. Its methods return IP packets.
@@ -45,12 +46,17 @@ func (s synSegment) encodeReset() []byte {
 
 // encodeUnreachable returns the ICMP error that fails a connect with EHOSTUNREACH.
 func (s synSegment) encodeUnreachable() []byte {
-	const icmpChecksumOffset = 2
 	protocol, header := byte(unix.IPPROTO_ICMP), [8]byte{3, 1} // type and code
 	if s.server.Addr().Is6() {
 		protocol, header = unix.IPPROTO_ICMPV6, [8]byte{1, 3}
 	}
 	return encodePacket(s.server.Addr(), s.client.Addr(), protocol, append(header[:], s.encode()...), icmpChecksumOffset)
+}
+
+// encodeNetworkUnreachable returns the ICMP error that fails an IPv4 connect with ENETUNREACH.
+func (s synSegment) encodeNetworkUnreachable() []byte {
+	header := [8]byte{3, 0} // type and code
+	return encodePacket(s.client.Addr(), s.client.Addr(), unix.IPPROTO_ICMP, append(header[:], s.encode()...), icmpChecksumOffset)
 }
 
 // encodePacket prefixes payload with an IP header, and fills in the payload's checksum. The kernel

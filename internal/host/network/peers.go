@@ -11,16 +11,21 @@ import (
 // allowlist's names and without the Runtime API.
 func (l Allowlist) DescribePeers(peers []netip.AddrPort) (descriptions []string) {
 	for _, peer := range peers {
-		host := peer.Addr().String()
-		for name, address := range l.names {
-			if address == peer.Addr() {
-				host = name
-			}
-		}
 		if peer != runtimeAPIAddress {
-			descriptions = append(descriptions, net.JoinHostPort(host, strconv.Itoa(int(peer.Port()))))
+			descriptions = append(descriptions, l.describeAddress(peer))
 		}
 	}
 	slices.Sort(descriptions)
 	return descriptions
+}
+
+// describeAddress returns an address of the sandbox as HOST:PORT, with the allowlist's name if it has one.
+func (l Allowlist) describeAddress(peer netip.AddrPort) string {
+	host := peer.Addr().String()
+	for name, address := range l.names {
+		if address == peer.Addr() {
+			host = name
+		}
+	}
+	return net.JoinHostPort(host, strconv.Itoa(int(peer.Port())))
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // A datagram to a local port without a socket is dropped, and its send succeeds. To fail such a send,
-// routing rules make UDP unreachable except for ephemeral ports, the allowlist and the ports that the
+// routing rules make UDP unreachable except for ephemeral ports, the name server, the allowlist and the ports that the
 // sandbox has bound.
 const (
 	allowPriority = 1 + iota
@@ -35,11 +35,7 @@ func (n *namespace) denyDatagrams() error {
 		return nil
 	}
 	_ = os.WriteFile(portRangePath, []byte(ephemeralPorts), 0) // /proc/sys is read-only in most containers
-	var ephemeral netlink.RulePortRange
-	text, err := os.ReadFile(portRangePath)
-	if err == nil {
-		_, err = fmt.Sscan(string(text), &ephemeral.Start, &ephemeral.End)
-	}
+	ephemeral, err := readEphemeralPorts()
 	for _, family := range addressFamilies {
 		deny := newRoutingRule(family, denyPriority)
 		deny.IPProto, deny.Table, deny.Type = unix.IPPROTO_UDP, unix.RT_TABLE_UNSPEC, unix.FR_ACT_UNREACHABLE
@@ -47,8 +43,20 @@ func (n *namespace) denyDatagrams() error {
 			netlink.RuleAdd(deny), netlink.RuleAdd(newPortRule(family, ephemeral)))
 		err = errors.Join(err, ignoreMissingFamily(familyErr))
 	}
+	nameServer := newPortRule(unix.AF_INET, netlink.RulePortRange{Start: nameServerAddress.Port(), End: nameServerAddress.Port()})
+	nameServer.Dst = convertAddress(nameServerAddress.Addr()).IPNet
+	err = errors.Join(err, netlink.RuleAdd(nameServer))
 	n.deniesDatagrams = err == nil
 	return err
+}
+
+// readEphemeralPorts returns the range of the calling thread's namespace.
+func readEphemeralPorts() (ports netlink.RulePortRange, err error) {
+	text, err := os.ReadFile(portRangePath)
+	if err == nil {
+		_, err = fmt.Sscan(string(text), &ports.Start, &ports.End)
+	}
+	return ports, err
 }
 
 // allowDatagrams allows UDP to ports at address, or at any address if that is the zero value, until

@@ -33,6 +33,8 @@ type logTail struct {
 	// isAttached is set during an invocation. onOutput is nil otherwise.
 	isAttached bool
 	onOutput   func([]byte)
+	// takeNotices is that of SetNoticeSource, or nil.
+	takeNotices func() []byte
 }
 
 // ServeLog reads the process's output from file in a new goroutine, and owns
@@ -101,24 +103,29 @@ func (l *logTail) readLocked(fd uintptr) (int, error) {
 	defer logBuffers.Put(buffer)
 	byteCount, err := syscall.Read(int(fd), buffer[:])
 	if byteCount > 0 {
-		if l.onOutput != nil {
-			l.onOutput(buffer[:byteCount])
-		}
-		limit := InitOutputBytes
-		if l.isAttached {
-			limit = LogTailBytes
-		}
-		output := buffer[max(0, byteCount-limit):byteCount]
-		if excess := len(l.tail) + len(output) - limit; excess > 0 {
-			l.tail = l.tail[:copy(l.tail, l.tail[excess:])]
-		}
-		l.tail = append(l.tail, output...)
+		l.appendLocked(buffer[:byteCount])
 	}
 	return byteCount, err
 }
 
+func (l *logTail) appendLocked(output []byte) {
+	if l.onOutput != nil {
+		l.onOutput(output)
+	}
+	limit := InitOutputBytes
+	if l.isAttached {
+		limit = LogTailBytes
+	}
+	output = output[max(0, len(output)-limit):]
+	if excess := len(l.tail) + len(output) - limit; excess > 0 {
+		l.tail = l.tail[:copy(l.tail, l.tail[excess:])]
+	}
+	l.tail = append(l.tail, output...)
+}
+
 // drainLocked reads what the process has written so far.
 func (l *logTail) drainLocked() {
+	defer l.appendNoticesLocked()
 	if l.raw == nil {
 		return
 	}

@@ -81,6 +81,8 @@ func (m *Manager) adoptSpare(prepared spare, image *Image, memoryMB int, allowli
 	s.network = m.networks.NewNetwork(allowlist, s.session.Serve)
 	s.network.LimitBuffers(network.BufferLimit{Bytes: int64(memoryMB) << 20, OnExceeded: s.handleExceededBuffers})
 	s.network.SetThreadLister(s.ListThreadIDs)
+	s.network.SetFailureHandler(s.fail)
+	s.session.SetNoticeSource(s.network.TakeNotices)
 	s.SetMemoryShare(0)
 	var mappedBytes uint64
 	if image != nil {

@@ -1,0 +1,82 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/dns/dnsmessage"
+)
+
+const (
+	maxQueryBytes = 1232
+	// sandboxTTLSeconds can be long, because a name's address in the sandbox never changes.
+	sandboxTTLSeconds = 3600
+)
+
+// nameServerAddress is in a sandbox's /etc/resolv.conf.
+var nameServerAddress = netip.AddrPortFrom(localhost, 53)
+
+// openNameServerLocked answers the lookups that /etc/hosts has not: those of other names, which it logs, and those of
+// resolvers that ignore the file. It forwards no query. It must run inside the namespace.
+func (n *Network) openNameServerLocked() error {
+	if slices.ContainsFunc(n.allowlist.rules, func(allowed rule) bool { return allowed.listenAddress == nameServerAddress }) {
+		return nil
+	}
+	// A child between fork and exec may still hold the socket of the namespace's previous sandbox.
+	conn, err := (&net.ListenConfig{Control: allowPortReuse}).ListenPacket(context.Background(), "udp", nameServerAddress.String())
+	if err != nil {
+		return err
+	}
+	n.listeners = append(n.listeners, conn)
+	go func() {
+		buffer := make([]byte, maxQueryBytes)
+		for {
+			byteCount, client, err := conn.ReadFrom(buffer)
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if reply, err := n.answerQuery(buffer[:byteCount]); err == nil {
+				_, _ = conn.WriteTo(reply, client)
+			}
+		}
+	}()
+	return nil
+}
+
+func (n *Network) answerQuery(packet []byte) ([]byte, error) {
+	var parser dnsmessage.Parser
+	header, err := parser.Start(packet)
+	if err != nil {
+		return nil, err
+	}
+	question, err := parser.Question()
+	if err != nil {
+		return nil, err
+	}
+	reply := dnsmessage.Message{
+		Header:    dnsmessage.Header{ID: header.ID, Response: true, Authoritative: true, RecursionDesired: header.RecursionDesired, RecursionAvailable: true},
+		Questions: []dnsmessage.Question{question},
+	}
+	name := strings.ToLower(strings.TrimSuffix(question.Name.String(), "."))
+	address, isAllowed := n.allowlist.names[name]
+	if name == "localhost" {
+		address, isAllowed = localhost, true
+	}
+	switch {
+	case isAllowed && question.Type == dnsmessage.TypeA:
+		reply.Answers = []dnsmessage.Resource{{
+			Header: dnsmessage.ResourceHeader{Name: question.Name, Class: dnsmessage.ClassINET, TTL: sandboxTTLSeconds},
+			Body:   &dnsmessage.AResource{A: address.As4()},
+		}}
+	case !isAllowed:
+		if reply.RCode = dnsmessage.RCodeNameError; question.Type != dnsmessage.TypePTR {
+			n.hooks.notices.add(describeDenial(strconv.Quote(name)))
+		}
+	}
+	return reply.Pack()
+}
