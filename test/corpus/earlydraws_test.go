@@ -127,20 +127,6 @@ require("node:async_hooks").createHook({ init: () => Math.random() }).enable();
 exports.handler = async () => ({ random: Math.random() });`), fewCopyCount)
 }
 
-// checkEqualSeeds needs a handler that draws from two generators with one variable seed, and from one with another.
-func checkEqualSeeds(t *testing.T, f *function) {
-	restore := f.takeSnapshot()
-	first, second := decodeJSON[[3]int64](t, restore().call("0")), decodeJSON[[3]int64](t, restore().call("0"))
-	require.Equal(t, first[0], first[1])
-	require.NotEqual(t, first[0], first[2])
-	require.NotEqual(t, first[0], second[0])
-}
-
-func TestGoGeneratorsInEqualStatesStayEqualInACopy(t *testing.T) {
-	t.Parallel()
-	checkEqualSeeds(t, golang.newFunction(t, "equal_seeds"))
-}
-
 func TestPythonGeneratorsInEqualStatesStayEqualInACopy(t *testing.T) {
 	t.Parallel()
 	requireUniqueDrawsFrom(t, python.newInlineFunction(t, ".py", `

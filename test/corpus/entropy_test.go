@@ -159,50 +159,6 @@ const shard = Math.random(), startedAt = Date.now();
 exports.handler = async () => {};`).listEntropyCallSites())
 }
 
-func TestGoCopiesRenewGeneratorsWithVariableSeeds(t *testing.T) {
-	t.Parallel()
-	requireUniqueDraws(t, golang.newFunction(t, "variable_seeds"))
-}
-
-func TestGoCopiesKeepKeysAndGeneratorsWithConstantSeeds(t *testing.T) {
-	t.Parallel()
-	compareWithFresh(t, golang.newFunction(t, "constant_seeds").withFalseAlarms(1), defaultStepCount)
-}
-
-func TestGoDeployNamesEntropyCallSites(t *testing.T) {
-	t.Parallel()
-	callSites := golang.newFunction(t, "random").listEntropyCallSites()
-	require.Len(t, callSites, 3)
-	require.Regexp(t, `^main\.newRandom\S* \(platform\.go:\d+\) from main\.main \(main\.go:\d+\)$`, callSites[0])
-	require.Empty(t, golang.newFunction(t, "variable_seeds").listEntropyCallSites())
-}
-
-func TestCopiesRenewTheCLibrarysGeneratorUnlessItsSeedIsConstant(t *testing.T) {
-	t.Parallel()
-	const source = `
-import ctypes, time
-libc = ctypes.CDLL(None)
-libc.srand(int(time.time()))
-def handler(event, context): return {"rand": [libc.rand(), libc.rand()]}
-`
-	requireUniqueDraws(t, python.newInlineFunction(t, ".py", source))
-	compareWithFresh(t, python.newInlineFunction(t, ".py", source+"libc.srand(42)"), defaultStepCount)
-}
-
-func TestDeployNamesEntropyThatBypassesTheCLibrary(t *testing.T) {
-	t.Parallel()
-	callSites := python.newInlineFunction(t, ".py", `
-import ctypes
-SYS_GETRANDOM = 318
-ctypes.CDLL(None).syscall(SYS_GETRANDOM, ctypes.create_string_buffer(16), 16, 0)
-with open("/dev/urandom", "rb") as device:
-    KEY = device.read(16)
-def handler(event, context): pass`).listEntropyCallSites()
-	require.Len(t, callSites, 2)
-	require.Contains(t, callSites[0], "(libffi.so")
-	require.Equal(t, "a read of /dev/urandom", callSites[1])
-}
-
 func TestNodeCopiesRenewTheGeneratorsOfContexts(t *testing.T) {
 	t.Parallel()
 	requireUniqueDraws(t, node.newInlineFunction(t, ".mjs", `
@@ -214,26 +170,4 @@ export const handler = async () => ({
   kept: runInContext("Math.random()", kept), created: runInNewContext("Math.random()"), script: script.runInNewContext(), compiled: compiled(),
 });
 await handler();`))
-}
-
-func TestDeployNamesAReadOfTheRandomDevice(t *testing.T) {
-	t.Parallel()
-	expected := []string{"a read of /dev/urandom"}
-	require.Equal(t, expected, python.newInlineFunction(t, ".py", `
-KEY = open("/dev/urandom", "rb").read(16)
-def handler(event, context): pass`).listEntropyCallSites())
-	require.Equal(t, expected, node.newInlineFunction(t, ".js", `
-const fs = require("node:fs");
-fs.readSync(fs.openSync("/dev/random"), Buffer.alloc(16));
-exports.handler = async () => {};`).listEntropyCallSites())
-}
-
-func TestDeployNamesAnExtensionsCallOfGetentropy(t *testing.T) {
-	t.Parallel()
-	callSites := python.newInlineFunction(t, ".py", `
-import ctypes
-ctypes.CDLL(None).getentropy(ctypes.create_string_buffer(16), 16)
-def handler(event, context): pass`).listEntropyCallSites()
-	require.Len(t, callSites, 1)
-	require.Contains(t, callSites[0], "(libffi.so")
 }

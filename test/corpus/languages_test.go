@@ -5,7 +5,6 @@ package corpus
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,23 +71,4 @@ func TestManagedHeapsAreSizedFromTheMemoryLimit(t *testing.T) {
 	f := dotnet.newFunction(t, "large_objects")
 	f.spec.MemoryMB = 200
 	require.Equal(t, "100", f.boot().call("1"))
-}
-
-func TestDeployNamesTheGeneratorsOfManagedRuntimes(t *testing.T) {
-	t.Parallel()
-	require.Contains(t, strings.Join(java.newFunction(t, "threads").listEntropyCallSites(), "\n"), "subclasses of Random")
-	require.Contains(t, dotnet.newFunction(t, "clock_seed").listEntropyCallSites(), "System.Random (2 found)"+unknownSeedNote)
-}
-
-func TestDeployRefusesJavaGeneratorsThatCannotBeRenewed(t *testing.T) {
-	t.Parallel()
-	require.Contains(t, java.newFunction(t, "key_derivation").listEntropyCallSites(),
-		"SecureRandom SHA1PRNG: a generator that setSeed has seeded and that has given no output")
-
-	f := java.newFunction(t, "random")
-	f.spec.Env["JAVA_TOOL_OPTIONS"] = "-XX:-UseCompressedOops"
-	callSites := strings.Join(f.listEntropyCallSites(), "\n")
-	for _, generator := range []string{"SecureRandom SHA1PRNG", "SecureRandom DRBG", "Math.random", "ThreadLocalRandom"} {
-		require.Contains(t, callSites, generator+": a generator in a heap without compressed references")
-	}
 }

@@ -3,15 +3,9 @@
 package corpus
 
 import (
-	"encoding/json"
-	"os"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/burst-runtime/burst/internal/host/runtimeapi"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func runWithEachNumpy(t *testing.T, check func(language *suite)) {
@@ -45,71 +39,6 @@ def handler(event, context):
     assert all(first == second != other for first, second, other in draws.values())
     return draws`), fewCopyCount)
 	})
-}
-
-func TestGeneratorsInEqualStatesStayEqualInEachRuntime(t *testing.T) {
-	t.Parallel()
-	for name, language := range map[string]*suite{"java": java, "dotnet": dotnet} {
-		t.Run(name, func(t *testing.T) { checkEqualSeeds(t, language.newFunction(t, "equal_seeds")) })
-	}
-}
-
-func TestJavaCopiesKeepANegativeSeedFromTheEnvironment(t *testing.T) {
-	t.Parallel()
-	compareWithFresh(t, java.newFunction(t, "environment_seed").withVariable("VALUE", "-5025562857975149833"), defaultStepCount)
-}
-
-func TestDotnetUnusedSubclassesWithOneSmallSeedStayEqualInACopy(t *testing.T) {
-	t.Parallel()
-	draws := decodeJSON[[2]int64](t, dotnet.newFunction(t, "small_equal_seeds").takeSnapshot()().call("0"))
-	require.Equal(t, draws[0], draws[1])
-}
-
-func TestGoBytesLeftOverFromReadStayEqualInACopy(t *testing.T) {
-	t.Parallel()
-	draws := decodeJSON[[2][4]byte](t, golang.newFunction(t, "leftover_bytes").takeSnapshot()().call("1"))
-	require.Equal(t, draws[0], draws[1])
-}
-
-func TestGoCopiesRenewEachCountOfLeftoverBytes(t *testing.T) {
-	t.Parallel()
-	restore := golang.newFunction(t, "leftover_counts").takeSnapshot()
-	var firstBytes [8][]byte // by the length of initialization's Read
-	for range fewCopyCount {
-		draws := decodeJSON[[3 * len(firstBytes)][16]byte](t, restore().call("1"))
-		for byteCount := range firstBytes {
-			require.Equal(t, draws[3*byteCount], draws[3*byteCount+1], byteCount)
-			require.NotEqual(t, draws[3*byteCount][:6], draws[3*byteCount+2][:6], byteCount)
-			firstBytes[byteCount] = append(firstBytes[byteCount], draws[3*byteCount][0])
-		}
-	}
-	for byteCount, values := range firstBytes {
-		require.Greater(t, len(slices.Compact(values)), 1, byteCount)
-	}
-}
-
-func TestRubyGeneratorsInEqualStatesStayEqualInACopy(t *testing.T) {
-	t.Parallel()
-	restore := ruby.newFunction(t, "equal_seeds").takeSnapshot()
-	draws := decodeJSON[[3]int64](t, restore().call("0"))
-	require.NotEqual(t, draws[0], draws[2])
-	require.NotEqual(t, draws[0], decodeJSON[[3]int64](t, restore().call("0"))[0])
-	require.Equal(t, draws[0], draws[1])
-}
-
-func TestRubyCopiesKeepStringsInTheMemoryOfFreedGenerators(t *testing.T) {
-	t.Parallel()
-	for _, program := range []string{"freed_generators", "overlapped_generators"} {
-		corruptCount := decodeJSON[int](t, ruby.newFunction(t, program).takeSnapshot()().call("0"))
-		require.Zero(t, corruptCount, program)
-	}
-}
-
-func TestRubyCopiesKeepStringsInTheSplitMemoryOfFreedGenerators(t *testing.T) {
-	t.Parallel()
-	f := ruby.newFunction(t, "split_generators")
-	first, second := invokeTwoCopies[int](t, f)
-	require.Zero(t, first+second, "corrupt strings")
 }
 
 func TestCopiesDeriveTheSameDataFromASeedSequenceAgain(t *testing.T) {
@@ -190,113 +119,6 @@ variable = [
 constant, variable = list(map(spawn_in_handler, constant)), list(map(spawn_in_handler, variable))
 `)
 	})
-}
-
-func TestRubyCopiesRenewGeneratorsAtEachPosition(t *testing.T) {
-	t.Parallel()
-	requireUniqueDrawsFrom(t, ruby.newFunction(t, "generator_positions"), fewCopyCount)
-}
-
-func TestRubyCopiesRenewDuplicatesOfAGenerator(t *testing.T) {
-	t.Parallel()
-	restore := ruby.newFunction(t, "duplicated_generator").takeSnapshot()
-	first, second := decodeJSON[[3]int64](t, restore().call("0")), decodeJSON[[3]int64](t, restore().call("0"))
-	for index, method := range []string{"dup", "clone", "Marshal.dump"} {
-		require.NotEqual(t, first[index], second[index], method)
-	}
-}
-
-// invokeTwoCopies reports errors to t instead of f.t, for known issues that can crash the process from the snapshot on.
-func invokeTwoCopies[T any](t require.TestingT, f *function) (first, second T) {
-	ctx := f.t.Context()
-	_, err := manager.Snapshot(ctx, f.directory, f.spec)
-	require.NoError(t, err)
-	image, err := manager.OpenImage(f.directory, os.DirFS(f.directory))
-	require.NoError(t, err)
-	defer image.Close()
-	invokeCopy := func() (value T) {
-		restored, err := image.Restore(ctx)
-		require.NoError(t, err)
-		defer restored.Kill()
-		result, err := restored.Invoke(ctx, runtimeapi.Invocation{ID: "id-1", Event: []byte("0"), Timeout: waitTimeout})
-		require.NoError(t, err)
-		require.Empty(t, result.FunctionError, "%s\n%.200s", result.Body, result.LogTail)
-		require.NoError(t, json.Unmarshal(result.Body, &value))
-		return value
-	}
-	return invokeCopy(), invokeCopy()
-}
-
-func TestRubyCopiesRenewAGeneratorThatAThreadIsDrawingFrom(t *testing.T) {
-	t.Parallel()
-	f := ruby.newFunction(t, "drawing_thread")
-	first, second := invokeTwoCopies[[]int64](t, f)
-	index := min(len(first), len(second)) - 1
-	require.Positive(t, index)
-	require.NotEqual(t, first[index], second[index])
-}
-
-func TestRubyCopiesRenewTheSeedsThatAHandlerReads(t *testing.T) {
-	t.Parallel()
-	requireUniqueDrawsFrom(t, ruby.newFunction(t, "restored_seed"), fewCopyCount)
-}
-
-func TestRubyCopiesRenewTheDefaultGeneratorOfAnotherRactor(t *testing.T) {
-	t.Parallel()
-	requireUniqueDrawsFrom(t, ruby.newFunction(t, "ractor_generator"), fewCopyCount)
-}
-
-func TestRubyCopiesRenewMoreGeneratorsThanTheyFill(t *testing.T) {
-	t.Parallel()
-	restore := ruby.newFunction(t, "many_generators").takeSnapshot()
-	first, second := decodeJSON[[]int64](t, restore().call("0")), decodeJSON[[]int64](t, restore().call("0"))
-	require.Len(t, first, 30_000)
-	for index := range first {
-		require.NotEqual(t, first[index], second[index], index)
-	}
-}
-
-func TestRubySeedReproducesARenewedGenerator(t *testing.T) {
-	t.Parallel()
-	draws := decodeJSON[[2]int64](t, ruby.newFunction(t, "replayed_seed").takeSnapshot()().call("0"))
-	knownfailure.Expect(t, "the seed of a renewed Ruby generator does not reproduce its values", func(t require.TestingT) { require.Equal(t, draws[0], draws[1]) })
-}
-
-func TestRubyCopiesRenewDuplicatesOfGeneratorsBeyondTheFillLimit(t *testing.T) {
-	t.Parallel()
-	const generatorCount = 13_000 // a copy fills the states of 12,500
-	first, second := invokeTwoCopies[[]int64](t, ruby.newFunction(t, "many_duplicated_generators"))
-	require.Len(t, first, generatorCount)
-	require.Len(t, second, generatorCount)
-	repeatedCount := 0
-	for index := range first {
-		if first[index] == second[index] {
-			repeatedCount++
-		}
-	}
-	knownfailure.Expect(t, "duplicates of Ruby generators beyond 12,500 repeat in every copy", func(t require.TestingT) { require.Zero(t, repeatedCount) })
-}
-
-func TestDotnetCopiesRenewAnUnusedSubclassOfRandom(t *testing.T) {
-	t.Parallel()
-	restore := dotnet.newFunction(t, "unused_subclass").takeSnapshot()
-	first, second := decodeJSON[[4]int64](t, restore().call("0")), decodeJSON[[4]int64](t, restore().call("0"))
-	require.NotEqual(t, first[0], second[0], "clock seed")
-	require.Equal(t, first[0], first[1], "equal seeds")
-	require.NotEqual(t, first[2], second[2], "no seed")
-	require.Equal(t, first[3], second[3], "constant seed")
-}
-
-func TestDotnetCopiesRunWithoutAnUnseededGenerator(t *testing.T) {
-	t.Parallel()
-	first, second := invokeTwoCopies[int64](t, dotnet.newFunction(t, "subclass_without_thread_pool"))
-	require.Positive(t, min(first, second))
-}
-
-func TestDotnetCopiesRenewAnUnusedSubclassWithoutTheThreadPool(t *testing.T) {
-	t.Parallel()
-	restore := dotnet.newFunction(t, "subclass_without_thread_pool").takeSnapshot()
-	require.NotEqual(t, restore().call("0"), restore().call("0"))
 }
 
 func TestCopiesRenewNumpySeedSequencesAndCachedDeviates(t *testing.T) {

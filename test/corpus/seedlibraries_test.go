@@ -40,68 +40,6 @@ def handler(event, context):
     return [generator.random() for generator in generators]`), defaultStepCount)
 }
 
-func TestNode24CopiesRenewEveryUUIDFunction(t *testing.T) {
-	t.Parallel()
-	cacheDirectory, err := os.UserCacheDir()
-	require.NoError(t, err)
-	options := bundle.Options{Runtime: bundle.RuntimeNode, Handler: "cache.handler", Interpreter: filepath.Join(cacheDirectory, "burst-ci/node24/bin/node")}
-	requireUniqueDrawsFrom(t, newSuite(options, copyPaths("testdata/nodejs/.")).newInlineFunction(t, ".mjs", `
-import * as crypto from "node:crypto";
-import { Resolver } from "node:dns";
-globalThis.resolver = new Resolver(); // c-ares reads /dev/urandom, which must not fail the deploy
-const names = Object.keys(crypto).filter((name) => name.startsWith("randomUUID"));
-export const handler = async () => Object.fromEntries(names.map((name) => [name, crypto[name]().slice(-12)]));
-await handler();`), fewCopyCount)
-}
-
-func TestDotnetCopiesRenewARandomWithAClockSeed(t *testing.T) {
-	t.Parallel()
-	requireUniqueDrawsFrom(t, dotnet.newFunction(t, "clock_seed"), fewCopyCount)
-}
-
-func TestDotnetCopiesRenewTraceIDs(t *testing.T) {
-	t.Parallel()
-	requireUniqueDrawsFrom(t, dotnet.newFunction(t, "trace_ids"), fewCopyCount)
-}
-
-func TestRubyCopiesRenewTheGeneratorsOfOtherThreads(t *testing.T) {
-	t.Parallel()
-	requireUniqueDrawsFrom(t, ruby.newFunction(t, "thread_generators"), fewCopyCount)
-}
-
-func TestJavaCopiesRenewTheSeedersOfRandomGenerator(t *testing.T) {
-	t.Parallel()
-	requireUniqueDrawsFrom(t, java.newFunction(t, "algorithms"), fewCopyCount)
-}
-
-func TestDeployRefusesMoreJavaGeneratorsThanACopyCanRenew(t *testing.T) {
-	t.Parallel()
-	require.Contains(t, java.newFunction(t, "many_generators").listEntropyCallSites(), "java.util.Random: over 25000 generators without a constant seed, unreachable ones included")
-}
-
-func TestDeployAcceptsTheResolverOfEachNodeVersion(t *testing.T) {
-	t.Parallel()
-	cacheDirectory, err := os.UserCacheDir()
-	require.NoError(t, err)
-	for _, version := range []string{"18", "20", "22"} {
-		options := bundle.Options{Runtime: bundle.RuntimeNode, Handler: "cache.handler", Interpreter: filepath.Join(cacheDirectory, "burst-ci/node"+version+"/bin/node")}
-		nodeVersion, source := newSuite(options, copyPaths("testdata/nodejs/.")), `require("node:dns"); exports.handler = async () => {};`
-		require.Empty(t, nodeVersion.newInlineFunction(t, ".js", source).listEntropyCallSites(), version)
-		source += `const fs = require("node:fs"); fs.readSync(fs.openSync("/dev/urandom"), Buffer.alloc(256));`
-		require.Equal(t, []string{"a read of /dev/urandom: an open file with a buffer of 256 random bytes"}, nodeVersion.newInlineFunction(t, ".js", source).listEntropyCallSites(), version)
-	}
-}
-
-func TestJavaCopiesRenewASubclassOfRandom(t *testing.T) {
-	t.Parallel()
-	requireUniqueDrawsFrom(t, java.newFunction(t, "subclass"), fewCopyCount)
-}
-
-func TestJavaCopiesDropACachedGaussian(t *testing.T) {
-	t.Parallel()
-	requireUniqueDrawsFrom(t, java.newFunction(t, "gaussian"), fewCopyCount)
-}
-
 func TestCopiesRenewNumpyGeneratorsWithOverlappingSeeds(t *testing.T) {
 	t.Parallel()
 	requireUniqueDrawsFrom(t, pythonLibraries.newInlineFunction(t, ".py", `
@@ -172,4 +110,18 @@ func newPythonVersionSuite(t *testing.T, version string, packageNames ...string)
 		paths = append(paths, filepath.Join(prefix, "lib/python"+version, "site-packages", name))
 	}
 	return newSuite(bundle.Options{Runtime: bundle.RuntimePython, Handler: "cache.handler", Interpreter: filepath.Join(prefix, "bin/python3")}, copyPaths(paths...))
+}
+
+func TestNode24CopiesRenewEveryUUIDFunction(t *testing.T) {
+	t.Parallel()
+	cacheDirectory, err := os.UserCacheDir()
+	require.NoError(t, err)
+	options := bundle.Options{Runtime: bundle.RuntimeNode, Handler: "cache.handler", Interpreter: filepath.Join(cacheDirectory, "burst-ci/node24/bin/node")}
+	requireUniqueDrawsFrom(t, newSuite(options, copyPaths("testdata/nodejs/.")).newInlineFunction(t, ".mjs", `
+import * as crypto from "node:crypto";
+import { Resolver } from "node:dns";
+globalThis.resolver = new Resolver(); // c-ares reads /dev/urandom, which must not fail the deploy
+const names = Object.keys(crypto).filter((name) => name.startsWith("randomUUID"));
+export const handler = async () => Object.fromEntries(names.map((name) => [name, crypto[name]().slice(-12)]));
+await handler();`), fewCopyCount)
 }

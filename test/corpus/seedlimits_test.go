@@ -3,7 +3,6 @@
 package corpus
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,14 +37,6 @@ generator = random.Random(`+expression+`)
 def handler(event, context): return generator.random()`))
 		})
 	}
-	for name, language := range map[string]*suite{"go": golang, "java": java, "ruby": ruby} {
-		t.Run(name, func(t *testing.T) { expectRenewal(t, language.newFunction(t, "derived_seed")) })
-	}
-}
-
-func TestGoCopiesRenewAVariableSeedThatEqualsALiteral(t *testing.T) {
-	t.Parallel()
-	expectRepeatedDraw(t, "a variable seed that equals a literal counts as constant", golang.newFunction(t, "literal_seed").takeSnapshot())
 }
 
 func TestPythonCopiesRenewASeedThatExecAssigns(t *testing.T) {
@@ -57,43 +48,4 @@ exec("value = secrets.randbits(64) * 3 + 1")
 generator = random.Random(value)
 def handler(event, context): return generator.random()`).takeSnapshot()
 	expectRepeatedDraw(t, "a seed that exec assigns over a computed constant counts as constant", restore)
-}
-
-func TestManyGeneratorsWithOneSeedStayEqualInACopy(t *testing.T) {
-	t.Parallel()
-	for name, language := range map[string]*suite{"go": golang, "java": java, "ruby": ruby, "dotnet": dotnet} {
-		t.Run(name, func(t *testing.T) {
-			distinctCount := decodeJSON[int](t, language.newFunction(t, "many_equal_seeds").takeSnapshot()().call("0"))
-			knownfailure.Expect(t, "2,000 generators with one seed diverge", func(t require.TestingT) { require.Equal(t, 1, distinctCount) })
-		})
-	}
-}
-
-func TestRubyCopiesRenewAnUnfilledGeneratorThatAThreadIsDrawingFrom(t *testing.T) {
-	t.Parallel()
-	for _, program := range []string{"drawing_thread_beyond_limit", "drawing_ractor"} {
-		t.Run(program, func(t *testing.T) {
-			f := ruby.newFunction(t, program)
-			knownfailure.ExpectIntermittent(t, "a draw during the snapshot crashes or undoes the reset", func(t require.TestingT) {
-				first, second := invokeTwoCopies[[]int64](t, f)
-				index := min(len(first), len(second)) - 1
-				require.NotEqual(t, first[index], second[index])
-			})
-		})
-	}
-}
-
-func TestDeployFindsADeviceReadAfterManySystemCalls(t *testing.T) {
-	t.Parallel()
-	listCallSites := func(callCount string) string {
-		return strings.Join(python.newInlineFunction(t, ".py", `
-import os
-descriptor = os.open("/dev/urandom", os.O_RDONLY)
-for _ in range(`+callCount+`): os.getppid()
-state = os.read(descriptor, 32)
-def handler(event, context): pass`).listEntropyCallSites(), "\n")
-	}
-	require.Contains(t, listCallSites("0"), "/dev/urandom")
-	callSites := listCallSites("20_000")
-	knownfailure.Expect(t, "a read of /dev/urandom after 10,000 system calls is not seen", func(t require.TestingT) { require.Contains(t, callSites, "/dev/urandom") })
 }

@@ -88,5 +88,4 @@ import os, random, time
 unknown = random.Random(id(os))
 variable, constant = random.Random(time.time() * 3), random.Random(2**80)
 def handler(event, context): pass`).listEntropyCallSites())
-	require.Contains(t, golang.newFunction(t, "unknown_seeds").listEntropyCallSites(), "math/rand/v2.NewPCG (1 found)"+unknownSeedNote)
 }

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,25 +53,6 @@ constant = random.Random(int("42"))
 def handler(event, context):
     assert constant.random() == random.Random(42).random()
     return {"rand": [libc.rand(), libc.rand()], **{name: generator.random() for name, generator in generators.items()}}`), fewCopyCount)
-	requireUniqueDrawsFrom(t, golang.newFunction(t, "unknown_seeds"), fewCopyCount)
-}
-
-func TestDeployInitializesOnceWithAnySeed(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []string{"", "time.time()", "42", "int('42')", "id(os)"} {
-		var initializationCount atomic.Int32
-		server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { initializationCount.Add(1) }))
-		t.Cleanup(server.Close)
-		f := python.newInlineFunction(t, ".py", `
-import ctypes, os, random, time, urllib.request
-urllib.request.urlopen(os.environ["URL"]).read()
-generator = random.Random(`+seed+`)
-ctypes.CDLL(None).srand(42)
-def handler(event, context): pass`).withVariable("URL", server.URL)
-		f.spec.AllowEgress = []string{server.Listener.Addr().String()}
-		f.takeSnapshot()
-		require.EqualValues(t, 1, initializationCount.Load(), "seed %q", seed)
-	}
 }
 
 // A signer with a random key and a generator with a random seed can be the same program.
@@ -142,64 +122,6 @@ os.register_at_fork(before=lambda: calls.append("before"), after_in_child=lambda
 def handler(event, context): return calls`).withVariable("AWS_LAMBDA_EXEC_WRAPPER", "/var/task/wrapper").
 		withFile("wrapper", "#!/var/lang/bin/python3\nimport runpy, sys\nrunpy.run_path(sys.argv[2], run_name='__main__')").takeSnapshot()
 	require.JSONEq(t, `["before", "child"]`, restore().call("0"))
-}
-
-func TestDeployFindsANativeGeneratorAfterManyDrawsByNativeCode(t *testing.T) {
-	t.Parallel()
-	callSites := python.newInlineFunction(t, ".py", `
-import ctypes, os
-library = ctypes.CDLL(None)
-for _ in range(2000): library.getrandom(ctypes.create_string_buffer(8), 8, 0)
-for _ in range(20_000): os.getppid()
-library.getrandom(ctypes.create_string_buffer(32), 32, 0)
-def handler(event, context): pass`).listEntropyCallSites()
-	require.Contains(t, strings.Join(callSites, "\n"), "the seed of a generator")
-}
-
-func TestCopiesRenewAClockSeedAfterManyCallsOfSrand(t *testing.T) {
-	t.Parallel()
-	requireUniqueDrawsFrom(t, python.newInlineFunction(t, ".py", `
-import ctypes, time
-libc = ctypes.CDLL(None)
-for _ in range(2000): libc.srand(7)
-libc.srand(int(time.time()))
-def handler(event, context): return {"rand": [libc.rand(), libc.rand()]}`), fewCopyCount)
-}
-
-func TestDeployFindsADirectDrawAfterManySystemCalls(t *testing.T) {
-	t.Parallel()
-	callSites := python.newInlineFunction(t, ".py", `
-import ctypes, os
-SYS_GETRANDOM, library = 318, ctypes.CDLL(None)
-for _ in range(20_000): os.getppid()
-library.syscall(SYS_GETRANDOM, ctypes.create_string_buffer(32), 32, 0)
-def handler(event, context): pass`).listEntropyCallSites()
-	knownfailure.Expect(t, "direct draws after 10,000 system calls are not seen", func(t require.TestingT) {
-		require.Contains(t, strings.Join(callSites, "\n"), "the seed of a generator")
-	})
-}
-
-func TestGoCopiesRenewASourceAfterManyOthers(t *testing.T) {
-	t.Parallel()
-	requireUniqueDrawsFrom(t, golang.newFunction(t, "late_source"), fewCopyCount)
-}
-
-func TestGoDeployRefusesMoreSourcesThanACopyCanRenew(t *testing.T) {
-	t.Parallel()
-	require.Equal(t, []string{"math/rand.NewSource: over 25000 generators without a constant seed, unreachable ones included"},
-		golang.newFunction(t, "many_sources").listEntropyCallSites())
-}
-
-func TestDeployFindsANativeGeneratorAfterManyDraws(t *testing.T) {
-	t.Parallel()
-	callSites := python.newInlineFunction(t, ".py", `
-import ctypes, os
-for _ in range(20_000): os.urandom(8)
-library = ctypes.CDLL(None)
-for _ in range(20_000): os.getppid()
-library.getrandom(ctypes.create_string_buffer(32), 32, 0)
-def handler(event, context): pass`).listEntropyCallSites()
-	require.Contains(t, strings.Join(callSites, "\n"), "the seed of a generator")
 }
 
 func TestNodeSnapshotLeavesNamedImportsUnchanged(t *testing.T) {
@@ -275,20 +197,10 @@ draw();
 func TestDeployRefusesAScriptThatBypassesThePreload(t *testing.T) {
 	t.Parallel()
 	withoutSite := pythonScripts.newFunction(t, "").withFile("bootstrap", "#!/var/lang/bin/python3 -S"+pythonScript)
-	require.Contains(t, strings.Join(withoutSite.listEntropyCallSites(), "\n"), "Python's random: a generator")
+	deployWithCause(t, withoutSite, "python.*: a random value")
 	withoutOptions := nodeScripts.newFunction(t, "").withFile("bootstrap", `#!/bin/sh
 NODE_OPTIONS= exec node -e 'fetch("http://" + process.env.AWS_LAMBDA_RUNTIME_API + "/2018-06-01/runtime/invocation/next")'`)
-	require.Contains(t, strings.Join(withoutOptions.listEntropyCallSites(), "\n"), "Math.random and node:crypto: a generator")
-}
-
-func TestCopiesRenewSQLitesGenerator(t *testing.T) {
-	t.Parallel()
-	requireUniqueDrawsFrom(t, python.newInlineFunction(t, ".py", `
-import sqlite3
-database = sqlite3.connect(":memory:")
-def handler(event, context):
-    return dict(zip(("unread output", "next block"), database.execute("select random(), substr(hex(randomblob(128)), -32)").fetchone()))
-handler(None, None)`), fewCopyCount)
+	deployWithCause(t, withoutOptions, "Math.random and node:crypto")
 }
 
 func TestDeployRefusesAPoolInALiveNodeWorker(t *testing.T) {
@@ -306,21 +218,6 @@ parentPort.on("message", () => {}).postMessage(0);`)
 	}
 	require.Equal(t, []string{"pool.cjs:2:42 from worker 1: a pool of 1024 random bytes", "pool.cjs:3:67 from worker 1"}, newFunction("").listEntropyCallSites())
 	require.Empty(t, newFunction("await worker.terminate();").listEntropyCallSites())
-}
-
-func TestGoDeployRefusesAClockSeededPCGThatMayBeFreed(t *testing.T) {
-	t.Parallel()
-	require.Contains(t, strings.Join(golang.newFunction(t, "unused_pcg").listEntropyCallSites(), "\n"), "NewPCG: a generator that was seeded with the time")
-}
-
-func TestGoCopiesKeepMemoryThatOnlyFollowsTheMethodTableOfPCG(t *testing.T) {
-	t.Parallel()
-	compareWithFresh(t, golang.newFunction(t, "false_pcgs"), defaultStepCount)
-}
-
-func TestGoCopiesRenewAUsedPCGOutsideAPackageVariable(t *testing.T) {
-	t.Parallel()
-	requireUniqueDrawsFrom(t, golang.newFunction(t, "used_pcg"), fewCopyCount)
 }
 
 // A seed from a small range can equal a constant, as this one always does.
@@ -358,14 +255,4 @@ def handler(event, context): return generator.random()`).withVariable("URL", ser
 	restore := f.takeSnapshot()
 	first, second := restore().call("0"), restore().call("0")
 	knownfailure.Expect(t, "a constant seed that the package does not show is renewed", func(t require.TestingT) { require.Equal(t, first, second) })
-}
-
-func TestCopiesRenewASmallVariableSeedOfNativeCode(t *testing.T) {
-	t.Parallel()
-	restore := python.newInlineFunction(t, ".py", `
-import ctypes, os
-libc = ctypes.CDLL(None)
-libc.srand(2 + os.urandom(1)[0] // 2)
-def handler(event, context): return [libc.rand(), libc.rand()]`).takeSnapshot()
-	expectRepeatedDraw(t, "a variable seed below 256 counts as constant", restore)
 }

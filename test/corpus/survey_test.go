@@ -31,12 +31,6 @@ var (
 	})
 )
 
-func newGoSurvey(buildFlags ...string) *suite {
-	return newSuite(bundle.Options{Runtime: bundle.RuntimeProvided}, func(directory string) error {
-		return runCommand("go", append([]string{"build", "-C", "testdata/go_libraries", "-o", filepath.Join(directory, "bootstrap")}, buildFlags...)...)
-	})
-}
-
 // TestLibrariesDrawUniqueValues runs programs that use each library during initialization.
 func TestLibrariesDrawUniqueValues(t *testing.T) {
 	t.Parallel()
@@ -48,11 +42,6 @@ func TestLibrariesDrawUniqueValues(t *testing.T) {
 		"nodejs_bundled":  {nodeSurveyBundles, "plain.handler"},
 		"nodejs_minified": {nodeSurveyBundles, "minified.handler"},
 		"python":          {pythonSurvey, "survey.handler"},
-		"go":              {newGoSurvey("-ldflags=-s -w", "-trimpath"), ""},
-		"go_pie":          {newGoSurvey("-ldflags=-s -w -linkmode=external", "-buildmode=pie"), ""},
-		"ruby":            {ruby, "random"},
-		"dotnet":          {dotnet, "random"},
-		"java":            {java, "random"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -70,8 +70,3 @@ export const handler = async () => ({
 });
 for (let round = 0; round < 20; round++) await handler();`))
 }
-
-func TestGoCopiesDrawUniqueValues(t *testing.T) {
-	t.Parallel()
-	requireUniqueDraws(t, golang.newFunction(t, "random"))
-}

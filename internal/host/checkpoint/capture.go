@@ -107,12 +107,14 @@ func (c *capture) captureAll() (err error) {
 	}{
 		{"an idle process", c.waitForIdleProcess},
 		{"stopped threads", c.stopThreads},
+		{"idle HTTP connections", c.runIfGo(c.closeIdleHTTPConnections)},
 		{"an idle Go collector", c.runIfGo(c.settleGoCollector)},
 		{"the Go client", c.runIfGo(c.probeGoClient)},
 		{"blocked transfers", c.installContinuations}, // maps memory
 		{"subprocesses", c.captureSubprocesses},
 		{"memory areas", c.readAreas},
 		{"native generators", c.prepareNativeGenerators}, // precedes the steps that write files
+		{"pooled connections", c.runIfGo(c.reportGoConnections)},
 		{"threads", c.captureThreads},
 		{"threads that need their process ID", c.rejectZeroMQContext},
 		{"signal actions", c.captureSignalActions},

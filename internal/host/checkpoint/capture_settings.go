@@ -189,7 +189,7 @@ func (c *capture) rejectThreadState(thread *tracee.Thread) error {
 	switch addressMask := status.GetText("untag_mask"); {
 	case descriptorsErr != nil || directoryErr != nil:
 		return errors.Join(descriptorsErr, directoryErr)
-	case status.GetNumber("Seccomp_filters", 10) > countInheritedFilters():
+	case status.GetNumber("Seccomp_filters", 10) > countInheritedFilters()+c.mask.Entropy.FilterCount:
 		return newUnsupportedError("a seccomp filter that the function installed in %s", name)
 	case dispatch.mode != 0:
 		return newUnsupportedError("syscall user dispatch in %s", name)

@@ -43,18 +43,16 @@ func (m *CPUMask) Run(ctx context.Context) error { return m.tracer.Serve(ctx, m.
 
 func (m *CPUMask) handleStop(stop tracee.Stop) error {
 	thread := stop.Thread
-	thread.StopsAtSyscalls = m.Entropy.NeedsSyscalls() && unix.Tgkill(m.pid, thread.ID, 0) == nil
 	switch {
 	case stop.Event == unix.PTRACE_EVENT_EXEC && thread.ID == m.pid: // execve has enabled CPUID again
 		if err := thread.StepToSyscallStop(); err != nil {
 			return err
 		}
-		if err := errors.Join(m.trapCPUID(thread), occupyV8Hints(thread), m.Entropy.Reset(thread)); err != nil {
+		if err := errors.Join(m.trapCPUID(thread), occupyV8Hints(thread), disableVDSOGetrandom(thread), m.Entropy.Reset(thread, injectSyscall)); err != nil {
 			return err
 		}
-		thread.StopsAtSyscalls = m.Entropy.NeedsSyscalls()
-	case stop.Event == 0 && stop.Signal == tracee.SyscallStopSignal:
-		m.Entropy.ObserveSyscall(thread)
+	case stop.Event == unix.PTRACE_EVENT_SECCOMP:
+		return m.Entropy.HandleSyscallEntry(thread, injectSyscall)
 	case stop.Event == unix.PTRACE_EVENT_STOP && errors.Is(unix.Tgkill(m.pid, thread.ID, 0), unix.ESRCH):
 		// A subprocess is not part of the checkpoint. It stays traced so that its interrupted calls are restarted.
 		if stop.Signal != unix.SIGTRAP {
@@ -66,7 +64,7 @@ func (m *CPUMask) handleStop(stop tracee.Stop) error {
 		return m.Entropy.HandleTrap(thread)
 	case stop.Event == 0 && stop.Signal == unix.SIGSEGV:
 		return m.emulateCPUID(thread)
-	case stop.Event == 0:
+	case stop.Event == 0 && stop.Signal != tracee.SyscallStopSignal:
 		return thread.DeliverSignal(stop.Signal)
 	}
 	return thread.Continue(0)
@@ -80,19 +78,20 @@ func CanMaskCPU() bool {
 }
 
 // injectSyscall makes a stopped thread run one system call, and leaves its registers as they were.
-func injectSyscall(thread *tracee.Thread, number int, args ...uint64) error {
+func injectSyscall(thread *tracee.Thread, number int, args ...uint64) (result uint64, _ error) {
 	address, err := findSyscallInstruction(thread.ID)
 	if err != nil {
-		return errors.Join(err, thread.Interrupt()) // adds ErrExited if the thread is gone
+		return 0, errors.Join(err, thread.Interrupt()) // adds ErrExited if the thread is gone
 	}
-	return thread.Borrow(func(*unix.PtraceRegs) error {
-		_, err := thread.Syscall(address, number, args...)
+	err = thread.Borrow(func(*unix.PtraceRegs) error {
+		result, err = thread.Syscall(address, number, args...)
 		return err
 	})
+	return result, err
 }
 
 func (m *CPUMask) trapCPUID(thread *tracee.Thread) error {
-	err := injectSyscall(thread, unix.SYS_ARCH_PRCTL, archSetCPUID, 0)
+	_, err := injectSyscall(thread, unix.SYS_ARCH_PRCTL, archSetCPUID, 0)
 	if errors.Is(err, unix.ENODEV) {
 		m.features = cpufeature.Detect()
 		return nil
@@ -110,7 +109,7 @@ func (m *CPUMask) emulateCPUID(thread *tracee.Thread) error {
 		return thread.Continue(unix.SIGSEGV)
 	}
 	leaf, subleaf := uint32(r.Rax), uint32(r.Rcx)
-	result := m.features.MaskCPUID(leaf, subleaf, cpufeature.CPUID(leaf, subleaf))
+	result := (m.features &^ entropyInstructions).MaskCPUID(leaf, subleaf, cpufeature.CPUID(leaf, subleaf))
 	r.Rax, r.Rbx, r.Rcx, r.Rdx = uint64(result[0]), uint64(result[1]), uint64(result[2]), uint64(result[3])
 	r.Rip += uint64(len(code))
 	return errors.Join(thread.SetRegisters(r), thread.Continue(0))

@@ -7,7 +7,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 )
 
-// maxSeedCopyCount bounds the time that equal generators add to a restore. Further ones become independent.
+// maxSeedCopyCount bounds the time that equal generators add to a restore. Further ones are a barrier.
 const maxSeedCopyCount = 1024
 
 // SeedCopy is at most a page of RandomSeeds that each copy repeats at Destination.
@@ -17,7 +17,7 @@ type SeedCopy struct {
 }
 
 // findSeedCopies returns the copies that keep equal seeds equal, so that their generators still give equal values.
-func findSeedCopies(memory io.ReaderAt, seeds []Range) (copies []SeedCopy) {
+func findSeedCopies(memory io.ReaderAt, seeds []Range) (copies []SeedCopy, isComplete bool) {
 	// Shorter seeds can be equal by chance. One with fewer distinct bytes is not initialized.
 	const minSeedBytes, minDistinctByteCount = 6, 4
 	firstAddresses := map[string]uint64{}
@@ -32,12 +32,14 @@ func findSeedCopies(memory io.ReaderAt, seeds []Range) (copies []SeedCopy) {
 			continue
 		}
 		slices.Sort(content)
-		if len(slices.Compact(content)) < minDistinctByteCount || len(copies) >= maxSeedCopyCount {
+		if len(slices.Compact(content)) < minDistinctByteCount {
 			continue
+		} else if len(copies) >= maxSeedCopyCount {
+			return copies, false
 		}
 		for offset := uint64(0); offset < seed.Length(); offset += stub.PageSize {
 			copies = append(copies, SeedCopy{Range{source + offset, source + min(offset+stub.PageSize, seed.Length())}, seed.Start + offset})
 		}
 	}
-	return copies
+	return copies, true
 }

@@ -14,5 +14,7 @@ func TestOnlyInitializedEqualSeedsAreCopied(t *testing.T) {
 	for _, content := range []string{"abcdefgh", "abcdefgi", "abcdefgh", "abcd", "abcd", "\x00\x00\x00\x00\x00\x00", "\x00\x00\x00\x00\x00\x00", long, long} {
 		seeds, memory = append(seeds, Range{uint64(len(memory)), uint64(len(memory + content))}), memory+content
 	}
-	require.Equal(t, []SeedCopy{{Range{0, 8}, 16}, {Range{44, 4140}, 5044}, {Range{4140, 5044}, 9140}}, findSeedCopies(strings.NewReader(memory), seeds))
+	copies, isComplete := findSeedCopies(strings.NewReader(memory), seeds)
+	require.True(t, isComplete)
+	require.Equal(t, []SeedCopy{{Range{0, 8}, 16}, {Range{44, 4140}, 5044}, {Range{4140, 5044}, 9140}}, copies)
 }

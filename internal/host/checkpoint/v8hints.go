@@ -24,7 +24,7 @@ func occupyV8Hints(thread *tracee.Thread) error {
 		return nil
 	}
 	const flags = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_NORESERVE | unix.MAP_FIXED_NOREPLACE
-	err := injectSyscall(thread, unix.SYS_MMAP, v8Hints.Start, v8Hints.Length(), unix.PROT_NONE, flags, stub.NoDescriptor, 0)
+	_, err := injectSyscall(thread, unix.SYS_MMAP, v8Hints.Start, v8Hints.Length(), unix.PROT_NONE, flags, stub.NoDescriptor, 0)
 	if errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EEXIST) { // RLIMIT_AS, or the legacy memory layout
 		return nil
 	}

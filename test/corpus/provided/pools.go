@@ -34,7 +34,7 @@ func newPools() handler {
 // newUnknownState leaves a pool, two generators and an array that bufio has passed through, none of which can be renewed.
 func newUnknownState() handler {
 	pool, chaCha, pcg, table := fillPool(), newChaCha8(), newPCG(), readTable()
-	return func(step int) any { return []any{pool[step], chaCha.Uint64(), pcg.Uint64(), table[step]} }
+	return func(step int) any { return []any{pool[step:], chaCha.Uint64(), pcg.Uint64(), table[step:]} }
 }
 
 //go:noinline

@@ -8,36 +8,41 @@ import (
 	"hash/crc32"
 	"math/rand"
 	randv2 "math/rand/v2"
+	"os"
 	"runtime"
 	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
-// newVariableSeeds draws from generators that each fresh process seeds differently.
-func newVariableSeeds() handler {
+// newUnusedSeeds leaves generators that each fresh process seeds differently.
+func newUnusedSeeds() handler {
 	var seed int64
 	check(binary.Read(cryptorand.Reader, binary.LittleEndian, &seed))
 	generators := map[string]*rand.Rand{
 		"entropy":     rand.New(rand.NewSource(seed)),
 		"top-level":   rand.New(rand.NewSource(rand.Int63())),
 		"nanoseconds": rand.New(rand.NewSource(time.Now().UnixNano())),
-		"seconds":     rand.New(rand.NewSource(time.Now().Unix())),
+		"process ID":  rand.New(rand.NewSource(int64(os.Getpid()) ^ time.Now().UnixNano()<<20)),
 	}
 	onOtherThread := make(chan *rand.Rand)
 	runtime.LockOSThread()
 	go func() { onOtherThread <- rand.New(rand.NewSource(time.Now().UnixMicro())) }()
 	generators["other thread"] = <-onOtherThread
-	draw := func(int) any {
+	return func(int) any {
 		values := map[string]string{}
 		for name, generator := range generators {
 			values[name] = fmt.Sprint(generator.Uint64())
 		}
 		return values
 	}
-	for range 1000 {
-		draw(0)
-	}
-	return draw
+}
+
+func newVariableSeeds() handler {
+	draw := newUnusedSeeds()
+	initial := draw(0)
+	return func(int) any { return []any{initial, draw(0)} }
 }
 
 // newConstantSeeds keeps a key, generators with constant seeds, and data in the memory of freed generators.
@@ -92,7 +97,7 @@ func newUnknownSeeds() handler {
 	must(rand.New(rand.NewSource(7)).Read(reference))
 	clockPCG, constantPCG = randv2.New(randv2.NewPCG(uint64(time.Now().UnixNano()), 0)), randv2.New(randv2.NewPCG(1, 2))
 	derivedPCG = randv2.New(randv2.NewPCG(uint64(time.Now().UnixNano())*31, 1))
-	keptGenerators = append(keptGenerators, randv2.New(randv2.NewPCG(uint64(time.Now().Unix()), 1)))
+	keptGenerators = append(keptGenerators, randv2.New(randv2.NewPCG(uint64(time.Now().UnixMicro()), 1)))
 	for range 1000 {
 		keptGenerators[0].Uint64()
 	}
@@ -138,24 +143,6 @@ func newEqualSeeds() handler {
 	}
 }
 
-// newLeftoverBytes leaves 4 of the 7 bytes of one draw in each of two equal generators.
-func newLeftoverBytes() handler {
-	seed := time.Now().UnixNano()
-	generators := []*rand.Rand{rand.New(rand.NewSource(seed)), rand.New(rand.NewSource(seed))}
-	for _, generator := range generators {
-		_, _ = generator.Read(make([]byte, 3))
-	}
-	return func(step int) any {
-		var draws [2][4]byte
-		if step == 1 {
-			for index, generator := range generators {
-				_, _ = generator.Read(draws[index][:])
-			}
-		}
-		return draws
-	}
-}
-
 // newLeftoverCounts has two equal generators for each count of unread bytes, and a third with another seed.
 func newLeftoverCounts() handler {
 	var generators []*rand.Rand
@@ -167,12 +154,11 @@ func newLeftoverCounts() handler {
 			generators = append(generators, generator)
 		}
 	}
-	return func(step int) any {
-		draws := make([][16]byte, len(generators))
-		if step == 1 {
-			for index, generator := range generators {
-				must(generator.Read(draws[index][:]))
-			}
+	return func(int) any {
+		draws := make([][]byte, len(generators))
+		for index, generator := range generators {
+			draws[index] = make([]byte, 6)
+			must(generator.Read(draws[index]))
 		}
 		return draws
 	}
@@ -197,10 +183,35 @@ func newDerivedSeed() handler {
 	return func(int) any { return source.Int63() }
 }
 
-// newLiteralSeed stands for a variable seed that equals a literal by chance.
-func newLiteralSeed() handler {
-	source := rand.NewSource(min(time.Now().Unix(), packageSeed))
-	return func(int) any { return source.Int63() }
+// newSmallDrawnSeed has a seed that two initializations are likely to share.
+func newSmallDrawnSeed() handler {
+	source := rand.NewSource(randv2.Int64N(2))
+	return func(int) any { return source.Int63() >= 0 }
+}
+
+// newOverlappingSeeds has variable seeds of which most recur in a second initialization.
+func newOverlappingSeeds() handler {
+	start := time.Now().Unix()
+	for index := range int64(1000) {
+		equalSources = append(equalSources, rand.NewSource(start+index))
+	}
+	return func(int) any { return equalSources[0].Int63() == rand.NewSource(start).Int63() }
+}
+
+func newSecondsSeed() handler {
+	source := rand.NewSource(time.Now().Unix())
+	return func(int) any { return map[string]int64{"seconds": source.Int63()} }
+}
+
+// newLateDraws bypasses crypto/rand, after many other system calls.
+func newLateDraws() handler {
+	for range 100_000 {
+		unix.Getppid()
+	}
+	var keys [2][12]byte
+	must(unix.Getrandom(keys[0][:], 0))
+	must(must(os.Open("/dev/urandom")).Read(keys[1][:]))
+	return func(int) any { return [][]byte{keys[0][:], keys[1][:]} }
 }
 
 func newManySources() handler {
@@ -218,7 +229,7 @@ func newUnusedPCG() handler {
 
 func newUsedPCG() handler {
 	now := uint64(time.Now().UnixNano())
-	for _, seed := range [][2]uint64{{now, 0x9e3779b97f4a7c15}, {now * 31, 1}, {uint64(time.Now().Nanosecond()), now >> 32}} {
+	for _, seed := range [][2]uint64{{now, 1}, {now, now}} {
 		generator := randv2.New(randv2.NewPCG(seed[0], seed[1]))
 		for range 1000 {
 			generator.Uint64()
@@ -226,7 +237,7 @@ func newUsedPCG() handler {
 		keptGenerators = append(keptGenerators, generator)
 	}
 	return func(int) any {
-		return map[string]uint64{"large literal": keptGenerators[0].Uint64(), "product": keptGenerators[1].Uint64(), "two halves": keptGenerators[2].Uint64()}
+		return map[string]uint64{"one reading": keptGenerators[0].Uint64(), "two readings": keptGenerators[1].Uint64()}
 	}
 }
 

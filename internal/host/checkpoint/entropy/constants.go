@@ -8,14 +8,12 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io/fs"
-	"maps"
 	"math"
 	"math/big"
 	"os"
 	"path"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 )
@@ -26,10 +24,7 @@ const (
 	// maxLiteralDistance bounds the text between a word of seedWords and a literal, in bytes.
 	maxLiteralDistance = 120
 	// These bound the memory and the time that a package can make a search take.
-	maxValueCount, maxSearchedFileBytes, maxSearchedBytes = 1 << 20, 4 << 20, 512 << 20
-
-	// maxGeneratorCount bounds the generators of one class, each of which is a system call in the restore program.
-	maxGeneratorCount = 25_000
+	maxSearchedFileBytes, maxSearchedBytes = 4 << 20, 512 << 20
 
 	// unknownSeedNote follows the name of a generator in the deploy's report.
 	unknownSeedNote = ": renewed in every copy, because its seed is not known to be constant"
@@ -83,16 +78,6 @@ func (c *Constants) containsNumber(seed uint64) bool {
 	return c.numbers[seed] || c.numbers[-seed] || c.digests[seed]
 }
 
-// cloneNumbers returns a set with the small seeds and the integers, for a caller that cannot read a generator's seed.
-func (c *Constants) cloneNumbers() map[uint64]bool {
-	c.loadOnce.Do(c.load)
-	numbers := maps.Clone(c.numbers)
-	for seed := range uint64(smallSeedLimit) {
-		numbers[seed], numbers[-seed] = true, true
-	}
-	return numbers
-}
-
 func parseInteger(text string) (number *big.Int, isInteger bool) {
 	const maxLength = 1024
 	return new(big.Int).SetString(text[:min(len(text), maxLength)], 0)
@@ -101,14 +86,6 @@ func parseInteger(text string) (number *big.Int, isInteger bool) {
 // getLowBits returns the low 64 bits of number in two's complement.
 func getLowBits(number *big.Int) uint64 {
 	return new(big.Int).And(number, new(big.Int).SetUint64(math.MaxUint64)).Uint64()
-}
-
-func parseLowBits(text string) (number uint64, isInteger bool) {
-	parsed, isInteger := parseInteger(text)
-	if !isInteger {
-		return 0, false
-	}
-	return getLowBits(parsed), true
 }
 
 func (c *Constants) load() {
@@ -196,24 +173,4 @@ func (c *Constants) addText(text string) {
 // DescribeUnknownSeed returns the report's entry for a generator that is renewed for lack of evidence.
 func DescribeUnknownSeed(generator string) CallSite {
 	return CallSite{Location: generator + unknownSeedNote}
-}
-
-// describeUnknownSeeds returns one entry for generators whose call sites are not known, or none if generatorCount is 0.
-func describeUnknownSeeds(name string, generatorCount int) []CallSite {
-	if generatorCount == 0 {
-		return nil
-	}
-	return []CallSite{DescribeUnknownSeed(name + " (" + strconv.Itoa(generatorCount) + " found)")}
-}
-
-// limitUnknownSeeds returns the states to renew with their entry, or only a refusal if there are too many.
-func limitUnknownSeeds(name string, states []Span) ([]Span, []CallSite) {
-	if len(states) > maxGeneratorCount {
-		return nil, []CallSite{describeTooManyGenerators(name)}
-	}
-	return states, describeUnknownSeeds(name, len(states))
-}
-
-func describeTooManyGenerators(name string) CallSite {
-	return CallSite{name, "over " + strconv.Itoa(maxGeneratorCount) + " generators without a constant seed, unreachable ones included"}
 }

@@ -13,6 +13,7 @@ import (
 // 32 bytes from /dev/urandom. A Random with a seed has another class. The thread pool creates some for itself.
 const (
 	dotnetRuntimeFile = "libcoreclr.so"
+	xoshiroStateBytes = 32
 	// Offsets in a method table.
 	baseSizeOffset, slotCountsOffset, parentOffset, moduleOffset = 4, 12, 16, 24
 	// maxStateZeroCount tells random bytes from pointers and small numbers.
@@ -22,22 +23,21 @@ const (
 )
 
 // xoshiroBaseSizes has the instance sizes of XoshiroImpl, of its abstract base class and of Object.
-var xoshiroBaseSizes = []uint32{16 + generatorSeedBytes, 24, 24}
+var xoshiroBaseSizes = []uint32{16 + xoshiroStateBytes, 24, 24}
 
-// listStackWords returns the callee-saved registers and the top of the stack.
-func listStackWords(memory io.ReaderAt, registers unix.PtraceRegs) []uint64 {
-	words := []uint64{registers.Rbx, registers.Rbp, registers.R12, registers.R13, registers.R14, registers.R15}
+// listStackWords returns the top of the stack, and then the callee-saved registers.
+func listStackWords(memory io.ReaderAt, registers unix.PtraceRegs) (words []uint64) {
 	for word := range slices.Chunk(readBytes(memory, registers.Rsp, stackSearchBytes), 8) {
 		words = append(words, binary.LittleEndian.Uint64(word))
 	}
-	return words
+	return append(words, registers.Rbx, registers.Rbp, registers.R12, registers.R13, registers.R14, registers.R15)
 }
 
 // findXoshiroTable returns the method table of the empty XoshiroImpl whose constructor is reading its seed, or 0.
 func findXoshiroTable(memory io.ReaderAt, registers unix.PtraceRegs) uint64 {
 	for _, object := range listStackWords(memory, registers) {
 		table := readWord(memory, object)
-		if table != 0 && hasBaseSizes(memory, table, xoshiroBaseSizes) && [generatorSeedBytes]byte(readBytes(memory, object+8, generatorSeedBytes)) == [generatorSeedBytes]byte{} {
+		if table != 0 && hasBaseSizes(memory, table, xoshiroBaseSizes) && [xoshiroStateBytes]byte(readBytes(memory, object+8, xoshiroStateBytes)) == [xoshiroStateBytes]byte{} {
 			return table
 		}
 	}
@@ -59,7 +59,7 @@ func hasBaseSizes(memory io.ReaderAt, table uint64, sizes []uint32) bool {
 // from which Activity draws trace and span IDs.
 func findXoshiroStates(process StoppedProcess, mappings []*procfs.ProcMap, table uint64) (renewed []Span) {
 	isGenerator := map[uint64]bool{0: false, table: table != 0}
-	scanAnonymousWords(process, mappings, 1+generatorSeedBytes/8, func(address uint64, words []uint64) {
+	scanAnonymousWords(process, mappings, 1+xoshiroStateBytes/8, func(address uint64, words []uint64) {
 		if words[0]%8 != 0 || words[0]>>addressBitCount != 0 || countZeroBytes(words[1:]) > maxStateZeroCount {
 			return
 		}
@@ -69,7 +69,7 @@ func findXoshiroStates(process StoppedProcess, mappings []*procfs.ProcMap, table
 			isGenerator[words[0]] = isFound
 		}
 		if isFound {
-			renewed = append(renewed, Span{address + 8, generatorSeedBytes})
+			renewed = append(renewed, Span{address + 8, xoshiroStateBytes})
 		}
 	})
 	return renewed
@@ -89,7 +89,7 @@ func countZeroBytes(words []uint64) (zeroCount int) {
 // isActivityGeneratorTable recognizes System.Diagnostics.RandomNumberGenerator by its assembly and its 32 bytes without
 // references.
 func isActivityGeneratorTable(memory io.ReaderAt, table uint64) bool {
-	return isReferenceFreeClass(memory, table, 16+generatorSeedBytes) && isInAssembly(memory, table, "System.Diagnostics.DiagnosticSource")
+	return isReferenceFreeClass(memory, table, 16+xoshiroStateBytes) && isInAssembly(memory, table, "System.Diagnostics.DiagnosticSource")
 }
 
 // isRandomImplBaseTable recognizes Random.ImplBase, the base class of xoshiroTable. If that is 0, it recognizes the only

@@ -44,7 +44,7 @@ func (o *goObserver) findInterfaceValues(process StoppedProcess, methodNames ...
 		return nil
 	}
 	visit := func(address uint64, words []uint64) {
-		if !o.program.constants.contains(words[0]) {
+		if !o.program.Constants.contains(words[0]) {
 			return
 		}
 		name, isKnown := namesByTable[words[0]]
@@ -60,7 +60,7 @@ func (o *goObserver) findInterfaceValues(process StoppedProcess, methodNames ...
 	}
 	for _, mapping := range listMappings(o.pid) {
 		// A mapping of a data file may reach past its end, where it cannot be read.
-		if span := getSpan(mapping); mapping.Inode == 0 || o.program.constants.contains(span.Address) {
+		if span := getSpan(mapping); mapping.Inode == 0 || o.program.Constants.contains(span.Address) {
 			process.ScanWords(span, 2, visit)
 		}
 	}
@@ -101,37 +101,34 @@ func markUnreadBytes(process StoppedProcess, address, source uint64) Span {
 	return unread
 }
 
-// findPCGs returns the state of each math/rand/v2.PCG that copies must renew. Its constructor is inlined, so no
-// breakpoint sees the seed. Other memory must not be written, and the word after a method table may be no PCG: the runtime
-// has lists of such tables, and a stack has leftovers. So a PCG is renewed only if a package variable is its interface
-// value or points to that, or if its state follows from a clock reading or a constant.
-func (o *goObserver) findPCGs(process StoppedProcess, literals *goLiterals) (renewed []Span, callSites []CallSite) {
+// findPCGs returns each math/rand/v2.PCG. Its constructor is inlined, so no breakpoint sees the seed. Other memory must
+// not be written, and the word after a method table may be no PCG: the runtime has lists of such tables, and a stack
+// has leftovers. So a PCG can be renewed only if a package variable is its interface value or points to that, or if its
+// state follows from a clock reading.
+func (o *goObserver) findPCGs(process StoppedProcess) (generators []seededGenerator) {
 	const method = "math/rand/v2.(*PCG).Uint64"
 	values := o.findInterfaceValues(process, method)[method]
 	mappings := listMappings(o.pid)
-	values = slices.DeleteFunc(values, func(value interfaceValue) bool {
-		return !slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool { return mapping.Perms.Write && contains(mapping, value.data) }) ||
-			o.program.isMethodTable(process.Memory, value.data)
-	})
-	rewoundCount, unknownCount := 0, 0
-	for address, references := range o.findPackageReferences(process, values) {
-		var seed pcgSeed
-		if rewoundCount++; rewoundCount <= maxRewoundPCGCount {
-			seed = findPCGSeed(process.Memory, address, o.startedAt, literals)
-		}
-		// Memory that has other contents by now does not lead to a seed, unless it looks like one itself.
-		switch isIntact := references.hasValue || seed.stepCount > 0 || references.hasData && seed.hasClockReading; {
-		case seed.isConstant:
-		case isIntact:
-			renewed = append(renewed, Span{address, pcgStateBytes})
-			if !seed.hasClockReading {
-				unknownCount++
-			}
-		case seed.hasClockReading: // this could also be a timestamp in the memory of a freed generator
-			callSites = []CallSite{{"math/rand/v2.NewPCG", "a generator that was seeded with the time and is not in a package variable"}}
-		}
+	isWritable := func(address uint64) bool {
+		return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool { return mapping.Perms.Write && contains(mapping, address) })
 	}
-	return renewed, append(callSites, describeUnknownSeeds("math/rand/v2.NewPCG", unknownCount)...)
+	values = slices.DeleteFunc(values, func(value interfaceValue) bool {
+		return !isWritable(value.data) || o.program.isMethodTable(process.Memory, value.data)
+	})
+	for address, references := range o.findPackageReferences(process, values) {
+		generator := describeStates(process, "math/rand/v2.NewPCG", []Span{{address, pcgStateBytes}})[0]
+		stepCount := -1
+		if process.Reference != nil && len(generators) < maxRewoundPCGCount {
+			stepCount = countStepsFromClockSeed(process.Memory, address, o.startedAt)
+		}
+		// A reading in the current state could be a timestamp in the memory of a freed generator.
+		if isIntact := references.hasValue || stepCount > 0 || stepCount == 0 && references.hasData; !isIntact {
+			generator.state = nil
+		}
+		generator.isUsed = stepCount != 0
+		generators = append(generators, generator)
+	}
+	return generators
 }
 
 // packageReferences tells what package variables hold of an interface value.
@@ -164,17 +161,12 @@ func (o *goObserver) findPackageReferences(process StoppedProcess, values []inte
 
 // isMethodTable recognizes one by its two types. The runtime creates some in writable memory.
 func (p *GoProgram) isMethodTable(memory io.ReaderAt, address uint64) bool {
-	return p.constants.contains(readWord(memory, address)) && p.constants.contains(readWord(memory, address+8))
+	return p.Constants.contains(readWord(memory, address)) && p.Constants.contains(readWord(memory, address+8))
 }
 
-// pcgSeed describes the seed from which a PCG has made stepCount steps. It is zero if none was found.
-type pcgSeed struct {
-	stepCount                   int
-	isConstant, hasClockReading bool
-}
-
-// findPCGSeed runs the generator at address backward until its state has a constant or a reading of the clock since startedAt.
-func findPCGSeed(memory io.ReaderAt, address uint64, startedAt time.Time, literals *goLiterals) pcgSeed {
+// countStepsFromClockSeed runs the PCG at address backward until its state has a reading of the clock since startedAt.
+// It returns -1 if there is none.
+func countStepsFromClockSeed(memory io.ReaderAt, address uint64, startedAt time.Time) int {
 	// The constants of state = state*multiplier + increment, with the multiplier's inverse modulo 2^128.
 	const inverseHigh, inverseLow, incrementHigh, incrementLow = 0x7dda22b93979860, 0x98abc8b0716eac8d, 6364136223846793005, 1442695040888963407
 	now := time.Now()
@@ -190,14 +182,13 @@ func findPCGSeed(memory io.ReaderAt, address uint64, startedAt time.Time, litera
 	state := readBytes(memory, address, pcgStateBytes)
 	high, low := binary.LittleEndian.Uint64(state), binary.LittleEndian.Uint64(state[8:])
 	for stepCount := range maxPCGStepCount {
-		hasReading, isHighConstant, isLowConstant := isReading(high) || isReading(low), literals.isConstant(high, nil), literals.isConstant(low, nil)
-		if isHighConstant || isLowConstant || isRecognizable(high) && isRecognizable(low) || hasReading && stepCount < maxPCGStepCountForOneWord {
-			return pcgSeed{stepCount, isHighConstant && isLowConstant, hasReading}
+		if (isReading(high) || isReading(low)) && (isRecognizable(high) && isRecognizable(low) || stepCount < maxPCGStepCountForOneWord) {
+			return stepCount
 		}
 		previousLow, borrow := bits.Sub64(low, incrementLow, 0)
 		previousHigh, _ := bits.Sub64(high, incrementHigh, borrow)
 		high, low = bits.Mul64(previousLow, inverseLow)
 		high += previousHigh*inverseLow + previousLow*inverseHigh
 	}
-	return pcgSeed{}
+	return -1
 }

@@ -2,181 +2,157 @@ package entropy
 
 import (
 	"encoding/binary"
-	"maps"
+	"io"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 )
 
-const (
-	seedBreakpoint, bytesBreakpoint = 0, 1
-	seedBytes                       = 8
-	// readerMethod is behind crypto/rand before Go 1.24.
-	readerMethod = "crypto/rand.(*reader).Read"
-)
+const seedBreakpoint, seedBytes = 0, 8
 
-// goFunctions has the names of each breakpoint's function, the newest Go version's first.
-var goFunctions = [tracee.BreakpointCount][]string{
-	seedBreakpoint:  {"math/rand.(*rngSource).Seed"},
-	bytesBreakpoint: {"crypto/internal/fips140/drbg.Read", readerMethod},
-	{"math/rand.globalRand"},
-	{"math/rand/v2.(*runtimeSource).Uint64"},
-}
+// goFunctions has the function of each breakpoint. crypto/rand needs none, because it makes a system call.
+var goFunctions = []string{seedBreakpoint: "math/rand.(*rngSource).Seed", "math/rand.globalRand", "math/rand/v2.(*runtimeSource).Uint64"}
 
 // goObserver follows a Go program.
 type goObserver struct {
-	pid             int
-	program         *GoProgram
-	breakpoints     breakpoints
-	hasReaderMethod bool // bytesBreakpoint is in readerMethod
-	startedAt       time.Time
+	pid         int
+	program     *GoProgram
+	breakpoints breakpoints
+	startedAt   time.Time
 
-	draws     []draw
-	sources   map[uint64]source // by address
-	pools     map[uint64]pool   // by address
+	draws     []*draw
+	sources   []source
+	pools     map[uint64]pool // by address
 	variables []variable
-	siteSeeds map[string][]int64 // by stack
-	// suppliedSeeds maps the low 63 bits of each draw of seedBytes to its index in draws.
-	suppliedSeeds map[uint64]int
+	// drawnSeeds has each draw of seedBytes by its low 63 bits.
+	drawnSeeds map[uint64]*draw
+	// isHarmlessFunction caches the matches of harmlessGoFunction.
+	isHarmlessFunction map[string]bool
+	// cgo gets the draws of C code.
+	cgo *libcObserver
 }
 
-// draw is one use of entropy or of a seed that differs between processes.
+// draw is one use of entropy at a call site that is not harmless.
 type draw struct {
-	frames    []frame
-	isNumber  bool // the result of a top-level function of math/rand or math/rand/v2
-	isRenewed bool
-	drawSizes
+	site     goSite
+	isNumber bool // the result of a top-level function of math/rand or math/rand/v2
+	isSeed   bool // of a source that each copy renews
 }
 
 func newGoObserver(pid int, program *GoProgram) *goObserver {
-	o := &goObserver{pid: pid, program: program, startedAt: time.Now(), siteSeeds: map[string][]int64{}, sources: map[uint64]source{}, pools: map[uint64]pool{}, suppliedSeeds: map[uint64]int{}}
-	for index, names := range goFunctions {
-		o.breakpoints[index] = program.FindFunction(names...).Address
+	o := &goObserver{
+		pid: pid, program: program, startedAt: time.Now(), pools: map[uint64]pool{}, drawnSeeds: map[uint64]*draw{},
+		isHarmlessFunction: map[string]bool{}, cgo: newLibcObserver(pid, 0),
 	}
-	o.hasReaderMethod = o.breakpoints[bytesBreakpoint] == program.FindFunction(readerMethod).Address
+	for index, name := range goFunctions {
+		o.breakpoints[index] = program.FindFunction(name).Address
+	}
 	return o
 }
 
 func (o *goObserver) getBreakpoints() breakpoints { return o.breakpoints }
 
-func (o *goObserver) getHitLimit(index int) int {
-	switch index {
-	case seedBreakpoint:
-		return maxObservedCallCount
-	case bytesBreakpoint:
-		return 16 * defaultHitLimit // one RSA key takes about a thousand draws
+func (o *goObserver) handleHit(memory io.ReaderAt, index int, registers unix.PtraceRegs) {
+	if stack := o.program.readStack(memory, registers); index == seedBreakpoint {
+		o.recordSeed(registers.Rax, int64(registers.Rbx), stack)
+	} else if recorded := o.recordDraw(memory, stack); recorded != nil {
+		recorded.isNumber = true
 	}
-	return defaultHitLimit
 }
 
-func (o *goObserver) handleHit(thread *tracee.Thread, index int, registers unix.PtraceRegs) error {
-	memory := tracee.Memory(thread.ID)
-	frames, callers := o.program.readStack(memory, registers.Rsp, registers.Rbp)
-	if index == seedBreakpoint {
-		o.recordSeed(registers.Rax, int64(registers.Rbx), frames)
-		return nil
-	} else if len(frames) == 0 {
-		return nil
-	}
-	// A function starts again after it has grown its stack, so one call can hit a breakpoint twice.
-	if len(o.draws) == 0 || !slices.Equal(o.draws[len(o.draws)-1].frames, frames) {
-		found := findVariables(memory, frames)
-		o.variables = append(o.variables, found...)
-		o.draws = append(o.draws, draw{frames: frames, isNumber: index != bytesBreakpoint, isRenewed: len(found) > 0})
-	}
-	buffer, length := registers.Rax, registers.Rbx
-	if o.hasReaderMethod {
-		buffer, length = registers.Rbx, registers.Rcx
-	}
-	if index != bytesBreakpoint {
-		return nil
-	} else if !slices.ContainsFunc(callers, keyGenerator.MatchString) {
-		o.draws[len(o.draws)-1].add(length)
-	}
-	isBufio := slices.ContainsFunc(callers, isBufioReader)
-	isPool := length > seedBytes && length <= maxPoolBytes && (isBufio || slices.ContainsFunc(callers, isUUIDPool))
-	if !isPool && length != seedBytes {
-		return nil
-	}
-	registers.Rax, registers.Rbx, registers.Rcx = length, 0, 0 // readerMethod's count and nil error
-	supplied, err := supplyBytes(thread, buffer, int(length), registers)
-	if supplied != nil && isPool {
-		o.pools[buffer] = pool{supplied, isBufio, append(o.pools[buffer].drawIndexes, len(o.draws)-1)}
-	} else if supplied != nil {
-		o.suppliedSeeds[binary.LittleEndian.Uint64(supplied)&math.MaxInt64] = len(o.draws) - 1
-		o.suppliedSeeds[binary.BigEndian.Uint64(supplied)&math.MaxInt64] = len(o.draws) - 1
-	}
-	return err
-}
-
-func (o *goObserver) finish(process StoppedProcess) (renewed []Span, callSites []CallSite) {
-	memory, renewedSources := process.Memory, map[uint64]bool{}
-	literals, unknownSites, isSiteConstant := newGoLiterals(o.program, process), map[string]bool{}, map[string]bool{}
-	for address, seeded := range o.sources {
-		spans := o.markRenewed(seeded.locate(memory, address, min(maxReplayCount, maxTotalReplayCount/len(o.sources))), seeded.drawIndexes)
-		if len(spans) == 0 {
-			continue
-		} else if seeded.mayBeConstant {
-			site := encodeStack(seeded.frames)
-			if _, isJudged := isSiteConstant[site]; !isJudged {
-				isSiteConstant[site] = literals.areConstant(o.siteSeeds[site], seeded.frames)
-			}
-			if isSiteConstant[site] {
-				continue
-			}
-			unknownSites[o.program.describeCallSite(seeded.frames[0], seeded.frames[len(seeded.frames)-1])] = true
+func (o *goObserver) isHarmless(stack goStack) bool {
+	return len(stack.frames) == 0 || slices.ContainsFunc(stack.callers, func(name string) bool {
+		if _, isKnown := o.isHarmlessFunction[name]; !isKnown {
+			o.isHarmlessFunction[name] = harmlessGoFunction.MatchString(name)
 		}
-		renewed, renewedSources[address] = append(renewed, spans...), true
+		return o.isHarmlessFunction[name]
+	})
+}
+
+// recordDraw returns nil if the draw is harmless, or initializes a library's variable that each copy renews.
+func (o *goObserver) recordDraw(memory io.ReaderAt, stack goStack) *draw {
+	found := findVariables(memory, stack.frames)
+	if o.variables = append(o.variables, found...); len(found) > 0 || o.isHarmless(stack) || len(o.draws) == maxValueCount {
+		return nil
 	}
-	if len(renewedSources) > maxGeneratorCount {
-		renewed, callSites = nil, []CallSite{describeTooManyGenerators("math/rand.NewSource")}
+	o.draws = append(o.draws, &draw{site: stack.getSite()})
+	return o.draws[len(o.draws)-1]
+}
+
+func (o *goObserver) recordSyscallDraw(memory io.ReaderAt, buffer Span, registers unix.PtraceRegs) {
+	if o.program.table.PCToFunc(registers.Rip-o.program.loadBias) == nil {
+		o.cgo.recordSyscallDraw(memory, buffer, registers)
+		return
+	}
+	stack := o.program.readStack(memory, registers)
+	recorded, isBufio := o.recordDraw(memory, stack), slices.ContainsFunc(stack.callers, isBufioReader)
+	switch {
+	case recorded == nil:
+	case buffer.Length == seedBytes:
+		content := readBytes(memory, buffer.Address, seedBytes)
+		o.drawnSeeds[binary.LittleEndian.Uint64(content)&math.MaxInt64] = recorded
+		o.drawnSeeds[binary.BigEndian.Uint64(content)&math.MaxInt64] = recorded
+	case buffer.Length <= maxPoolBytes && len(o.pools) < maxCallSiteCount && (isBufio || slices.ContainsFunc(stack.callers, isUUIDPool)):
+		o.pools[buffer.Address] = pool{readBytes(memory, buffer.Address, int(buffer.Length)), isBufio}
+	}
+}
+
+func (o *goObserver) finish(process StoppedProcess, findings *Findings) {
+	locations := map[goSite]string{}
+	describeSite := func(site goSite) string {
+		if _, isKnown := locations[site]; !isKnown && len(locations) == maxCallSiteCount {
+			return wholeProcess
+		} else if !isKnown {
+			locations[site] = o.program.describeCallSite(site)
+		}
+		return locations[site]
 	}
 	for _, found := range o.variables {
-		renewed = append(renewed, found.locate(memory)...)
+		findings.Renewed = append(findings.Renewed, found.locate(process.Memory)...)
 	}
 	for address, filled := range o.pools {
-		renewed = append(renewed, o.markRenewed(filled.locate(memory, address), filled.drawIndexes)...)
+		findings.Renewed = append(findings.Renewed, filled.locate(process.Memory, address)...)
 	}
-	pcgStates, pcgSites := o.findPCGs(process, literals)
-	callSites = append(callSites, pcgSites...)
-	for _, site := range slices.Sorted(maps.Keys(unknownSites))[:min(len(unknownSites), maxCallSiteCount)] {
-		callSites = append(callSites, DescribeUnknownSeed(site))
+	for _, seeded := range o.sources {
+		if seeded.origin != nil {
+			seeded.origin.isSeed = true
+		}
 	}
-	return slices.Concat(renewed, pcgStates, o.findUnreadBytes(process, renewedSources)), append(o.listCallSites(), callSites...)
+	for _, recorded := range o.draws {
+		if !recorded.isSeed {
+			findings.addBarrier(describeSite(recorded.site), randomValue)
+		}
+	}
+	if len(o.draws) == maxValueCount {
+		findings.addBarrier(wholeProcess, "draws that were not recorded, after the first "+strconv.Itoa(maxValueCount))
+	}
+	o.cgo.reportDraws(false, findings)
+	o.renewGenerators(process, findings, describeSite)
 }
 
-// markRenewed returns spans. If there are any, they cover the draws with these indexes.
-func (o *goObserver) markRenewed(spans []Span, drawIndexes []int) []Span {
-	for _, index := range drawIndexes {
-		o.draws[index].isRenewed = len(spans) > 0
-	}
-	return spans
-}
-
-// listCallSites merges the draws that have the same innermost and outermost frame.
-func (o *goObserver) listCallSites() (callSites []CallSite) {
-	var order [][2]frame
-	sizes := map[[2]frame]*drawSizes{}
-	for _, observed := range o.draws {
-		ends := [2]frame{observed.frames[0], observed.frames[len(observed.frames)-1]}
-		if observed.isRenewed {
-			continue
-		} else if sizes[ends] == nil {
-			order, sizes[ends] = append(order, ends), &drawSizes{}
+// renewGenerators handles the sources of math/rand and the PCGs of math/rand/v2.
+func (o *goObserver) renewGenerators(process StoppedProcess, findings *Findings, describeSite func(goSite) string) {
+	var compared []seededGenerator
+	for _, seeded := range o.sources {
+		state, isUsed := seeded.locate(process.Memory, min(maxReplayCount, maxTotalReplayCount/len(o.sources)))
+		if seeded.isVariable {
+			findings.Renewed = append(findings.Renewed, state...)
 		}
-		sizes[ends].poolBytes = max(sizes[ends].poolBytes, observed.poolBytes)
-		sizes[ends].totalBytes += observed.totalBytes
-	}
-	for _, ends := range order[:min(len(order), maxCallSiteCount)] {
-		site := CallSite{o.program.describeCallSite(ends[0], ends[1]), sizes[ends].describePool()}
-		if o.program.seedsGenerator(ends[0]) {
-			site.State = "the seed of a generator"
+		switch {
+		case seeded.isHarmless:
+		case !seeded.isVariable:
+			compared = append(compared, seededGenerator{describeSite(seeded.site), strconv.FormatInt(seeded.seed, 10), state, isUsed})
+		case isUsed || len(state) == 0:
+			findings.addBarrier(describeSite(seeded.site), variableValues)
 		}
-		callSites = append(callSites, site)
 	}
-	return callSites
+	findings.compareSeeds(process.Reference, append(compared, o.findPCGs(process)...))
+	renewedSources := map[uint64]bool{}
+	for _, span := range findings.Renewed {
+		renewedSources[span.Address-ringOffset] = span.Length == 8*ringLength
+	}
+	findings.Renewed = append(findings.Renewed, o.findUnreadBytes(process, renewedSources)...)
 }

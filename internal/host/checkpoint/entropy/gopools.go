@@ -4,26 +4,16 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
-	"regexp"
 	"strings"
 )
 
-// maxConstructorDistance is the length of the code between a draw and the generator that it seeds, in bytes.
-const maxConstructorDistance = 256
+const maxPoolBytes = 64 << 10
 
-var (
-	// keyGenerator matches the standard library's functions that consume what they draw.
-	keyGenerator = regexp.MustCompile(`^crypto/(rand\.(Int|Prime)$|(rsa|dsa|tls|mlkem|internal/fips140/(rsa|mlkem))\.)`)
-	// inlinedGenerator matches the files of the generators whose seeding passes no breakpoint.
-	inlinedGenerator = regexp.MustCompile(`(^|/)math/rand/v2/(pcg|chacha8)\.go$`)
-)
-
-// pool is a buffer that google/uuid or a bufio.Reader has filled.
+// pool is a buffer that google/uuid or a bufio.Reader has filled. Its first draw is a barrier, and its renewal
+// keeps the later ones unique if that is accepted.
 type pool struct {
 	content []byte
 	isBufio bool
-	// drawIndexes select the elements of goObserver.draws that its renewal covers.
-	drawIndexes []int
 }
 
 func isUUIDPool(function string) bool { return function == "github.com/google/uuid.newRandomFromPool" }
@@ -55,18 +45,6 @@ func (p pool) hasBufioReader(memory io.ReaderAt, address uint64) bool {
 		_, heap, isFound = bytes.Cut(heap, header)
 		if _, err := binary.Decode(heap, binary.LittleEndian, &reader); err == nil && reader.WritePosition == length && reader.Err == [2]uint64{} &&
 			0 < reader.ReadPosition && reader.ReadPosition <= length && reader.LastByte == int64(p.content[reader.ReadPosition-1]) {
-			return true
-		}
-	}
-	return false
-}
-
-// seedsGenerator reports whether the code after call creates a generator of math/rand/v2. Its constructors
-// are inlined, so only the line table shows them.
-func (p *GoProgram) seedsGenerator(call frame) bool {
-	start := call.returnAddress - p.loadBias
-	for address := start; address < min(start+maxConstructorDistance, call.function.End); address += 2 {
-		if file, _, _ := p.table.PCToLine(address); inlinedGenerator.MatchString(file) {
 			return true
 		}
 	}

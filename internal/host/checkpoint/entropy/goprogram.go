@@ -1,7 +1,6 @@
 package entropy
 
 import (
-	"bytes"
 	"cmp"
 	"debug/buildinfo"
 	"debug/elf"
@@ -12,6 +11,8 @@ import (
 	"io"
 	"path"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -20,21 +21,21 @@ const (
 	// Indexes of the words of runtime.moduledata.
 	moduleTableWord = 0
 	moduleTextWord  = 22
+	moduleTypesWord = 37
 )
 
 // GoProgram is a Go executable in a running process. A stripped one has its function table too.
 type GoProgram struct {
 	Version string
 	// Data has the writable segments.
-	Data       []Span
+	Data []Span
+	// Types has the descriptors that reflection uses. It is empty if they cannot be found.
+	Types      Span
 	table      *gosym.Table // empty if it cannot be read
 	mainModule string
 	loadBias   uint64
-	// constants covers the segments' contents in the file, which include the method tables.
-	constants Span
-	// initialData is the section of the variables without pointers, as in the file.
-	initialData        *bytes.Reader
-	initialDataAddress uint64
+	// Constants covers the segments' contents in the file, which include the method tables.
+	Constants Span
 }
 
 // openGoProgram returns nil unless the executable is a Go program. entryPoint is its address in the process.
@@ -44,7 +45,7 @@ func openGoProgram(executablePath string, entryPoint uint64) (opened *GoProgram)
 	if err != nil {
 		return nil
 	}
-	opened = &GoProgram{Version: info.GoVersion, table: &gosym.Table{}, mainModule: info.Main.Path, initialData: &bytes.Reader{}}
+	opened = &GoProgram{Version: info.GoVersion, table: &gosym.Table{}, mainModule: info.Main.Path}
 	executable, err := elf.Open(executablePath)
 	if err != nil {
 		return opened
@@ -53,21 +54,19 @@ func openGoProgram(executablePath string, entryPoint uint64) (opened *GoProgram)
 	opened.loadBias = entryPoint - executable.Entry
 	for _, segment := range executable.Progs {
 		if segment.Type == elf.PT_LOAD { // these are in ascending order
-			opened.constants.Address = cmp.Or(opened.constants.Address, segment.Vaddr+opened.loadBias)
-			opened.constants.Length = min(segment.Vaddr+opened.loadBias+segment.Filesz-opened.constants.Address, maxConstantBytes)
+			opened.Constants.Address = cmp.Or(opened.Constants.Address, segment.Vaddr+opened.loadBias)
+			opened.Constants.Length = min(segment.Vaddr+opened.loadBias+segment.Filesz-opened.Constants.Address, maxConstantBytes)
 		}
 		if segment.Type == elf.PT_LOAD && segment.Flags&elf.PF_W != 0 {
 			opened.Data = append(opened.Data, Span{(segment.Vaddr + opened.loadBias) &^ 7, segment.Memsz &^ 7})
 		}
 	}
 	for _, section := range executable.Sections {
-		if section.Name == ".noptrdata" && section.Size <= maxTableBytes {
-			content, _ := section.Data() // a missing value is no evidence
-			opened.initialData, opened.initialDataAddress = bytes.NewReader(content), section.Addr
-		}
 		if strings.HasSuffix(section.Name, ".gopclntab") && section.Size <= maxTableBytes {
 			lines, linesErr := section.Data()
-			table, tableErr := gosym.NewTable(nil, gosym.NewLineTable(lines, findTextStart(executable, section.Addr)))
+			textStart, types := readModuleData(executable, section.Addr)
+			opened.Types = Span{types.Address + opened.loadBias, min(types.Length, maxConstantBytes)}
+			table, tableErr := gosym.NewTable(nil, gosym.NewLineTable(lines, textStart))
 			if errors.Join(linesErr, tableErr) == nil {
 				opened.table = table
 			}
@@ -76,8 +75,8 @@ func openGoProgram(executablePath string, entryPoint uint64) (opened *GoProgram)
 	return opened
 }
 
-// findTextStart reads runtime.text from runtime.moduledata. With cgo, C code precedes it in the section.
-func findTextStart(executable *elf.File, tableAddress uint64) uint64 {
+// readModuleData reads runtime.moduledata. With cgo, C code precedes textStart in its section.
+func readModuleData(executable *elf.File, tableAddress uint64) (textStart uint64, types Span) {
 	text := executable.Section(".text")
 	for _, name := range []string{".go.module", ".noptrdata"} {
 		section := executable.Section(name)
@@ -86,13 +85,13 @@ func findTextStart(executable *elf.File, tableAddress uint64) uint64 {
 		}
 		words := make([]uint64, section.Size/8)
 		_ = binary.Read(section.Open(), binary.LittleEndian, words) // zeros match nothing
-		for ; len(words) > moduleTextWord; words = words[1:] {
+		for ; len(words) > moduleTypesWord+1; words = words[1:] {
 			if words[moduleTableWord] == tableAddress && words[moduleTextWord]-text.Addr < text.Size {
-				return words[moduleTextWord]
+				return words[moduleTextWord], Span{words[moduleTypesWord], words[moduleTypesWord+1] - words[moduleTypesWord]}
 			}
 		}
 	}
-	return text.Addr
+	return text.Addr, Span{}
 }
 
 // FindFunction returns the code of the first of the named functions that the program links, or an empty span.
@@ -120,45 +119,70 @@ type frame struct {
 	returnAddress uint64
 }
 
-// readStack follows the frame pointers from a function's first instruction. It returns the frames
-// outside the standard library, innermost first, and the names of the functions up to the first of those.
-func (p *GoProgram) readStack(memory io.ReaderAt, stackPointer, framePointer uint64) (frames []frame, callers []string) {
-	returnAddress := readWord(memory, stackPointer)
+// goStack is the stack of a draw.
+type goStack struct {
+	// frames are those outside the standard library, innermost first.
+	frames []frame
+	// callers has the names of the functions below the first one of the main module.
+	callers []string
+	// outerIndex is that of the first frame of the main module after frames[0], or 0.
+	outerIndex int
+}
+
+// goSite is the innermost frame of a goStack, and its nearest caller in the main module. It is zero if there are no frames.
+type goSite [2]frame
+
+func (s goStack) getSite() goSite {
+	if len(s.frames) == 0 {
+		return goSite{}
+	}
+	return goSite{s.frames[0], s.frames[s.outerIndex]}
+}
+
+// readStack follows the frame pointers from a function's first instruction, or from a function without a frame.
+func (p *GoProgram) readStack(memory io.ReaderAt, registers unix.PtraceRegs) (stack goStack) {
+	returnAddress, framePointer, hasReachedMainModule := readWord(memory, registers.Rsp), registers.Rbp, false
 	for range maxFrameCount {
 		function := p.table.PCToFunc(returnAddress - p.loadBias - 1)
 		if function == nil {
 			break
 		}
-		if len(frames) == 0 {
-			callers = append(callers, function.Name)
+		name := function.PackageName()
+		isInMainModule := name == "main" || strings.HasPrefix(name+"/", p.mainModule+"/") && name != ""
+		if hasReachedMainModule = hasReachedMainModule || isInMainModule; !hasReachedMainModule {
+			stack.callers = append(stack.callers, function.Name)
 		}
-		if !p.isStandardLibrary(function) {
-			frames = append(frames, frame{function, returnAddress})
+		if isInMainModule && stack.outerIndex == 0 {
+			stack.outerIndex = len(stack.frames)
+		}
+		if firstElement, _, _ := strings.Cut(name, "/"); isInMainModule || strings.Contains(firstElement, ".") {
+			stack.frames = append(stack.frames, frame{function, returnAddress})
 		}
 		returnAddress, framePointer = readWord(memory, framePointer+8), readWord(memory, framePointer)
 	}
-	return frames, callers
+	return stack
 }
 
-func (p *GoProgram) isStandardLibrary(function *gosym.Func) bool {
-	name := function.PackageName()
-	firstElement, _, _ := strings.Cut(name, "/")
-	return name != "main" && !strings.Contains(firstElement, ".") && !strings.HasPrefix(name+"/", p.mainModule+"/")
-}
-
-func (p *GoProgram) describeCallSite(innermost, outermost frame) string {
-	description := p.describeFrame(innermost)
-	if outermost != innermost {
-		description += " from " + p.describeFrame(outermost)
+func (p *GoProgram) describeCallSite(site goSite) string {
+	if site == (goSite{}) {
+		return ""
+	}
+	description := p.describeFrame(site[0])
+	if site[1] != site[0] {
+		description += " from " + p.describeFrame(site[1])
 	}
 	return strings.ToValidUTF8(description, "?")
 }
 
-// describeFrame gives no line for a call that was inlined from another package, whose file would mislead.
+// describeFrame gives an inlined call from another file the line of the nearest instruction before it that is not inlined.
 func (p *GoProgram) describeFrame(call frame) string {
-	file, line, _ := p.table.PCToLine(call.returnAddress - p.loadBias - 1)
-	if ownFile, _, _ := p.table.PCToLine(call.function.Entry); path.Dir(ownFile) != path.Dir(file) {
-		return call.function.Name
+	const maxInlinedBytes = 1024
+	ownFile, _, _ := p.table.PCToLine(call.function.Entry)
+	end := call.returnAddress - p.loadBias
+	for distance := uint64(1); distance <= min(end-call.function.Entry, maxInlinedBytes); distance++ {
+		if file, line, _ := p.table.PCToLine(end - distance); file == ownFile {
+			return fmt.Sprintf("%s (%s:%d)", call.function.Name, path.Base(file), line)
+		}
 	}
-	return fmt.Sprintf("%s (%s:%d)", call.function.Name, path.Base(file), line)
+	return call.function.Name
 }

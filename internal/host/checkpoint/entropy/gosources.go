@@ -19,7 +19,6 @@ const (
 
 	// maxArgumentDistance is the length of the code that allocates a source and calls Seed, in bytes.
 	maxArgumentDistance = 96
-	maxClockSeedAge     = 3 * time.Minute
 	// The default generator of oklog/ulid reads its source through a buffer that is allocated next.
 	ulidPackage, ulidBufferBytes = "github.com/oklog/ulid", 4096
 	// searchRangeBytes is the part of the heap in which objects that were allocated together are looked for.
@@ -28,70 +27,59 @@ const (
 
 // source is a math/rand.rngSource.
 type source struct {
-	seed   int64
-	isULID bool
-	// mayBeConstant is set unless the seed is known to differ between fresh processes.
-	mayBeConstant bool
-	// frames is the stack of the seeding if mayBeConstant is set.
-	frames []frame
-	// drawIndexes select the elements of goObserver.draws that its renewal covers.
-	drawIndexes []int
+	address uint64
+	seed    int64
+	site    goSite
+	// isVariable is set if the seed is known to differ between fresh processes.
+	isVariable, isHarmless bool
+	// origin is the draw that gave the seed, or nil.
+	origin *draw
 }
 
-func (o *goObserver) recordSeed(address uint64, seed int64, frames []frame) {
-	if previous, exists := o.sources[address]; exists && previous.seed == seed {
+func (o *goObserver) recordSeed(address uint64, seed int64, stack goStack) {
+	if len(stack.frames) == 0 {
+		return
+	} else if last := len(o.sources) - 1; last >= 0 && o.sources[last].address == address && o.sources[last].seed == seed {
 		return // the call has started again
 	}
-	delete(o.sources, address)
-	if len(frames) == 0 {
-		return
-	}
-	seeded := source{seed: seed, isULID: strings.HasPrefix(frames[0].function.Name, ulidPackage), drawIndexes: []int{len(o.draws)}}
-	if origin, isDrawn := o.findOrigin(seed, frames[0]); isDrawn {
-		seeded.drawIndexes = append(seeded.drawIndexes, origin)
-	} else if !isClockReading(seed) {
-		site := encodeStack(frames)
-		o.sources[address] = source{seed: seed, isULID: seeded.isULID, mayBeConstant: true, frames: frames}
-		o.siteSeeds[site] = append(o.siteSeeds[site], seed)
-		return
-	}
-	o.sources[address] = seeded
-	o.draws = append(o.draws, draw{frames: frames})
+	origin := o.findOrigin(seed, stack.frames[0])
+	o.sources = append(o.sources, source{
+		address: address, seed: seed, site: stack.getSite(), origin: origin,
+		isVariable: origin != nil || isClockReading(seed, o.startedAt), isHarmless: o.isHarmless(stack),
+	})
 }
 
-func encodeStack(frames []frame) string {
-	var encoded []byte
-	for _, caller := range frames {
-		encoded = binary.AppendUvarint(encoded, caller.returnAddress)
-	}
-	return string(encoded)
-}
-
-// findOrigin returns the index of the draw that gave the seed which call passes to a source.
-func (o *goObserver) findOrigin(seed int64, call frame) (index int, isDrawn bool) {
-	if index, isDrawn = o.suppliedSeeds[uint64(seed)&math.MaxInt64]; isDrawn {
-		return index, true
+// findOrigin returns the draw that gave the seed which call passes to a source, or nil.
+func (o *goObserver) findOrigin(seed int64, call frame) *draw {
+	if origin := o.drawnSeeds[uint64(seed)&math.MaxInt64]; origin != nil || len(o.draws) == 0 {
+		return origin
 	}
 	// The result of a top-level function is not visible, so it must be the argument: NewSource(rand.Int63()).
-	index = len(o.draws) - 1
-	isLarge := seed < math.MinInt32 || seed > math.MaxUint32
-	return index, isLarge && index >= 0 && o.draws[index].isNumber && call.returnAddress-o.draws[index].frames[0].returnAddress < maxArgumentDistance
+	last, isLarge := o.draws[len(o.draws)-1], seed < math.MinInt32 || seed > math.MaxUint32
+	if isLarge && last.isNumber && !isClockReading(seed, o.startedAt) && call.returnAddress-last.site[0].returnAddress < maxArgumentDistance {
+		return last
+	}
+	return nil
 }
 
-func isClockReading(seed int64) bool {
-	return slices.ContainsFunc([]time.Time{time.Unix(seed, 0), time.UnixMilli(seed), time.UnixMicro(seed), time.Unix(0, seed)},
-		func(reading time.Time) bool { return time.Since(reading).Abs() < maxClockSeedAge })
+// isClockReading leaves out whole seconds, which a constant such as the time of the deploy could equal.
+func isClockReading(value int64, earliest time.Time) bool {
+	return slices.ContainsFunc([]time.Time{time.UnixMilli(value), time.UnixMicro(value), time.Unix(0, value)},
+		func(reading time.Time) bool {
+			return !reading.Before(earliest.Truncate(time.Millisecond)) && reading.Before(time.Now())
+		})
 }
 
-// locate returns nothing unless address still holds the source, which the collector may have freed.
-func (s source) locate(memory io.ReaderAt, address uint64, replayLimit int) []Span {
+// locate returns no state unless the address still holds the source, which the collector may have freed.
+// isUsed is set if the source has given a value.
+func (s source) locate(memory io.ReaderAt, replayLimit int) (spans []Span, isUsed bool) {
 	var state struct {
 		Tap, Feed uint64
 		Ring      [ringLength]uint64
 	}
-	if binary.Read(io.NewSectionReader(memory, int64(address), ringOffset+8*ringLength), binary.LittleEndian, &state) != nil ||
+	if binary.Read(io.NewSectionReader(memory, int64(s.address), ringOffset+8*ringLength), binary.LittleEndian, &state) != nil ||
 		state.Tap >= ringLength || state.Feed != (state.Tap+ringLength-tapDistance)%ringLength {
-		return nil
+		return nil, false
 	}
 	// The whole ring must continue the seed's sequence.
 	var next [ringLength]uint64
@@ -101,19 +89,20 @@ func (s source) locate(memory io.ReaderAt, address uint64, replayLimit int) []Sp
 		next[index] = state.Ring[state.Feed]
 	}
 	reference := rand.New(rand.NewSource(s.seed))
-	for outputCount := 0; reference.Uint64() != next[0]; outputCount++ {
+	outputCount := 0
+	for ; reference.Uint64() != next[0]; outputCount++ {
 		if outputCount == replayLimit {
-			return nil
+			return nil, false
 		}
 	}
 	if slices.ContainsFunc(next[1:], func(output uint64) bool { return output != reference.Uint64() }) {
-		return nil
+		return nil, false
 	}
-	spans := []Span{{address + ringOffset, 8 * ringLength}}
-	if s.isULID {
-		spans = append(spans, s.locateULIDBuffer(memory, address)...)
+	spans = []Span{{s.address + ringOffset, 8 * ringLength}}
+	if s.site[0].function != nil && strings.HasPrefix(s.site[0].function.Name, ulidPackage) {
+		spans = append(spans, s.locateULIDBuffer(memory, s.address)...)
 	}
-	return spans
+	return spans, outputCount > 0
 }
 
 func (s source) locateULIDBuffer(memory io.ReaderAt, sourceAddress uint64) []Span {

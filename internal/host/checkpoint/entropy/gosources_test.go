@@ -18,16 +18,20 @@ func TestSourceIsLocatedOnlyWhileItsStateIsIntact(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		seeded := source{seed: rapid.Int64().Draw(t, "seed")}
 		generator := rand.NewSource(seeded.seed)
-		for range rapid.IntRange(0, 3*ringLength).Draw(t, "outputCount") {
+		outputCount := rapid.IntRange(0, 3*ringLength).Draw(t, "outputCount")
+		for range outputCount {
 			generator.Int63()
 		}
 		var pinner runtime.Pinner
 		pinner.Pin(generator)
 		defer pinner.Unpin()
 		state := readBytes(tracee.Memory(os.Getpid()), uint64(reflect.ValueOf(generator).Pointer()), ringOffset+8*ringLength)
-		require.Equal(t, []Span{{ringOffset, 8 * ringLength}}, seeded.locate(bytes.NewReader(state), 0, maxReplayCount))
+		spans, isUsed := seeded.locate(bytes.NewReader(state), maxReplayCount)
+		require.Equal(t, []Span{{ringOffset, 8 * ringLength}}, spans)
+		require.Equal(t, outputCount > 0, isUsed)
 
 		state[rapid.IntRange(0, len(state)-1).Draw(t, "offset")] ^= rapid.ByteMin(1).Draw(t, "mask")
-		require.Empty(t, seeded.locate(bytes.NewReader(state), 0, maxReplayCount))
+		spans, _ = seeded.locate(bytes.NewReader(state), maxReplayCount)
+		require.Empty(t, spans)
 	})
 }

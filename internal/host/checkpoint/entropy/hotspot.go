@@ -2,8 +2,10 @@ package entropy
 
 import (
 	"bytes"
+	"debug/elf"
 	"encoding/binary"
 	"io"
+	"path"
 	"slices"
 
 	"github.com/prometheus/procfs"
@@ -31,7 +33,20 @@ type hotSpot struct {
 	objectBase, objectShift, classBase, classShift uint64
 }
 
-func openHotSpot(memory io.ReaderAt, tableAddress uint64) *hotSpot {
+// openHotSpot returns nil unless the process has loaded libjvm.so. It does not list the classes.
+func openHotSpot(memory io.ReaderAt, pid int, mappings []*procfs.ProcMap) *hotSpot {
+	index := slices.IndexFunc(mappings, func(mapping *procfs.ProcMap) bool {
+		return mapping.Perms.Execute && path.Base(mapping.Pathname) == "libjvm.so"
+	})
+	if index < 0 {
+		return nil
+	}
+	var tableAddress uint64
+	for _, symbol := range readSymbols(pid, mappings[index], elf.STT_OBJECT) {
+		if symbol.Name == "gHotSpotVMStructs" {
+			tableAddress = readWord(memory, symbol.Value)
+		}
+	}
 	vm := &hotSpot{memory: memory, fields: map[string]uint64{}, classes: map[string]uint64{}}
 	for index := range uint64(maxEntryCount) {
 		entry := tableAddress + index*entryBytes
@@ -53,7 +68,6 @@ func openHotSpot(memory io.ReaderAt, tableAddress uint64) *hotSpot {
 	vm.objectShift = vm.readUint32(findStatic("CompressedOops", "_narrow_oop", "_shift"))
 	vm.classBase = readWord(memory, findStatic("CompressedKlassPointers", "_narrow_klass", "_base"))
 	vm.classShift = vm.readUint32(findStatic("CompressedKlassPointers", "_narrow_klass", "_shift"))
-	vm.listClasses()
 	return vm
 }
 
@@ -61,13 +75,30 @@ func (vm *hotSpot) listClasses() {
 	stepCount := 0
 	for loader := vm.readField(0, "ClassLoaderDataGraph::_head"); loader != 0 && stepCount < maxClassCount; stepCount++ {
 		for class := vm.readField(loader, "ClassLoaderData::_klasses"); class != 0 && stepCount < maxClassCount; stepCount++ {
-			symbol := vm.readField(class, "Klass::_name")
-			length := min(uint16(vm.readField(symbol, "Symbol::_length")), maxNameBytes)
-			vm.classes[string(readBytes(vm.memory, symbol+vm.fields["Symbol::_body"], int(length)))] = class
+			vm.classes[vm.readClassName(class)] = class
 			class = vm.readField(class, "Klass::_next_link")
 		}
 		loader = vm.readField(loader, "ClassLoaderData::_next")
 	}
+}
+
+func (vm *hotSpot) readClassName(class uint64) string {
+	symbol := vm.readField(class, "Klass::_name")
+	length := min(uint16(vm.readField(symbol, "Symbol::_length")), maxNameBytes)
+	return string(readBytes(vm.memory, symbol+vm.fields["Symbol::_body"], int(length)))
+}
+
+// listCallers returns the classes of a thread's interpreted frames, innermost first. It ends at a compiled frame.
+func (vm *hotSpot) listCallers(framePointer uint64) (classNames []string) {
+	const methodOffset = 24 // below the frame pointer
+	for range maxFrameCount {
+		constants := vm.readField(vm.readField(readWord(vm.memory, framePointer-methodOffset), "Method::_constMethod"), "ConstMethod::_constants")
+		if class := vm.readField(constants, "ConstantPool::_pool_holder"); class != 0 && vm.readField(class, "InstanceKlass::_constants") == constants {
+			classNames = append(classNames, vm.readClassName(class))
+		}
+		framePointer = readWord(vm.memory, framePointer)
+	}
+	return classNames
 }
 
 // findInstances returns the objects of some classes, unreachable ones included.

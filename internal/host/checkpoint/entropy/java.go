@@ -1,10 +1,14 @@
 package entropy
 
 import (
-	"debug/elf"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 )
 
 const (
@@ -30,26 +34,56 @@ var javaGenerators = []javaGenerator{
 	}},
 }
 
-// findJavaGenerators returns the state of the JDK's generators. library is the code of libjvm.so.
-func findJavaGenerators(process StoppedProcess, pid int, library *procfs.ProcMap, mappings []*procfs.ProcMap) (renewed []Span, callSites []CallSite) {
-	memory, symbols := process.Memory, readSymbols(pid, library, elf.STT_OBJECT)
-	var tableAddress uint64
-	if index := slices.IndexFunc(symbols, func(symbol elf.Symbol) bool { return symbol.Name == "gHotSpotVMStructs" }); index >= 0 {
-		tableAddress = readWord(memory, symbols[index].Value)
+var (
+	// harmlessJavaClass matches TLS and the names of temporary files.
+	harmlessJavaClass = regexp.MustCompile(`^(sun/security/ssl/|java/nio/file/TempFileHelper|java/io/File\$TempDirectory)`)
+	jdkClass          = regexp.MustCompile(`^(java|javax|jdk|sun|com/sun)/`)
+	// javaDrawClasses are loaded by the first call of a function that may return a random value without a system call.
+	javaDrawClasses = [][2]string{{"java/util/UUID$Holder", "UUID.randomUUID"}, {mathRandomOwner, "Math.random"}}
+)
+
+// recordJavaDraw attributes a read of a random device to the innermost class outside the JDK. It returns false in another program.
+func (o *libcObserver) recordJavaDraw(registers unix.PtraceRegs) bool {
+	if o.vm == nil {
+		if o.vm = openHotSpot(tracee.Memory(o.pid), o.pid, listMappings(o.pid)); o.vm == nil {
+			return false
+		}
 	}
-	vm := openHotSpot(memory, tableAddress)
-	if vm.classes["java/lang/Object"] == 0 {
-		return nil, []CallSite{{"java.security.SecureRandom", "possible generators in a virtual machine whose classes cannot be listed"}}
+	site := nativeSite{location: "java.security.SecureRandom"}
+	for _, className := range o.vm.listCallers(registers.Rbp) {
+		if harmlessJavaClass.MatchString(className) {
+			return true
+		} else if !jdkClass.MatchString(className) && len(o.unlistedSites) < maxCallSiteCount {
+			className, _, _ = strings.Cut(className, "$$Lambda")
+			site.location = strings.ToValidUTF8("SecureRandom in "+strings.ReplaceAll(className, "/", "."), "?")
+			break
+		}
+	}
+	if !slices.Contains(o.unlistedSites, site) {
+		o.unlistedSites = append(o.unlistedSites, site)
+	}
+	return true
+}
+
+// findJavaGenerators renews the JDK's generators that always have a variable seed, and returns the others.
+func findJavaGenerators(process StoppedProcess, vm *hotSpot, mappings []*procfs.ProcMap, findings *Findings) []seededGenerator {
+	if vm.listClasses(); vm.classes["java/lang/Object"] == 0 {
+		findings.addBarrier("java.security.SecureRandom", "possible generators in a virtual machine whose classes cannot be listed")
+		return nil
+	}
+	for _, entry := range javaDrawClasses {
+		if className, function := entry[0], entry[1]; vm.classes[className] != 0 {
+			findings.addBarrier(function, randomValue)
+		}
 	}
 	for _, generator := range javaGenerators {
 		spans, problem := generator.locate(vm, mappings)
-		renewed = append(renewed, spans...)
+		findings.Renewed = append(findings.Renewed, spans...)
 		if problem != "" {
-			callSites = append(callSites, CallSite{"SecureRandom " + generator.algorithm, problem})
+			findings.addBarrier("SecureRandom "+generator.algorithm, problem)
 		}
 	}
-	spans, unrenewed := findJavaRandoms(process, vm, mappings)
-	return append(renewed, spans...), append(callSites, unrenewed...)
+	return findJavaRandoms(process, vm, mappings, findings)
 }
 
 const unknownLayout = "a generator in a heap without compressed references, or with compact object headers"

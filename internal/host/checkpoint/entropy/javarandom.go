@@ -2,12 +2,11 @@ package entropy
 
 import (
 	"io"
-	"maps"
 	"math"
 	"math/bits"
 	"regexp"
 	"slices"
-	"sync"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
@@ -24,22 +23,18 @@ const (
 // seederOwner matches the classes that seed new instances from a static AtomicLong. Java 22 has moved the algorithms.
 var seederOwner = regexp.MustCompile(`^(java/util/SplittableRandom|jdk/(internal/)?random/\w+)$`)
 
-// findJavaRandoms returns the state of Math.random, of ThreadLocalRandom, of the seeders, and of each Random and SplittableRandom whose seed is not constant.
-func findJavaRandoms(process StoppedProcess, vm *hotSpot, mappings []*procfs.ProcMap) (renewed []Span, callSites []CallSite) {
+// findJavaRandoms renews Math.random, ThreadLocalRandom and the seeders, and returns each other Random and SplittableRandom.
+func findJavaRandoms(process StoppedProcess, vm *hotSpot, mappings []*procfs.ProcMap, findings *Findings) []seededGenerator {
 	// Every process has String.CASE_INSENSITIVE_ORDER.
 	hasKnownLayout := len(vm.listStaticReferences("java/lang/String", "java/lang/String$CaseInsensitiveComparator")) > 0
 	if !hasKnownLayout && vm.classes[javaRandom] != 0 {
-		callSites = append(callSites, CallSite{"java.util.Random and ThreadLocalRandom", unknownLayout})
+		findings.addBarrier("java.util.Random and ThreadLocalRandom", unknownLayout)
 	}
+	var renewed []Span
 	if vm.classes[mathRandomOwner] != 0 {
-		if renewed = vm.locateRandomSeeds(vm.listStaticReferences(mathRandomOwner, javaRandom)); len(renewed) == 0 {
-			callSites = append(callSites, CallSite{"Math.random", unknownLayout})
-		}
+		renewed = vm.locateRandomSeeds(vm.listStaticReferences(mathRandomOwner, javaRandom))
 	}
-	listSeeds := sync.OnceValue(func() []uint64 { return listJavaSeeds(vm, process.Constants) })
-	randoms, randomSites := limitUnknownSeeds("java.util.Random", locateRandoms(process, vm, mappings, renewed, javaRandomSequence.newSeedMatcher(listSeeds)))
-	splittables, splittableSites := limitUnknownSeeds("java.util.SplittableRandom", locateSplittableRandoms(vm, mappings, splittableRandomSequence.newSeedMatcher(listSeeds)))
-	renewed, callSites = slices.Concat(renewed, randoms, splittables), slices.Concat(callSites, randomSites, splittableSites)
+	randoms := findRandoms(process, vm, mappings, renewed)
 	for name := range vm.classes {
 		if seederOwner.MatchString(name) {
 			for _, seeder := range vm.listStaticReferences(name, javaAtomicLong) {
@@ -49,9 +44,10 @@ func findJavaRandoms(process StoppedProcess, vm *hotSpot, mappings []*procfs.Pro
 	}
 	spans, isRenewed := locateThreadLocalRandom(vm)
 	if !isRenewed && hasKnownLayout {
-		callSites = append(callSites, CallSite{"ThreadLocalRandom", unknownLayout})
+		findings.addBarrier("ThreadLocalRandom", unknownLayout)
 	}
-	return append(renewed, spans...), callSites
+	findings.Renewed = slices.Concat(findings.Renewed, renewed, spans)
+	return append(randoms, describeStates(process, "java.util.SplittableRandom", locateSplittableRandoms(vm, mappings))...)
 }
 
 func (vm *hotSpot) locateRandomSeeds(generators []uint64) (seeds []Span) {
@@ -64,36 +60,37 @@ func (vm *hotSpot) locateRandomSeeds(generators []uint64) (seeds []Span) {
 	return seeds
 }
 
-// locateRandoms returns the state of each Random, of any subclass, unless it is constant or in knownSeeds. It drops the
-// value that nextGaussian has cached in those, and in each SecureRandom.
-func locateRandoms(process StoppedProcess, vm *hotSpot, mappings []*procfs.ProcMap, knownSeeds []Span, hasConstantSeed func(state uint64) bool) []Span {
+// findRandoms returns each Random, of any subclass, unless it is in knownSeeds.
+func findRandoms(process StoppedProcess, vm *hotSpot, mappings []*procfs.ProcMap, knownSeeds []Span) (generators []seededGenerator) {
 	const hasNextGaussianOffset = firstFieldOffset
-	seeds := map[Span]bool{}
+	isListed, earliestReading := map[Span]bool{}, time.Now().Add(-time.Hour)
 	for _, object := range vm.findInstances(mappings, vm.listSubclasses(javaRandom)...) {
 		for _, seed := range vm.locateRandomSeeds([]uint64{object}) {
 			// An unreachable Random may refer to the address of another AtomicLong, such as a counter or a timestamp.
 			value := readWord(vm.memory, seed.Address)
-			isState := math.MaxUint32 < value && value < 1<<(8*randomSeedBytes) && !isClockReading(int64(value))
-			if isState && !slices.Contains(knownSeeds, seed) && !hasConstantSeed(value) {
-				seeds[seed] = true
+			if value <= math.MaxUint32 || value >= 1<<(8*randomSeedBytes) || isClockReading(int64(value), earliestReading) || slices.Contains(knownSeeds, seed) {
+				continue
 			}
-			if readBytes(vm.memory, object+hasNextGaussianOffset, 1)[0] == 1 && (seeds[seed] || vm.isInstance(object, "java/security/SecureRandom")) {
-				_, _ = process.Memory.WriteAt([]byte{0}, int64(object+hasNextGaussianOffset)) // was just read
+			generator := describeStates(process, "java.util.Random", []Span{seed})[0]
+			if !isListed[seed] {
+				isListed[seed], generators = true, append(generators, generator)
+			}
+			if readBytes(vm.memory, object+hasNextGaussianOffset, 1)[0] == 1 { // the second value of a pair is cached
+				generators = append(generators, seededGenerator{location: "nextGaussian", fingerprint: generator.fingerprint})
 			}
 		}
 	}
-	return slices.Collect(maps.Keys(seeds))
+	return generators
 }
 
-// locateSplittableRandoms returns the seed of each instance unless it is constant.
-func locateSplittableRandoms(vm *hotSpot, mappings []*procfs.ProcMap, hasConstantSeed func(state uint64) bool) (instances []Span) {
+// locateSplittableRandoms returns the seed of each instance.
+func locateSplittableRandoms(vm *hotSpot, mappings []*procfs.ProcMap) (instances []Span) {
 	const className, seedOffset, gammaOffset = "java/util/SplittableRandom", 16, 24
 	const lockMask, unlocked, headerBitCount, minTransitionCount = 3, 1, 42, 24
 	for _, object := range vm.findInstances(mappings, className) {
 		// An instance has an unlocked header with at most a hash, and an odd gamma with many bit transitions.
 		header, gamma := readWord(vm.memory, object), readWord(vm.memory, object+gammaOffset)
-		isInstance := header&lockMask == unlocked && header>>headerBitCount == 0 && gamma%2 == 1 && bits.OnesCount64(gamma^gamma>>1) >= minTransitionCount
-		if isInstance && (gamma != splittableRandomSequence.increment || !hasConstantSeed(readWord(vm.memory, object+seedOffset))) {
+		if header&lockMask == unlocked && header>>headerBitCount == 0 && gamma%2 == 1 && bits.OnesCount64(gamma^gamma>>1) >= minTransitionCount {
 			instances = append(instances, Span{object + seedOffset, 8})
 		}
 	}

@@ -4,188 +4,184 @@ import (
 	"bytes"
 	"debug/elf"
 	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
-
-	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 )
 
-const entryBreakpoint, getrandomBreakpoint, getentropyBreakpoint, srandomBreakpoint = 0, 1, 2, 3
+// Until the program's entry point, the first breakpoint is there.
+const arc4randomBreakpoint, getrandomBreakpoint, getentropyBreakpoint, srandomBreakpoint = 0, 1, 2, 3
 
-// In a bundled interpreter, these take the index of the entry point and that of getentropy.
-const openBreakpoint, dlopenBreakpoint = entryBreakpoint, getentropyBreakpoint
+const heapBlockBytes = 1 << 20
 
-// getentropyFrameWords bounds the stack frame of getentropy, with its return address.
-const getentropyFrameWords = 8
-
-const maxPathBytes = 512
-
-const unobservedJavaGenerators = "Java's other RandomGenerator algorithms, and subclasses of Random with their own state, if initialization has kept them"
-
-// moveToEDIOpcode passes a literal as a call's first argument.
-const moveToEDIOpcode = 0xbf
-
-var (
-	interpreterFunctions = map[string]int{"getrandom": getrandomBreakpoint, "srandom": srandomBreakpoint, "open64": openBreakpoint, "dlopen": dlopenBreakpoint}
-	// tracedPath matches a random device, a library of the package, and the null path of dlopen.
-	tracedPath    = regexp.MustCompile(`^(/dev/u?random|/var/task/[^\x00]*\.(so[.\d]*|node)|)\x00`)
-	libcFunctions = map[string]int{"getrandom": getrandomBreakpoint, "getentropy": getentropyBreakpoint, "srandom": srandomBreakpoint}
-	// The bootstraps report their interpreters' draws, and OpenSSL reseeds when the process ID changes.
-	unreportedFile = regexp.MustCompile(`^/var/lang/bin/|^\[vdso]$|/lib(python|node|uv|crypto|c)[-.\d][^/]*$`)
-)
+// A breakpoint in one of libcFunctions shows its caller exactly, which the stack at its system call does not.
+var libcFunctions = map[string]int{
+	"arc4random_buf": arc4randomBreakpoint, "getrandom": getrandomBreakpoint, "getentropy": getentropyBreakpoint, "srandom": srandomBreakpoint,
+}
 
 // libcObserver follows a program that is not written in Go.
 type libcObserver struct {
 	pid         int
 	breakpoints breakpoints
-	calls       map[uint64]*nativeCall // by return address
-	// seed is the argument of the last call of srandom, if hasSeed is set.
-	seed                                  uint32
-	hasSeed, hasClockSeed, hasLiteralSeed bool
-	// isInterpreter is set for a bundled Python or Node.js. Its system calls are traced only once it has
-	// opened a tracedPath, because tracing them all would triple the time of a small deploy.
-	isInterpreter, hasOpenedTracedPath  bool
-	hasEntered, isJava                  bool
-	syscallFunction, getentropyFunction elf.Symbol
-	ruby                                rubySeeds
+	hasEntered  bool
+	// observedCode has the functions with a breakpoint.
+	observedCode    []Span
+	syscallFunction Span
+
+	sites         map[nativeCall]nativeSite
+	unlistedSites []nativeSite
+	allowedCounts map[int]int // by index in harmlessNativeDraws
+	// seed is the argument of the last call of srandom, and seedCaller its return address or 0.
+	seed       uint32
+	seedCaller uint64
 	// resolverCode has the functions of c-ares in Node.js, by the start of a mapping.
 	resolverCode map[uintptr][]Span
 	// xoshiroTable is the method table of .NET's unseeded generators, once one has been created.
 	xoshiroTable uint64
+	// vm is nil until a Java virtual machine reads a random device.
+	vm *hotSpot
+}
+
+func newLibcObserver(pid int, entryPoint uint64) *libcObserver {
+	return &libcObserver{
+		pid: pid, breakpoints: breakpoints{entryPoint}, sites: map[nativeCall]nativeSite{}, allowedCounts: map[int]int{}, resolverCode: map[uintptr][]Span{},
+	}
 }
 
 func (o *libcObserver) getBreakpoints() breakpoints { return o.breakpoints }
 
-func (o *libcObserver) getHitLimit(index int) int {
-	if o.isPathBreakpoint(index) {
-		return defaultHitLimit
-	}
-	return maxObservedCallCount
-}
-
-func (o *libcObserver) isPathBreakpoint(index int) bool {
-	return o.isInterpreter && (index == openBreakpoint || index == dlopenBreakpoint)
-}
-
-func (o *libcObserver) handleHit(thread *tracee.Thread, index int, registers unix.PtraceRegs) error {
-	if !o.hasEntered {
+func (o *libcObserver) handleHit(memory io.ReaderAt, index int, registers unix.PtraceRegs) {
+	switch returnAddress := readWord(memory, registers.Rsp); {
+	case !o.hasEntered:
 		o.hasEntered = true
 		o.findFunctions()
-		return nil
+	case index == srandomBreakpoint:
+		o.seed, o.seedCaller = uint32(registers.Rdi), returnAddress
+	case registers.Rsi == 0 || index == getrandomBreakpoint && o.isRuntimeDraw(returnAddress, registers):
+	default:
+		o.recordCall(memory, nativeCall{returnAddress: returnAddress, byteCount: registers.Rsi}, registers)
 	}
-	if o.isPathBreakpoint(index) {
-		if tracedPath.Match(readBytes(tracee.Memory(thread.ID), registers.Rdi, maxPathBytes)) {
-			o.hasOpenedTracedPath, thread.StopsAtSyscalls = true, true
-		}
-		return nil
-	}
-	if index == srandomBreakpoint {
-		o.seed, o.hasSeed = uint32(registers.Rdi), true
-		o.hasClockSeed = isClockReading(int64(o.seed))
-		memory := tracee.Memory(thread.ID)
-		callerCode := readBytes(memory, readWord(memory, registers.Rsp)-maxArgumentDistance, maxArgumentDistance)
-		o.hasLiteralSeed = bytes.Contains(callerCode, binary.LittleEndian.AppendUint32([]byte{moveToEDIOpcode}, o.seed))
-		return nil
-	}
-	returnAddress := readWord(tracee.Memory(thread.ID), registers.Rsp)
-	if o.ruby.isSeedRequest(returnAddress, registers) {
-		result := map[int]uint64{getrandomBreakpoint: rubySeedBytes, getentropyBreakpoint: 0}[index]
-		return o.ruby.supplySeed(thread, result, registers)
-	}
-	o.recordCall(returnAddress, registers.Rsi)
-	return nil
 }
 
-// recordSyscall records the code that makes a system call itself or through syscall(3), which has no stack frame.
-func (o *libcObserver) recordSyscall(thread *tracee.Thread, registers unix.PtraceRegs) {
-	switch memory := tracee.Memory(thread.ID); {
-	case registers.Rip-o.syscallFunction.Value < o.syscallFunction.Size:
-		o.recordCall(readWord(memory, registers.Rsp), registers.Rsi)
-	case o.isInterpreter && registers.Rip-o.getentropyFunction.Value < o.getentropyFunction.Size:
-		mappings := listMappings(o.pid)
-		for index := range uint64(getentropyFrameWords) {
-			word := readWord(memory, registers.Rsp+8*index)
-			if slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool { return mapping.Perms.Execute && contains(mapping, word) }) {
-				o.recordCall(word, registers.Rsi)
-				return
-			}
-		}
-	default:
-		o.recordCall(registers.Rip, registers.Rsi)
+// isRuntimeDraw recognizes a getrandom by the code at address for malloc, the name of a temporary file or Rust's HashMap.
+func (o *libcObserver) isRuntimeDraw(address uint64, registers unix.PtraceRegs) bool {
+	byteCount, flags := registers.Rsi, uint64(uint32(registers.Rdx))
+	if byteCount != 8 || flags != unix.GRND_NONBLOCK {
+		return isRustHashSeed(byteCount, flags)
 	}
+	mappings := listMappings(o.pid)
+	mapping := findCode(mappings, address)
+	return mapping != nil && (isLibc(mapping) || !slices.ContainsFunc(mappings, isLibc)) // a static program contains the library
+}
+
+func (o *libcObserver) recordSyscallDraw(memory io.ReaderAt, buffer Span, registers unix.PtraceRegs) {
+	readsDevice := registers.Orig_rax != unix.SYS_GETRANDOM
+	isObserved := slices.ContainsFunc(o.observedCode, func(code Span) bool { return code.contains(registers.Rip) })
+	if !readsDevice && (isObserved || o.isRuntimeDraw(registers.Rip, registers)) || readsDevice && o.recordJavaDraw(registers) {
+		return
+	}
+	if buffer.Length == xoshiroStateBytes && o.xoshiroTable == 0 {
+		o.xoshiroTable = findXoshiroTable(memory, registers)
+	}
+	o.recordCall(memory, nativeCall{o.findCaller(memory, registers), buffer.Length, readsDevice}, registers)
 }
 
 // findFunctions runs at the program's entry point, when the dynamic linker has loaded its libraries.
 func (o *libcObserver) findFunctions() {
 	o.breakpoints = breakpoints{}
-	functions := libcFunctions
-	if o.isInterpreter {
-		functions = interpreterFunctions
-	}
 	for _, mapping := range listMappings(o.pid) {
-		if !mapping.Perms.Execute {
+		if !mapping.Perms.Execute || !isLibc(mapping) {
 			continue
 		}
-		if IsRubyInterpreter(mapping.Pathname) {
-			o.ruby.code = append(o.ruby.code, mapping)
-		} else if isLibc(mapping) {
-			for _, symbol := range readSymbols(o.pid, mapping, elf.STT_FUNC) {
-				if index, isTracked := functions[symbol.Name]; isTracked {
-					o.breakpoints[index] = symbol.Value
-				} else if symbol.Name == "syscall" {
-					o.syscallFunction = symbol
-				} else if symbol.Name == "getentropy" {
-					o.getentropyFunction = symbol
-				}
+		for _, symbol := range readSymbols(o.pid, mapping, elf.STT_FUNC) {
+			if index, isTracked := libcFunctions[symbol.Name]; isTracked {
+				o.breakpoints[index], o.observedCode = symbol.Value, append(o.observedCode, Span{symbol.Value, symbol.Size})
+			} else if symbol.Name == "syscall" {
+				o.syscallFunction = Span{symbol.Value, symbol.Size}
 			}
 		}
 	}
 }
 
-func (o *libcObserver) finish(process StoppedProcess) (renewed []Span, callSites []CallSite) {
-	memory, mappings, isSeedRenewed := process.Memory, listMappings(o.pid), false
-	hasVariableSeed := o.hasClockSeed || o.hasSeed && !o.hasLiteralSeed && !process.Constants.containsNumber(uint64(o.seed))
-	if !process.HasBootstrap {
-		callSites = o.listInterpreterGenerators(mappings)
+func (o *libcObserver) finish(process StoppedProcess, findings *Findings) {
+	o.reportDraws(process.HasBootstrap, findings)
+	mappings := listMappings(o.pid)
+	hasCode := func(matches func(file string) bool) bool {
+		return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool { return mapping.Perms.Execute && matches(mapping.Pathname) })
 	}
-	if len(o.ruby.code) > 0 {
-		spans, unknownCount := o.ruby.renewGenerators(process, mappings)
-		renewed, callSites = spans, append(callSites, describeUnknownSeeds("Ruby's Random", unknownCount)...)
+	var seeded []seededGenerator
+	if caller := findCode(mappings, o.seedCaller); caller != nil && path.Base(caller.Pathname) == dotnetRuntimeFile { // passes the time
+		findings.Renewed = append(findings.Renewed, locateRandomTable(process.Memory, mappings)...)
+	} else if o.seedCaller != 0 { // a process has one such generator, so it needs no common verdict
+		table := locateRandomTable(process.Memory, mappings)
+		isUsed := len(table) > 0 && !bytes.Equal(readBytes(process.Memory, table[0].Address, int(table[0].Length)), computeRandomTable(o.seed))
+		findings.compareSeeds(process.Reference, []seededGenerator{{"srand", fmt.Sprint("srand ", o.seed), table, isUsed}})
 	}
-	for _, mapping := range mappings {
-		if hasVariableSeed && isLibc(mapping) && mapping.Perms.Write {
-			spans := locateRandomTable(memory, mapping)
-			renewed, isSeedRenewed = append(renewed, spans...), isSeedRenewed || len(spans) > 0
-		}
-		if !mapping.Perms.Execute {
+	if !process.HasBootstrap && hasCode(nodeFile.MatchString) {
+		findings.addBarrier("Math.random and node:crypto", "generators of a Node.js without the platform's preload")
+	}
+	if hasCode(IsRubyInterpreter) {
+		seeded = append(seeded, findRubyGenerators(process, mappings)...)
+	}
+	if vm := openHotSpot(process.Memory, o.pid, mappings); vm != nil {
+		seeded = append(seeded, findJavaGenerators(process, vm, mappings, findings)...)
+	}
+	if hasCode(func(file string) bool { return path.Base(file) == dotnetRuntimeFile }) {
+		findings.Renewed = append(findings.Renewed, findXoshiroStates(process, mappings, o.xoshiroTable)...)
+		seeded = append(seeded, describeStates(process, "System.Random", findSubtractiveStates(process, mappings, o.xoshiroTable))...)
+	}
+	findings.compareSeeds(process.Reference, seeded)
+}
+
+const tableLength, tableTapDistance = 31, 3
+
+// computeRandomTable returns the state that glibc's srandom leaves.
+func computeRandomTable(seed uint32) []byte {
+	const multiplier, modulus, discardedCount = 16807, math.MaxInt32, 10 * tableLength
+	table := [tableLength]int32{int32(max(seed, 1))}
+	for index := 1; index < tableLength; index++ {
+		table[index] = int32((multiplier*int64(table[index-1])%modulus + modulus) % modulus)
+	}
+	for index := range discardedCount {
+		table[(index+tableTapDistance)%tableLength] += table[index%tableLength]
+	}
+	content, _ := binary.Append(nil, binary.LittleEndian, table) // the type is valid
+	return content
+}
+
+// locateRandomTable finds the state of rand and random in glibc's data, by the end of its struct random_data:
+//
+//	int32_t *state; int rand_type, rand_deg, rand_sep; int32_t *end_ptr;
+func locateRandomTable(memory io.ReaderAt, mappings []*procfs.ProcMap) []Span {
+	const tableType = 3
+	parameters, _ := binary.Append(nil, binary.LittleEndian, []int32{tableType, tableLength, tableTapDistance}) // the type is valid
+	for _, data := range mappings {
+		if !isLibc(data) || !data.Perms.Write {
 			continue
 		}
-		name := path.Base(mapping.Pathname)
-		if name == "libjvm.so" {
-			o.isJava = true
-			spans, unrenewed := findJavaGenerators(process, o.pid, mapping, mappings)
-			renewed, callSites = append(renewed, spans...), append(callSites, unrenewed...)
-			callSites = append(callSites, CallSite{Location: unobservedJavaGenerators})
-		}
-		if name == dotnetRuntimeFile {
-			spans, unknown := limitUnknownSeeds("System.Random", findSubtractiveStates(process, mappings, o.xoshiroTable))
-			renewed, callSites = slices.Concat(renewed, spans, findXoshiroStates(process, mappings, o.xoshiroTable)), append(callSites, unknown...)
-		}
-		if !unreportedFile.MatchString(mapping.Pathname) {
-			callSites = append(callSites, o.listCallSites(mapping)...)
+		offset := bytes.Index(readBytes(memory, uint64(data.StartAddr), int(min(data.EndAddr-data.StartAddr, heapBlockBytes))), parameters)
+		address := uint64(data.StartAddr) + uint64(offset)
+		if table := readWord(memory, address-8); offset >= 0 && readWord(memory, address+16) == table+4*tableLength {
+			return []Span{{table, 4 * tableLength}}
 		}
 	}
-	if hasVariableSeed && !isSeedRenewed {
-		callSites = append(callSites, CallSite{"srand", "a generator whose seed differs between processes"})
-	} else if hasVariableSeed && !o.hasClockSeed {
-		callSites = append(callSites, DescribeUnknownSeed("srand"))
+	return nil
+}
+
+// findCode returns the executable mapping that contains address, or nil.
+func findCode(mappings []*procfs.ProcMap, address uint64) *procfs.ProcMap {
+	for _, mapping := range mappings {
+		if mapping.Perms.Execute && contains(mapping, address) {
+			return mapping
+		}
 	}
-	return renewed, callSites
+	return nil
 }
 
 func isLibc(mapping *procfs.ProcMap) bool {

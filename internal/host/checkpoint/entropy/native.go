@@ -3,60 +3,134 @@ package entropy
 import (
 	"bytes"
 	"debug/elf"
-	"encoding/binary"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
-// generatorSeedBytes is the seed of ChaCha and xoshiro256, as in Rust's ThreadRng. Hash tables draw 8, 16 or 64
-// bytes, and OpenSSL, which reseeds itself, draws 48.
-const generatorSeedBytes = 32
+const deviceLocation = "a read of /dev/urandom"
 
-// nativeCall summarizes the draws that return to one address.
+var (
+	nodeFile = regexp.MustCompile(`/(node|nodejs|libnode\.so[.\d]*)$`)
+	// interpreterFile matches the code whose calls of getrandom a bootstrap reports.
+	interpreterFile = regexp.MustCompile(`^/var/lang/bin/|/(node|nodejs|python[.\d]*t?|lib(python|node|uv)[-.\d][^/]*|_random\.[^/]*so)$`)
+)
+
+// nativeCall identifies the draws of one length that return to one address.
 type nativeCall struct {
-	drawSizes
-	drawsSeed, drawsPythonSeed bool
+	returnAddress, byteCount uint64
+	readsDevice              bool
 }
 
-func (o *libcObserver) recordCall(returnAddress, byteCount uint64) {
-	if o.calls[returnAddress] == nil && len(o.calls) < maxCallSiteCount {
-		o.calls[returnAddress] = &nativeCall{}
+// nativeSite describes a nativeCall while its library is still loaded.
+type nativeSite struct {
+	location      string
+	isInterpreter bool
+	// allowlistIndex is that of its entry in harmlessNativeDraws, or -1.
+	allowlistIndex int
+}
+
+func (o *libcObserver) recordCall(memory io.ReaderAt, call nativeCall, registers unix.PtraceRegs) {
+	site, isKnown := o.sites[call]
+	if !isKnown && len(o.sites) == maxCallSiteCount {
+		site = nativeSite{location: wholeProcess, allowlistIndex: -1}
+	} else if !isKnown {
+		site = o.describeCall(call)
+		o.sites[call] = site
 	}
-	if call := o.calls[returnAddress]; call != nil {
-		call.add(byteCount)
-		call.drawsSeed = call.drawsSeed || byteCount == generatorSeedBytes
-		call.drawsPythonSeed = call.drawsPythonSeed || byteCount == pythonSeedBytes
+	if site.allowlistIndex >= 0 {
+		o.allowedCounts[site.allowlistIndex]++
+		if maxCount := harmlessNativeDraws[site.allowlistIndex].maxCount; maxCount == 0 || o.allowedCounts[site.allowlistIndex] <= maxCount {
+			return
+		}
+	}
+	if !slices.Contains(o.unlistedSites, site) && (site.isInterpreter || !o.isCalledByResolver(memory, registers)) {
+		o.unlistedSites = append(o.unlistedSites, site)
 	}
 }
 
-// listCallSites returns those in an executable mapping.
-func (o *libcObserver) listCallSites(mapping *procfs.ProcMap) (callSites []CallSite) {
-	addresses := slices.DeleteFunc(slices.Sorted(maps.Keys(o.calls)), func(address uint64) bool { return !contains(mapping, address) })
-	if len(addresses) == 0 {
-		return nil
+func (o *libcObserver) describeCall(call nativeCall) nativeSite {
+	mappings := listMappings(o.pid)
+	mapping := findCode(mappings, call.returnAddress)
+	if mapping == nil || mapping.Inode == 0 {
+		return nativeSite{location: "generated code", allowlistIndex: -1}
+	} else if !call.readsDevice && interpreterFile.MatchString(mapping.Pathname) && call.byteCount != hashSeedBytes {
+		return nativeSite{location: path.Base(mapping.Pathname), isInterpreter: true, allowlistIndex: -1}
 	}
-	functions := readSymbols(o.pid, mapping, elf.STT_FUNC)
-	for _, address := range addresses {
-		location := fmt.Sprintf("offset %#x", address-uint64(mapping.StartAddr)+uint64(mapping.Offset))
-		if index := slices.IndexFunc(functions, func(symbol elf.Symbol) bool { return address-1-symbol.Value < symbol.Size }); index >= 0 {
-			location = functions[index].Name
+	fileName := path.Base(mapping.Pathname)
+	site := nativeSite{isInterpreter: !call.readsDevice && interpreterFile.MatchString(mapping.Pathname)}
+	site.allowlistIndex = slices.IndexFunc(harmlessNativeDraws, func(entry harmlessNativeDraw) bool {
+		return (entry.byteCount == 0 || entry.byteCount == call.byteCount) && entry.file.MatchString(fileName) &&
+			slices.ContainsFunc(mappings, func(loaded *procfs.ProcMap) bool { return strings.HasSuffix(loaded.Pathname, entry.loadedFile) }) &&
+			(entry.text == "" || containsText(o.pid, mapping, entry.text))
+	})
+	function := deviceLocation
+	if IsRubyInterpreter(fileName) && !call.readsDevice {
+		function = "rand, Random or SecureRandom"
+	} else if !call.readsDevice {
+		function = fmt.Sprintf("offset %#x", call.returnAddress-uint64(mapping.StartAddr)+uint64(mapping.Offset))
+		functions := readSymbols(o.pid, mapping, elf.STT_FUNC)
+		if index := slices.IndexFunc(functions, func(symbol elf.Symbol) bool { return call.returnAddress-1-symbol.Value < symbol.Size }); index >= 0 {
+			function = functions[index].Name
 		}
-		location = strings.ToValidUTF8(fmt.Sprintf("%.*s (%s)", maxNameBytes, location, path.Base(mapping.Pathname)), "?")
-		site := CallSite{location, o.calls[address].describePool()}
-		// Ruby draws on behalf of the program, which wants a key, and mimalloc only randomizes its free lists.
-		if o.calls[address].drawsSeed && !IsRubyInterpreter(mapping.Pathname) && !containsText(o.pid, mapping, "mimalloc: ") {
-			site.State = "the seed of a generator"
-		}
-		callSites = append(callSites, site)
 	}
-	return callSites
+	site.location = strings.ToValidUTF8(fmt.Sprintf("%.*s (%s)", maxNameBytes, function, fileName), "?")
+	return site
+}
+
+// findCaller returns the innermost address of code outside the C library, for a thread in a system call.
+func (o *libcObserver) findCaller(memory io.ReaderAt, registers unix.PtraceRegs) uint64 {
+	if returnAddress := readWord(memory, registers.Rsp); o.syscallFunction.contains(registers.Rip) { // it has no stack frame
+		return returnAddress
+	}
+	mappings := listMappings(o.pid)
+	for _, word := range append([]uint64{registers.Rip}, listStackWords(memory, registers)...) {
+		if mapping := findCode(mappings, word); mapping != nil && !isLibc(mapping) {
+			return word
+		}
+	}
+	return registers.Rip
+}
+
+// reportDraws adds a barrier for each call site that is not harmless.
+func (o *libcObserver) reportDraws(hasBootstrap bool, findings *Findings) {
+	for _, site := range o.unlistedSites {
+		if !site.isInterpreter || !hasBootstrap {
+			findings.addBarrier(site.location, randomValue)
+		}
+	}
+}
+
+// isCalledByResolver recognizes c-ares, which some builds of Node.js load or link. It keeps random IDs for DNS queries.
+func (o *libcObserver) isCalledByResolver(memory io.ReaderAt, registers unix.PtraceRegs) bool {
+	words := listStackWords(memory, registers)
+	isOnStack := func(code Span) bool { return slices.ContainsFunc(words, code.contains) }
+	return slices.ContainsFunc(listMappings(o.pid), func(mapping *procfs.ProcMap) bool {
+		return mapping.Perms.Execute && slices.ContainsFunc(o.listResolverCode(mapping), isOnStack)
+	})
+}
+
+func (o *libcObserver) listResolverCode(mapping *procfs.ProcMap) []Span {
+	if strings.HasPrefix(path.Base(mapping.Pathname), "libcares.so") {
+		return []Span{getSpan(mapping)}
+	}
+	code, isKnown := o.resolverCode[mapping.StartAddr]
+	if !isKnown && nodeFile.MatchString(mapping.Pathname) {
+		for _, symbol := range readSymbols(o.pid, mapping, elf.STT_FUNC) {
+			if strings.HasPrefix(symbol.Name, "ares_") {
+				code = append(code, Span{symbol.Value, symbol.Size})
+			}
+		}
+		o.resolverCode[mapping.StartAddr] = code
+	}
+	return code
 }
 
 // containsText searches the file of a mapping.
@@ -68,18 +142,4 @@ func containsText(pid int, mapping *procfs.ProcMap, text string) bool {
 	defer file.Close()
 	content, _ := io.ReadAll(io.LimitReader(file, maxTableBytes)) // a part is enough
 	return bytes.Contains(content, []byte(text))
-}
-
-// locateRandomTable finds the state of rand and random in glibc's data, by the end of its struct random_data:
-//
-//	int32_t *state; int rand_type, rand_deg, rand_sep; int32_t *end_ptr;
-func locateRandomTable(memory io.ReaderAt, data *procfs.ProcMap) []Span {
-	const tableType, tableLength, tapDistance = 3, 31, 3
-	parameters, _ := binary.Append(nil, binary.LittleEndian, []int32{tableType, tableLength, tapDistance}) // the type is valid
-	offset := bytes.Index(readBytes(memory, uint64(data.StartAddr), int(min(data.EndAddr-data.StartAddr, heapBlockBytes))), parameters)
-	address := uint64(data.StartAddr) + uint64(offset)
-	if table := readWord(memory, address-8); offset >= 0 && readWord(memory, address+16) == table+4*tableLength {
-		return []Span{{table, 4 * tableLength}}
-	}
-	return nil
 }

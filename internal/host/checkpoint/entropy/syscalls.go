@@ -1,103 +1,148 @@
 package entropy
 
 import (
-	"debug/elf"
+	"encoding/binary"
+	"errors"
 	"fmt"
-	"io"
-	"path"
-	"slices"
+	"math"
+	"os"
+	"strconv"
 	"strings"
 
-	"github.com/prometheus/procfs"
+	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
+	"github.com/burst-runtime/burst/internal/host/procfile"
+	"github.com/burst-runtime/burst/internal/host/sandbox/seccomp"
 )
 
-// maxSyscallStopCount bounds the time that tracing adds to initialization. Each call stops twice.
-const maxSyscallStopCount = 20_000
+const (
+	// The numbers of /dev/random and /dev/urandom.
+	memoryDeviceMajor, randomMinor, urandomMinor = 1, 8, 9
+	kernelUUIDPath                               = "/proc/sys/kernel/random/uuid"
+	maxPathBytes                                 = 256
+)
 
-// The numbers of /dev/random and /dev/urandom.
-const memoryDeviceMajor, randomMinor, urandomMinor = 1, 8, 9
+// Injector makes a stopped thread run one system call, and leaves its registers as they were.
+type Injector func(thread *tracee.Thread, number int, args ...uint64) (result uint64, _ error)
 
-// NeedsSyscalls reports whether ObserveSyscall must be called for the process's next system calls.
-func (t *Tracker) NeedsSyscalls() bool {
-	if libc, isLibc := t.observer.(*libcObserver); isLibc && libc.isInterpreter && !libc.hasOpenedTracedPath {
-		return false
-	}
-	return t.observer != nil && t.syscallStopCount < maxSyscallStopCount
+func buildDrawFilter() []bpf.Instruction {
+	return seccomp.BuildTraceFilter(seccomp.AnyArgument, unix.SYS_GETRANDOM, unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_CONNECT)
 }
 
-// ObserveSyscall finds the draws that pass no breakpoint. thread is at the entry to or the exit from a system call.
-func (t *Tracker) ObserveSyscall(thread *tracee.Thread) {
-	t.syscallStopCount++
-	registers, err := thread.GetRegisters()
-	if isEntry := int64(registers.Rax) == -int64(unix.ENOSYS); err != nil || !isEntry {
-		return
+func buildDescriptorFilter(descriptor uint64) []bpf.Instruction {
+	return seccomp.BuildTraceFilter(int(descriptor), unix.SYS_READ, unix.SYS_READV, unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2,
+		unix.SYS_SPLICE, unix.SYS_DUP, unix.SYS_DUP2, unix.SYS_DUP3, unix.SYS_FCNTL)
+}
+
+// installFilter adds filter to every thread of the process of thread.
+func (t *Tracker) installFilter(thread *tracee.Thread, inject Injector, filter []bpf.Instruction) error {
+	const headerBytes = 16 // of struct sock_fprog
+	instructions, err := bpf.Assemble(filter)
+	if err != nil {
+		return err
 	}
-	switch registers.Orig_rax {
-	case unix.SYS_READ, unix.SYS_READV, unix.SYS_PREAD64:
-		if descriptor := int32(registers.Rdi); t.isRandomDevice(descriptor) {
-			t.recordDeviceRead(tracee.Memory(thread.ID), descriptor, registers)
+	size := uint64(headerBytes + binary.Size(instructions))
+	address, err := inject(thread, unix.SYS_MMAP, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, math.MaxUint64, 0)
+	if err != nil {
+		return fmt.Errorf("map a seccomp filter: %w", err)
+	}
+	program, _ := binary.Append(nil, binary.LittleEndian, []uint64{uint64(len(instructions)), address + headerBytes}) // the types are valid
+	program, _ = binary.Append(program, binary.LittleEndian, instructions)
+	_, writeErr := tracee.Memory(thread.ID).WriteAt(program, int64(address))
+	_, installErr := inject(thread, unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, seccomp.TraceFilterFlags, address)
+	_, unmapErr := inject(thread, unix.SYS_MUNMAP, address, size)
+	if err := errors.Join(writeErr, installErr, unmapErr); err != nil {
+		return fmt.Errorf("install a seccomp filter: %w", err)
+	}
+	if !t.isSubprocess(thread) {
+		t.FilterCount++
+	}
+	return nil
+}
+
+func (t *Tracker) isSubprocess(thread *tracee.Thread) bool {
+	return unix.Tgkill(t.pid, thread.ID, 0) != nil
+}
+
+// HandleSyscallEntry continues a thread that one of the tracker's filters has stopped.
+func (t *Tracker) HandleSyscallEntry(thread *tracee.Thread, inject Injector) error {
+	registers, err := thread.GetRegisters()
+	if err != nil {
+		return err
+	}
+	switch memory := tracee.Memory(thread.ID); registers.Orig_rax {
+	case unix.SYS_CONNECT:
+		if t.GoProgram != nil && !t.isSubprocess(thread) && len(t.ConnectSites) < maxValueCount {
+			t.ConnectSites[registers.Rdi] = t.GoProgram.describeCallSite(t.GoProgram.readStack(memory, registers).getSite())
+		}
+	case unix.SYS_OPEN:
+		err = t.observeOpen(thread, inject, registers.Rdi)
+	case unix.SYS_OPENAT, unix.SYS_OPENAT2:
+		err = t.observeOpen(thread, inject, registers.Rsi)
+	case unix.SYS_DUP, unix.SYS_DUP2, unix.SYS_DUP3, unix.SYS_FCNTL:
+		isDuplication := registers.Orig_rax != unix.SYS_FCNTL || registers.Rsi == unix.F_DUPFD || registers.Rsi == unix.F_DUPFD_CLOEXEC
+		if isDuplication && isRandomDevice(thread, registers.Rdi) {
+			err = t.watchNewDescriptor(thread, inject)
 		}
 	case unix.SYS_GETRANDOM:
-		if libc, isLibc := t.observer.(*libcObserver); isLibc && registers.Rsi > 0 {
-			libc.recordSyscall(thread, registers)
+		err = t.observeDraw(thread, registers.Rdi)
+	default:
+		if isRandomDevice(thread, registers.Rdi) {
+			err = t.observeDraw(thread, registers.Rsi)
 		}
 	}
+	return errors.Join(err, thread.Continue(0))
 }
 
-func (t *Tracker) recordDeviceRead(memory io.ReaderAt, descriptor int32, registers unix.PtraceRegs) {
-	libc, isLibc := t.observer.(*libcObserver)
-	if isLibc && registers.Rdx == generatorSeedBytes && libc.xoshiroTable == 0 {
-		libc.xoshiroTable = findXoshiroTable(memory, registers)
+func (t *Tracker) observeOpen(thread *tracee.Thread, inject Injector, pathAddress uint64) error {
+	path := unix.ByteSliceToString(readBytes(tracee.Memory(thread.ID), pathAddress, maxPathBytes))
+	if path == kernelUUIDPath {
+		t.findings.addBarrier(kernelUUIDPath, "a random UUID")
+	} else if path == "/dev/urandom" || path == "/dev/random" {
+		return t.watchNewDescriptor(thread, inject)
 	}
-	if !isLibc || !isPoolSize(registers.Rdx) || !libc.isCalledByResolver(memory, registers) {
-		t.deviceReads[descriptor] = registers.Rdx
-	}
+	return nil
 }
 
-// isCalledByResolver recognizes c-ares, which some builds of Node.js load or link. It keeps random IDs for DNS queries,
-// which no server answers in a sandbox.
-func (o *libcObserver) isCalledByResolver(memory io.ReaderAt, registers unix.PtraceRegs) bool {
-	words := listStackWords(memory, registers)
-	isOnStack := func(code Span) bool { return slices.ContainsFunc(words, code.contains) }
-	return slices.ContainsFunc(listMappings(o.pid), func(mapping *procfs.ProcMap) bool {
-		return mapping.Perms.Execute && slices.ContainsFunc(o.listResolverCode(mapping), isOnStack)
-	})
+// completeSyscall runs thread to the exit from a system call that does not block.
+func completeSyscall(thread *tracee.Thread) (unix.PtraceRegs, error) {
+	if err := thread.StepToSyscallStop(); err != nil {
+		return unix.PtraceRegs{}, err
+	}
+	return thread.GetRegisters()
 }
 
-func (o *libcObserver) listResolverCode(mapping *procfs.ProcMap) []Span {
-	if strings.HasPrefix(path.Base(mapping.Pathname), "libcares.so") {
-		return []Span{getSpan(mapping)}
+// watchNewDescriptor completes a call that returns a descriptor of a random device, and makes its reads stop the process.
+func (t *Tracker) watchNewDescriptor(thread *tracee.Thread, inject Injector) error {
+	registers, err := completeSyscall(thread)
+	descriptor, isSubprocess := registers.Rax, t.isSubprocess(thread)
+	if err != nil || int64(descriptor) < 0 || !isSubprocess && t.isWatched[descriptor] {
+		return err
 	}
-	code, isKnown := o.resolverCode[mapping.StartAddr]
-	if !isKnown && nodeFile.MatchString(mapping.Pathname) {
-		for _, symbol := range readSymbols(o.pid, mapping, elf.STT_FUNC) {
-			if strings.HasPrefix(symbol.Name, "ares_") {
-				code = append(code, Span{symbol.Value, symbol.Size})
-			}
-		}
-		o.resolverCode[mapping.StartAddr] = code
+	t.isWatched[descriptor] = t.isWatched[descriptor] || !isSubprocess
+	if err := t.installFilter(thread, inject, buildDescriptorFilter(descriptor)); err != nil {
+		t.findings.addBarrier(deviceLocation, "reads that were not observed: "+err.Error())
 	}
-	return code
+	return nil
 }
 
-func (t *Tracker) isRandomDevice(descriptor int32) bool {
+func (t *Tracker) observeDraw(thread *tracee.Thread, bufferAddress uint64) error {
+	registers, err := completeSyscall(thread)
+	switch {
+	case err != nil || int64(registers.Rax) <= 0:
+	case !t.isSubprocess(thread):
+		t.observer.recordSyscallDraw(tracee.Memory(thread.ID), Span{bufferAddress, registers.Rax}, registers)
+	case registers.Orig_rax != unix.SYS_GETRANDOM || !isStartupDraw(registers.Rax, registers.Rdx):
+		name, _ := os.ReadFile(procfile.Path(thread.ID, "comm")) // fails only after an exit
+		t.findings.addBarrier(strings.ToValidUTF8("subprocess "+strings.TrimSpace(string(name)), "?"), randomValue)
+	}
+	return err
+}
+
+func isRandomDevice(thread *tracee.Thread, descriptor uint64) bool {
 	var stat unix.Stat_t
-	return unix.Stat(fmt.Sprintf("/proc/%d/fd/%d", t.pid, descriptor), &stat) == nil &&
+	return unix.Stat(procfile.Path(thread.ID, "fd", strconv.Itoa(int(int32(descriptor)))), &stat) == nil &&
 		(stat.Rdev == unix.Mkdev(memoryDeviceMajor, randomMinor) || stat.Rdev == unix.Mkdev(memoryDeviceMajor, urandomMinor))
-}
-
-// describeDeviceBuffer returns "" unless a random device is still open after a read of a buffer's size.
-func (t *Tracker) describeDeviceBuffer() string {
-	if libc, isLibc := t.observer.(*libcObserver); isLibc && libc.isJava {
-		return "" // NativePRNG combines its buffer with the output of a SHA1PRNG, which is renewed
-	}
-	for descriptor, byteCount := range t.deviceReads {
-		if minPoolBytes <= byteCount && byteCount < minBulkBytes && t.isRandomDevice(descriptor) {
-			return fmt.Sprintf("an open file with a buffer of %d random bytes", byteCount)
-		}
-	}
-	return ""
 }

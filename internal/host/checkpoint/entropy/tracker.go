@@ -1,19 +1,16 @@
-// Package entropy observes how native code uses entropy during initialization. It finds the state
-// that each copy must renew, and names the call sites whose values copies share.
+// Package entropy observes how native code uses entropy during initialization. It finds the state that each copy
+// must renew, and reports every other draw as a barrier unless it is listed as harmless.
 //
-// Hardware breakpoints stop the program in a few functions of Go's standard library or of the C library.
-// They change no memory, and neither a subprocess nor a copy inherits them. See journal/entropy-renewal.md.
+// A seccomp filter stops the program at the system calls that return entropy, and hardware breakpoints stop it in a
+// few functions of Go's standard library or of the C library. A copy has neither. See journal/native-barriers.md.
 package entropy
 
 import (
-	"cmp"
-	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -22,13 +19,18 @@ import (
 )
 
 const (
-	defaultHitLimit = 1024
-	// maxObservedCallCount is the hit limit of the functions that seed generators. That many hits take under half of
-	// the initialization timeout on a busy machine. A process that reaches it fails the deploy.
-	maxObservedCallCount = 200_000
-	maxCallSiteCount     = 256
+	// maxHitCount bounds the time that a breakpoint adds to initialization. Reaching it is a barrier.
+	maxHitCount = 100_000
+	// maxCallSiteCount bounds the call sites that are told apart. Reaching it is a barrier.
+	maxCallSiteCount = 1024
+	// maxGeneratorCount bounds the renewed spans, each of which is a system call in the restore program.
+	maxGeneratorCount = 25_000
 	// maxTableBytes bounds the symbol tables that a function's files can make the host read.
 	maxTableBytes = 128 << 20
+	// maxValueCount bounds the memory of a search in the function's heap.
+	maxValueCount = 1 << 20
+	// wholeProcess is the location of a barrier that has no single call site.
+	wholeProcess = "initialization"
 )
 
 // Span is a range of the process's memory.
@@ -42,9 +44,9 @@ type StoppedProcess struct {
 	Memory *os.File
 	// ScanWords passes visit every sequence of windowWords words in the private pages that the process has written.
 	ScanWords func(within Span, windowWords int, visit func(address uint64, window []uint64))
-	// Constants is nil for a function without settings and files.
-	Constants *Constants
-	// HasBootstrap is set if a bootstrap renews the generators of the process's interpreter.
+	// Reference has the Fingerprints of the first initialization, and is nil in that one.
+	Reference []string
+	// HasBootstrap is set if a bootstrap reports and renews the draws of the process's interpreter.
 	HasBootstrap bool
 }
 
@@ -54,39 +56,47 @@ type breakpoints = [tracee.BreakpointCount]uint64
 // observer follows one kind of program.
 type observer interface {
 	getBreakpoints() breakpoints
-	// getHitLimit bounds the time that a breakpoint adds to initialization.
-	getHitLimit(index int) int
-	// handleHit may change the breakpoints and the thread's registers.
-	handleHit(thread *tracee.Thread, index int, registers unix.PtraceRegs) error
-	finish(process StoppedProcess) (renewed []Span, callSites []CallSite)
+	// handleHit may change the breakpoints.
+	handleHit(memory io.ReaderAt, index int, registers unix.PtraceRegs)
+	// recordSyscallDraw gets a completed getrandom, or a read of a random device, that has filled buffer.
+	recordSyscallDraw(memory io.ReaderAt, buffer Span, registers unix.PtraceRegs)
+	finish(process StoppedProcess, findings *Findings)
 }
 
 // Tracker follows one process. The zero value is ready. Its methods must be called on the tracer's thread.
 type Tracker struct {
 	// GoProgram is nil unless the process runs one.
 	GoProgram *GoProgram
+	// ConnectSites has the call site of a Go program's last connect on each descriptor.
+	ConnectSites map[uint64]string
+	// FilterCount is the number of seccomp filters that the tracker has installed in the process.
+	FilterCount uint64
 
-	observer         observer // nil until the process executes a program
-	hitCounts        [tracee.BreakpointCount]int
-	syscallStopCount int
-	pid              int
-	// deviceReads has the length of the last read from each descriptor of /dev/urandom or /dev/random.
-	deviceReads map[int32]uint64
+	observer  observer // nil until the process executes a program
+	hitCounts [tracee.BreakpointCount]int
+	pid       int
+	// isWatched is set for the descriptors whose reads stop the process.
+	isWatched map[uint64]bool
+	// findings has the barriers that no observer reports, such as the draws of subprocesses.
+	findings Findings
 }
 
-// Reset starts over, for a thread that has just executed a program.
-func (t *Tracker) Reset(thread *tracee.Thread) error {
-	auxVector, err := os.ReadFile(fmt.Sprintf("/proc/%d/auxv", thread.ID))
+// Reset follows the program that thread has just executed.
+func (t *Tracker) Reset(thread *tracee.Thread, inject Injector) error {
+	auxVector, err := os.ReadFile(procfile.Path(thread.ID, "auxv"))
 	if err != nil {
 		return tracee.ErrExited
 	}
+	if t.observer == nil {
+		t.pid, t.isWatched, t.ConnectSites = thread.ID, map[uint64]bool{}, map[uint64]string{}
+		if err := t.installFilter(thread, inject, buildDrawFilter()); err != nil {
+			return err
+		}
+	} else if previous, isLibc := t.observer.(*libcObserver); isLibc { // a script can pass a draw on in the environment
+		previous.reportDraws(false, &t.findings)
+	}
 	entryPoint := procfile.GetAuxValue(auxVector, procfile.AuxEntryPoint)
-	executable, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", thread.ID)) // fails only after an exit
-	isInterpreter := strings.HasPrefix(executable, "/var/lang/bin/")
-	*t = Tracker{pid: thread.ID, deviceReads: map[int32]uint64{}, observer: &libcObserver{
-		pid: thread.ID, isInterpreter: isInterpreter, breakpoints: breakpoints{entryBreakpoint: entryPoint}, calls: map[uint64]*nativeCall{},
-		resolverCode: map[uintptr][]Span{},
-	}}
+	t.observer, t.hitCounts = newLibcObserver(thread.ID, entryPoint), [tracee.BreakpointCount]int{}
 	if t.GoProgram = openGoProgram(procfile.Path(thread.ID, "exe"), entryPoint); t.GoProgram != nil {
 		t.observer = newGoObserver(thread.ID, t.GoProgram)
 	}
@@ -100,7 +110,7 @@ func (t *Tracker) SetBreakpoints(thread *tracee.Thread) error {
 	}
 	active := t.observer.getBreakpoints()
 	for index, hitCount := range t.hitCounts {
-		if hitCount >= t.observer.getHitLimit(index) {
+		if hitCount >= maxHitCount {
 			active[index] = 0
 		}
 	}
@@ -121,10 +131,8 @@ func (t *Tracker) HandleTrap(thread *tracee.Thread) error {
 	if index < 0 {
 		return thread.DeliverSignal(unix.SIGTRAP)
 	}
-	if err := t.observer.handleHit(thread, index, registers); err != nil {
-		return err
-	}
-	if t.hitCounts[index]++; t.hitCounts[index] >= t.observer.getHitLimit(index) || t.observer.getBreakpoints() != addresses {
+	t.observer.handleHit(tracee.Memory(thread.ID), index, registers)
+	if t.hitCounts[index]++; t.hitCounts[index] >= maxHitCount || t.observer.getBreakpoints() != addresses {
 		if err := t.SetBreakpoints(thread); err != nil {
 			return err
 		}
@@ -132,32 +140,19 @@ func (t *Tracker) HandleTrap(thread *tracee.Thread) error {
 	return thread.Continue(0)
 }
 
-// Finish returns the memory that each copy must fill with random bytes, and the call sites that remain.
-// It may write to the process's memory.
-func (t *Tracker) Finish(process StoppedProcess) (renewed []Span, callSites []CallSite) {
-	process.Constants = cmp.Or(process.Constants, NewConstants("", nil))
-	renewed, callSites = t.observer.finish(process)
-	renewed = append(renewed, findSQLiteGenerators(process, t.pid)...)
-	if len(t.deviceReads) > 0 {
-		callSites = append(callSites, CallSite{"a read of /dev/urandom", t.describeDeviceBuffer()})
+// Finish may write to the process's memory.
+func (t *Tracker) Finish(process StoppedProcess) Findings {
+	findings := t.findings
+	t.observer.finish(process, &findings)
+	if len(findings.Renewed) > maxGeneratorCount {
+		findings.Renewed = findings.Renewed[:maxGeneratorCount]
+		findings.addBarrier(wholeProcess, fmt.Sprintf("over %d generators without a constant seed, unreachable ones included", maxGeneratorCount))
 	}
-	if slices.Max(t.hitCounts[:]) >= maxObservedCallCount {
-		callSites = append(callSites, CallSite{"initialization", fmt.Sprintf("generators that were not observed, after %d calls of getrandom, getentropy, srand or NewSource", maxObservedCallCount)})
+	findings.Renewed = append(findings.Renewed, findSQLiteGenerators(process, t.pid)...)
+	if slices.Max(t.hitCounts[:]) >= maxHitCount {
+		findings.addBarrier(wholeProcess, fmt.Sprintf("draws or seeds that were not observed, after the first %d", maxHitCount))
 	}
-	return renewed, callSites
-}
-
-// supplyBytes completes a call that fills a buffer with entropy in place of the function, to learn the
-// bytes. registers hold the function's results. If address is not writable, the function runs and the
-// result is nil.
-func supplyBytes(thread *tracee.Thread, address uint64, length int, registers unix.PtraceRegs) ([]byte, error) {
-	memory, supplied := tracee.Memory(thread.ID), make([]byte, length)
-	_, _ = rand.Read(supplied) // never fails
-	if byteCount, _ := memory.WriteAt(supplied, int64(address)); byteCount != length {
-		return nil, nil
-	}
-	registers.Rip, registers.Rsp = readWord(memory, registers.Rsp), registers.Rsp+8
-	return supplied, thread.SetRegisters(registers)
+	return findings
 }
 
 // readWord returns 0 for an address that is not mapped.

@@ -60,6 +60,15 @@ func BuildVDSOTable(image []byte, address uint64) ([]uint64, error) {
 	return table, nil
 }
 
+// FindVDSOGetrandom returns the offset of getrandom in the vDSO image, or 0 if it has none.
+func FindVDSOGetrandom(image []byte) (uint64, error) {
+	offsets, err := findVDSOFunctions(image)
+	if err != nil {
+		return 0, err
+	}
+	return offsets[slices.Index(VDSOFunctions[:], vdsoGetrandom)], nil
+}
+
 // findVDSOFunctions returns the offset of each of VDSOFunctions, or 0 for one
 // that image lacks.
 func findVDSOFunctions(image []byte) ([]uint64, error) {

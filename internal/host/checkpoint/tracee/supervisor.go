@@ -230,7 +230,7 @@ func (s *Supervisor) attach() error {
 	tids, err := procfile.ListNumbers(procfile.Path(s.pid, "task"))
 	err = errors.Join(err, prepareProcess())
 	for _, tid := range tids {
-		if seizeErr := (&Thread{ID: tid}).seize(); seizeErr != nil {
+		if seizeErr := (&Thread{ID: tid}).seize(0); seizeErr != nil {
 			err = fmt.Errorf("attach to thread %d: %w", tid, seizeErr)
 		} else {
 			s.addThread(tid)

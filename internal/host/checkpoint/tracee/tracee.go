@@ -51,7 +51,7 @@ func Trace(childPID int, function func(*Tracer) error) error {
 
 // Seize attaches to the child process, which has one thread, and leaves it running.
 func (t *Tracer) Seize() error {
-	return errors.Join(prepareProcess(), (&Thread{ID: t.childPID}).seize())
+	return errors.Join(prepareProcess(), (&Thread{ID: t.childPID}).seize(unix.PTRACE_O_TRACESECCOMP))
 }
 
 // StopThread returns the traced thread tid once it has stopped.
@@ -145,9 +145,9 @@ type Thread struct {
 }
 
 // seize also attaches to every thread and process that the thread creates.
-func (t *Thread) seize() error {
+func (t *Thread) seize(options uintptr) error {
 	const followDescendants = unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACEEXEC
-	return t.request(unix.PTRACE_SEIZE, 0, followDescendants|unix.PTRACE_O_TRACESYSGOOD)
+	return t.request(unix.PTRACE_SEIZE, 0, options|followDescendants|unix.PTRACE_O_TRACESYSGOOD)
 }
 
 // Interrupt asks the thread to stop. WaitInterrupted must follow.
@@ -161,6 +161,11 @@ func (t *Thread) WaitInterrupted() error {
 		if err != nil || stop.Event == unix.PTRACE_EVENT_STOP {
 			return err
 		}
+		if stop.Event == unix.PTRACE_EVENT_SECCOMP {
+			if err := t.postponeSyscall(); err != nil {
+				return err
+			}
+		}
 		if !stop.isSignalDelivery() || FaultSignals&(1<<stop.Signal>>1) != 0 {
 			stop.Signal = 0
 		}
@@ -168,6 +173,17 @@ func (t *Thread) WaitInterrupted() error {
 			return err
 		}
 	}
+}
+
+// postponeSyscall makes a thread at the entry to a system call make that call again when it next runs.
+func (t *Thread) postponeSyscall() error {
+	const instructionBytes = 2
+	registers, err := t.GetRegisters()
+	if err != nil {
+		return err
+	}
+	registers.Rax, registers.Orig_rax, registers.Rip = registers.Orig_rax, NoSyscall, registers.Rip-instructionBytes
+	return t.SetRegisters(registers)
 }
 
 func (t *Tracer) waitForStop(tid int) (Stop, error) { return t.wait(tid, 0) }

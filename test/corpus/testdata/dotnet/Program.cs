@@ -10,7 +10,7 @@ using System.Text.Json;
 
 if (Environment.GetEnvironmentVariable("_HANDLER") == "subclass_without_thread_pool")
 {
-    ServeWithoutThreadPool(new DerivedRandom(0x1122_3300 + (int)(DateTime.UtcNow.Ticks % 255) + 1));
+    ServeWithoutThreadPool(new DerivedRandom(0x1122_3300 + (int)(DateTime.UtcNow.Ticks % 1_000_000_000)));
 }
 
 var id = "";
@@ -29,6 +29,9 @@ Func<int, object> handler = Environment.GetEnvironmentVariable("_HANDLER") switc
     "large_objects" => AllocateLargeObjects,
     "heap_limit" => _ => GC.GetGCMemoryInfo().TotalAvailableMemoryBytes,
     "request_id" => _ => id,
+    "instance_id" => KeepValue(Guid.NewGuid()),
+    "shared_value" => KeepValue(Random.Shared.NextInt64()),
+    "key" => KeepValue(RandomNumberGenerator.GetHexString(32)),
     "timers" => NewTimers(),
     var name => throw new ArgumentException($"unknown _HANDLER {name}"),
 };
@@ -86,6 +89,8 @@ static void ServeWithoutThreadPool(Random generator)
     }
 }
 
+static Func<int, object> KeepValue(object value) => _ => value;
+
 static Func<int, object> NewEqualSeeds()
 {
     var seed = (int)(DateTime.UtcNow.Ticks % 1_000_000_000);
@@ -103,7 +108,7 @@ static Func<int, object> NewManyEqualSeeds()
 // Step 9, which initialization runs, draws nothing.
 static Func<int, object> NewUnusedSubclasses()
 {
-    var seed = 0x1122_3300 + (int)(DateTime.UtcNow.Ticks % 255) + 1;
+    var seed = 0x1122_3300 + (int)(DateTime.UtcNow.Ticks % 1_000_000_000);
     Random[] generators = [new DerivedRandom(seed), new DerivedRandom(seed), new DerivedRandom(), new DerivedRandom(-1_900_000_000)];
     GC.Collect();
     return step => generators.Take(step == 9 ? 0 : 4).Select(generator => generator.NextInt64()).ToArray();
@@ -160,7 +165,7 @@ static Func<int, object> NewConstantSeeds()
 
 static Func<int, object> NewVariableSeeds()
 {
-    Random clock = new(Environment.TickCount), derived = new DerivedRandom();
+    Random clock = new((int)Stopwatch.GetTimestamp()), derived = new DerivedRandom();
     return _ => new { Clock = clock.NextDouble(), Derived = derived.NextDouble() };
 }
 

@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import javax.net.ssl.SSLContext;
 
 /** The Java programs of the corpus. _HANDLER selects one. */
 public final class Main {
@@ -146,9 +147,9 @@ public final class Main {
     return step -> generators.stream().map(Random::nextLong).toList();
   }
 
-  /** The seed is no literal, so copies renew it. A reading of the clock could be near a literal by chance. */
   static Handler newManyEqualSeeds() {
-    var generators = LongStream.range(0, 2000).mapToObj(index -> new Random(Long.parseLong("equalstates", 36))).toList();
+    long seed = System.nanoTime();
+    var generators = LongStream.range(0, 2000).mapToObj(index -> new Random(seed)).toList();
     return step -> generators.stream().map(Random::nextLong).distinct().count();
   }
 
@@ -179,6 +180,15 @@ public final class Main {
     return step -> step == 9 ? 0 : generator.nextLong();
   }
 
+  static Handler keepValue(Object value) {
+    return step -> "\"" + value + "\"";
+  }
+
+  static Handler newTlsContext() throws Exception {
+    SSLContext.getDefault();
+    return step -> new SecureRandom().getAlgorithm().length();
+  }
+
   static HttpURLConnection open(String path) throws Exception {
     var prefix = "http://" + System.getenv("AWS_LAMBDA_RUNTIME_API") + "/2018-06-01/runtime/invocation/";
     return (HttpURLConnection) URI.create(prefix + path).toURL().openConnection();
@@ -201,6 +211,9 @@ public final class Main {
           case "many_generators" -> newManyGenerators();
           case "subclass" -> newSubclass();
           case "key_derivation" -> newKeyDerivation();
+          case "instance_id" -> keepValue(UUID.randomUUID());
+          case "key" -> keepValue(new SecureRandom().nextLong());
+          case "tls_context" -> newTlsContext();
           case "heap_limit" -> step -> Runtime.getRuntime().maxMemory();
           default -> throw new IllegalArgumentException("unknown _HANDLER");
         };

@@ -6,6 +6,8 @@ require "net/http"
 require "openssl"
 require "securerandom"
 
+def read_nanoseconds = Process.clock_gettime(Process::CLOCK_REALTIME, :nanosecond)
+
 # Each program initializes its state and returns its handler.
 PROGRAMS = {
   "request_id" => -> { ->(_step) { $request_id } },
@@ -35,11 +37,6 @@ PROGRAMS = {
     draw = ->(_step) { generators.map(&:rand) }
     draw.tap { draw.call(0) }
   end,
-  "equal_seeds" => lambda do
-    seed = Time.now.to_i
-    generators = [seed, seed, seed + 1].map { |value| Random.new(value) }
-    ->(_step) { generators.map { |generator| generator.rand(2**60) } }
-  end,
   # The strings reuse the generators' memory, whose last fields remain in their unused capacity.
   "freed_generators" => lambda do
     1000.times { Random.new(42).rand }
@@ -48,55 +45,19 @@ PROGRAMS = {
     pages = Array.new(1000) { 70.times.with_object(+"") { |_, page| page << row } }
     ->(_step) { pages.count { |page| page != row * 70 } }
   end,
-  # Each string ends in the first byte of a freed generator's next, which about 1 in 4,096 leave unchanged.
-  "overlapped_generators" => lambda do
-    text = "1".ljust(2505, "0") # with an odd first byte, the former seed is a large Fixnum
-    generators = Array.new(30_000) { Random.new.tap(&:rand) }
-    generators.clear
-    GC.start
-    pages = Array.new(30_000) { String.new(capacity: 2519) << text }
-    ->(_step) { pages.count { |page| page != text } }
-  end,
-  # A string whose buffer holds a freed generator's next is filled up to its first byte, with that byte's value.
-  "split_generators" => lambda do
-    generators = Array.new(60_000) { Random.new(Time.now.to_i) }
-    generators.clear
-    GC.start
-    pairs = Array.new(30_000) { [String.new(capacity: 2519), String.new(capacity: 2519)] }
-    File.open("/proc/self/mem") do |memory|
-      buffer = String.new(capacity: 4000)
-      pairs.each do |_, page|
-        address = [page].pack("p").unpack1("Q")
-        memory.pread(2512, address, buffer)
-        offset = (56..2488).step(16).find { |candidate| buffer.unpack1("Q", offset: candidate) == address + candidate }
-        (offset + 1).times { page << ((address + offset) & 255) } if offset
-      end
-    end
-    count_trailing_zeros = -> { pairs.count { |_, page| page.getbyte(-1)&.zero? } }
-    initial_count = count_trailing_zeros.call
-    ->(_step) { count_trailing_zeros.call - initial_count }
-  end,
-  "generator_positions" => lambda do
-    generators = [0, 1, 623, 624, 625, 1248, 5000].flat_map do |word_count|
-      originals = [Random.new, Random.new(Time.now.to_i), Random.new(SecureRandom.random_number(2**200))]
-      originals.each { |generator| generator.bytes(4 * word_count) }
-      originals + originals.map(&:dup) + Marshal.load(Marshal.dump(originals))
-    end
-    ->(_step) { generators.each_with_index.to_h { |generator, index| [index, generator.rand(2**60)] } }
-  end,
   "duplicated_generator" => lambda do
     generator = Random.new
     ->(_step) { [generator.dup, generator.clone, Marshal.load(Marshal.dump(generator))].map { |copy| copy.rand(2**60) } }
   end,
   # The handler waits for 10 more values, so the last one is drawn entirely after the restore.
   "drawing_thread" => lambda do
-    generator, values = Random.new, []
+    generator, values = Random.new(read_nanoseconds), []
     Thread.new { loop { values << generator.bytes(100_000).unpack1("q") } }
     sleep 0.05
     lambda do |_step|
       value_count = values.size + 10
       sleep 0.01 while values.size < value_count
-      values.first(value_count)
+      values[value_count - 1]
     end
   end,
   "restored_seed" => lambda do
@@ -117,29 +78,19 @@ PROGRAMS = {
     draw = ->(_step) { ractor.send(Ractor.current) && { "rand" => Ractor.receive } }
     draw.tap { draw.call(0) }
   end,
-  "many_generators" => lambda do
-    start = Time.now.to_i * 1_000_000
-    generators = Array.new(30_000) { |index| Random.new(start + index) }
-    ->(_step) { generators.map { |generator| generator.rand(2**60) } }
-  end,
   "many_duplicated_generators" => lambda do
-    start = Time.now.to_i * 1_000_000
+    start = read_nanoseconds
     generators = Array.new(13_000) { |index| Random.new(start + index) }
     ->(_step) { generators.map { |generator| generator.dup.rand(2**60) } }
   end,
   "many_equal_seeds" => lambda do
-    start = Time.now.to_i
+    start = read_nanoseconds
     generators = Array.new(2000) { Random.new(start) }
     ->(_step) { generators.map { |generator| generator.rand(2**60) }.uniq.size }
   end,
   "derived_seed" => lambda do
     generator = Random.new(Random.new(42).rand(2**60))
     ->(_step) { generator.rand(2**60) }
-  end,
-  "drawing_thread_beyond_limit" => lambda do
-    start = Time.now.to_i * 1_000_000
-    $generators = Array.new(20_000) { |index| Random.new(start + index) }
-    PROGRAMS.fetch("drawing_thread").call
   end,
   "drawing_ractor" => lambda do
     ractor = Ractor.new do
@@ -148,7 +99,7 @@ PROGRAMS = {
       Ractor.receive
       value_count = values.size + 10
       thread.join(0.01) while values.size < value_count
-      values.first(value_count)
+      values[value_count - 1]
     end
     sleep 0.05
     ->(_step) { ractor.send(nil).take }
@@ -160,13 +111,13 @@ PROGRAMS = {
   "random" => lambda do
     require "bson"
     generator = Random.new
-    seeded = [Random.new(Time.now.to_i), Random.new(SecureRandom.random_number(2**64))]
-    seeded += [Random.new_seed << 64 | 3, Time.now.to_i << 64 | 3, Random.new_seed << 400].map { |seed| Random.new(seed) }
+    seeded = [Random.new(read_nanoseconds), Random.new(SecureRandom.random_number(2**64))]
+    seeded += [Random.new_seed << 64 | 3, read_nanoseconds << 64 | 3, Random.new_seed << 400].map { |seed| Random.new(seed) }
     draw = lambda do |_step|
       {
         "BSON::ObjectId" => BSON::ObjectId.new.to_s[8..],
         "Kernel#rand" => rand(2**64).to_s,
-        "Array#shuffle" => (1..30).to_a.shuffle,
+        "Array#shuffle" => (1..30).to_a.shuffle.join(","),
         "kept Random" => generator.rand(2**64).to_s,
         "Random from the clock" => seeded[0].rand(2**64).to_s,
         "Random from entropy" => seeded[1].rand(2**64).to_s,

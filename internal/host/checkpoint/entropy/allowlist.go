@@ -1,0 +1,85 @@
+package entropy
+
+import (
+	"regexp"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// harmlessGoFunction matches the functions whose draws, and those of their callees, reach no answer.
+var harmlessGoFunction = regexp.MustCompile(`^(` + strings.Join([]string{
+	// Values of one connection: nonces, keys and the jitter of its lifetime.
+	`crypto/tls\.`,
+	`github\.com/jackc/(pgx|pgconn)[./]`,
+	`github\.com/lib/pq[./]`,
+	`github\.com/go-sql-driver/mysql\.`,
+	`github\.com/xdg-go/scram\.`,
+	// Values of one request: invocation IDs, boundaries, the jitter of retries and the choice of a server.
+	`github\.com/aws/aws-sdk-go-v2/aws(/middleware\.\(?\*?ClientRequestID|/retry\.|\.\(\*CredentialsCache\))`,
+	`github\.com/aws/aws-sdk-go/(internal/sdkrand|aws/client)\.`,
+	`github\.com/(redis/go-redis|go-redis/redis)[./]`,
+	`google\.golang\.org/grpc[./]`,
+	`mime/multipart\.`,
+	// The shape of a skip list, and the sampling of reads.
+	`github\.com/cockroachdb/pebble[./]`,
+	// The bases of a primality test are a function of the number.
+	`math/big\.`,
+}, "|") + `)`)
+
+// harmlessNativeDraw describes draws by native code that reach no answer, or whose generator reseeds itself in a copy.
+type harmlessNativeDraw struct {
+	// file matches the name of the caller's file, and text is in that file.
+	file *regexp.Regexp
+	text string
+	// loadedFile is the name of another file that the process must have mapped.
+	loadedFile string
+	// byteCount is the length of each draw, and maxCount the number of draws. 0 matches any.
+	byteCount uint64
+	maxCount  int
+}
+
+var (
+	anyFile      = regexp.MustCompile(``)
+	dotnetNative = regexp.MustCompile(`^libSystem\.Native\.so`)
+)
+
+var harmlessNativeDraws = []harmlessNativeDraw{
+	// OpenSSL reseeds when the process ID changes. libpq and TLS draw through it.
+	{file: regexp.MustCompile(`^libcrypto[-.]`)},
+	{file: anyFile, text: "OpenSSL", byteCount: 48},
+	// findSQLiteGenerators renews the generator with this seed.
+	{file: anyFile, text: "SQLite format 3", byteCount: 44},
+	// libpq loads these. GnuTLS probes the system call, and Kerberos keeps no generator.
+	{file: regexp.MustCompile(`^libgnutls[-.]`), byteCount: 1},
+	{file: regexp.MustCompile(`^lib(k5crypto|krb5)[-.]`)},
+	// Ruby's securerandom probes the system call when it is loaded.
+	{file: regexp.MustCompile(`^(lib)?ruby`), byteCount: 1, maxCount: 1},
+	// sodium_init probes the system call and draws a canary.
+	{file: anyFile, text: "sodium_init", byteCount: 16, maxCount: 2},
+	// Hash seeds, and the order of free lists.
+	{file: anyFile, text: "ahash", byteCount: 64},
+	{file: anyFile, text: "mimalloc: ", byteCount: 32},
+	{file: regexp.MustCompile(`^(libexpat|pyexpat|libxml2)[-.]`), byteCount: 8},
+	{file: regexp.MustCompile(`^(lib)?(python|ruby)`), byteCount: hashSeedBytes, maxCount: 1},
+	{file: dotnetNative, byteCount: 4, maxCount: 1},
+	{file: dotnetNative, byteCount: 8, maxCount: 1},
+	// Activity, which HttpClient initializes, keeps two GUIDs for its obsolete hierarchical IDs.
+	{file: dotnetNative, loadedFile: "System.Diagnostics.DiagnosticSource.dll", byteCount: 16, maxCount: 2},
+	// The virtual machine's own identifiers, and the seeds of generators that findXoshiroStates renews.
+	{file: regexp.MustCompile(`^libcoreclr\.so`)},
+	{file: dotnetNative, byteCount: xoshiroStateBytes},
+}
+
+// hashSeedBytes is what Python and Ruby draw when they start.
+const hashSeedBytes = 24
+
+// isRustHashSeed recognizes the keys of Rust's HashMap, the only common use of GRND_INSECURE.
+func isRustHashSeed(byteCount, flags uint64) bool {
+	return byteCount == 16 && flags == unix.GRND_INSECURE
+}
+
+// isStartupDraw recognizes a subprocess's getrandom for a key of malloc or a hash seed. Its caller is not known.
+func isStartupDraw(byteCount, flags uint64) bool {
+	return isRustHashSeed(byteCount, flags) || flags == unix.GRND_NONBLOCK && (byteCount == 8 || byteCount == hashSeedBytes)
+}

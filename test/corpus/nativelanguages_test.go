@@ -1,0 +1,110 @@
+//go:build thirdparty
+
+package corpus
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/bundle"
+)
+
+func newGoSuite(module string, buildFlags ...string) *suite {
+	return newSuite(bundle.Options{Runtime: bundle.RuntimeProvided}, func(directory string) error {
+		return runCommand("go", append([]string{"build", "-C", "testdata/" + module, "-o", filepath.Join(directory, "bootstrap")}, buildFlags...)...)
+	})
+}
+
+func TestGoLibrariesDrawAsInAFreshProcess(t *testing.T) {
+	t.Parallel()
+	for name, libraries := range map[string]*suite{
+		"stripped": newGoSuite("go_libraries", "-ldflags=-s -w", "-trimpath"),
+		"pie":      newGoSuite("go_libraries", "-ldflags=-s -w -linkmode=external", "-buildmode=pie"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkNativePrograms(t, libraries, []nativeProgram{
+				{handler: "imported"},
+				{handler: "used", cause: `gofrs/uuid.* from main\.\w+ \(main\.go:\d+\)`},
+				{handler: "used", acceptedSites: []string{"github.com"}},
+			})
+		})
+	}
+}
+
+func TestJavaSandboxesDrawAsFreshProcessesDo(t *testing.T) {
+	checkNativePrograms(t, java, []nativeProgram{
+		{handler: "constant_seeds"},
+		{handler: "derived_seed"},
+		{handler: "equal_seeds"},
+		{handler: "subclass"},
+		{handler: "algorithms"},
+		{handler: "tls_context"},
+		{handler: "instance_id", cause: "UUID.randomUUID"},
+		{handler: "key", cause: "SecureRandom in Main"},
+		{handler: "random", cause: "Math.random"},
+		{handler: "random", acceptedSites: []string{"Main", "UUID", "Math.random"}},
+		{handler: "gaussian", cause: "nextGaussian"},
+		{handler: "many_equal_seeds", cause: "share a variable seed"},
+		{handler: "many_generators", cause: "over 25000 generators"},
+		{handler: "key_derivation", cause: "SHA1PRNG: a generator that setSeed has seeded"},
+	})
+}
+
+func TestJavaHeapOfAnUnknownLayoutIsABarrier(t *testing.T) {
+	t.Parallel()
+	f := java.newFunction(t, "equal_seeds")
+	f.spec.Env["JAVA_TOOL_OPTIONS"] = "-XX:-UseCompressedOops"
+	requireFreshDraws(t, f, deployWithCause(t, f, "without compressed references"))
+}
+
+func TestDotnetSandboxesDrawAsFreshProcessesDo(t *testing.T) {
+	checkNativePrograms(t, dotnet, []nativeProgram{
+		{handler: "constant_seeds"},
+		{handler: "small_equal_seeds"},
+		{handler: "clock_seed"},
+		{handler: "equal_seeds"},
+		{handler: "trace_ids", acceptedSites: []string{"libSystem"}},
+		{handler: "subclass_without_thread_pool"},
+		{handler: "instance_id", cause: "libSystem.Native"},
+		{handler: "random", acceptedSites: []string{"libSystem"}},
+		{handler: "unused_subclass", cause: "while another seed did not"},
+		{handler: "unused_subclass", acceptedSites: []string{"System.Random"}},
+		{handler: "many_equal_seeds", cause: "share a variable seed"},
+	})
+}
+
+func TestRubySandboxesDrawAsFreshProcessesDo(t *testing.T) {
+	const draw, clockSeed = "rand, Random or SecureRandom", "Ruby's Random"
+	checkNativePrograms(t, ruby, []nativeProgram{
+		{handler: "threads"},
+		{handler: "derived_seed", cause: draw}, // Ruby draws a seed even for a generator that gets one
+		{handler: "constant_seeds", acceptedSites: []string{"libruby"}},
+		{handler: "freed_generators", acceptedSites: []string{"Random"}},
+		{handler: "random", cause: draw},
+		{handler: "duplicated_generator", cause: draw},
+		{handler: "restored_seed", cause: draw},
+		{handler: "replayed_seed", cause: draw},
+		{handler: "thread_generators", cause: draw},
+		{handler: "ractor_generator", cause: draw},
+		{handler: "drawing_ractor", cause: draw},
+		{handler: "drawing_thread", cause: clockSeed},
+		{handler: "many_duplicated_generators", cause: clockSeed},
+		{handler: "many_equal_seeds", cause: clockSeed},
+	})
+}
+
+func TestResolverOfEachNodeVersionIsNoBarrier(t *testing.T) {
+	t.Parallel()
+	cacheDirectory, err := os.UserCacheDir()
+	require.NoError(t, err)
+	for _, version := range []string{"18", "20", "22", "24"} {
+		options := bundle.Options{Runtime: bundle.RuntimeNode, Handler: "cache.handler", Interpreter: filepath.Join(cacheDirectory, "burst-ci/node"+version+"/bin/node")}
+		nodeVersion, source := newSuite(options, copyPaths("testdata/nodejs/.")), `new (require("node:dns").Resolver)(); exports.handler = async () => {};`
+		deployWithCause(t, nodeVersion.newInlineFunction(t, ".js", source), "")
+		source += `const fs = require("node:fs"); fs.readSync(fs.openSync("/dev/urandom"), Buffer.alloc(256));`
+		deployWithCause(t, nodeVersion.newInlineFunction(t, ".js", source), "a read of /dev/urandom")
+	}
+}

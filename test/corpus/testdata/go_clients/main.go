@@ -1,0 +1,152 @@
+// Command clients loads data through an ordinary client during initialization, and uses that client again in its
+// handler. _HANDLER selects the client, and URL is its server.
+package main
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+
+	"github.com/aws/aws-lambda-go/lambda"
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+	_ "github.com/jackc/pgx/v5/stdlib"
+	_ "github.com/lib/pq"
+	"github.com/redis/go-redis/v9"
+)
+
+// concurrency exceeds the attempts that any of the clients makes.
+const concurrency = 8
+
+const slowQuery = "select 'reply' from pg_sleep(0.02)"
+
+// request returns the server's reply.
+type request = func() (string, error)
+
+var (
+	ctx = context.Background()
+	url = os.Getenv("URL")
+)
+
+var clients = map[string]func() request{
+	"pgxpool": func() request {
+		pool := must(pgxpool.New(ctx, url+"&pool_max_conns=8"))
+		return loadConcurrently(func() (string, error) { return scanRow(pool.QueryRow(ctx, slowQuery)) })
+	},
+	"sql_pgx": func() request { return newSQL("pgx") },
+	"sql_pq":  func() request { return newSQL("postgres") },
+	"redis": func() request {
+		client := redis.NewClient(must(redis.ParseURL(url)))
+		return loadConcurrently(func() (string, error) {
+			if err := client.Do(ctx, "blpop", "absent", "0.01").Err(); !errors.Is(err, redis.Nil) {
+				return "", err
+			}
+			return client.Echo(ctx, "reply").Result()
+		})
+	},
+	"http": func() request {
+		// net/http cannot repeat a request with this body.
+		return loadConcurrently(func() (string, error) {
+			return readBody(must(http.Post(url, "text/plain", io.MultiReader(strings.NewReader("request")))).Body)
+		})
+	},
+	"s3": func() request {
+		client := s3.New(s3.Options{
+			Region: "us-east-1", BaseEndpoint: &url, UsePathStyle: true,
+			Credentials: aws.NewCredentialsCache(aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+				return aws.Credentials{AccessKeyID: "dummy", SecretAccessKey: "dummy"}, nil
+			})),
+		})
+		return loadConcurrently(func() (string, error) {
+			return readBody(must(client.GetObject(ctx, &s3.GetObjectInput{Bucket: new("bucket"), Key: new("key")})).Body)
+		})
+	},
+
+	// The connections below are in use, or have no pool.
+	"pgx_connection": func() request {
+		connection := must(pgx.Connect(ctx, url))
+		return func() (string, error) { return scanRow(connection.QueryRow(ctx, slowQuery)) }
+	},
+	"pgxpool_acquired": func() request {
+		pool := must(pgxpool.New(ctx, url))
+		must(pool.Exec(ctx, slowQuery))
+		connection := must(pool.Acquire(ctx))
+		return func() (string, error) { return scanRow(connection.QueryRow(ctx, slowQuery)) }
+	},
+	"sql_transaction": func() request {
+		database := must(sql.Open("postgres", url))
+		must(database.Exec(slowQuery))
+		transaction := must(database.Begin())
+		return func() (string, error) { return scanRow(transaction.QueryRow(slowQuery)) }
+	},
+	"redis_subscription": func() request {
+		client := redis.NewClient(must(redis.ParseURL(url)))
+		subscription := client.Subscribe(ctx, "channel")
+		must(subscription.Receive(ctx))
+		return func() (string, error) {
+			must(client.Publish(ctx, "channel", "reply").Result())
+			return must(subscription.ReceiveMessage(ctx)).Payload, nil
+		}
+	},
+	"http_unread_body": func() request {
+		must(readBody(must(http.Get(url)).Body))
+		body := must(http.Get(url + "/stream")).Body
+		return func() (string, error) {
+			must(io.CopyN(io.Discard, body, 8<<20))
+			return "reply", nil
+		}
+	},
+	"socket": func() request {
+		connection := must(net.Dial("tcp", strings.TrimPrefix(url, "redis://")))
+		return func() (string, error) {
+			must(io.WriteString(connection, "ECHO reply\r\n"))
+			reply := make([]byte, len("$5\r\nreply\r\n"))
+			must(io.ReadFull(connection, reply))
+			return strings.Fields(string(reply))[1], nil
+		}
+	},
+}
+
+func newSQL(driver string) request {
+	database := must(sql.Open(driver, url))
+	database.SetMaxIdleConns(concurrency)
+	return loadConcurrently(func() (string, error) { return scanRow(database.QueryRow(slowQuery)) })
+}
+
+// loadConcurrently leaves several idle connections in the pool of send.
+func loadConcurrently(send request) request {
+	var group sync.WaitGroup
+	for range concurrency {
+		group.Go(func() { must(send()) })
+	}
+	group.Wait()
+	return send
+}
+
+func scanRow(row pgx.Row) (reply string, err error) {
+	err = row.Scan(&reply)
+	return reply, err
+}
+
+func readBody(body io.ReadCloser) (string, error) {
+	defer body.Close()
+	content, err := io.ReadAll(body)
+	return string(content), err
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func main() { lambda.Start(clients[os.Getenv("_HANDLER")]()) }
