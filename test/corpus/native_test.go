@@ -169,3 +169,9 @@ await new Promise((resolve) => read(openSync("/dev/urandom"), key, 0, 16, null, 
 export const handler = async () => key.toString("hex");`)
 	requireFreshDraws(t, f, deployWithCause(t, f, "a read of /dev/urandom"))
 }
+
+func TestSeedThatTwoInitializationsShareIsKept(t *testing.T) {
+	t.Parallel()
+	restore := newCtypesFunction(t, "libc.srand(int(time.time()) >> 30)", "draw()").deployAs(barrier.Full).restore
+	require.Equal(t, restore().call("0"), restore().call("0"))
+}

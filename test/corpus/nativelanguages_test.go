@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func newGoSuite(module string, buildFlags ...string) *suite {
@@ -106,5 +107,20 @@ func TestResolverOfEachNodeVersionIsNoBarrier(t *testing.T) {
 		deployWithCause(t, nodeVersion.newInlineFunction(t, ".js", source), "")
 		source += `const fs = require("node:fs"); fs.readSync(fs.openSync("/dev/urandom"), Buffer.alloc(256));`
 		deployWithCause(t, nodeVersion.newInlineFunction(t, ".js", source), "a read of /dev/urandom")
+	}
+}
+
+func TestValueFromALibrarysRenewedGeneratorIsABarrier(t *testing.T) {
+	t.Parallel()
+	for name, f := range map[string]*function{
+		"Random.Shared": dotnet.newFunction(t, "shared_value"),
+		"OpenSSL":       dotnet.newFunction(t, "key"),
+		"SQLite":        newCtypesFunction(t, "key = sqlite3.connect(':memory:').execute('select random()').fetchone()", "key"),
+	} {
+		restore := f.deploy().restore
+		first, second := restore().call("0"), restore().call("0")
+		t.Run(name, func(t *testing.T) {
+			knownfailure.Expect(t, "copies share a value from the generator of OpenSSL, SQLite or .NET", func(t require.TestingT) { require.NotEqual(t, first, second) })
+		})
 	}
 }

@@ -13,13 +13,10 @@ var harmlessGoFunction = regexp.MustCompile(`^(` + strings.Join([]string{
 	`crypto/tls\.`,
 	`github\.com/jackc/(pgx|pgconn)[./]`,
 	`github\.com/lib/pq[./]`,
-	`github\.com/go-sql-driver/mysql\.`,
-	`github\.com/xdg-go/scram\.`,
 	// Values of one request: invocation IDs, boundaries, the jitter of retries and the choice of a server.
 	`github\.com/aws/aws-sdk-go-v2/aws(/middleware\.\(?\*?ClientRequestID|/retry\.|\.\(\*CredentialsCache\))`,
 	`github\.com/aws/aws-sdk-go/(internal/sdkrand|aws/client)\.`,
 	`github\.com/(redis/go-redis|go-redis/redis)[./]`,
-	`google\.golang\.org/grpc[./]`,
 	`mime/multipart\.`,
 	// The shape of a skip list, and the sampling of reads.
 	`github\.com/cockroachdb/pebble[./]`,

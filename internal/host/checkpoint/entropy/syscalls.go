@@ -98,9 +98,10 @@ func (t *Tracker) HandleSyscallEntry(thread *tracee.Thread, inject Injector) err
 
 func (t *Tracker) observeOpen(thread *tracee.Thread, inject Injector, pathAddress uint64) error {
 	path := unix.ByteSliceToString(readBytes(tracee.Memory(thread.ID), pathAddress, maxPathBytes))
-	if path == kernelUUIDPath {
+	switch path {
+	case kernelUUIDPath:
 		t.findings.addBarrier(kernelUUIDPath, "a random UUID")
-	} else if path == "/dev/urandom" || path == "/dev/random" {
+	case "/dev/urandom", "/dev/random":
 		return t.watchNewDescriptor(thread, inject)
 	}
 	return nil

@@ -1,0 +1,31 @@
+# Idle connections of Go's pools
+
+## Problem
+
+An open connection is a barrier. A Go function that loads its data through a pool would then repeat that load in every
+sandbox. Go has no bootstrap that could close pools, and most binaries are stripped.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Judge a connection by the stack of its `connect` | Rejected: a transaction and an idle connection have the same stack. That stack only names the line. |
+| Close it and see whether the client does too | Rejected: so does a client whose request has just failed. |
+| Call `CloseIdleConnections` in the process | Rejected: the linker drops unused methods. |
+| Read the pools' own lists | Chosen |
+
+A stripped program keeps the names and offsets of struct fields for reflection. One scan of the heap finds candidates by the method table of an
+interface field. From each, a walk by field names must reach the idle list, a pointer back to the candidate and an open `net.TCPConn`.
+A renamed field, a wrapped connection or another driver ends the walk, and the connection stays a barrier. A process without a connection is not scanned.
+
+## What each client needs
+
+| Client | Measure |
+| --- | --- |
+| `net/http` | Its reader would race with a copy's first request, and a `POST` is not repeated. So the build shuts the socket down and lets the program close it before the checkpoint. |
+| pgxpool, `database/sql` with pgx | They ping only a connection that has been idle for a second. The checkpoint waits that long with the threads stopped. |
+| `database/sql` with `lib/pq` | None: the first write fails, and the statement is repeated on a new connection. |
+| go-redis 9 | It checks a TCP connection at checkout, but not a TLS one, which costs one of three retries. Over two of those in a pool are a barrier. |
+
+This relies on the clients' defaults: a `ShouldPing` that never pings, or go-redis with TLS and no retries, fails as it would
+after a server's idle timeout. `TestOnlyIdleConnectionsOfGoPoolsKeepAFullSnapshot` has ten idle cases with 20 copies each, and eight barriers.
