@@ -30,6 +30,9 @@ failure is the invocation's result, and its waits for pages and a CPU do not cou
 would let a hung database hold every slot for that long. The host's self-test passes while such a sandbox runs its own code. A prewarmed one that hangs is killed after
 2 minutes: freezing it, as a slow hook is frozen, would hand its expired timeouts to a later invocation.
 
+The first version had a wrong answer, which its own test caught once: a prewarmed sandbox failed to initialize, and an invocation that was submitted after the cause had ended took it before its exit
+was noticed, and saved that error. Hooks had the same race. The failure of a sandbox that was started for no invocation now makes the host start a new one, as for a stale reused sandbox.
+
 **No wait for requests.** A socket that is open in the stopped process is a barrier, also one that the server has just closed, because a fresh process might have used it in time. Having the relay hold
 new connections from the first poll was not built: a request either ends before the stop or leaves a socket. The capture still waits until all threads block, so
 that one which is about to connect does so. A thread that runs on is a barrier only with egress, and only after 5 s: a JIT compiler or a loaded host must not cost a function its snapshot, and

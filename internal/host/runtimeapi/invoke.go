@@ -19,9 +19,9 @@ var (
 	errNotIdle        = errors.New("the process is not waiting for an event")
 )
 
-// ErrStaleSandbox means that a callback left from earlier invocations ended the process before it called the handler.
-// A process's first invocation never has it, so reruns end when they reach a new copy.
-var ErrStaleSandbox = errors.New("the reused sandbox failed before it called the handler")
+// ErrStaleSandbox means that a sandbox which was reused or prewarmed failed before it called the handler. One that
+// is started for its invocation never has it, so reruns end when they reach a new copy.
+var ErrStaleSandbox = errors.New("the idle sandbox failed before it called the handler")
 
 // pollWait is how long a result waits for the next poll, after which the sandbox is free for the caller's next invocation.
 const pollWait = 250 * time.Millisecond
@@ -60,7 +60,7 @@ func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, er
 	if posted, ok := errors.AsType[*startError](err); ok {
 		result := newErrorResult(posted.Type, "%s", posted.Message)
 		result.DeliveredAt, result.LogTail = time.Now(), s.log.take()
-		result.EnteredAt = result.DeliveredAt
+		result.EnteredAt, result.FailedBeforeHandler = result.DeliveredAt, true
 		return result, nil
 	} else if err != nil {
 		return Result{}, fmt.Errorf("deliver invocation %q: %w", invocation.ID, err)

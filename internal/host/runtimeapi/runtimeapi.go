@@ -88,7 +88,7 @@ type Result struct {
 	Body []byte
 	// FunctionError is the error type, in printable ASCII; empty on success.
 	FunctionError string
-	// FailedBeforeHandler reports that FunctionError is from a pending callback, which ended the process before it called the handler.
+	// FailedBeforeHandler reports that FunctionError is from initialization, a hook or a pending callback, which ended the process before it called the handler.
 	FailedBeforeHandler bool
 	// DeliveredAt is when the event was sent to the waiting process.
 	DeliveredAt time.Time

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/barrier"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 )
 
 func (f runtimeFixture) openExecImage(t testing.TB) *Image {
@@ -38,4 +39,17 @@ func TestInitializationThatHangsIsTheFunctionsFaultAndAnOutsideKillIsNot(t *test
 	require.NoError(t, unix.Kill(s.process.PID, unix.SIGKILL))
 	_, err := tryInvoke(t.Context(), s, "pass")
 	require.ErrorIs(t, err, errOutsideKill)
+}
+
+func TestFailedInitializationIsTheResultOnlyOfTheInvocationThatStartedIt(t *testing.T) {
+	t.Parallel()
+	image := python.withInit("raise KeyError").openExecImage(t)
+	result, err := tryInvoke(t.Context(), restore(t, image), "pass")
+	require.NoError(t, err)
+	require.Equal(t, "KeyError", result.FunctionError)
+
+	prewarmed := restore(t, image)
+	prewarmed.Freeze()
+	_, err = tryInvoke(t.Context(), prewarmed, "pass")
+	require.ErrorIs(t, err, runtimeapi.ErrStaleSandbox)
 }

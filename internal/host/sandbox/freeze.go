@@ -83,15 +83,17 @@ func (s *Sandbox) waitUnusedInitialization(ctx context.Context) bool {
 	return err == nil
 }
 
-// thaw undoes Freeze and does not wait.
-func (s *Sandbox) thaw() {
+// thaw undoes Freeze and does not wait. It reports whether Freeze had been called.
+func (s *Sandbox) thaw() bool {
 	s.freezer.mu.Lock()
 	defer s.freezer.mu.Unlock()
-	if s.freezer.cancel != nil {
-		s.freezer.cancel()
-		s.freezer.cancel = nil
-		s.supervisor.SetFrozen(tracee.Idle, false)
+	if s.freezer.cancel == nil {
+		return false
 	}
+	s.freezer.cancel()
+	s.freezer.cancel = nil
+	s.supervisor.SetFrozen(tracee.Idle, false)
+	return true
 }
 
 // processBacklog lets the threads handle their connections' input before they get an event, as they would have

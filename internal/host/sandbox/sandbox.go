@@ -212,7 +212,7 @@ func (s *Sandbox) WaitReady(ctx context.Context) error { return s.session.WaitRe
 // result that is not Reusable, the sandbox has been killed.
 func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
 	s.forgetOwnOOMKill()
-	s.thaw()
+	wasIdle := s.thaw()
 	s.processBacklog(ctx)
 	invocation.EscapesID = s.image != nil && s.image.hasRubyClient
 	cpuWait := cmp.Or(invocation.CPUWait, new(cpuwait.Meter))
@@ -224,6 +224,8 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 		result, err = runtimeapi.Result{}, errOutsideKill
 	case result.FunctionError == runtimeapi.ErrorTypeTimeout && s.wasStopped.Load():
 		result, err = runtimeapi.Result{}, errStoppedTimeout
+	case wasIdle && result.FailedBeforeHandler: // the cause may have ended before the invocation was submitted
+		result, err = runtimeapi.Result{}, fmt.Errorf("%w: %s", runtimeapi.ErrStaleSandbox, result.FunctionError)
 	case s.image != nil && s.image.process.RecordsEntryTime:
 		result.SetEntryTime(checkpoint.ReadEntryTime(s.process.PID))
 	}
