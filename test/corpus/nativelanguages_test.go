@@ -124,3 +124,20 @@ func TestValueFromALibrarysRenewedGeneratorIsABarrier(t *testing.T) {
 		})
 	}
 }
+
+func TestDrawsOfLibpqAreNoBarrier(t *testing.T) {
+	t.Parallel()
+	address, url := startPostgres(t)
+	options := bundle.Options{Runtime: bundle.RuntimePython, Handler: "cache.handler", Interpreter: "/usr/bin/python3"}
+	f := newSuite(options, copyPaths("testdata/python/.", systemLibraryDirectory+"/libpq.so.5")).newInlineFunction(t, ".py", `
+import ctypes, os
+libpq = ctypes.CDLL("/var/task/libpq.so.5")
+libpq.PQconnectdb.restype = ctypes.c_void_p
+def handler(event, context):
+    connection = ctypes.c_void_p(libpq.PQconnectdb(os.environb[b"URL"]))
+    assert libpq.PQstatus(connection) == 0
+    libpq.PQfinish(connection)
+handler(None, None)`)
+	f.spec.AllowEgress, f.spec.Env["URL"] = []string{address}, url
+	requireFreshDraws(t, f, deployWithCause(t, f, ""))
+}
