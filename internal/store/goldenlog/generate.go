@@ -73,6 +73,8 @@ func (g *generator) fillMessage(message protoreflect.Message, depth int) {
 			message.Set(field, protoreflect.ValueOfUint32(1+g.random.Uint32N(3)))
 		case field.Name() == "due_unix_ns":
 			message.Set(field, protoreflect.ValueOfInt64(1+g.random.Int64N(100)))
+		// Not every release sends this one.
+		case field.Name() == "created_unix_ms":
 		case depth == maxDepth, depth == 0 && field.ContainingOneof() != nil, g.random.IntN(4) == 0:
 		case field.IsMap():
 			entries := message.Mutable(field).Map()
