@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -115,6 +116,9 @@ func Run(ctx context.Context, options Options) (_ *history.History, err error) {
 	for _, invocation := range record.Invocations {
 		invocation.Runs = witness.getRuns(invocation.ID)
 	}
+	for _, order := range record.Orders {
+		order.Calls = witness.getRuns(order.ID)
+	}
 	return record, nil
 }
 
@@ -138,6 +142,14 @@ func (s *runState) recordHistory(ctx context.Context, witnessAddress string) (*h
 		return nil, err
 	}
 	defer deploys.deployer.Close()
+	var buyerOrders [][]*history.Order
+	// The releases from which a run can upgrade do not keep the promise about calls.
+	if witnessAddress != "" && s.options.UpgradeBinary == "" {
+		if err := s.deployShop(ctx, witnessAddress); err != nil {
+			return nil, err
+		}
+		buyerOrders = make([][]*history.Order, max(1, s.options.ClientCount/clientsPerBuyer))
+	}
 	s.faultCaller = newCaller(s, s.options.ClientCount+1)
 
 	// Requests in flight when the load ends run to their end, so they use ctx and not loadCtx.
@@ -155,13 +167,16 @@ func (s *runState) recordHistory(ctx context.Context, witnessAddress string) (*h
 			}
 		})
 	}
+	for index := range buyerOrders {
+		load.Go(func() { buyerOrders[index] = s.placeOrders(ctx, loadCtx, index) })
+	}
 	record := &history.History{
 		BeganAt: s.origin, Seed: s.options.Seed, StateMB: s.options.StateMB, HasWitness: witnessAddress != "", HasOutsideFaults: s.options.Cluster == nil,
 		Limits: s.listLimits(status), Faults: s.runUntilDone(ctx),
 	}
 	stopLoad()
 	load.Wait()
-	record.Duration = s.getElapsed()
+	record.Duration, record.Orders = s.getElapsed(), slices.Concat(buyerOrders...)
 
 	fmt.Fprintf(s.options.Progress, "%6.1f s  reading the final state of %d invocations\n", record.Duration.Seconds(), s.invocationCount.Load())
 	for _, caller := range append(callers, deploys.caller, s.faultCaller) {

@@ -36,6 +36,8 @@ type Request struct {
 	Event []byte
 	// Wait is the time for which the gateway may wait for the result.
 	Wait time.Duration
+	// isEventType is set by SubmitEvent.
+	isEventType bool
 }
 
 // Response is one HTTP exchange. Durations are zero when their header is absent.
@@ -165,6 +167,12 @@ func (p *Pool) Submit(ctx context.Context, route int, request Request) Response 
 	return p.send(ctx, route, http.MethodPost, "", request)
 }
 
+// SubmitEvent is Submit through Lambda's API with the invocation type Event.
+func (p *Pool) SubmitEvent(ctx context.Context, route int, request Request) Response {
+	request.isEventType = true
+	return p.Submit(ctx, route, request)
+}
+
 // Get reads the invocation's state once.
 func (p *Pool) Get(ctx context.Context, route int, request Request) Response {
 	request.Event = nil
@@ -174,7 +182,9 @@ func (p *Pool) Get(ctx context.Context, route int, request Request) Response {
 func (p *Pool) send(ctx context.Context, route int, method, pathSuffix string, request Request) Response {
 	connection := p.connections[route%len(p.connections)]
 	url := connection.gateway + "/v1/functions/" + request.Function + "/invocations" + pathSuffix
-	if request.Wait > 0 {
+	if request.isEventType {
+		url = connection.gateway + "/2015-03-31/functions/" + request.Function + "/invocations"
+	} else if request.Wait > 0 {
 		url += "?wait=" + request.Wait.String()
 	}
 	var sentAt, lastByteAt atomic.Pointer[time.Time]
@@ -212,6 +222,10 @@ func (p *Pool) exchange(ctx context.Context, connection connection, method, url 
 		return Response{}, err
 	}
 	httpRequest.Header = http.Header{"Authorization": {p.authorization}, "Idempotency-Key": {request.ID}}
+	if request.isEventType {
+		httpRequest.Header.Set("X-Amz-Invocation-Type", "Event")
+		httpRequest.Header.Set("X-Amz-Durable-Execution-Name", request.ID)
+	}
 	// Without GetBody, the transport cannot repeat a request unnoticed.
 	httpRequest.GetBody = nil
 	httpResponse, err := connection.transport.RoundTrip(httpRequest)

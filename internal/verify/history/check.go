@@ -35,6 +35,8 @@ const (
 	RuleFenced       Rule = "2: a superseded run never completes"
 	RuleSuspended    Rule = "2: a superseded run has no egress"
 	RuleRerunCause   Rule = "2: only a host fault causes a rerun"
+	RuleCallResult   Rule = "2: no saved result contradicts a call"
+	RuleCallKey      Rule = "2: no call runs again under another key"
 	RuleAnswer       Rule = "3: every answer is right for its version"
 	RuleCurrent      Rule = "3: new invocations start on the acknowledged version"
 	RuleSuperseded   Rule = "3: a superseded change never takes effect"
@@ -135,6 +137,9 @@ func Check(history *History) *Summary {
 				c.summary.addViolation(entry.rule, fmt.Sprintf("%s/%s: %v", s.Function, s.ID, err))
 			}
 		}
+	}
+	for _, order := range history.Orders {
+		c.checkOrder(order)
 	}
 	c.checkLimits(history.Limits.ByHost, c.hostRuns)
 	c.checkLimits(history.Limits.ByFunction, c.functionRuns)

@@ -195,6 +195,7 @@ type History struct {
 	Limits           Limits        `json:"limits"`
 	Faults           []Fault       `json:"faults"`
 	Deploys          []Deploy      `json:"deploys"`
+	Orders           []*Order      `json:"orders,omitempty"`
 	Invocations      []*Invocation `json:"-"`
 	// ExitError names a node that had exited by itself at the end of the run.
 	ExitError string `json:"exit_error,omitempty"`

@@ -22,7 +22,7 @@ const (
 
 var allRules = []Rule{
 	RuleDecided, RuleDecisionTime, RuleNotLost, RuleRefusedIdle, RuleRecovers, RuleServes, RuleLinearizable,
-	RuleFenced, RuleSuspended, RuleRerunCause, RuleAnswer, RuleCurrent, RuleSuperseded, RuleIdempotent,
+	RuleFenced, RuleSuspended, RuleRerunCause, RuleCallResult, RuleCallKey, RuleAnswer, RuleCurrent, RuleSuperseded, RuleIdempotent,
 	RuleOrigin, RuleEgress, RuleLimits, RuleExercised,
 }
 
@@ -65,6 +65,10 @@ type Summary struct {
 	FaultCount        int     `json:"faults"`
 	DeployCount       int     `json:"deploys"`
 	FailedDeployCount int     `json:"failed_deploys"`
+	// RepeatedOrderCount orders had a rerun or a retry, and FailedOrderCount saved an error.
+	OrderCount         int `json:"orders"`
+	RepeatedOrderCount int `json:"repeated_orders"`
+	FailedOrderCount   int `json:"failed_orders"`
 	// SkippedFaults are part of FaultCount, but tested nothing.
 	SkippedFaults []string `json:"skipped_faults,omitempty"`
 	// LateReportCount superseded runs reached the witness just after a pause of their host.
@@ -88,6 +92,7 @@ func newSummary(history *History) *Summary {
 	for _, rule := range allRules {
 		isUnchecked := history.HasOutsideFaults && slices.Contains(rulesThatNeedFaults, rule) ||
 			!history.HasWitness && slices.Contains(rulesThatNeedWitness, rule) ||
+			len(history.Orders) == 0 && (rule == RuleCallResult || rule == RuleCallKey) ||
 			!hasChanges && slices.Contains(rulesThatNeedChanges, rule) || !hasServiceCheck && rule == RuleServes
 		s.Verdicts = append(s.Verdicts, Verdict{Rule: rule, Unchecked: isUnchecked})
 	}
@@ -190,6 +195,7 @@ func (s *Summary) WriteText(w io.Writer) error {
 	}
 	fmt.Fprintf(table, "Invocations\t%d in %d requests; %d completed, %d of them witnessed\n", s.InvocationCount, s.RequestCount, s.CompletedCount, s.WitnessedCount)
 	fmt.Fprintf(table, "Reruns\t%d; %d superseded runs reached the witness just after a pause\n", s.RerunCount, s.LateReportCount)
+	fmt.Fprintf(table, "Orders\t%d; %d ran more than once, %d failed\n", s.OrderCount, s.RepeatedOrderCount, s.FailedOrderCount)
 	fmt.Fprintf(table, "Origin reads\tat most %.2fx of a version\n\n", s.MaxOriginRatio)
 	fmt.Fprintln(table, "Fault\tcount\t429s\t503s\tlongest outage (ms)\tlongest decision (ms)")
 	for _, f := range s.Impacts {

@@ -1,0 +1,63 @@
+"""A shop whose orders call a second function for each step. Only the steps report to the witness."""
+
+import json
+import os
+import random
+import socket
+import time
+import urllib.request
+import uuid
+from concurrent import futures
+from typing import Any
+
+CHARGE_TIMEOUT_SECONDS = 0.1
+
+
+class StepError(Exception):
+    pass
+
+
+def report_stage(stage: str, order_id: str, run_id: str) -> None:
+    host, _, port = os.environ["WITNESS_ADDRESS"].rpartition(":")
+    with socket.create_connection((host.strip("[]"), int(port))) as connection:
+        connection.sendall(f"{stage} {order_id} {run_id}\n".encode())
+        connection.recv(1)
+
+
+def run_step(event: dict[str, Any], context: Any) -> str:
+    run_id = f"{event['step']}:{context.aws_request_id}"
+    report_stage("start", event["order"], run_id)
+    time.sleep(random.uniform(0, 2 * CHARGE_TIMEOUT_SECONDS))
+    if event.get("may_fail") and random.random() < 0.5:
+        raise StepError(run_id)
+    report_stage("end", event["order"], run_id)
+    return run_id
+
+
+def call_step(order_id: str, step: str, **fields: Any) -> str:
+    url = f"{os.environ['AWS_ENDPOINT_URL_LAMBDA']}/2015-03-31/functions/{os.environ['STEP_FUNCTION']}/invocations"
+    payload = json.dumps({"order": order_id, "step": step, **fields}).encode()
+    request = urllib.request.Request(url, payload, {"amz-sdk-invocation-id": str(uuid.uuid4())})
+    with urllib.request.urlopen(request) as response:
+        if response.headers["X-Amz-Function-Error"]:
+            raise StepError(response.read().decode())
+        return str(json.load(response))
+
+
+def place_order(event: dict[str, str], context: Any) -> dict[str, str]:
+    """Returns the answer of each step of a confirmed order."""
+    order_id, scenario = context.aws_request_id, event["scenario"]
+    holds = ["hold-1", "hold-2", "hold-3"] if scenario == "parallel" else ["hold-1"]
+    with futures.ThreadPoolExecutor(len(holds)) as executor:
+        answers = dict(zip(holds, executor.map(lambda step: call_step(order_id, step), holds)))
+        time.sleep(random.uniform(0, 0.5))
+        timestamp = time.time() if scenario == "timestamp" else 0
+        charge = executor.submit(call_step, order_id, "charge", timestamp=timestamp, may_fail=scenario == "compensate")
+        try:
+            answers["charge"] = charge.result(CHARGE_TIMEOUT_SECONDS if scenario == "timeout" else None)
+        except (StepError, futures.TimeoutError) as error:
+            call_step(order_id, "release")
+            raise StepError(f"released the seat after {error!r}") from error
+    time.sleep(random.uniform(0, 0.5))
+    answers["mail"] = call_step(order_id, "mail", answers=answers, may_fail=scenario in ("retry", "timestamp"))
+    return answers
