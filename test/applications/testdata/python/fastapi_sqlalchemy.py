@@ -2,7 +2,7 @@ import os
 import uuid
 
 from fastapi import FastAPI
-from mangum import Mangum
+from fastapi.testclient import TestClient
 from sqlalchemy import create_engine
 from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column
 
@@ -31,4 +31,5 @@ def create_order(seat: int) -> dict:
         return {"equal": order.seat, "unique": [str(order.id)]}
 
 
-handler = Mangum(app, lifespan="off")
+def handler(event: dict, context: object) -> dict:
+    return TestClient(app).get(event["rawPath"]).json()
