@@ -92,6 +92,9 @@ func (c *testCluster) writeReleasedState(t *testing.T, released build) releasedS
 	for _, function := range decodeJSON[[]api.Version](t, released.run(t, c.environment, "functions", "--json")) {
 		versions, err := c.client.ListVersions(newContext(t), function.Function)
 		require.NoError(t, err)
+		for index := range versions {
+			versions[index].SnapshotMode = api.SnapshotFull // no release reports it, or has another
+		}
 		state.versions[function.Function] = versions
 	}
 	for _, d := range state.current {
