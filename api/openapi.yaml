@@ -346,6 +346,24 @@ paths:
           content:
             application/json: {schema: {type: object}}
         "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/shards/accept-loss:
+    post:
+      operationId: acceptLoss
+      summary: Start shards again whose replicas are all lost, without their invocations and results
+      parameters:
+        - $ref: "#/components/parameters/ChangeID"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [shards]
+              properties:
+                shards: {type: array, minItems: 1, items: {type: integer, minimum: 1}}
+      responses:
+        "204": {description: The shards serve again.}
+        "4XX": {$ref: "#/components/responses/Problem"}
   /v1/nodes/{node}:
     delete:
       operationId: forgetNode

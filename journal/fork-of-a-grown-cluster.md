@@ -27,7 +27,11 @@ that lists only itself no longer rejoins until the list is corrected.
 **What no rule can cover** is a rollback of the flags together with the disk, as by an image of the whole machine, while all other stores are down. Nodes that list several
 stores still refuse such a store, and both histories are kept. The store reads the same disk, flags and packets as a sole store that restarts, and that one must serve.
 A rule could tell them apart only with state outside the machine, which a cluster of one store need not have, or by forbidding growth from one store. Growth by backup and restore
-would not help either: the old image would still serve its own gateway. `TestFirstStoreThatIsRolledBackWithItsFlagsAnswersNothing` is the expected failure.
+would not help either: the old image would still serve its own gateway. 
+So this is a limit, and no open bug. Take two histories: in one, a sole store crashes and restarts; in the other, its machine is imaged at that crash, the cluster grows, and the image
+is started while every node that saw the growth is silent. Every input of the store and of its gateway is equal, so any rule answers alike in both, and refusing would end
+single-store clusters at their first restart. Each piece of evidence that can arrive is used: a node that lists or has seen several stores refuses the store, and the first call of
+another store stops it with both histories kept (`TestFirstStoreThatIsRolledBackWithItsFlagsStopsAtTheFirstCall`).
 
 **Tests.** `TestFirstStoreWithOldDiskAndCurrentFlagsLeadsNothingAlone`, with an old and an empty disk, `TestMemberThatListsOnlyItselfDoesNotStart`, and
 `TestSimulationOfAFirstStoreThatReturnsAloneWithAnOldDisk`, with 3, 4 and 6 stores. Their operator changes the flags only when the cluster refuses to go on. With both checks

@@ -47,7 +47,7 @@ or else use the local cluster that "burst cluster up" started last.`,
 
 	addGroup(root, "Functions", newDeployCommand(), newUpdateCommand(), newInvokeCommand(), newInvocationsCommand(), newResultCommand(), newLogsCommand(), newEventCommand(), newReplayCommand(),
 		newFunctionsCommand(), newVersionsCommand(), newRollbackCommand(), newDeleteCommand(), newPrewarmCommand())
-	addGroup(root, "Clusters", newClusterCommand(), newNodeCommand(), newStatusCommand(), newDrainCommand(), newForgetCommand(),
+	addGroup(root, "Clusters", newClusterCommand(), newNodeCommand(), newStatusCommand(), newDrainCommand(), newForgetCommand(), newAcceptLossCommand(),
 		newBackupCommand(), newRestoreCommand(), newTokenCommand(), newCertCommand(), newDoctorCommand())
 	addGroup(root, "Measuring", newDemoCommand(), newBenchCommand(), newVerifyCommand())
 	root.AddCommand(newReportExitCommand())

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"log/slog"
 	"os"
 	"strings"
@@ -74,6 +75,8 @@ func newNodeFlags(config *node.Config, logLevel *slog.Level) *pflag.FlagSet {
 	flags.DurationVar(&config.ResultRetention, "result-retention", 0, "store: how long results are kept (default 24h)")
 	flags.Var((*byteSize)(&config.ResultQuotaBytes), "result-quota", "store: size of its results at which new invocations are refused (default: what the disk allows)")
 	flags.DurationVar(&config.FailureTimeout, "failure-timeout", 0, "store: silence after which a leader is replaced (default 140ms)")
+	flags.StringVar(&config.Bootstrap, "bootstrap", cmp.Or(os.Getenv("BURST_BOOTSTRAP"), "auto"),
+		"store: whether empty stores start a new cluster: auto (unless a node of an earlier one calls), never or force; also BURST_BOOTSTRAP")
 	flags.BoolVar(&config.TrustDisk, "trust-disk", false, "store: vote without hearing from every peer; see docs/operations.md")
 
 	flags.IntVar(&config.HostNice, "host-nice", 0, "host: CPU priority, as for --nice; the host always ranks 5 steps above its sandboxes")

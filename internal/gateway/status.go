@@ -66,8 +66,8 @@ func (g *Gateway) newStatusCollector() *statusCollector {
 }
 
 func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error) {
-	if s.Router.WaitReady(ctx) != nil {
-		return api.Status{}, errNoStore
+	if err := s.waitForStore(ctx); err != nil {
+		return api.Status{}, err
 	}
 	s.waitForMembership(ctx)
 	view, stores := s.Members.View(), s.Router.Stores()
@@ -115,7 +115,7 @@ func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error)
 	if missingCount := len(view.Hosts()) - len(s.hosts); missingCount > 0 {
 		s.status.Problems = append(s.status.Problems, fmt.Sprintf("%d hosts have no session with a scheduler", missingCount))
 	}
-	s.status.Problems = slices.Concat(s.status.Problems, s.observation.StoreProblems, s.observation.SpaceProblems)
+	s.status.Problems = slices.Concat(s.status.Problems, s.observation.Losses, s.observation.StoreProblems, s.observation.SpaceProblems)
 	s.observation.StoreProblems = slices.Concat(s.observation.StoreProblems, s.storeWarnings) // A drain does not wait for these.
 	slices.Sort(s.status.Problems)
 	s.status.Problems = slices.Compact(s.status.Problems)
@@ -192,7 +192,8 @@ func (s *statusCollector) addReplication() {
 	s.observation.HasCatalogLeader = slices.ContainsFunc(view.Groups, func(group *wire.GroupStatus) bool {
 		return group.Group == router.CatalogGroup && group.Leader != ""
 	})
-	s.storeWarnings = view.Warnings
+	// This replaces the answer of any empty store, which is about to join the store of view.
+	s.storeWarnings, s.observation.Losses = view.Warnings, view.Losses
 	for _, store := range view.Stores {
 		if store.Entry.State == wire.StoreState_STORE_STATE_DEAD {
 			s.deadStores = append(s.deadStores, store.Entry)

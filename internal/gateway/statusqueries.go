@@ -1,13 +1,16 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/api"
@@ -31,6 +34,40 @@ func (s *statusCollector) startNodeQuery(name string, query func() error) {
 	})
 }
 
+// describeEmptyStore returns "" unless err is the answer to GetStatus of an empty store that starts no new cluster.
+func describeEmptyStore(err error) string {
+	if status.Code(err) != codes.FailedPrecondition {
+		return ""
+	}
+	return "no running store has data: " + status.Convert(err).Message()
+}
+
+// waitForStore waits until the router has reached a store of a cluster. Its error has the reason of any that waits with an empty disk.
+func (s *statusCollector) waitForStore(ctx context.Context) error {
+	if s.Router.ShardCount() > 0 {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	losses := make([]string, len(s.Router.Seeds()))
+	var queries sync.WaitGroup
+	for index, address := range s.Router.Seeds() {
+		queries.Go(func() {
+			_, err := wire.NewStoreAdminClient(s.Endpoint.Conn(address, transport.ClassControl)).GetStatus(ctx, &wire.Empty{})
+			losses[index] = describeEmptyStore(err)
+		})
+	}
+	err := s.Router.WaitReady(ctx)
+	cancel()
+	queries.Wait()
+	switch loss := cmp.Or(losses...); {
+	case err == nil:
+		return nil
+	case loss != "":
+		return errors.New(loss)
+	}
+	return errNoStore
+}
+
 func (s *statusCollector) queryStore(ctx context.Context, store *wire.Store) error {
 	conn := s.Endpoint.GetNodeConn(store.Name, store.Address, transport.ClassControl)
 	info, err := wire.NewNodeClient(conn).GetNodeInfo(ctx, &wire.Empty{})
@@ -39,6 +76,9 @@ func (s *statusCollector) queryStore(ctx context.Context, store *wire.Store) err
 	}
 	s.update(func() { s.nodes[store.Name].URL = info.HttpUrl })
 	view, err := wire.NewStoreAdminClient(conn).GetStatus(ctx, &wire.Empty{})
+	if loss := describeEmptyStore(err); loss != "" {
+		s.update(func() { s.observation.Losses = []string{loss} })
+	}
 	if err != nil {
 		return err
 	}

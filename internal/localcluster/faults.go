@@ -83,7 +83,7 @@ func (c *Cluster) RestartWithBinary(ctx context.Context, name, binary string) er
 			return description, nil // a concurrent restart came first
 		}
 		node.Command[0] = cmp.Or(binary, node.Command[0])
-		return description, c.startProcess(node)
+		return description, c.startProcess(node, false)
 	})
 	if err != nil {
 		return err

@@ -38,7 +38,7 @@ func (c *Cluster) bootstrapFirstStore(ctx context.Context) error {
 	first.Command = slices.Clone(first.Command)
 	stores := &first.Command[slices.Index(first.Command, "--stores")+1]
 	*stores, _, _ = strings.Cut(*stores, ",")
-	if err := c.startProcess(&first); err != nil {
+	if err := c.startProcess(&first, true); err != nil {
 		return err
 	}
 	if err := errors.Join(c.waitForNode(ctx, first, true), killNodes([]Node{first})); err != nil {

@@ -74,7 +74,7 @@ func (c *Cluster) startNodes(ctx context.Context, options Options) (isNew bool, 
 			return description, err
 		}
 		c.initial, isNew = description, isAbsent
-		return description, c.startProcesses(ctx, options.Binary, isNew && options.GrowFromOneStore)
+		return description, c.startProcesses(ctx, options.Binary, isNew, isNew && options.GrowFromOneStore)
 	})
 	if err != nil {
 		err = errors.Join(err, killNodes(c.initial.Nodes))
@@ -82,7 +82,7 @@ func (c *Cluster) startNodes(ctx context.Context, options Options) (isNew bool, 
 	return isNew, err
 }
 
-func (c *Cluster) startProcesses(ctx context.Context, binary string, growsFromOneStore bool) error {
+func (c *Cluster) startProcesses(ctx context.Context, binary string, isNew, growsFromOneStore bool) error {
 	authority, err := pki.OpenAuthority(filepath.Join(c.directory, "authority"))
 	if err != nil {
 		return err
@@ -98,7 +98,7 @@ func (c *Cluster) startProcesses(ctx context.Context, binary string, growsFromOn
 				return err
 			}
 		}
-		if err := c.startProcess(node); err != nil {
+		if err := c.startProcess(node, isNew); err != nil {
 			return err
 		}
 	}

@@ -36,7 +36,7 @@ func createClusterWithVolume(t *testing.T) (*volume, *Cluster) {
 // readValueAsNode starts a node that prints its file "value", and returns its output.
 func readValueAsNode(c *Cluster) (string, error) {
 	node := Node{Name: testNodeName, Command: []string{"sh", "-c", `cat "$0" && exec sleep infinity`, filepath.Join(c.DataDirectory(testNodeName), "value")}}
-	if err := c.startProcess(&node); err != nil {
+	if err := c.startProcess(&node, false); err != nil {
 		return "", err
 	}
 	var output []byte

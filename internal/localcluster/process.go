@@ -42,8 +42,8 @@ var getStarter = sync.OnceValue(func() chan<- func() {
 	return tasks
 })
 
-// startProcess starts a node and records its process in node.
-func (c *Cluster) startProcess(node *Node) error {
+// startProcess starts a node and records its process in node. Empty stores found a cluster only with isNewCluster.
+func (c *Cluster) startProcess(node *Node, isNewCluster bool) error {
 	logFile, err := os.OpenFile(c.LogPath(node.Name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -69,7 +69,11 @@ func (c *Cluster) startProcess(node *Node) error {
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir = c.directory
 	command.Stdout, command.Stderr = logFile, logFile
-	command.Env = append(slices.Concat(node.Env, os.Environ()),
+	bootstrap := "BURST_BOOTSTRAP=never"
+	if isNewCluster {
+		bootstrap = "BURST_BOOTSTRAP=force"
+	}
+	command.Env = append(slices.Concat(node.Env, []string{bootstrap}, os.Environ()),
 		"BURST_TOKEN="+c.initial.Token, "BURST_INVOKE_TOKEN="+c.initial.InvokeToken)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if !c.detach {

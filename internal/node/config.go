@@ -52,6 +52,7 @@ type Config struct {
 	ResultQuotaBytes int64
 	FailureTimeout   time.Duration
 	TrustDisk        bool
+	Bootstrap        string
 
 	// Hosts.
 	Slots          int

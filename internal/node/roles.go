@@ -74,6 +74,7 @@ func (n *node) addStore() error {
 	replicationNode, err = replication.New(replication.Config{
 		Endpoint: n.endpoint, DataDirectory: n.config.DataDirectory, Stores: n.stores, ShardCount: n.config.ShardCount,
 		FailureTimeout: n.config.FailureTimeout, TrustDisk: n.config.TrustDisk, Logger: n.logger, Metrics: n.metrics,
+		Bootstrap: replication.BootstrapMode(n.config.Bootstrap), BootstrapDelay: bootstrapDelay, ListFoundingCommands: n.listFoundingCommands,
 		ResultRetention:  cmp.Or(n.config.ResultRetention, dispatch.DefaultResultRetention),
 		IsOriginComplete: func(ctx context.Context, members []*wire.Store) bool { return originService.IsCompleteOn(ctx, members) },
 		NewStateMachine: func(groupID uint32) replication.StateMachine {

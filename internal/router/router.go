@@ -97,6 +97,9 @@ func (r *Router) WaitReady(ctx context.Context) error {
 	}
 }
 
+// Seeds returns Config.Seeds.
+func (r *Router) Seeds() []string { return r.config.Seeds }
+
 // Changed returns a channel that is closed at the next change of a leader or of the store list.
 func (r *Router) Changed() <-chan struct{} { return r.table.Load().replaced }
 

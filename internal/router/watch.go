@@ -28,7 +28,7 @@ const (
 	detourDelay = 500 * time.Millisecond
 )
 
-// Run watches every store until ctx ends, or until a store announces that this binary is too old.
+// Run watches every store until ctx ends.
 func (r *Router) Run(ctx context.Context) error {
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
@@ -137,7 +137,11 @@ func (r *Router) receiveAnnouncements(ctx context.Context, address string) error
 	timeout := time.AfterFunc(streamTimeout, cancel)
 	defer timeout.Stop()
 	client := wire.NewStoreRoutingClient(r.config.Endpoint.Conn(address, transport.ClassControl))
-	stream, err := client.WatchLeaders(ctx, &wire.WatchLeadersRequest{IsDeferrable: r.config.IsDeferrable}, grpc.WaitForReady(true))
+	request := &wire.WatchLeadersRequest{IsDeferrable: r.config.IsDeferrable}
+	if r.config.Endpoint.GetClusterID() != 0 {
+		request.MemberName = r.config.Endpoint.Name()
+	}
+	stream, err := client.WatchLeaders(ctx, request, grpc.WaitForReady(true))
 	if err != nil {
 		return err
 	}

@@ -82,7 +82,9 @@ func (StoreState) EnumDescriptor() ([]byte, []int) {
 type WatchLeadersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The store may tell other watchers first.
-	IsDeferrable  bool `protobuf:"varint,1,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
+	IsDeferrable bool `protobuf:"varint,1,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
+	// The caller's name, if it has joined a cluster.
+	MemberName    string `protobuf:"bytes,2,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +124,13 @@ func (x *WatchLeadersRequest) GetIsDeferrable() bool {
 		return x.IsDeferrable
 	}
 	return false
+}
+
+func (x *WatchLeadersRequest) GetMemberName() string {
+	if x != nil {
+		return x.MemberName
+	}
+	return ""
 }
 
 type LeaderAnnouncement struct {
@@ -238,8 +247,14 @@ type StoreDirectory struct {
 	IsIdRequired bool `protobuf:"varint,8,opt,name=is_id_required,json=isIdRequired,proto3" json:"is_id_required,omitempty"`
 	// By name, the version in which a store that had left the members last became one. Cluster version 5.
 	RejoinVersions map[string]uint64 `protobuf:"bytes,9,rep,name=rejoin_versions,json=rejoinVersions,proto3" json:"rejoin_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By shard, the last start after an accepted loss. Cluster version 6.
+	Foundings map[uint32]*GroupFounding `protobuf:"bytes,10,rep,name=foundings,proto3" json:"foundings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The highest first term of any group, after an accepted loss or a restore. Cluster version 6.
+	LastFoundingTerm uint64 `protobuf:"varint,11,opt,name=last_founding_term,json=lastFoundingTerm,proto3" json:"last_founding_term,omitempty"`
+	// Only at version zero: the empty store agrees to found a cluster.
+	OfferedFounderId uint64 `protobuf:"fixed64,12,opt,name=offered_founder_id,json=offeredFounderId,proto3" json:"offered_founder_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreDirectory) Reset() {
@@ -328,6 +343,125 @@ func (x *StoreDirectory) GetRejoinVersions() map[string]uint64 {
 	return nil
 }
 
+func (x *StoreDirectory) GetFoundings() map[uint32]*GroupFounding {
+	if x != nil {
+		return x.Foundings
+	}
+	return nil
+}
+
+func (x *StoreDirectory) GetLastFoundingTerm() uint64 {
+	if x != nil {
+		return x.LastFoundingTerm
+	}
+	return 0
+}
+
+func (x *StoreDirectory) GetOfferedFounderId() uint64 {
+	if x != nil {
+		return x.OfferedFounderId
+	}
+	return 0
+}
+
+type GroupFounding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The one process that may write the first state.
+	FounderId uint64 `protobuf:"fixed64,1,opt,name=founder_id,json=founderId,proto3" json:"founder_id,omitempty"`
+	// The term and the index of that state.
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupFounding) Reset() {
+	*x = GroupFounding{}
+	mi := &file_replication_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupFounding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupFounding) ProtoMessage() {}
+
+func (x *GroupFounding) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupFounding.ProtoReflect.Descriptor instead.
+func (*GroupFounding) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GroupFounding) GetFounderId() uint64 {
+	if x != nil {
+		return x.FounderId
+	}
+	return 0
+}
+
+func (x *GroupFounding) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type AcceptLossRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLossRequest) Reset() {
+	*x = AcceptLossRequest{}
+	mi := &file_replication_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLossRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLossRequest) ProtoMessage() {}
+
+func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
+func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AcceptLossRequest) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 // StoreRemoval is the outcome of an administrative change that drains a store.
 type StoreRemoval struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -339,7 +473,7 @@ type StoreRemoval struct {
 
 func (x *StoreRemoval) Reset() {
 	*x = StoreRemoval{}
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +485,7 @@ func (x *StoreRemoval) String() string {
 func (*StoreRemoval) ProtoMessage() {}
 
 func (x *StoreRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +498,7 @@ func (x *StoreRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRemoval.ProtoReflect.Descriptor instead.
 func (*StoreRemoval) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{3}
+	return file_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreRemoval) GetChangeId() uint64 {
@@ -397,13 +531,15 @@ type ClusterIdentity struct {
 	// A random ID for each restored disk from which the cluster started. Until the first start, a restored disk
 	// has only its own, and no nonce.
 	RestoredDiskIds []uint64 `protobuf:"fixed64,6,rep,packed,name=restored_disk_ids,json=restoredDiskIds,proto3" json:"restored_disk_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The processes that may write empty first states. Cluster version 6.
+	FounderIds    []uint64 `protobuf:"fixed64,7,rep,packed,name=founder_ids,json=founderIds,proto3" json:"founder_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterIdentity) Reset() {
 	*x = ClusterIdentity{}
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +551,7 @@ func (x *ClusterIdentity) String() string {
 func (*ClusterIdentity) ProtoMessage() {}
 
 func (x *ClusterIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +564,7 @@ func (x *ClusterIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterIdentity.ProtoReflect.Descriptor instead.
 func (*ClusterIdentity) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{4}
+	return file_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClusterIdentity) GetShardCount() uint32 {
@@ -473,6 +609,13 @@ func (x *ClusterIdentity) GetRestoredDiskIds() []uint64 {
 	return nil
 }
 
+func (x *ClusterIdentity) GetFounderIds() []uint64 {
+	if x != nil {
+		return x.FounderIds
+	}
+	return nil
+}
+
 type StoreEntry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -490,7 +633,7 @@ type StoreEntry struct {
 
 func (x *StoreEntry) Reset() {
 	*x = StoreEntry{}
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +645,7 @@ func (x *StoreEntry) String() string {
 func (*StoreEntry) ProtoMessage() {}
 
 func (x *StoreEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +658,7 @@ func (x *StoreEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreEntry.ProtoReflect.Descriptor instead.
 func (*StoreEntry) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{5}
+	return file_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreEntry) GetName() string {
@@ -570,7 +713,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +725,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +738,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{6}
+	return file_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupPlacement) GetStoreIds() []uint64 {
@@ -618,7 +761,7 @@ type ReplicaSet struct {
 
 func (x *ReplicaSet) Reset() {
 	*x = ReplicaSet{}
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +773,7 @@ func (x *ReplicaSet) String() string {
 func (*ReplicaSet) ProtoMessage() {}
 
 func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +786,7 @@ func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSet.ProtoReflect.Descriptor instead.
 func (*ReplicaSet) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{7}
+	return file_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaSet) GetIndex() uint64 {
@@ -687,7 +830,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +842,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +855,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{8}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -774,7 +917,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +929,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +942,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -828,7 +971,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +983,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +996,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{10}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StateChecksum) GetUnbucketed() uint64 {
@@ -881,7 +1024,7 @@ type ChecksumSample struct {
 
 func (x *ChecksumSample) Reset() {
 	*x = ChecksumSample{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1036,7 @@ func (x *ChecksumSample) String() string {
 func (*ChecksumSample) ProtoMessage() {}
 
 func (x *ChecksumSample) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1049,7 @@ func (x *ChecksumSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumSample.ProtoReflect.Descriptor instead.
 func (*ChecksumSample) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{11}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChecksumSample) GetIndex() uint64 {
@@ -938,7 +1081,7 @@ type PeerFrame struct {
 
 func (x *PeerFrame) Reset() {
 	*x = PeerFrame{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1093,7 @@ func (x *PeerFrame) String() string {
 func (*PeerFrame) ProtoMessage() {}
 
 func (x *PeerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1106,7 @@ func (x *PeerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFrame.ProtoReflect.Descriptor instead.
 func (*PeerFrame) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeerFrame) GetHello() *PeerHello {
@@ -1009,7 +1152,7 @@ type PeerHello struct {
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1164,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1177,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerHello) GetSender() *Store {
@@ -1085,7 +1228,7 @@ type ShutdownRecord struct {
 
 func (x *ShutdownRecord) Reset() {
 	*x = ShutdownRecord{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1240,7 @@ func (x *ShutdownRecord) String() string {
 func (*ShutdownRecord) ProtoMessage() {}
 
 func (x *ShutdownRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1253,7 @@ func (x *ShutdownRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutdownRecord.ProtoReflect.Descriptor instead.
 func (*ShutdownRecord) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShutdownRecord) GetRunId() uint64 {
@@ -1163,7 +1306,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1318,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1331,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PeerHeartbeat) GetDirectoryVersion() uint64 {
@@ -1280,7 +1423,7 @@ type GroupHeartbeat struct {
 
 func (x *GroupHeartbeat) Reset() {
 	*x = GroupHeartbeat{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1435,7 @@ func (x *GroupHeartbeat) String() string {
 func (*GroupHeartbeat) ProtoMessage() {}
 
 func (x *GroupHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1448,7 @@ func (x *GroupHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHeartbeat.ProtoReflect.Descriptor instead.
 func (*GroupHeartbeat) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupHeartbeat) GetGroup() uint32 {
@@ -1353,13 +1496,17 @@ type StoreReport struct {
 	HasRefusedCertificate bool `protobuf:"varint,17,opt,name=has_refused_certificate,json=hasRefusedCertificate,proto3" json:"has_refused_certificate,omitempty"`
 	// By store, the last result retention of the other stores that the sender knows.
 	ResultRetentionsNs map[uint64]int64 `protobuf:"bytes,18,rep,name=result_retentions_ns,json=resultRetentionsNs,proto3" json:"result_retentions_ns,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Random for each process.
+	FounderId uint64 `protobuf:"fixed64,23,opt,name=founder_id,json=founderId,proto3" json:"founder_id,omitempty"`
+	// The groups whose first state the sender is about to write.
+	FoundingGroups []uint32 `protobuf:"varint,24,rep,packed,name=founding_groups,json=foundingGroups,proto3" json:"founding_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1518,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1531,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoreReport) GetReplicas() []*ReplicaReport {
@@ -1471,6 +1618,20 @@ func (x *StoreReport) GetResultRetentionsNs() map[uint64]int64 {
 	return nil
 }
 
+func (x *StoreReport) GetFounderId() uint64 {
+	if x != nil {
+		return x.FounderId
+	}
+	return 0
+}
+
+func (x *StoreReport) GetFoundingGroups() []uint32 {
+	if x != nil {
+		return x.FoundingGroups
+	}
+	return nil
+}
+
 type ReplicaReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Group    uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1487,6 +1648,8 @@ type ReplicaReport struct {
 	SourceStoreId uint64 `protobuf:"fixed64,8,opt,name=source_store_id,json=sourceStoreId,proto3" json:"source_store_id,omitempty"`
 	// The replica has started without data and has not caught up, so --trust-disk does not apply to it.
 	IsEmpty bool `protobuf:"varint,9,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
+	// The replica has a state with which it can lead.
+	HasVoterData bool `protobuf:"varint,10,opt,name=has_voter_data,json=hasVoterData,proto3" json:"has_voter_data,omitempty"`
 	// The replica has declined a write for lack of space, and asks for no entries.
 	LacksSpace    bool `protobuf:"varint,20,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1495,7 +1658,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1670,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1683,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1586,6 +1749,13 @@ func (x *ReplicaReport) GetIsEmpty() bool {
 	return false
 }
 
+func (x *ReplicaReport) GetHasVoterData() bool {
+	if x != nil {
+		return x.HasVoterData
+	}
+	return false
+}
+
 func (x *ReplicaReport) GetLacksSpace() bool {
 	if x != nil {
 		return x.LacksSpace
@@ -1610,7 +1780,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1792,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1805,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{19}
+	return file_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -1703,7 +1873,7 @@ type RecoveryPoll struct {
 
 func (x *RecoveryPoll) Reset() {
 	*x = RecoveryPoll{}
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1885,7 @@ func (x *RecoveryPoll) String() string {
 func (*RecoveryPoll) ProtoMessage() {}
 
 func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1898,7 @@ func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPoll.ProtoReflect.Descriptor instead.
 func (*RecoveryPoll) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{20}
+	return file_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoveryPoll) GetNonce() uint64 {
@@ -1807,7 +1977,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1989,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +2002,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{21}
+	return file_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SnapshotPart) GetHeader() *SnapshotHeader {
@@ -1869,7 +2039,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2051,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2064,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{22}
+	return file_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -1936,7 +2106,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2118,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2131,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{23}
+	return file_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -1998,7 +2168,7 @@ type ExportGroupRequest struct {
 
 func (x *ExportGroupRequest) Reset() {
 	*x = ExportGroupRequest{}
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2180,7 @@ func (x *ExportGroupRequest) String() string {
 func (*ExportGroupRequest) ProtoMessage() {}
 
 func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2193,7 @@ func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportGroupRequest.ProtoReflect.Descriptor instead.
 func (*ExportGroupRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{24}
+	return file_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportGroupRequest) GetGroup() uint32 {
@@ -2058,7 +2228,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2240,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2253,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{25}
+	return file_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -2109,14 +2279,16 @@ type StoreClusterStatus struct {
 	// What needs an operator, with the remedy.
 	Problems []string `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The same for what does not endanger a drain.
-	Warnings      []string `protobuf:"bytes,6,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,6,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The same for groups of which no live store has data.
+	Losses        []string `protobuf:"bytes,7,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreClusterStatus) Reset() {
 	*x = StoreClusterStatus{}
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2300,7 @@ func (x *StoreClusterStatus) String() string {
 func (*StoreClusterStatus) ProtoMessage() {}
 
 func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2313,7 @@ func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreClusterStatus.ProtoReflect.Descriptor instead.
 func (*StoreClusterStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{26}
+	return file_replication_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoreClusterStatus) GetStores() []*StoreStatus {
@@ -2179,6 +2351,13 @@ func (x *StoreClusterStatus) GetWarnings() []string {
 	return nil
 }
 
+func (x *StoreClusterStatus) GetLosses() []string {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
 type StoreStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Entry           *StoreEntry            `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
@@ -2193,7 +2372,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2384,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2397,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{27}
+	return file_replication_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoreStatus) GetEntry() *StoreEntry {
@@ -2276,7 +2455,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_replication_proto_msgTypes[28]
+	mi := &file_replication_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2467,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[28]
+	mi := &file_replication_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2480,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{28}
+	return file_replication_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -2336,9 +2515,11 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\fledger.proto\":\n" +
+	"\x11replication.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\fledger.proto\"[\n" +
 	"\x13WatchLeadersRequest\x12#\n" +
-	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\"\x81\x04\n" +
+	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\x12\x1f\n" +
+	"\vmember_name\x18\x02 \x01(\tR\n" +
+	"memberName\"\x81\x04\n" +
 	"\x12LeaderAnnouncement\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12'\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0f.burst.v1.StoreR\x06stores\x12\x1f\n" +
@@ -2355,7 +2536,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15ConnectionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbd\x05\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb7\a\n" +
 	"\x0eStoreDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\bidentity\x18\x02 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12.\n" +
@@ -2366,7 +2547,11 @@ const file_replication_proto_rawDesc = "" +
 	"\bremovals\x18\x05 \x03(\v2&.burst.v1.StoreDirectory.RemovalsEntryR\bremovals\x12.\n" +
 	"\x13assigned_cluster_id\x18\x06 \x01(\x06R\x11assignedClusterId\x12$\n" +
 	"\x0eis_id_required\x18\b \x01(\bR\fisIdRequired\x12U\n" +
-	"\x0frejoin_versions\x18\t \x03(\v2,.burst.v1.StoreDirectory.RejoinVersionsEntryR\x0erejoinVersions\x1aW\n" +
+	"\x0frejoin_versions\x18\t \x03(\v2,.burst.v1.StoreDirectory.RejoinVersionsEntryR\x0erejoinVersions\x12E\n" +
+	"\tfoundings\x18\n" +
+	" \x03(\v2'.burst.v1.StoreDirectory.FoundingsEntryR\tfoundings\x12,\n" +
+	"\x12last_founding_term\x18\v \x01(\x04R\x10lastFoundingTerm\x12,\n" +
+	"\x12offered_founder_id\x18\f \x01(\x06R\x10offeredFounderId\x1aW\n" +
 	"\x0fPlacementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.burst.v1.GroupPlacementR\x05value:\x028\x01\x1aS\n" +
@@ -2375,11 +2560,20 @@ const file_replication_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x16.burst.v1.StoreRemovalR\x05value:\x028\x01\x1aA\n" +
 	"\x13RejoinVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"J\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aU\n" +
+	"\x0eFoundingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.burst.v1.GroupFoundingR\x05value:\x028\x01\"B\n" +
+	"\rGroupFounding\x12\x1d\n" +
+	"\n" +
+	"founder_id\x18\x01 \x01(\x06R\tfounderId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"+\n" +
+	"\x11AcceptLossRequest\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"J\n" +
 	"\fStoreRemoval\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x04R\bchangeId\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x02 \x01(\bR\tisRefused\"\xde\x01\n" +
+	"is_refused\x18\x02 \x01(\bR\tisRefused\"\xff\x01\n" +
 	"\x0fClusterIdentity\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
@@ -2387,7 +2581,9 @@ const file_replication_proto_rawDesc = "" +
 	"\tbackup_id\x18\x03 \x01(\x06R\bbackupId\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12$\n" +
 	"\x0esole_start_ids\x18\x05 \x03(\x06R\fsoleStartIds\x12*\n" +
-	"\x11restored_disk_ids\x18\x06 \x03(\x06R\x0frestoredDiskIds\"\xc1\x01\n" +
+	"\x11restored_disk_ids\x18\x06 \x03(\x06R\x0frestoredDiskIds\x12\x1f\n" +
+	"\vfounder_ids\x18\a \x03(\x06R\n" +
+	"founderIds\"\xc1\x01\n" +
 	"\n" +
 	"StoreEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2466,7 +2662,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
-	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\xb0\x05\n" +
+	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\xf8\x05\n" +
 	"\vStoreReport\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\x120\n" +
 	"\x14has_damaged_database\x18\x02 \x01(\bR\x12hasDamagedDatabase\x12*\n" +
@@ -2480,10 +2676,13 @@ const file_replication_proto_rawDesc = "" +
 	"\x11directory_version\x18\x0f \x01(\x04R\x10directoryVersion\x12$\n" +
 	"\x0elive_store_ids\x18\x10 \x03(\x06R\fliveStoreIds\x126\n" +
 	"\x17has_refused_certificate\x18\x11 \x01(\bR\x15hasRefusedCertificate\x12_\n" +
-	"\x14result_retentions_ns\x18\x12 \x03(\v2-.burst.v1.StoreReport.ResultRetentionsNsEntryR\x12resultRetentionsNs\x1aE\n" +
+	"\x14result_retentions_ns\x18\x12 \x03(\v2-.burst.v1.StoreReport.ResultRetentionsNsEntryR\x12resultRetentionsNs\x12\x1d\n" +
+	"\n" +
+	"founder_id\x18\x17 \x01(\x06R\tfounderId\x12'\n" +
+	"\x0ffounding_groups\x18\x18 \x03(\rR\x0efoundingGroups\x1aE\n" +
 	"\x17ResultRetentionsNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf1\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x97\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2493,7 +2692,9 @@ const file_replication_proto_rawDesc = "" +
 	"\tchecksums\x18\x06 \x03(\v2\x18.burst.v1.ChecksumSampleR\tchecksums\x12*\n" +
 	"\x11awaited_store_ids\x18\a \x03(\x06R\x0fawaitedStoreIds\x12&\n" +
 	"\x0fsource_store_id\x18\b \x01(\x06R\rsourceStoreId\x12\x19\n" +
-	"\bis_empty\x18\t \x01(\bR\aisEmpty\x12\x1f\n" +
+	"\bis_empty\x18\t \x01(\bR\aisEmpty\x12$\n" +
+	"\x0ehas_voter_data\x18\n" +
+	" \x01(\bR\fhasVoterData\x12\x1f\n" +
 	"\vlacks_space\x18\x14 \x01(\bR\n" +
 	"lacksSpace\"\xe0\x01\n" +
 	"\fGroupMessage\x12\x14\n" +
@@ -2539,13 +2740,14 @@ const file_replication_proto_rawDesc = "" +
 	"_max_bytes\"A\n" +
 	"\x12RemoveStoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\ais_lost\x18\x02 \x01(\bR\x06isLost\"\xd5\x01\n" +
+	"\ais_lost\x18\x02 \x01(\bR\x06isLost\"\xed\x01\n" +
 	"\x12StoreClusterStatus\x12-\n" +
 	"\x06stores\x18\x01 \x03(\v2\x15.burst.v1.StoreStatusR\x06stores\x12-\n" +
 	"\x06groups\x18\x02 \x03(\v2\x15.burst.v1.GroupStatusR\x06groups\x12)\n" +
 	"\x10fully_replicated\x18\x03 \x01(\bR\x0ffullyReplicated\x12\x1a\n" +
 	"\bproblems\x18\x05 \x03(\tR\bproblems\x12\x1a\n" +
-	"\bwarnings\x18\x06 \x03(\tR\bwarnings\"\xed\x01\n" +
+	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12\x16\n" +
+	"\x06losses\x18\a \x03(\tR\x06losses\"\xed\x01\n" +
 	"\vStoreStatus\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.burst.v1.StoreEntryR\x05entry\x12\x17\n" +
 	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12&\n" +
@@ -2569,11 +2771,13 @@ const file_replication_proto_rawDesc = "" +
 	"\fWatchLeaders\x12\x1d.burst.v1.WatchLeadersRequest\x1a\x1c.burst.v1.LeaderAnnouncement0\x01\x12(\n" +
 	"\x04Ping\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Empty2F\n" +
 	"\tStorePeer\x129\n" +
-	"\fGetDirectory\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.StoreDirectory2\xcd\x01\n" +
+	"\fGetDirectory\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.StoreDirectory2\x89\x02\n" +
 	"\n" +
 	"StoreAdmin\x12:\n" +
 	"\tGetStatus\x12\x0f.burst.v1.Empty\x1a\x1c.burst.v1.StoreClusterStatus\x12<\n" +
-	"\vRemoveStore\x12\x1c.burst.v1.RemoveStoreRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
+	"\vRemoveStore\x12\x1c.burst.v1.RemoveStoreRequest\x1a\x0f.burst.v1.Empty\x12:\n" +
+	"\n" +
+	"AcceptLoss\x12\x1b.burst.v1.AcceptLossRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
 	"\vExportGroup\x12\x1c.burst.v1.ExportGroupRequest\x1a\x16.burst.v1.SnapshotPart0\x01B.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
@@ -2589,109 +2793,116 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_replication_proto_goTypes = []any{
 	(StoreState)(0),             // 0: burst.v1.StoreState
 	(*WatchLeadersRequest)(nil), // 1: burst.v1.WatchLeadersRequest
 	(*LeaderAnnouncement)(nil),  // 2: burst.v1.LeaderAnnouncement
 	(*StoreDirectory)(nil),      // 3: burst.v1.StoreDirectory
-	(*StoreRemoval)(nil),        // 4: burst.v1.StoreRemoval
-	(*ClusterIdentity)(nil),     // 5: burst.v1.ClusterIdentity
-	(*StoreEntry)(nil),          // 6: burst.v1.StoreEntry
-	(*GroupPlacement)(nil),      // 7: burst.v1.GroupPlacement
-	(*ReplicaSet)(nil),          // 8: burst.v1.ReplicaSet
-	(*AppliedState)(nil),        // 9: burst.v1.AppliedState
-	(*LogPosition)(nil),         // 10: burst.v1.LogPosition
-	(*StateChecksum)(nil),       // 11: burst.v1.StateChecksum
-	(*ChecksumSample)(nil),      // 12: burst.v1.ChecksumSample
-	(*PeerFrame)(nil),           // 13: burst.v1.PeerFrame
-	(*PeerHello)(nil),           // 14: burst.v1.PeerHello
-	(*ShutdownRecord)(nil),      // 15: burst.v1.ShutdownRecord
-	(*PeerHeartbeat)(nil),       // 16: burst.v1.PeerHeartbeat
-	(*GroupHeartbeat)(nil),      // 17: burst.v1.GroupHeartbeat
-	(*StoreReport)(nil),         // 18: burst.v1.StoreReport
-	(*ReplicaReport)(nil),       // 19: burst.v1.ReplicaReport
-	(*GroupMessage)(nil),        // 20: burst.v1.GroupMessage
-	(*RecoveryPoll)(nil),        // 21: burst.v1.RecoveryPoll
-	(*SnapshotPart)(nil),        // 22: burst.v1.SnapshotPart
-	(*SnapshotHeader)(nil),      // 23: burst.v1.SnapshotHeader
-	(*BackupHeader)(nil),        // 24: burst.v1.BackupHeader
-	(*ExportGroupRequest)(nil),  // 25: burst.v1.ExportGroupRequest
-	(*RemoveStoreRequest)(nil),  // 26: burst.v1.RemoveStoreRequest
-	(*StoreClusterStatus)(nil),  // 27: burst.v1.StoreClusterStatus
-	(*StoreStatus)(nil),         // 28: burst.v1.StoreStatus
-	(*GroupStatus)(nil),         // 29: burst.v1.GroupStatus
-	nil,                         // 30: burst.v1.LeaderAnnouncement.TermsEntry
-	nil,                         // 31: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	nil,                         // 32: burst.v1.StoreDirectory.PlacementsEntry
-	nil,                         // 33: burst.v1.StoreDirectory.RemovalsEntry
-	nil,                         // 34: burst.v1.StoreDirectory.RejoinVersionsEntry
-	nil,                         // 35: burst.v1.StateChecksum.BucketsEntry
-	nil,                         // 36: burst.v1.ShutdownRecord.WitnessesEntry
-	nil,                         // 37: burst.v1.StoreReport.ResultRetentionsNsEntry
-	(*Store)(nil),               // 38: burst.v1.Store
-	(*StoreSpace)(nil),          // 39: burst.v1.StoreSpace
-	(*Empty)(nil),               // 40: burst.v1.Empty
+	(*GroupFounding)(nil),       // 4: burst.v1.GroupFounding
+	(*AcceptLossRequest)(nil),   // 5: burst.v1.AcceptLossRequest
+	(*StoreRemoval)(nil),        // 6: burst.v1.StoreRemoval
+	(*ClusterIdentity)(nil),     // 7: burst.v1.ClusterIdentity
+	(*StoreEntry)(nil),          // 8: burst.v1.StoreEntry
+	(*GroupPlacement)(nil),      // 9: burst.v1.GroupPlacement
+	(*ReplicaSet)(nil),          // 10: burst.v1.ReplicaSet
+	(*AppliedState)(nil),        // 11: burst.v1.AppliedState
+	(*LogPosition)(nil),         // 12: burst.v1.LogPosition
+	(*StateChecksum)(nil),       // 13: burst.v1.StateChecksum
+	(*ChecksumSample)(nil),      // 14: burst.v1.ChecksumSample
+	(*PeerFrame)(nil),           // 15: burst.v1.PeerFrame
+	(*PeerHello)(nil),           // 16: burst.v1.PeerHello
+	(*ShutdownRecord)(nil),      // 17: burst.v1.ShutdownRecord
+	(*PeerHeartbeat)(nil),       // 18: burst.v1.PeerHeartbeat
+	(*GroupHeartbeat)(nil),      // 19: burst.v1.GroupHeartbeat
+	(*StoreReport)(nil),         // 20: burst.v1.StoreReport
+	(*ReplicaReport)(nil),       // 21: burst.v1.ReplicaReport
+	(*GroupMessage)(nil),        // 22: burst.v1.GroupMessage
+	(*RecoveryPoll)(nil),        // 23: burst.v1.RecoveryPoll
+	(*SnapshotPart)(nil),        // 24: burst.v1.SnapshotPart
+	(*SnapshotHeader)(nil),      // 25: burst.v1.SnapshotHeader
+	(*BackupHeader)(nil),        // 26: burst.v1.BackupHeader
+	(*ExportGroupRequest)(nil),  // 27: burst.v1.ExportGroupRequest
+	(*RemoveStoreRequest)(nil),  // 28: burst.v1.RemoveStoreRequest
+	(*StoreClusterStatus)(nil),  // 29: burst.v1.StoreClusterStatus
+	(*StoreStatus)(nil),         // 30: burst.v1.StoreStatus
+	(*GroupStatus)(nil),         // 31: burst.v1.GroupStatus
+	nil,                         // 32: burst.v1.LeaderAnnouncement.TermsEntry
+	nil,                         // 33: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	nil,                         // 34: burst.v1.StoreDirectory.PlacementsEntry
+	nil,                         // 35: burst.v1.StoreDirectory.RemovalsEntry
+	nil,                         // 36: burst.v1.StoreDirectory.RejoinVersionsEntry
+	nil,                         // 37: burst.v1.StoreDirectory.FoundingsEntry
+	nil,                         // 38: burst.v1.StateChecksum.BucketsEntry
+	nil,                         // 39: burst.v1.ShutdownRecord.WitnessesEntry
+	nil,                         // 40: burst.v1.StoreReport.ResultRetentionsNsEntry
+	(*Store)(nil),               // 41: burst.v1.Store
+	(*StoreSpace)(nil),          // 42: burst.v1.StoreSpace
+	(*Empty)(nil),               // 43: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	38, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
-	30, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
-	31, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	38, // 3: burst.v1.LeaderAnnouncement.removed_stores:type_name -> burst.v1.Store
-	5,  // 4: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
-	6,  // 5: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
-	32, // 6: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
-	33, // 7: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
-	34, // 8: burst.v1.StoreDirectory.rejoin_versions:type_name -> burst.v1.StoreDirectory.RejoinVersionsEntry
-	0,  // 9: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
-	8,  // 10: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
-	11, // 11: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
-	10, // 12: burst.v1.AppliedState.term_starts:type_name -> burst.v1.LogPosition
-	35, // 13: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
-	14, // 14: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
-	3,  // 15: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
-	20, // 16: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
-	16, // 17: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
-	38, // 18: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
-	3,  // 19: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
-	36, // 20: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
-	18, // 21: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
-	17, // 22: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
-	19, // 23: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	39, // 24: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
-	39, // 25: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
-	38, // 26: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
-	37, // 27: burst.v1.StoreReport.result_retentions_ns:type_name -> burst.v1.StoreReport.ResultRetentionsNsEntry
-	12, // 28: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
-	21, // 29: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	21, // 30: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	8,  // 31: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	10, // 32: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
-	23, // 33: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	9,  // 34: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	14, // 35: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
-	28, // 36: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	29, // 37: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	6,  // 38: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	7,  // 39: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	4,  // 40: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	1,  // 41: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	40, // 42: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	40, // 43: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	40, // 44: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	26, // 45: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	25, // 46: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 47: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	40, // 48: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	3,  // 49: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	27, // 50: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	40, // 51: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	22, // 52: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	47, // [47:53] is the sub-list for method output_type
-	41, // [41:47] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	41, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	32, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
+	33, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	41, // 3: burst.v1.LeaderAnnouncement.removed_stores:type_name -> burst.v1.Store
+	7,  // 4: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
+	8,  // 5: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
+	34, // 6: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
+	35, // 7: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
+	36, // 8: burst.v1.StoreDirectory.rejoin_versions:type_name -> burst.v1.StoreDirectory.RejoinVersionsEntry
+	37, // 9: burst.v1.StoreDirectory.foundings:type_name -> burst.v1.StoreDirectory.FoundingsEntry
+	0,  // 10: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
+	10, // 11: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
+	13, // 12: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
+	12, // 13: burst.v1.AppliedState.term_starts:type_name -> burst.v1.LogPosition
+	38, // 14: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
+	16, // 15: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
+	3,  // 16: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
+	22, // 17: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	18, // 18: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
+	41, // 19: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	3,  // 20: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
+	39, // 21: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
+	20, // 22: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
+	19, // 23: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
+	21, // 24: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	42, // 25: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
+	42, // 26: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
+	41, // 27: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
+	40, // 28: burst.v1.StoreReport.result_retentions_ns:type_name -> burst.v1.StoreReport.ResultRetentionsNsEntry
+	14, // 29: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
+	23, // 30: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	23, // 31: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	10, // 32: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	12, // 33: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
+	25, // 34: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	11, // 35: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	16, // 36: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
+	30, // 37: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	31, // 38: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	8,  // 39: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	9,  // 40: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	6,  // 41: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	4,  // 42: burst.v1.StoreDirectory.FoundingsEntry.value:type_name -> burst.v1.GroupFounding
+	1,  // 43: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	43, // 44: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	43, // 45: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	43, // 46: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	28, // 47: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	5,  // 48: burst.v1.StoreAdmin.AcceptLoss:input_type -> burst.v1.AcceptLossRequest
+	27, // 49: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 50: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	43, // 51: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	3,  // 52: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	29, // 53: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	43, // 54: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	43, // 55: burst.v1.StoreAdmin.AcceptLoss:output_type -> burst.v1.Empty
+	24, // 56: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	50, // [50:57] is the sub-list for method output_type
+	43, // [43:50] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2701,14 +2912,14 @@ func file_replication_proto_init() {
 	}
 	file_common_proto_init()
 	file_ledger_proto_init()
-	file_replication_proto_msgTypes[24].OneofWrappers = []any{}
+	file_replication_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

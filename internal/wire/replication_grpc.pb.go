@@ -283,6 +283,7 @@ var StorePeer_ServiceDesc = grpc.ServiceDesc{
 const (
 	StoreAdmin_GetStatus_FullMethodName   = "/burst.v1.StoreAdmin/GetStatus"
 	StoreAdmin_RemoveStore_FullMethodName = "/burst.v1.StoreAdmin/RemoveStore"
+	StoreAdmin_AcceptLoss_FullMethodName  = "/burst.v1.StoreAdmin/AcceptLoss"
 	StoreAdmin_ExportGroup_FullMethodName = "/burst.v1.StoreAdmin/ExportGroup"
 )
 
@@ -296,6 +297,8 @@ type StoreAdminClient interface {
 	GetStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreClusterStatus, error)
 	// RemoveStore is answered by the leader of the directory group.
 	RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*Empty, error)
+	// AcceptLoss is answered by the leader of the directory group.
+	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ExportGroup is answered by the group's leader, with every write acknowledged before the call.
 	ExportGroup(ctx context.Context, in *ExportGroupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotPart], error)
 }
@@ -322,6 +325,16 @@ func (c *storeAdminClient) RemoveStore(ctx context.Context, in *RemoveStoreReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, StoreAdmin_RemoveStore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeAdminClient) AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, StoreAdmin_AcceptLoss_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -357,6 +370,8 @@ type StoreAdminServer interface {
 	GetStatus(context.Context, *Empty) (*StoreClusterStatus, error)
 	// RemoveStore is answered by the leader of the directory group.
 	RemoveStore(context.Context, *RemoveStoreRequest) (*Empty, error)
+	// AcceptLoss is answered by the leader of the directory group.
+	AcceptLoss(context.Context, *AcceptLossRequest) (*Empty, error)
 	// ExportGroup is answered by the group's leader, with every write acknowledged before the call.
 	ExportGroup(*ExportGroupRequest, grpc.ServerStreamingServer[SnapshotPart]) error
 	mustEmbedUnimplementedStoreAdminServer()
@@ -374,6 +389,9 @@ func (UnimplementedStoreAdminServer) GetStatus(context.Context, *Empty) (*StoreC
 }
 func (UnimplementedStoreAdminServer) RemoveStore(context.Context, *RemoveStoreRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveStore not implemented")
+}
+func (UnimplementedStoreAdminServer) AcceptLoss(context.Context, *AcceptLossRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
 }
 func (UnimplementedStoreAdminServer) ExportGroup(*ExportGroupRequest, grpc.ServerStreamingServer[SnapshotPart]) error {
 	return status.Error(codes.Unimplemented, "method ExportGroup not implemented")
@@ -435,6 +453,24 @@ func _StoreAdmin_RemoveStore_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreAdmin_AcceptLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcceptLossRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreAdminServer).AcceptLoss(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreAdmin_AcceptLoss_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreAdminServer).AcceptLoss(ctx, req.(*AcceptLossRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _StoreAdmin_ExportGroup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ExportGroupRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -460,6 +496,10 @@ var StoreAdmin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveStore",
 			Handler:    _StoreAdmin_RemoveStore_Handler,
+		},
+		{
+			MethodName: "AcceptLoss",
+			Handler:    _StoreAdmin_AcceptLoss_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

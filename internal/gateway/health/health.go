@@ -27,6 +27,8 @@ type Observation struct {
 	AreGroupsReplicated, AreChunksReplicated bool
 	StoreProblems, SpaceProblems             []string
 	Functions                                activity.Summaries
+	// Losses describes the groups of which no running store has data.
+	Losses []string
 	// OriginFindings names missing chunks, and a wrong or shared --origin.
 	OriginFindings []string
 	// OverflowingCells is the result of ListOverflowingCells.
@@ -101,6 +103,9 @@ func (a *assessment) listServing(role string) []api.Node {
 }
 
 func (a *assessment) checkStores() {
+	for _, loss := range a.Losses {
+		a.addFinding(api.StateFailing, "%s", loss)
+	}
 	if a.UnavailableShardCount > 0 {
 		a.addFinding(api.StateFailing, "%d of %d shards have no reachable leader, so their invocations get 503, or 429 if they have no ID", a.UnavailableShardCount, a.ShardCount)
 	}

@@ -39,6 +39,9 @@ type adminService struct {
 // GetStatus first waits until each peer has answered a later heartbeat or has timed out, so that it
 // never reports a store as live that had failed before the call.
 func (s *adminService) GetStatus(ctx context.Context, _ *wire.Empty) (*wire.StoreClusterStatus, error) {
+	if err := s.node.getBootstrapRefusal(); err != nil {
+		return nil, err
+	}
 	startTick := -1
 	for {
 		var result *wire.StoreClusterStatus
@@ -64,9 +67,18 @@ func (s *adminService) GetStatus(ctx context.Context, _ *wire.Empty) (*wire.Stor
 }
 
 func (s *adminService) RemoveStore(ctx context.Context, request *wire.RemoveStoreRequest) (*wire.Empty, error) {
+	return s.changeDirectory(ctx, func(e *engine) (*Proposal, error) {
+		return e.submitRemoval(request.Name, change.GetID(ctx), request.IsLost)
+	})
+}
+
+var errDirectoryChanged = status.Error(codes.Unavailable, "the store directory changed concurrently")
+
+// changeDirectory runs submit on the event loop, and waits for its proposal unless that is nil.
+func (s *adminService) changeDirectory(ctx context.Context, submit func(*engine) (*Proposal, error)) (*wire.Empty, error) {
 	var proposal *Proposal
 	err := s.node.callEngine(func(e *engine) (err error) {
-		proposal, err = e.submitRemoval(request.Name, change.GetID(ctx), request.IsLost)
+		proposal, err = submit(e)
 		return err
 	})
 	if err != nil || proposal == nil {
@@ -74,7 +86,7 @@ func (s *adminService) RemoveStore(ctx context.Context, request *wire.RemoveStor
 	}
 	isAccepted, err := proposal.Wait(ctx)
 	if err == nil && isAccepted == false {
-		err = status.Error(codes.Unavailable, "the store directory changed concurrently")
+		err = errDirectoryChanged
 	}
 	return &wire.Empty{}, err
 }

@@ -19,6 +19,8 @@ type announcer struct {
 	current         atomic.Pointer[publication]
 	closed          chan struct{}
 	deferrableCount atomic.Int64
+	// memberName is that of the first watcher that had joined a cluster.
+	memberName atomic.Pointer[string]
 }
 
 type publication struct {
@@ -42,6 +44,9 @@ func (a *announcer) close() { close(a.closed) }
 func (*announcer) Ping(context.Context, *wire.Empty) (*wire.Empty, error) { return &wire.Empty{}, nil }
 
 func (a *announcer) WatchLeaders(request *wire.WatchLeadersRequest, stream wire.StoreRouting_WatchLeadersServer) error {
+	if request.MemberName != "" {
+		a.memberName.CompareAndSwap(nil, &request.MemberName)
+	}
 	if request.IsDeferrable {
 		a.deferrableCount.Add(1)
 		defer a.deferrableCount.Add(-1)

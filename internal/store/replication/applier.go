@@ -191,16 +191,17 @@ func splitCommands(entry *raftpb.Entry) iter.Seq[[]byte] {
 	}
 }
 
-// install atomically switches to a state whose records are already stored, and empties the log.
-func (a *applier) install(state *wire.AppliedState, hardState *raftpb.HardState) {
+// install atomically switches to the state of write, whose records are already stored, and replaces the log with its entries.
+func (a *applier) install(write *logWrite) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	// Concurrent reads check records afterwards, so the switch precedes the deletion.
 	previous := a.state.Load()
-	a.reset(state)
+	a.reset(write.installed)
 	a.db.write(pebble.NoSync, func(batch *pebble.Batch) {
 		deletePrefix(batch, makeRecordPrefix(a.groupID, previous.Generation))
-		writeBaseState(batch, a.groupID, state, hardState)
+		writeBaseState(batch, a.groupID, write.installed, write.hardState)
+		write.addTo(batch)
 	})
 }
 

@@ -131,7 +131,7 @@ func fillDatabase(ctx context.Context, config Config, name string, input io.Read
 		return err
 	}
 	defer decompressor.Close()
-	header, states, err := importBackup(db, bufio.NewReader(decompressor), name, config.Stores)
+	directory, states, err := importBackup(db, bufio.NewReader(decompressor), name, config.Stores, amendmentHash)
 	if err != nil {
 		return fmt.Errorf("restore store %q: read backup: %w", name, err)
 	}
@@ -144,8 +144,9 @@ func fillDatabase(ctx context.Context, config Config, name string, input io.Read
 			return fmt.Errorf("restore store %q: amend group %d: %w", name, groupID, err)
 		}
 	}
+	states[router.DirectoryGroup] = makeEmptyStates(directory)[router.DirectoryGroup]
 	// Only this write makes the records part of a state. The first start deletes the unused ones.
-	initializeDatabase(db, makeFirstDirectory(config.Stores, header.ShardCount, header.BackupId^amendmentHash<<1), name, states)
+	initializeDatabase(db, directory, name, states)
 	return nil
 }
 
@@ -176,9 +177,9 @@ func hasStore(config Config) (exists bool, err error) {
 	return exists, nil
 }
 
-// importBackup reads a whole backup. It stores the records, and returns the state, of the shards that the first directory of stores
+// importBackup reads a whole backup, and returns the first directory of stores. It stores the records, and returns the state, of the shards that this
 // places on the store with the given name, and of the catalog, which every restore amends to list the tokens and URLs.
-func importBackup(db *database, input protodelim.Reader, name string, stores []*wire.Store) (*wire.BackupHeader, map[uint32]*wire.AppliedState, error) {
+func importBackup(db *database, input protodelim.Reader, name string, stores []*wire.Store, amendmentHash uint64) (*wire.StoreDirectory, map[uint32]*wire.AppliedState, error) {
 	decoder := protodelim.UnmarshalOptions{MaxSize: transport.MaxMessageSize}
 	header := &wire.BackupHeader{}
 	if err := decoder.UnmarshalFrom(input, header); err != nil {
@@ -187,9 +188,9 @@ func importBackup(db *database, input protodelim.Reader, name string, stores []*
 	if header.FormatVersion < clusterversion.Initial || header.FormatVersion > clusterversion.Latest || header.ShardCount > maxShardCount {
 		return nil, nil, fmt.Errorf("%w: version %d with %d shards, expected up to version %d", errUnknownFormat, header.FormatVersion, header.ShardCount, clusterversion.Latest)
 	}
-	placements := makeFirstDirectory(stores, header.ShardCount, header.BackupId).Placements
+	directory := makeFirstDirectory(stores, header.ShardCount, header.BackupId^amendmentHash<<1)
 	isImported := func(groupID uint32) bool {
-		return groupID == router.CatalogGroup || slices.Contains(placements[groupID].GetStoreIds(), getStoreID(name))
+		return groupID == router.CatalogGroup || slices.Contains(directory.Placements[groupID].GetStoreIds(), getStoreID(name))
 	}
 	states := map[uint32]*wire.AppliedState{}
 	var current *wire.SnapshotHeader
@@ -222,7 +223,8 @@ func importBackup(db *database, input protodelim.Reader, name string, stores []*
 		if states[groupID] == nil {
 			return nil, nil, fmt.Errorf("group %d is missing", groupID)
 		}
+		directory.LastFoundingTerm = max(directory.LastFoundingTerm, states[groupID].Term)
 	}
 	maps.DeleteFunc(states, func(groupID uint32, _ *wire.AppliedState) bool { return !isImported(groupID) })
-	return header, states, nil
+	return directory, states, nil
 }

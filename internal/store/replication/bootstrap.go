@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/clock"
@@ -60,7 +61,7 @@ func (d *discovery) run(ctx context.Context) error {
 		}
 		if time.Since(logTime) > discoveryLogInterval {
 			logTime = time.Now()
-			if len(d.foreignNames) > 0 && (d.isEmpty || isAwaitingID(d.directory)) {
+			if refusal := d.node.getBootstrapRefusal(); len(d.foreignNames) > 0 && (d.isEmpty || isAwaitingID(d.directory)) {
 				config.Logger.Warn("this store waits because the listed stores hold data of different clusters or restores: "+
 					"restore the same backup with the same flags on each, or empty the data directory of the one that is wrong", "stores", d.foreignNames)
 			} else if d.isRestoreIncomplete() {
@@ -68,6 +69,8 @@ func (d *discovery) run(ctx context.Context) error {
 					"stop them, and run burst restore on each", "empty", d.emptyNames)
 			} else if isAwaitingID(d.directory) {
 				config.Logger.Warn("this restored store waits for the first start of all stores of the restore", "silent", d.silentNames)
+			} else if refusal != nil {
+				config.Logger.Error(status.Convert(refusal).Message(), "silent", d.silentNames)
 			} else if d.isEmpty {
 				config.Logger.Warn("this store has no data and waits for others: to join a cluster, --stores must name one of its running stores; "+
 					"to bootstrap one, all listed stores must run", "silent", d.silentNames)
@@ -97,8 +100,9 @@ func (d *discovery) selectDirectory(targets []*wire.Store, answers []*wire.Store
 	if isAwaitingID(d.directory) {
 		return d.evaluateRestoredRound(targets, answers), nil
 	}
+	isOffered := false
 	if d.isEmpty {
-		d.directory = d.selectCluster(targets, answers)
+		d.directory, isOffered = d.selectCluster(targets, answers), d.updateOffer()
 	}
 	for _, answer := range answers {
 		if d.directory.Version > 0 && isContinuation(d.directory, answer) {
@@ -124,10 +128,11 @@ func (d *discovery) selectDirectory(targets []*wire.Store, answers []*wire.Store
 				"each start checks it again, so repair the disk and restart, or restore a backup into another data directory", getDamagedPath(config))
 		}
 		// One store draws the cluster's ID, and the others join it.
-		if slices.ContainsFunc(config.Stores, func(store *wire.Store) bool { return store.Name < name }) {
+		first := d.foundCluster(targets, answers)
+		if !isOffered || first == nil || slices.ContainsFunc(config.Stores, func(store *wire.Store) bool { return store.Name < name }) {
 			return false, nil
 		}
-		d.directory = makeFirstDirectory(config.Stores, uint32(config.ShardCount), 0)
+		d.directory = first
 	case d.isEmpty || !isConfirmed && (!config.TrustDisk || !hasWaited):
 		return false, nil
 	}
@@ -218,7 +223,7 @@ func (d *discovery) isRestoreIncomplete() bool {
 func (d *discovery) finish(ctx context.Context, db *database) *engine {
 	name := d.node.config.Endpoint.Name()
 	if d.isEmpty {
-		initializeDatabase(db, d.directory, name, nil)
+		initializeDatabase(db, d.directory, name, makeFirstStates(d.directory, d.node.founderID))
 	} else {
 		db.write(pebble.Sync, func(batch *pebble.Batch) { writeMessage(batch, directoryKey, d.directory) })
 	}
@@ -317,17 +322,11 @@ func makeFirstDirectory(stores []*wire.Store, shardCount uint32, backupID uint64
 	return makeNextDirectory(&wire.StoreDirectory{Identity: identity}, entries...)
 }
 
-// initializeDatabase saves the first directory of an empty store. An initial store also gets the first state
-// of its groups: the one in restored, or an empty one. For a wiped initial store that is a rollback to the
-// beginning, which recovery handles.
-func initializeDatabase(db *database, directory *wire.StoreDirectory, name string, restored map[uint32]*wire.AppliedState) {
+// initializeDatabase saves the first directory of an empty store. It also saves those of states that directory places on the store.
+func initializeDatabase(db *database, directory *wire.StoreDirectory, name string, states map[uint32]*wire.AppliedState) {
 	db.write(pebble.Sync, func(batch *pebble.Batch) {
 		for groupID, placement := range directory.Placements {
-			state := restored[groupID]
-			if directory.Identity.BackupId == 0 || groupID == router.DirectoryGroup {
-				state = &wire.AppliedState{Index: 1, Term: 1}
-			}
-			if directory.Version == 1 && state != nil && slices.Contains(placement.StoreIds, getStoreID(name)) {
+			if state := states[groupID]; state != nil && slices.Contains(placement.StoreIds, getStoreID(name)) {
 				writeFirstState(batch, groupID, placement, state)
 			}
 		}

@@ -91,7 +91,7 @@ func (e *engine) reclaimDamagedDatabase() {
 func (r *replica) isIntactElsewhere() bool {
 	intactCount, placement := 0, r.getPlacement()
 	for _, id := range placement {
-		if !r.engine.getReport(id).GetHasDamagedDatabase() && r.getReplicaReport(id).GetIsRecovered() {
+		if report := r.getReplicaReport(id); !r.engine.getReport(id).GetHasDamagedDatabase() && report.GetIsRecovered() && report.GetHasVoterData() {
 			intactCount++
 		}
 	}

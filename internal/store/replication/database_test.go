@@ -90,7 +90,8 @@ func BenchmarkStart(b *testing.B) {
 	config := Config{FileSystem: vfs.Default, DataDirectory: b.TempDir(), Logger: slog.New(slog.DiscardHandler)}
 	db, err := openDatabase(b.Context(), config)
 	require.NoError(b, err)
-	initializeDatabase(db, makeFirstDirectory([]*wire.Store{{Name: "store"}}, shardCount, 0), "store", nil)
+	directory := makeFirstDirectory([]*wire.Store{{Name: "store"}}, shardCount, 0)
+	initializeDatabase(db, directory, "store", makeEmptyStates(directory))
 	record, random := make([]byte, 200), rand.NewChaCha8([32]byte{})
 	for i := range uint32(batchCount) {
 		db.write(pebble.NoSync, func(batch *pebble.Batch) {

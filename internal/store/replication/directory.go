@@ -70,6 +70,7 @@ func makeNextDirectory(directory *wire.StoreDirectory, entries ...*wire.StoreEnt
 	next := &wire.StoreDirectory{Version: directory.Version + 1, Identity: directory.Identity, Entries: slices.Concat(entries, directory.Entries)}
 	next.Removals, next.AssignedClusterId = maps.Clone(directory.Removals), directory.AssignedClusterId
 	next.IsIdRequired, next.RejoinVersions = directory.IsIdRequired, maps.Clone(directory.RejoinVersions)
+	next.Foundings, next.LastFoundingTerm = maps.Clone(directory.Foundings), directory.LastFoundingTerm
 	for _, entry := range entries {
 		if old := findEntry(directory, getStoreID(entry.Name)); old != nil && !isMember(old) && isMember(entry) {
 			proto.Merge(next, &wire.StoreDirectory{RejoinVersions: map[string]uint64{entry.Name: next.Version}})

@@ -38,6 +38,7 @@ type engine struct {
 	storeID   uint64
 	// runID is random for each start.
 	runID               uint64
+	founderID           uint64
 	lastShutdown        *wire.ShutdownRecord
 	failureTimeoutTicks int
 	writer              *logWriter
@@ -98,6 +99,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 		published:           &n.directory,
 		storeID:             getStoreID(endpoint.Name()),
 		runID:               rand.Uint64() | 1,
+		founderID:           n.founderID,
 		failureTimeoutTicks: int(n.config.FailureTimeout / tickInterval),
 		replicas:            map[uint32]*replica{},
 		events:              newMailbox[func()](),
@@ -238,13 +240,16 @@ func (e *engine) tick() {
 
 // reconcileGroups lets each leader work toward its placement, and describes the replicas.
 func (e *engine) reconcileGroups() *wire.StoreReport {
-	report := &wire.StoreReport{HasDamagedDatabase: e.hasDamagedDatabase, Space: e.space}
+	report := &wire.StoreReport{HasDamagedDatabase: e.hasDamagedDatabase, Space: e.space, FounderId: e.founderID}
 	report.DirectoryVersion, report.Problems, report.Warnings = e.directory.Version, e.describeLostCommits(), e.listOwnWarnings()
 	report.DiskSpace, report.HasDeclinedWrites = e.disk.measured, e.tickCount < e.disk.declinedUntilTick
 	report.UnreachableStores, report.LiveStoreIds = e.listUnreachableStores(), e.listLivePeerIDs()
 	report.ResultRetentionsNs = e.exchangeResultRetentions()
 	e.reportRefusedCertificate(report)
 	for _, r := range e.orderedReplicas {
+		if r.getDueFounding() != nil {
+			report.FoundingGroups = append(report.FoundingGroups, r.groupID)
+		}
 		if r.isHeld() {
 			r.resolveConflicts()
 			report.Replicas = append(report.Replicas, &wire.ReplicaReport{
@@ -254,6 +259,7 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 				IsRecovered:       r.isRecovered(),
 				IsFullyReplicated: r.isServing() && r.reconcile(),
 				IsEmpty:           r.isEmpty(),
+				HasVoterData:      r.hasVoterData(),
 				LacksSpace:        r.lacksSpace,
 				Checksums:         r.listChecksums(),
 				AwaitedStoreIds:   r.listAwaitedStores(),

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -79,7 +78,8 @@ func TestMemberThatListsOnlyItselfDoesNotStart(t *testing.T) {
 	c.requireAll(1, savedValue)
 }
 
-func TestFirstStoreThatIsRolledBackWithItsFlagsAnswersNothing(t *testing.T) {
+// Until another store calls, nothing distinguishes this store from a sole one that restarts, and that must serve.
+func TestFirstStoreThatIsRolledBackWithItsFlagsStopsAtTheFirstCall(t *testing.T) {
 	t.Parallel()
 	c, oldDisk := startGrownCluster(t, false)
 	for index := range 3 {
@@ -87,12 +87,14 @@ func TestFirstStoreThatIsRolledBackWithItsFlagsAnswersNothing(t *testing.T) {
 	}
 	c.SetDisk(0, oldDisk)
 	c.Restart(0)
-	var value []byte
-	for deadline := time.Now().Add(10 * time.Second); value == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		value, _ = c.registers[0].execute(t.Context(), makeRequest(1, operationRead, 1, nil))
-	}
-	// A starved store may not answer before the deadline.
-	knownfailure.ExpectIntermittent(t, "a first store with a disk and --stores from before the cluster grew answers while the others are down", func(t require.TestingT) {
-		require.Empty(t, string(value))
-	})
+	c.waitForGroup(1)
+	_, err := c.execute(unavailableTime, 1, operationRead, 1, nil)
+	require.Error(t, err, "expected a node that knows several stores not to use the sole one")
+	c.Restart(1)
+	c.Restart(2)
+	require.ErrorContains(t, c.WaitForExit(0), "both keep their data")
+	c.Wipe(0)
+	c.isFirstStoreListedAlone = false
+	c.Restart(0)
+	c.requireAll(1, savedValue)
 }

@@ -26,6 +26,8 @@ type Node struct {
 	metrics   *metrics
 	announcer *announcer
 	peers     *peerService
+	// founderID is random, and is never saved.
+	founderID uint64
 	// directory is nil until the disk is read, and has version zero while that is empty.
 	directory atomic.Pointer[wire.StoreDirectory]
 	// callers holds, by name, the *wire.Store of each store that has called this one before it ran.
@@ -40,7 +42,7 @@ func New(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, metrics: newMetrics(config.Metrics), announcer: newAnnouncer()}
+	n := &Node{config: config, metrics: newMetrics(config.Metrics), announcer: newAnnouncer(), founderID: drawID()}
 	wire.RegisterStoreRoutingServer(config.Endpoint, n.announcer)
 	n.peers = &peerService{node: n, mismatchLog: rate.Sometimes{Interval: 10 * time.Second}}
 	wire.RegisterStorePeerServer(config.Endpoint, n.peers)
@@ -59,7 +61,13 @@ func completeConfig(config Config) (Config, error) {
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, time.Hour)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.FileSystem = cmp.Or(config.FileSystem, vfs.Default)
+	config.Bootstrap = cmp.Or(config.Bootstrap, BootstrapAuto)
+	if config.ListFoundingCommands == nil {
+		config.ListFoundingCommands = func(context.Context, uint32) ([][]byte, error) { return nil, nil }
+	}
 	switch {
+	case config.Bootstrap != BootstrapAuto && config.Bootstrap != BootstrapNever && config.Bootstrap != BootstrapForce:
+		return config, fmt.Errorf("configure store: --bootstrap is %q, expected auto, never or force", config.Bootstrap)
 	case config.DataDirectory == "":
 		return config, errors.New("configure store: DataDirectory is empty")
 	case len(config.Stores) == 0:

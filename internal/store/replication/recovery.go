@@ -60,7 +60,7 @@ func (c *recovery) observeReplicas(replicas *wire.ReplicaSet) {
 
 func (r *replica) isRecovered() bool { return r.raw != nil && r.recovery.isCaughtUp(r.getLast()) }
 
-// hasLeaderData reports whether the replica has more than the first state, which initializeDatabase also writes to a wiped disk.
+// hasLeaderData reports whether the replica has more than the first state of a new cluster.
 func (r *replica) hasLeaderData() bool { return r.last.index > 1 }
 
 // isEmpty reports whether the replica has started without data, in this run or an earlier one, and has not caught up since.
@@ -233,6 +233,9 @@ func (r *replica) isReplacementOf(silentIDs []uint64) bool {
 
 // hasFourVoters reports whether the group has four voters and the log holds no further change of them.
 func (r *replica) hasFourVoters() bool {
+	if r.last.index == 0 { // Under the first directory, the voters are the placement.
+		return r.engine.directory.Version == 1 && len(r.getPlacement()) == 4 && r.recovery.newestReplicas.GetIndex() <= 1
+	}
 	return len(r.replicas.GetVoters()) == 4 && r.replicas.Index == r.recovery.newestReplicas.Index && r.pendingInstallCount == 0 && len(r.listPendingVoters()) == 0
 }
 
@@ -315,12 +318,17 @@ func (r *replica) isRemoved() bool {
 // discard deletes the log and the state. The term and the newest configuration stay, so that polls
 // from outdated replicas are still answered correctly.
 func (r *replica) discard() {
+	r.queueWrite(r.replaceState(&wire.AppliedState{Replicas: r.recovery.newestReplicas}))
+}
+
+// replaceState stops Raft, switches to a state without records, and begins a new recovery. The caller queues the returned write.
+func (r *replica) replaceState(state *wire.AppliedState) *logWrite {
 	r.endLeadership()
-	state := &wire.AppliedState{Replicas: r.recovery.newestReplicas, Generation: rand.Uint64()}
+	state.Generation = rand.Uint64()
 	r.raw, r.recovery, r.election = nil, newRecovery(state.Replicas), election{}
 	r.softState, r.replicatedIndex = raft.SoftState{}, 0
 	clear(r.emptyAppends)
-	r.hardState = &raftpb.HardState{Term: r.hardState.Term}
+	r.hardState = &raftpb.HardState{Term: new(max(r.getTerm(), state.Term))}
 	r.adoptState(state)
-	r.queueWrite(&logWrite{replica: r, installed: state, hardState: r.hardState})
+	return &logWrite{replica: r, installed: state, hardState: r.hardState}
 }

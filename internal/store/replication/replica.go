@@ -63,6 +63,8 @@ type replica struct {
 	leadership *leadership
 	// initialFloor is the floor with which the replica last started without data. It is zero on a disk that has saved none.
 	initialFloor position
+	// foundedTerm is that of the last founding that this process has carried out.
+	foundedTerm uint64
 	// lostCommit is set while the replica must be neither replaced nor deleted.
 	lostCommit *lostCommit
 	// leadDone is closed when the last call of Lead has returned.
@@ -339,6 +341,7 @@ func (r *replica) tick() {
 	if r.pendingApplyCount > 0 {
 		notify(r.applier.queue.signal)
 	}
+	r.tickFounding()
 	r.tickRecovery()
 	if r.raw == nil {
 		return

@@ -32,6 +32,10 @@ func TestTrustDiskIsNeitherAdvisedNorAppliedAfterAnInterruptedCatchUp(t *testing
 	lastIndex := source.engine.replicas[groupID].appliedIndex
 	s.stop(wiped, false)
 	wiped.disk = vfs.NewCrashableMem()
+	// Only a replica with the first state replays the log from its start. An empty one gets a snapshot.
+	s.start(wiped)
+	initializeDatabase(wiped.db, source.engine.directory, wiped.endpoint.Name(), makeEmptyStates(source.engine.directory))
+	s.stop(wiped, false)
 	s.restartAll(wiped, outdated)
 	s.runUntil("wiped has started Raft", func() bool {
 		wiped.stalledUntil = s.tickCount + 2 // Without its responses, source sends no early entry.

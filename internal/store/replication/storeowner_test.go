@@ -19,7 +19,7 @@ func openDiskAfterRemoval(t *testing.T, ownerState wire.StoreState, leftGroupIDs
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.close()) })
 	directory := makeFirstDirectory([]*wire.Store{{Name: "owner"}, {Name: "store-1"}, {Name: "store-2"}}, 2, 0)
-	initializeDatabase(db, directory, "owner", nil)
+	initializeDatabase(db, directory, "owner", makeEmptyStates(directory))
 	findEntry(directory, getStoreID("owner")).State = ownerState
 	directory.Entries = append(directory.Entries,
 		&wire.StoreEntry{Name: "added", State: wire.StoreState_STORE_STATE_ACTIVE}, &wire.StoreEntry{Name: "drained", State: wire.StoreState_STORE_STATE_REMOVED})

@@ -86,7 +86,7 @@ func (w *logWriter) persist(writes []*logWrite) time.Duration {
 			// The switch of states is a batch of its own, which must follow the writes before it.
 			mustSucceed(batch.Commit(pebble.NoSync))
 			batch.Reset()
-			write.replica.applier.install(write.installed, write.hardState)
+			write.replica.applier.install(write)
 		}
 		if write.hardState != nil || write.replica == nil {
 			options = pebble.Sync
