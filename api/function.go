@@ -216,4 +216,6 @@ type Version struct {
 // RollbackRequest names the version to make current. Empty means the previous one.
 type RollbackRequest struct {
 	Version string `json:"version,omitempty"`
+	// ExpectedVersion must be the current version. A request without a change ID needs it.
+	ExpectedVersion string `json:"expected_version,omitempty"`
 }

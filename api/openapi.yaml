@@ -227,6 +227,7 @@ paths:
               type: object
               properties:
                 version: {$ref: "#/components/schemas/VersionID"}
+                expected_version: {type: string, description: The current version. Required without a change ID.}
       responses:
         "200": {$ref: "#/components/responses/Version"}
         "4XX": {$ref: "#/components/responses/Problem"}

@@ -30,3 +30,7 @@ below 250 ms. A change ID prevents both.
 
 **Cost.** A repeated deploy uploads its bundle again before it gets the saved answer. In the half second after a pause, the second of
 two changes without IDs can get a 409 although it was in order, if it is large or sent over HTTP/2.
+
+**Rollbacks without an ID.** A rollback is relative, so a delayed one undid a deploy that its sender had never seen. It now needs an ID or `expected_version`, which the catalog checks at the
+commit point. An update of settings alone keeps the version, so after one only an ID is accepted. A version that is replaced and then made current again still matches.
+A deploy, update, deletion, drain or prewarm without an ID can be delayed too. Each names the state that it asks for, and refusing them would break every plain HTTP client, so they remain a stated limit.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/hex"
 	"net/http"
 
 	"google.golang.org/grpc"
@@ -46,7 +47,20 @@ func (g *Gateway) rollBack(_ http.ResponseWriter, r *http.Request) (any, error) 
 	if err := readJSON(r, maxJSONBytes, &request); err != nil {
 		return nil, err
 	}
-	version, err := callOnVersion(r, request.Version, g.catalog.Rollback)
+	var replacedManifest []byte
+	if request.ExpectedVersion != "" {
+		var err error
+		if replacedManifest, err = hex.DecodeString(request.ExpectedVersion); err != nil {
+			return nil, problem.New(http.StatusBadRequest, "expected_version is %.80q, expected a version ID", request.ExpectedVersion)
+		}
+	} else if r.Header.Get(api.HeaderChangeID) == "" {
+		return nil, problem.New(http.StatusBadRequest, "a delayed rollback could undo a later deploy, so it needs %s from POST /v1/changes, "+
+			"or the current version as expected_version", api.HeaderChangeID)
+	}
+	version, err := callOnVersion(r, request.Version, func(ctx context.Context, key *wire.VersionKey, options ...grpc.CallOption) (*wire.Version, error) {
+		key.ReplacedManifest = replacedManifest
+		return g.catalog.Rollback(ctx, key, options...)
+	})
 	if err != nil {
 		return nil, err
 	}

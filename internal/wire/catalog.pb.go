@@ -342,11 +342,13 @@ func (x *CommitDeployRequest) GetUploadStores() []string {
 }
 
 type VersionKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
-	Manifest      []byte                 `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	Manifest []byte                 `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// In a rollback: the version that must be current, if any. Cluster version 6.
+	ReplacedManifest []byte `protobuf:"bytes,8,opt,name=replaced_manifest,json=replacedManifest,proto3" json:"replaced_manifest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VersionKey) Reset() {
@@ -389,6 +391,13 @@ func (x *VersionKey) GetFunction() string {
 func (x *VersionKey) GetManifest() []byte {
 	if x != nil {
 		return x.Manifest
+	}
+	return nil
+}
+
+func (x *VersionKey) GetReplacedManifest() []byte {
+	if x != nil {
+		return x.ReplacedManifest
 	}
 	return nil
 }
@@ -789,11 +798,12 @@ const file_catalog_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12#\n" +
 	"\rbase_manifest\x18\x03 \x01(\fR\fbaseManifest\x12'\n" +
 	"\x0fbase_generation\x18\x04 \x01(\x04R\x0ebaseGeneration\x12#\n" +
-	"\rupload_stores\x18\x05 \x03(\tR\fuploadStores\"D\n" +
+	"\rupload_stores\x18\x05 \x03(\tR\fuploadStores\"q\n" +
 	"\n" +
 	"VersionKey\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1a\n" +
-	"\bmanifest\x18\x02 \x01(\fR\bmanifest\"\x7f\n" +
+	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12+\n" +
+	"\x11replaced_manifest\x18\b \x01(\fR\x10replacedManifest\"\x7f\n" +
 	"\vVersionList\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12A\n" +
 	"\x0fprevious_config\x18\x02 \x01(\v2\x18.burst.v1.FunctionConfigR\x0epreviousConfig\"\xa3\x01\n" +

@@ -164,10 +164,15 @@ func TestDelayedAndRepeatedChangesDoNotUndoLaterOnes(t *testing.T) {
 
 	t.Run("a rollback without a version is repeated with the response's ID", func(t *testing.T) {
 		expected := c.listVersionIDs(t, "echo")[1]
-		response, first := c.sendRequest(t, http.MethodPost, "/v1/functions/echo/rollback", nil, "{}")
+		request := `{"expected_version": "` + c.listVersionIDs(t, "echo")[0] + `"}`
+		response, first := c.sendRequest(t, http.MethodPost, "/v1/functions/echo/rollback", nil, request)
 		header := http.Header{"Burst-Change-Id": response.Header["Burst-Change-Id"]}
-		_, second := c.sendRequest(t, http.MethodPost, "/v1/functions/echo/rollback", header, "{}")
+		_, second := c.sendRequest(t, http.MethodPost, "/v1/functions/echo/rollback", header, request)
 		require.Equal(t, first, second)
+		for delayed, expectedStatus := range map[string]int{request: http.StatusConflict, "{}": http.StatusBadRequest} {
+			response, body := c.sendRequest(t, http.MethodPost, "/v1/functions/echo/rollback", nil, delayed)
+			require.Equal(t, expectedStatus, response.StatusCode, body)
+		}
 		require.Equal(t, expected, c.listVersionIDs(t, "echo")[0])
 		for _, id := range []string{header.Get("Burst-Change-Id"), "0", "-1", "first", "99999999"} {
 			response, body := c.sendRequest(t, http.MethodDelete, "/v1/functions/echo", http.Header{"Burst-Change-Id": {id}}, "")

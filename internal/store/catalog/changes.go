@@ -62,7 +62,7 @@ func describeRollback(id uint64, key *wire.VersionKey) changeRequest {
 	if len(key.Manifest) == 0 {
 		description = "roll back " + key.Function
 	}
-	return changeRequest{id: id, description: description, subjects: []string{"function/" + key.Function}}
+	return changeRequest{id: id, description: description, hash: key.ReplacedManifest, subjects: []string{"function/" + key.Function}}
 }
 
 // describeDeletion also fences a function that does not exist, whose first deploy may be delayed.

@@ -86,6 +86,10 @@ func (s *state) rollBack(store kv.ReadWriter, changeID uint64, key *wire.Version
 	switch {
 	case err != nil:
 		return outcome{err: err}
+	case len(key.ReplacedManifest) > 0 && !bytes.Equal(key.ReplacedManifest, function.Versions[0].Manifest):
+		return outcome{err: status.Errorf(codes.Aborted, "function %q is at version %x, not at expected_version %.32x", key.Function, function.Versions[0].Manifest, key.ReplacedManifest)}
+	case len(key.ReplacedManifest) > 0 && function.PreviousConfig != nil:
+		return outcome{err: status.Errorf(codes.Aborted, "the last change of function %q kept its version, so expected_version does not identify it; send a change ID instead", key.Function)}
 	case len(key.Manifest) > 0 && index == 0:
 		return outcome{version: function.Versions[0], sequence: function.Sequence}
 	case index == 0 && function.PreviousConfig != nil:
