@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	awsretry "github.com/aws/aws-sdk-go-v2/aws/retry"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
@@ -45,8 +46,11 @@ const (
 	maxControlReadCount = 8
 )
 
-// permanentErrorCodes are S3's refusals that can come with another HTTP status than 401 or 403.
-var permanentErrorCodes = []string{minio.NoSuchBucket, minio.AccessDenied, "ExpiredToken", "InvalidToken", "PermanentRedirect"}
+// transientErrorCodes are S3's errors with the HTTP status 400 that a retry can end, apart from those of throttling.
+var transientErrorCodes = []string{
+	"RequestTimeout", "IncompleteBody", "BadDigest", "ConnectionClosedByRequester",
+	"KMS.KMSInternalException", "KMS.DependencyTimeoutException", "KMS.KeyUnavailableException",
+}
 
 // bucket is the backend that keeps each chunk as one object of an S3 bucket.
 type bucket struct {
@@ -88,7 +92,14 @@ func isNoSuchKey(err error) bool {
 
 func isPermanentRefusal(err error) bool {
 	response, _ := errors.AsType[minio.ErrorResponse](err)
-	return response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden || slices.Contains(permanentErrorCodes, response.Code)
+	switch response.StatusCode {
+	case http.StatusMovedPermanently, http.StatusUnauthorized, http.StatusForbidden, http.StatusMethodNotAllowed, http.StatusNotImplemented:
+		return true
+	case http.StatusBadRequest:
+		_, isThrottled := awsretry.DefaultThrottleErrorCodes[strings.TrimPrefix(response.Code, "KMS.")]
+		return !isThrottled && !slices.Contains(transientErrorCodes, response.Code)
+	}
+	return response.Code == minio.NoSuchBucket || response.Code == minio.AccessDenied
 }
 
 // reportUploadError logs a failed request of an upload. If a retry cannot help, it returns the code PermissionDenied.
@@ -98,7 +109,8 @@ func (b *bucket) reportUploadError(ctx context.Context, err error) error {
 	}
 	b.uploadWarnings.Do(func() { b.config.Logger.Warn("upload to the bucket failed", "error", err) })
 	if isPermanentRefusal(err) {
-		return status.Error(codes.PermissionDenied, err.Error())
+		response, _ := errors.AsType[minio.ErrorResponse](err)
+		return status.Errorf(codes.PermissionDenied, "%v (HTTP %d, %s)", err, response.StatusCode, response.Code)
 	}
 	return err
 }
@@ -267,8 +279,27 @@ func (b *bucket) retain(ctx context.Context, _ []string, hashes []chunk.Hash) ([
 
 func (b *bucket) upload(ctx context.Context, _ []string, chunks []storedChunk) error {
 	return b.forEachKey(ctx, listHashes(chunks), func(ctx context.Context, index int, key string) error {
-		return b.putObject(ctx, key, chunks[index].stored)
+		if err := b.putObject(ctx, key, chunks[index].stored); err != nil {
+			return err
+		}
+		return b.readFirstByte(ctx, key)
 	})
+}
+
+// readFirstByte fails unless S3 sends the object, which with SSE-KMS needs a permission that a HEAD does not. S3 has checked
+// the content against the Content-MD5 of the upload.
+func (b *bucket) readFirstByte(ctx context.Context, key string) error {
+	options := minio.GetObjectOptions{}
+	options.Set("Range", "bytes=0-0")
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, key, options)
+	if err == nil {
+		defer body.Close()
+		_, err = io.CopyN(io.Discard, body, 1)
+	}
+	if err != nil {
+		return fmt.Errorf("get s3://%s/%s after its upload: %w", b.name, key, err)
+	}
+	return nil
 }
 
 // listObjects yields the objects whose keys start with prefix. An error is the last element.

@@ -161,7 +161,7 @@ func (b *bucket) checkAccess(ctx context.Context) error {
 	if err := b.putObject(ctx, key, []byte("access check")); err != nil {
 		return err
 	}
-	_, getErr := b.hasObject(ctx, key)
+	getErr := b.readFirstByte(ctx, key)
 	if err := b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{}); err != nil {
 		return fmt.Errorf("delete s3://%s/%s: %w", b.name, key, err)
 	}
