@@ -1329,7 +1329,9 @@ const file_delivery_proto_rawDesc = "" +
 	"\x0fMergeReadCounts\x12\x14.burst.v1.ReadCounts\x1a\x14.burst.v1.ReadCounts\x12J\n" +
 	"\x14GetReplicationStatus\x12\x0f.burst.v1.Empty\x1a!.burst.v1.OriginReplicationStatus\x125\n" +
 	"\vAuditChunks\x12\x0f.burst.v1.Empty\x1a\x15.burst.v1.OriginAudit\x12?\n" +
-	"\x0fFindCheckObject\x12\x15.burst.v1.CheckObject\x1a\x15.burst.v1.CheckObject2\\\n" +
+	"\x0fFindCheckObject\x12\x15.burst.v1.CheckObject\x1a\x15.burst.v1.CheckObject2H\n" +
+	"\tHostCache\x12;\n" +
+	"\x0fReadCachedChunk\x12\x12.burst.v1.HashList\x1a\x14.burst.v1.ChunkBatch2\\\n" +
 	"\x10VersionInventory\x12H\n" +
 	"\x12ListStoredVersions\x12\x18.burst.v1.StoredVersions\x1a\x18.burst.v1.StoredVersionsB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
@@ -1392,22 +1394,24 @@ var file_delivery_proto_depIdxs = []int32{
 	20, // 18: burst.v1.Origin.GetReplicationStatus:input_type -> burst.v1.Empty
 	20, // 19: burst.v1.Origin.AuditChunks:input_type -> burst.v1.Empty
 	16, // 20: burst.v1.Origin.FindCheckObject:input_type -> burst.v1.CheckObject
-	1,  // 21: burst.v1.VersionInventory.ListStoredVersions:input_type -> burst.v1.StoredVersions
-	8,  // 22: burst.v1.Origin.DecideClaim:output_type -> burst.v1.ClaimVerdict
-	9,  // 23: burst.v1.Origin.Retain:output_type -> burst.v1.HashList
-	20, // 24: burst.v1.Origin.Upload:output_type -> burst.v1.Empty
-	9,  // 25: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
-	20, // 26: burst.v1.Origin.WriteReplica:output_type -> burst.v1.Empty
-	12, // 27: burst.v1.Origin.ReadReplica:output_type -> burst.v1.ChunkBatch
-	12, // 28: burst.v1.Origin.ReadReplicaForRepair:output_type -> burst.v1.ChunkBatch
-	20, // 29: burst.v1.Origin.PullReplicas:output_type -> burst.v1.Empty
-	14, // 30: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
-	15, // 31: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
-	17, // 32: burst.v1.Origin.AuditChunks:output_type -> burst.v1.OriginAudit
-	16, // 33: burst.v1.Origin.FindCheckObject:output_type -> burst.v1.CheckObject
-	1,  // 34: burst.v1.VersionInventory.ListStoredVersions:output_type -> burst.v1.StoredVersions
-	22, // [22:35] is the sub-list for method output_type
-	9,  // [9:22] is the sub-list for method input_type
+	9,  // 21: burst.v1.HostCache.ReadCachedChunk:input_type -> burst.v1.HashList
+	1,  // 22: burst.v1.VersionInventory.ListStoredVersions:input_type -> burst.v1.StoredVersions
+	8,  // 23: burst.v1.Origin.DecideClaim:output_type -> burst.v1.ClaimVerdict
+	9,  // 24: burst.v1.Origin.Retain:output_type -> burst.v1.HashList
+	20, // 25: burst.v1.Origin.Upload:output_type -> burst.v1.Empty
+	9,  // 26: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
+	20, // 27: burst.v1.Origin.WriteReplica:output_type -> burst.v1.Empty
+	12, // 28: burst.v1.Origin.ReadReplica:output_type -> burst.v1.ChunkBatch
+	12, // 29: burst.v1.Origin.ReadReplicaForRepair:output_type -> burst.v1.ChunkBatch
+	20, // 30: burst.v1.Origin.PullReplicas:output_type -> burst.v1.Empty
+	14, // 31: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
+	15, // 32: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
+	17, // 33: burst.v1.Origin.AuditChunks:output_type -> burst.v1.OriginAudit
+	16, // 34: burst.v1.Origin.FindCheckObject:output_type -> burst.v1.CheckObject
+	12, // 35: burst.v1.HostCache.ReadCachedChunk:output_type -> burst.v1.ChunkBatch
+	1,  // 36: burst.v1.VersionInventory.ListStoredVersions:output_type -> burst.v1.StoredVersions
+	23, // [23:37] is the sub-list for method output_type
+	9,  // [9:23] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -1427,7 +1431,7 @@ func file_delivery_proto_init() {
 			NumEnums:      1,
 			NumMessages:   18,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_delivery_proto_goTypes,
 		DependencyIndexes: file_delivery_proto_depIdxs,

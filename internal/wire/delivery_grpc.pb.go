@@ -563,6 +563,114 @@ var Origin_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	HostCache_ReadCachedChunk_FullMethodName = "/burst.v1.HostCache/ReadCachedChunk"
+)
+
+// HostCacheClient is the client API for HostCache service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// HostCache is served by every host.
+type HostCacheClient interface {
+	// ReadCachedChunk returns one chunk without asking another node. It fails with NotFound.
+	ReadCachedChunk(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*ChunkBatch, error)
+}
+
+type hostCacheClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewHostCacheClient(cc grpc.ClientConnInterface) HostCacheClient {
+	return &hostCacheClient{cc}
+}
+
+func (c *hostCacheClient) ReadCachedChunk(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*ChunkBatch, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChunkBatch)
+	err := c.cc.Invoke(ctx, HostCache_ReadCachedChunk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// HostCacheServer is the server API for HostCache service.
+// All implementations must embed UnimplementedHostCacheServer
+// for forward compatibility.
+//
+// HostCache is served by every host.
+type HostCacheServer interface {
+	// ReadCachedChunk returns one chunk without asking another node. It fails with NotFound.
+	ReadCachedChunk(context.Context, *HashList) (*ChunkBatch, error)
+	mustEmbedUnimplementedHostCacheServer()
+}
+
+// UnimplementedHostCacheServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedHostCacheServer struct{}
+
+func (UnimplementedHostCacheServer) ReadCachedChunk(context.Context, *HashList) (*ChunkBatch, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadCachedChunk not implemented")
+}
+func (UnimplementedHostCacheServer) mustEmbedUnimplementedHostCacheServer() {}
+func (UnimplementedHostCacheServer) testEmbeddedByValue()                   {}
+
+// UnsafeHostCacheServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to HostCacheServer will
+// result in compilation errors.
+type UnsafeHostCacheServer interface {
+	mustEmbedUnimplementedHostCacheServer()
+}
+
+func RegisterHostCacheServer(s grpc.ServiceRegistrar, srv HostCacheServer) {
+	// If the following call panics, it indicates UnimplementedHostCacheServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&HostCache_ServiceDesc, srv)
+}
+
+func _HostCache_ReadCachedChunk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HashList)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HostCacheServer).ReadCachedChunk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: HostCache_ReadCachedChunk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HostCacheServer).ReadCachedChunk(ctx, req.(*HashList))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// HostCache_ServiceDesc is the grpc.ServiceDesc for HostCache service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var HostCache_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "burst.v1.HostCache",
+	HandlerType: (*HostCacheServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ReadCachedChunk",
+			Handler:    _HostCache_ReadCachedChunk_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "delivery.proto",
+}
+
+const (
 	VersionInventory_ListStoredVersions_FullMethodName = "/burst.v1.VersionInventory/ListStoredVersions"
 )
 

@@ -37,8 +37,9 @@ type absenceFinder func(ctx context.Context, hashes []chunk.Hash, isNew bool) ([
 //
 // A version is checked once in an epoch, which lasts while the backend's generation and the list of stores stay the same.
 type auditor struct {
-	service *Service
-	wakeups chan struct{}
+	service  *Service
+	repairer *hostRepairer
+	wakeups  chan struct{}
 	// nextPass has not begun yet.
 	nextPass    atomic.Pointer[auditPass]
 	lastProblem atomic.Pointer[string]
@@ -64,7 +65,7 @@ type versionAudit struct {
 }
 
 func newAuditor(service *Service) *auditor {
-	a := &auditor{service: service, wakeups: make(chan struct{}, 1)}
+	a := &auditor{service: service, repairer: &hostRepairer{service: service}, wakeups: make(chan struct{}, 1)}
 	a.nextPass.Store(&auditPass{done: make(chan struct{})})
 	a.lastProblem.Store(new(string))
 	return a
@@ -176,9 +177,8 @@ func (a *auditor) updateVersions(ctx context.Context) error {
 
 // completeVersion returns nil when no chunk of a version is absent. It stops at the first that it cannot recover.
 func (a *auditor) completeVersion(ctx context.Context, audited *versionAudit, findAbsent absenceFinder) error {
-	backend := a.service.backend
 	if !audited.isListed {
-		hashes, err := manifest.ListChunks(ctx, backend, audited.version)
+		hashes, err := manifest.ListChunks(ctx, a.repairer, audited.version)
 		if err != nil {
 			return err
 		}
@@ -189,7 +189,7 @@ func (a *auditor) completeVersion(ctx context.Context, audited *versionAudit, fi
 	}
 	for len(audited.absent) > 0 {
 		count := min(len(audited.absent), copyBatchCount)
-		if err := backend.recoverChunks(ctx, audited.absent[:count]); err != nil {
+		if err := a.repairer.recoverChunks(ctx, audited.absent[:count]); err != nil {
 			return err
 		}
 		audited.absent = audited.absent[count:]

@@ -66,6 +66,8 @@ type Config struct {
 	// GetReservedBytes, if set, returns the free space of the data directory that chunks must leave to other data.
 	// isRecovery is set for chunks of a live version, which may take more than those of a deploy.
 	GetReservedBytes func(isRecovery bool) int64
+	// ListHosts, if set, returns the hosts from whose caches lost chunks are repaired.
+	ListHosts func() []*wire.Member
 	// MeasureUtilization, if set, makes the hosts' fills yield to the store's other work.
 	MeasureUtilization func() float64
 	Logger             *slog.Logger

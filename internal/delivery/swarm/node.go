@@ -110,6 +110,7 @@ func New(config Config) (*Node, error) {
 	service := &server{fetcher: n.fetcher, fills: n.fills}
 	service.exchange = exchange.Server{Handle: service.handleRequests, HasFastLoads: true, MeasureUtilization: n.fills.measureUtilization}
 	service.exchange.Register(config.Endpoint, exchange.HostService)
+	wire.RegisterHostCacheServer(config.Endpoint, cacheServer{node: n})
 	return n, nil
 }
 

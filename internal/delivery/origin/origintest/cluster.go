@@ -35,6 +35,7 @@ type Config struct {
 	CollectionGrace     time.Duration
 	BucketScrubInterval time.Duration
 	GetReservedBytes    func(isRecovery bool) int64
+	ListHosts           func() []*wire.Member
 	// Roots is the first argument of SetRoots, before any store starts.
 	Roots *wire.Roots
 }
@@ -168,6 +169,7 @@ func (c *Cluster) RestartUnlisted(index int) {
 	service, err := origin.New(origin.Config{
 		Endpoint: node.Endpoint, Router: c, DataDirectory: node.Directory, URL: c.config.URL, CollectionGrace: c.config.CollectionGrace, MeasureUtilization: c.config.MeasureUtilization,
 		Logger: slog.New(slog.DiscardHandler), Metrics: node.Metrics, GetReservedBytes: c.config.GetReservedBytes, BucketScrubInterval: c.config.BucketScrubInterval,
+		ListHosts: c.config.ListHosts,
 	})
 	require.NoError(c.t, err)
 	node.Stop = transporttest.Start(c.t, node.Endpoint.Serve, service.Run)
