@@ -122,9 +122,12 @@ No test covers the rerun at the limit of the wait for a CPU, which ran on real b
 So are [a drain that ended at a 503](drain-ended-at-a-temporary-error.md) and [`--trust-disk` on an empty store](trust-disk-on-an-empty-store.md).
 Restarts during a drain with a missing store stop the catalog until that store returns, which the manual now says. After a function has lost its manifests, a deploy ends the wait of its invocations.
 
+A restore did reissue change and token IDs, so revoking a token of the old cluster could hit a new one. It now skips 10^9 IDs (`TestRestoredCatalogReissuesNoChangeID`).
+Two restores of one backup still issue the same IDs, and so does a backup whose catalog has issued none under the present rules.
+Env files did keep backticks around a value and `\u` escapes as text. Both are now refused with the remedy.
+
 ## Leads that nobody has followed
 
-- A restore rolls back the counter of change and token IDs, so a delayed request could name a reissued one.
 - After a restore, six invocations that were accepted before a cap of 2 all reran at once.
 - Each repeated drain of a removed store restarts the check of chunks.
 - With S3 on overloaded cores, a deploy of 16 MB took over 170 s, also at 80ae328.
@@ -142,7 +145,7 @@ Restarts during a drain with a missing store stop the catalog until that store r
 - Python output without a final newline is lost at a timeout. An asynchronous try that later succeeds is still exported as `burst.invocation_failed`.
 - A prewarmed Node.js copy whose connection from an after-restore hook dies before its first event may save that error.
 - A freed Ruby generator that malloc has merged with its predecessor is still filled. That matters only if a thread without Ruby's lock reuses it at once.
-- postgres.js failed one query in each reused sandbox after its connection was terminated. Env files keep backticks and `\u` escapes.
+- postgres.js failed one query in each reused sandbox after its connection was terminated.
 - One load with abandoned uploads was served at 57% after 8bfb86e and 87% before it, on overloaded cores.
 
 ## A set-up that failed by chance

@@ -22,10 +22,11 @@ var (
 	// An assignment's value is in double quotes, in single quotes, or the rest of the line.
 	assignmentPattern = regexp.MustCompile(`^[ \t]*(?:export[ \t]+)?([A-Za-z_][A-Za-z0-9_.-]*)[ \t]*=` +
 		`(?:[ \t]*(?:"((?s:[^"\\]|\\.)*)"|'([^']*)')[ \t]*(?:#.*)?|(.*))(?:\n|$)`)
-	ignoredLinePattern = regexp.MustCompile(`^[ \t]*(?:#.*)?(?:\n|$)`)
-	commentPattern     = regexp.MustCompile(`[ \t]#.*`)
-	lineEndReplacer    = strings.NewReplacer("\r\n", "\n", "\r", "\n")
-	escapeReplacer     = strings.NewReplacer(`\\`, `\`, `\"`, `"`, `\$`, `$`, `\n`, "\n", `\r`, "\r", `\t`, "\t")
+	ignoredLinePattern   = regexp.MustCompile(`^[ \t]*(?:#.*)?(?:\n|$)`)
+	commentPattern       = regexp.MustCompile(`[ \t]#.*`)
+	unicodeEscapePattern = regexp.MustCompile(`(?:^|[^\\])(?:\\\\)*\\u[0-9A-Fa-f]{4}`)
+	lineEndReplacer      = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	escapeReplacer       = strings.NewReplacer(`\\`, `\`, `\"`, `"`, `\$`, `$`, `\n`, "\n", `\r`, "\r", `\t`, "\t")
 )
 
 // readEnvFile reads standard input if path is "-".
@@ -86,6 +87,12 @@ func addAssignment(env map[string]string, match []string) error {
 	}
 	if unquoted != strings.TrimSpace(unquoted) {
 		return fmt.Errorf("the value of %s starts or ends with a no-break or other special space; remove it or quote the value", name)
+	}
+	// Readers of env files disagree about these two forms, so either interpretation could be wrong.
+	if len(unquoted) > 1 && strings.HasPrefix(unquoted, "`") && strings.HasSuffix(unquoted, "`") {
+		return fmt.Errorf("the value of %s is in backticks; replace them with \" or ', or put ' around them to keep them", name)
+	} else if unicodeEscapePattern.MatchString(match[2]) {
+		return fmt.Errorf("the value of %s has a \\u escape; write the character itself, or use ' to keep the backslash", name)
 	}
 	value := escapeReplacer.Replace(match[2]) + match[3] + unquoted // at most one is not empty
 	if earlier, found := env[name]; found && earlier != value {

@@ -52,3 +52,13 @@ func TestEnvFileSurvivesEveryEncodingAndLineEnd(t *testing.T) {
 		require.Equal(t, expected, actual)
 	})
 }
+
+func TestEnvFileRefusesAmbiguousQuotesAndEscapes(t *testing.T) {
+	for text, expected := range map[string]string{"A=`b`": "backticks", `A="caf\u00e9"`: `\u escape`} {
+		_, err := parseEnvFile(strings.NewReader(text))
+		require.ErrorContains(t, err, expected)
+	}
+	env, err := parseEnvFile(strings.NewReader("A='`b`'\n" + `B="C:\users\\u00e9"`))
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"A": "`b`", "B": `C:\users\u00e9`}, env)
+}

@@ -8,6 +8,9 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
+// restoredChangeIDGap exceeds the number of change IDs that a cluster issues after a backup. A token's ID is that of its creation.
+const restoredChangeIDGap = 1_000_000_000
+
 // AccessFilter decides which tokens and function URLs of a backup outlast its restore.
 type AccessFilter interface {
 	KeepsToken(token *wire.Token) bool
@@ -52,6 +55,10 @@ func AmendRestored(restored kv.Reader, store kv.ReadWriter, filter AccessFilter)
 	s.endEpochs(store, epochs)
 	for id := range s.intents.rows {
 		s.intents.delete(store, id)
+	}
+	if s.counters.HasIssuedChange { // Under the earlier rules, the counter also decides which IDs are valid.
+		s.counters.LastChangeId += restoredChangeIDGap
+		store.Set([]byte(countersKey), encodeRow(s.counters))
 	}
 	return nil
 }
