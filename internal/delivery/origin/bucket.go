@@ -93,11 +93,12 @@ func isNoSuchKey(err error) bool {
 func isPermanentRefusal(err error) bool {
 	response, _ := errors.AsType[minio.ErrorResponse](err)
 	switch response.StatusCode {
-	case http.StatusMovedPermanently, http.StatusUnauthorized, http.StatusForbidden, http.StatusMethodNotAllowed, http.StatusNotImplemented:
+	case http.StatusMovedPermanently, http.StatusUnauthorized, http.StatusForbidden, http.StatusMethodNotAllowed:
 		return true
 	case http.StatusBadRequest:
 		_, isThrottled := awsretry.DefaultThrottleErrorCodes[strings.TrimPrefix(response.Code, "KMS.")]
-		return !isThrottled && !slices.Contains(transientErrorCodes, response.Code)
+		hasErrorDocument := response.XMLName.Local != "" // A proxy's 400 has none, and says nothing about the cause.
+		return hasErrorDocument && !isThrottled && !slices.Contains(transientErrorCodes, response.Code)
 	}
 	return response.Code == minio.NoSuchBucket || response.Code == minio.AccessDenied
 }

@@ -167,7 +167,7 @@ func (b *bucket) checkAccess(ctx context.Context) error {
 	}
 	_, listErr := b.listOwners(ctx)
 	_, missingErr := b.hasObject(ctx, key)
-	return cmp.Or(getErr, listErr, missingErr)
+	return cmp.Or(listErr, getErr, missingErr)
 }
 
 // credentialProvider gives minio-go the AWS SDK's credentials. The SDK caches and refreshes them.

@@ -46,6 +46,7 @@ func startMockBucket(t *testing.T) *mockBucket {
 			w.WriteHeader(http.StatusNotFound)
 			fmt.Fprint(w, "<Error><Code>NoSuchBucket</Code><Message>The specified bucket does not exist</Message></Error>")
 		case r.Method == http.MethodGet:
+			w.Header().Set("Last-Modified", "Mon, 01 Jan 2024 00:00:00 GMT")
 			fmt.Fprint(w, "<ListBucketResult></ListBucketResult>")
 		case r.Method == http.MethodHead:
 			w.WriteHeader(http.StatusNotFound)
