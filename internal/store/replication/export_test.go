@@ -94,7 +94,7 @@ func RemoveClusterID(disk vfs.FS) error {
 		return err
 	}
 	directory := readDirectory(db)
-	directory.Identity.Nonce = 0
+	directory.Identity.Nonce, directory.Identity.FounderIds = 0, nil
 	db.write(pebble.Sync, func(batch *pebble.Batch) { writeMessage(batch, directoryKey, directory) })
 	return db.close()
 }

@@ -206,7 +206,7 @@ func TestWipedStoreWithOutdatedStoresRejoins(t *testing.T) {
 
 func TestStoreThatBootstrappedASecondClusterStops(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, replicationtest.Config{StoreCount: 1}, func(store *replicationtest.Store) { store.Config.Bootstrap = "force" })
+	c := startCluster(t, replicationtest.Config{StoreCount: 1}, nil)
 	c.growToThree()
 	c.isFirstStoreListedAlone = true
 	for index := range 3 {

@@ -112,6 +112,8 @@ func (c *Cluster) start(store *Store) {
 	store.Router = c.newRouter(store.Endpoint, true)
 	store.Router.ServeDetours()
 	store.Config = replication.Config{
+		// The test's router outlives the stores, and would keep emptied ones from founding a second cluster.
+		Bootstrap:      replication.BootstrapForce,
 		Endpoint:       store.Endpoint,
 		DataDirectory:  DataDirectory,
 		Stores:         c.initialStores,
