@@ -34,6 +34,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/parallelism"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
+	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 	"github.com/burst-runtime/burst/internal/host/schedulerclient"
 	"github.com/burst-runtime/burst/internal/host/selftest"
 	"github.com/burst-runtime/burst/internal/host/slots"
@@ -150,7 +151,7 @@ func New(config Config) (*Host, error) {
 	h.headroom = cgroup.FindHeadroom()
 	h.memory = memory.New(memory.Config{
 		GetCapacity: h.measureMemoryCapacity, EvictIdle: func(count int) { h.slots.EvictIdle(count) }, OnCapacityChange: h.sessions.MarkLoadChanged,
-		OnEstimate: h.sessions.ReportMemoryEstimate,
+		OnEstimate: h.sessions.ReportMemoryEstimate, TemporaryBytes: launcher.TemporaryBytes,
 	})
 	h.selfTest = selftest.New(selftest.Config{
 		Restore: h.restoreAndKill, DrawVersion: h.drawCurrentVersion, CheckStores: h.checkStores,

@@ -23,9 +23,9 @@ func occupyCPU(ctx context.Context, t *testing.T) int {
 	t.Helper()
 	var allowed, selected unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
-	cpuIndex := 0
+	cpuIndex := 64*len(allowed) - 1 // A sandbox cannot bind a thread to the first CPUs, which are its virtual ones.
 	for !allowed.IsSet(cpuIndex) {
-		cpuIndex++
+		cpuIndex--
 	}
 	selected.Set(cpuIndex)
 	pinned, stopped := make(chan error), make(chan error)

@@ -47,6 +47,13 @@ func (h Headroom) GetAvailableBytes() int64 {
 // GetUsedBytes returns the group's memory without the page cache.
 func (g *Group) GetUsedBytes() int64 { return int64(readUsedBytes(g.directory, g.pool.version)) }
 
+// GetUnreclaimableBytes returns the group's private pages, and those of its tmpfs files and shared memory.
+func (g *Group) GetUnreclaimableBytes() (anonymousBytes, sharedBytes int64) {
+	v := g.pool.version
+	stat, _ := procfile.Read(filepath.Join(g.directory, v.anonymous.file))
+	return int64(v.anonymous.parse(stat)), int64(v.shared.parse(stat))
+}
+
 func readUsedBytes(directory string, v version) int {
 	stat, _ := procfile.Read(filepath.Join(directory, v.activeFile.file))
 	return max(0, readCounter(directory, v.usage)-v.activeFile.parse(stat)-v.inactiveFile.parse(stat))

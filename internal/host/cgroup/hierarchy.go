@@ -18,6 +18,7 @@ type version struct {
 	swapFile, attachFile             string
 	oomKills, limitHits              counter
 	usage, activeFile, inactiveFile  counter
+	anonymous, shared                counter
 	// throttleLimitFile holds a limit above which the kernel slows processes and kills none. Version 1 has none.
 	throttleLimitFile string
 }
@@ -41,11 +42,13 @@ var (
 		memoryLimitFile: "memory.limit_in_bytes", unlimitedMemory: "-1", swapFile: "memory.swappiness", attachFile: "tasks",
 		oomKills: counter{"memory.oom_control", "oom_kill "}, limitHits: counter{"memory.failcnt", ""},
 		usage: counter{"memory.usage_in_bytes", ""}, activeFile: counter{"memory.stat", "total_active_file "}, inactiveFile: counter{"memory.stat", "total_inactive_file "},
+		anonymous: counter{"memory.stat", "total_rss "}, shared: counter{"memory.stat", "total_shmem "},
 	}
 	version2 = version{
 		memoryLimitFile: "memory.max", unlimitedMemory: "max", swapFile: "memory.swap.max", attachFile: "cgroup.procs", throttleLimitFile: "memory.high",
 		oomKills: counter{"memory.events", "oom_kill "}, limitHits: counter{"memory.events", "oom "},
 		usage: counter{"memory.current", ""}, activeFile: counter{"memory.stat", "active_file "}, inactiveFile: counter{"memory.stat", "inactive_file "},
+		anonymous: counter{"memory.stat", "anon "}, shared: counter{"memory.stat", "shmem "},
 	}
 )
 

@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/host/sandbox/seccomp"
+
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 )
 
@@ -54,7 +56,7 @@ func (r *restorer) createTemporaryFiles() {
 				r.Call(unix.SYS_DUP2, 0, getMemoryFileDescriptor(index))
 				r.Call(unix.SYS_SYMLINK, r.String(fmt.Sprint("/proc/self/fd/", getMemoryFileDescriptor(index))), path)
 			} else {
-				r.Call(unix.SYS_CREAT, path, 0o700)
+				r.Call(unix.SYS_CREAT, path, 0o700, 0, 0, 0, seccomp.SkipNotification)
 			}
 			r.Call(unix.SYS_FTRUNCATE, 0, file.Size)
 			for _, extent := range file.Extents {

@@ -33,6 +33,8 @@ type Sandbox interface {
 
 // Config configures a Budget. No callback is called with the budget locked.
 type Config struct {
+	// TemporaryBytes is the memory that a sandbox's /tmp can take in addition to its limit.
+	TemporaryBytes int64
 	// GetCapacity returns the memory that sandboxes may use in all, given what they use now.
 	GetCapacity func(usedBytes int64) int64
 	// EvictIdle kills up to count idle sandboxes.
@@ -65,6 +67,8 @@ type Budget struct {
 type function struct {
 	name    string
 	version *wire.Version
+	// temporaryBytes is Config.TemporaryBytes.
+	temporaryBytes int64
 	// estimateBytes is the largest sample so far while the function is unmeasured.
 	estimateBytes, reportedBytes int64
 	isMeasured                   bool
@@ -84,7 +88,7 @@ func (f *function) getMeasuredBytes() int64 {
 // getRunBytes returns the memory with which a run is admitted.
 func (f *function) getRunBytes() int64 {
 	if !f.isMeasured {
-		return int64(f.version.GetConfig().GetMemoryMb()) << 20
+		return int64(f.version.GetConfig().GetMemoryMb())<<20 + f.temporaryBytes
 	}
 	return f.getMeasuredBytes()
 }
@@ -122,7 +126,7 @@ func New(config Config) *Budget {
 func (b *Budget) getFunctionLocked(version *wire.Version) *function {
 	f := b.functions[version.Function]
 	if f == nil {
-		f = &function{name: version.Function}
+		f = &function{name: version.Function, temporaryBytes: b.config.TemporaryBytes}
 		b.functions[f.name] = f
 	}
 	f.version, f.usedAt = version, time.Now()

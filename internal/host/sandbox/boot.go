@@ -104,7 +104,7 @@ func prepareRoot(root string, spec Spec) (command, network.Allowlist, error) {
 	if program.newEntry().Size() > launcher.MaxProgramBytes {
 		return command{}, allowlist, &InitError{Type: ErrorTypeInvalidSpec, Message: fmt.Sprintf("the environment exceeds %d bytes", launcher.MaxProgramBytes)}
 	}
-	if err := errors.Join(allowlist.WriteHostsFile(root), writeMeminfo(root, spec.MemoryMB)); err != nil {
+	if err := errors.Join(allowlist.WriteHostsFile(root), writeMeminfo(root, spec.MemoryMB), writeCPUFiles(root, spec.MemoryMB)); err != nil {
 		return command{}, allowlist, err
 	}
 	return program, allowlist, nil

@@ -16,9 +16,9 @@ func TestWaitForACPUDoesNotCountAgainstInitialization(t *testing.T) {
 	t.Parallel()
 	var allowed, selected unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
-	cpuIndex := 0
+	cpuIndex := 64*len(allowed) - 1 // A sandbox cannot bind a thread to the first CPUs, which are its virtual ones.
 	for !allowed.IsSet(cpuIndex) {
-		cpuIndex++
+		cpuIndex--
 	}
 	selected.Set(cpuIndex)
 	for range 2 {

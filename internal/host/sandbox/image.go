@@ -46,6 +46,7 @@ type Image struct {
 	entry         *launcher.Entry
 	process       *checkpoint.Process // empty if metadata has a Command
 	writableBytes uint64
+	hasCPUFiles   bool
 	// hasBacklog is set if a copy can read its first event before it has seen its connections close. See freezer.
 	hasBacklog bool
 	// hasRubyClient is set if a copy's runtime client rejects a URL that RFC 3986 does not allow.
@@ -104,7 +105,7 @@ func (m *Manager) openImage(directory string, files fs.FS, edit func(*checkpoint
 	if directory, err = filepath.Abs(directory); err != nil {
 		return nil, err
 	}
-	image := &Image{manager: m, metadata: settings, process: process}
+	image := &Image{manager: m, metadata: settings, process: process, hasCPUFiles: hasCPUFiles(files)}
 	image.hasBacklog = process.HasClosedConnections() && (settings.Endpoint == runtimeapi.InvocationNext || settings.ResumesInHooks)
 	if settings.IsFromDotnetClient || settings.Command != nil { // the client of a Command is unknown
 		image.maxIdleTime = maxDotnetPollTime

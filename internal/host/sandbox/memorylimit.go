@@ -67,8 +67,13 @@ func (s *Sandbox) forgetOwnOOMKill() {
 
 // releaseCgroup lets another sandbox use the cgroup, whose counters then no longer describe this one.
 func (s *Sandbox) releaseCgroup() {
+	s.stopMemoryChecks()
+	s.cgroup.Release()
+}
+
+// stopMemoryChecks ends every use of the cgroup.
+func (s *Sandbox) stopMemoryChecks() {
 	s.cgroupMu.Lock()
 	defer s.cgroupMu.Unlock()
 	s.isCgroupReleased = true
-	s.cgroup.Release()
 }

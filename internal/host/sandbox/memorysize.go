@@ -44,20 +44,17 @@ func (s *Sandbox) completeSysinfo(call *seccomp.Notification) {
 	limit := uint64(s.memoryMB) << 20
 	shown := unix.Sysinfo_t{Uptime: host.Uptime, Loads: host.Loads, Totalram: limit, Freeram: limit, Procs: host.Procs, Unit: 1}
 	encoded := unsafe.Slice((*byte)(unsafe.Pointer(&shown)), unsafe.Sizeof(shown))
-	address := call.Args[0]
-	var err error
-	// A booted function's files are on a local disk, so the host may wait for them.
-	if s.image != nil && tracee.CheckResident(call.ThreadID, address, len(encoded)) != nil {
-		err = s.completeInThread(call, func(thread *tracee.Thread, instruction uint64) (uint64, error) {
-			return 0, faultInAndWrite(thread, instruction, address, encoded)
-		})
-	} else {
-		err = writeAndSucceed(call, address, encoded)
-	}
-	s.reportCallFailure(call, "complete sysinfo", err)
+	s.reportCallFailure(call, "complete sysinfo", s.completeWithOutput(call, call.Args[0], encoded, 0))
 }
 
-func writeAndSucceed(call *seccomp.Notification, address uint64, data []byte) error {
+// completeWithOutput writes data to address, and makes call return result.
+func (s *Sandbox) completeWithOutput(call *seccomp.Notification, address uint64, data []byte, result uint64) error {
+	// A booted function's files are on a local disk, so the host may wait for them.
+	if s.image != nil && tracee.CheckResident(call.ThreadID, address, len(data)) != nil {
+		return s.completeInThread(call, func(thread *tracee.Thread, instruction uint64) (uint64, error) {
+			return result, faultInAndWrite(thread, instruction, address, data)
+		})
+	}
 	memory, err := os.OpenFile(procfile.Path(call.ThreadID, "mem"), os.O_WRONLY, 0)
 	if err != nil {
 		return err
@@ -68,7 +65,7 @@ func writeAndSucceed(call *seccomp.Notification, address uint64, data []byte) er
 	} else if _, err := memory.WriteAt(data, int64(address)); err != nil {
 		call.Fail(unix.EFAULT)
 	} else {
-		call.Succeed()
+		call.Succeed(result)
 	}
 	return nil
 }

@@ -49,10 +49,12 @@ type Sandbox struct {
 	isReaped, mayBeOwnKill bool
 	exitStatus             unix.WaitStatus
 
-	cgroupMu           sync.Mutex // guards the next three fields
-	isCgroupReleased   bool
-	oomCause           cgroup.OOMCause
-	oomScoreAdjustment int
+	cgroupMu            sync.Mutex // guards the next five fields
+	isCgroupReleased    bool
+	oomCause            cgroup.OOMCause
+	oomScoreAdjustment  int
+	memoryTimer         *time.Timer   // nil until makeRoomForTemporaryFiles
+	deferredMemoryCheck time.Duration // the interval of memoryTimer while that waits for the next invocation
 
 	// callMu serializes the system calls that the host completes, so that a
 	// sandbox occupies at most one of its threads.
@@ -88,10 +90,15 @@ func (m *Manager) adoptSpare(prepared spare, image *Image, memoryMB int, allowli
 	if image != nil {
 		mappedBytes, s.freezer.hasBacklog = image.writableBytes, image.hasBacklog
 	}
-	if err = errors.Join(s.process.Open(), s.limitMemory(memoryMB, mappedBytes)); err == nil {
+	err = errors.Join(s.process.Open(), s.limitMemory(memoryMB, mappedBytes))
+	if err == nil && image != nil && len(image.process.TemporaryFiles) > 0 {
+		err = s.makeRoomForTemporaryFiles()
+	}
+	if err == nil {
 		err = m.register(s)
 	}
 	if err != nil {
+		s.stopMemoryChecks()
 		s.discard()
 		return nil, err
 	}
@@ -190,7 +197,7 @@ func (s *Sandbox) describeExit(status unix.WaitStatus, cause cgroup.OOMCause) er
 	case !status.Signaled():
 		return fmt.Errorf("exit status %d", status.ExitStatus())
 	case cause == cgroup.OwnLimit:
-		return fmt.Errorf("out of memory: the limit is %d MB", s.memoryMB)
+		return s.newOutOfMemoryError()
 	}
 	return fmt.Errorf("signal: %s", status.Signal())
 }
@@ -213,6 +220,7 @@ func (s *Sandbox) WaitReady(ctx context.Context) error { return s.session.WaitRe
 func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
 	s.forgetOwnOOMKill()
 	wasIdle := s.thaw()
+	s.resumeMemoryChecks()
 	s.processBacklog(ctx)
 	invocation.EscapesID = s.image != nil && s.image.hasRubyClient
 	cpuWait := cmp.Or(invocation.CPUWait, new(cpuwait.Meter))
@@ -229,7 +237,12 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 	case s.image != nil && s.image.process.RecordsEntryTime:
 		result.SetEntryTime(checkpoint.ReadEntryTime(s.process.PID))
 	}
-	if err != nil || !result.Reusable {
+	mustKill := err != nil || !result.Reusable
+	if !mustKill && s.isLeakingDescriptors() {
+		// The caller kills a sandbox that is still finishing, once that is idle.
+		result.Reusable, mustKill = false, result.BecameIdle == nil
+	}
+	if mustKill {
 		s.Kill()
 	}
 	return result, err

@@ -37,6 +37,16 @@ func (m *Manager) handleNotification(call *seccomp.Notification) {
 		if s.memoryMB > 0 {
 			complete = s.completeSysinfo
 		}
+	case unix.SYS_SCHED_GETAFFINITY:
+		if s.hasVirtualCPUs() {
+			complete = s.completeGetAffinity
+		}
+	case unix.SYS_SCHED_SETAFFINITY:
+		if s.hasVirtualCPUs() {
+			complete = s.completeSetAffinity
+		}
+	case unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_CREAT:
+		complete = s.prepareFileCreation
 	case unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_SIGNALFD, unix.SYS_SIGNALFD4:
 		if s.image != nil {
 			s.supervisor.WatchSignalCall(call)

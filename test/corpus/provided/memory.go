@@ -95,12 +95,11 @@ func newStarvedLargeHeap() handler {
 	return func(step int) any {
 		runtime.GC() // This starts the collector's threads.
 		runtime.LockOSThread()
-		var allowed, selected unix.CPUSet
-		check(unix.SchedGetaffinity(0, &allowed))
-		for cpu := 0; selected.Count() == 0; cpu++ {
-			if allowed.IsSet(cpu) {
-				selected.Set(cpu)
-			}
+		// A thread cannot be bound to the first CPUs, which are the virtual ones.
+		var selected unix.CPUSet
+		for cpu := 64*len(selected) - 1; cpu >= 0 && unix.SchedSetaffinity(0, &selected) != nil; cpu-- {
+			selected.Zero()
+			selected.Set(cpu)
 		}
 		for _, thread := range must(os.ReadDir("/proc/self/task")) {
 			threadID := must(strconv.Atoi(thread.Name()))

@@ -3,6 +3,7 @@ package launcher
 import (
 	"fmt"
 	"os"
+	"path"
 
 	"golang.org/x/sys/unix"
 
@@ -10,10 +11,17 @@ import (
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 )
 
-const temporaryMountOptions = "size=512m,nr_inodes=65536,mode=1777"
+// TemporaryBytes is the size of /tmp.
+const TemporaryBytes = 512 << 20
 
-// MeminfoPath, if a root has that file, is mounted over /proc/meminfo.
-const MeminfoPath = "/etc/meminfo"
+var temporaryMountOptions = fmt.Sprintf("size=%d,nr_inodes=65536,mode=1777", TemporaryBytes)
+
+// These files, if a root has them, are mounted over those of the same name in /proc.
+const (
+	MeminfoPath = "/etc/meminfo"
+	CPUInfoPath = "/etc/cpuinfo"
+	StatPath    = "/etc/stat"
+)
 
 // Mounts is a mount namespace that holds a function's root and /dev. Sandboxes
 // copy it, because every mount operation on a machine takes the same lock, and
@@ -111,7 +119,9 @@ func (e *Entry) appendPrivateMounts(files []checkpoint.TemporaryFile) {
 	temporary := p.String("/tmp")
 	p.Call(unix.SYS_CHDIR, temporary) // stays in the lower layer
 	p.CallPrivileged(unix.SYS_MOUNT, p.String("proc"), p.String("/proc"), p.String("proc"), flags|unix.MS_NOEXEC, p.String("hidepid=2"))
-	p.CallPrivileged(unix.SYS_MOUNT, p.String(MeminfoPath), p.String("/proc/meminfo"), 0, unix.MS_BIND).IgnoreFailure()
+	for _, source := range []string{MeminfoPath, CPUInfoPath, StatPath} {
+		p.CallPrivileged(unix.SYS_MOUNT, p.String(source), p.String("/proc/"+path.Base(source)), 0, unix.MS_BIND).IgnoreFailure()
+	}
 	p.CallPrivileged(unix.SYS_MOUNT, p.String("tmp"), temporary, p.String("tmpfs"), flags, p.String(temporaryMountOptions))
 	if checkpoint.HasLargeFiles(files) {
 		// With metacopy, a file's data is copied only when it is opened for

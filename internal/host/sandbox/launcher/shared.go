@@ -64,6 +64,9 @@ func (s *Shared) createNamespaces() error {
 	return nil
 }
 
+// PossibleCPUsPath holds, in every sandbox, the content of the host's /sys/devices/system/cpu/possible.
+const PossibleCPUsPath = "/dev/.possible-cpus"
+
 // Minor numbers of the memory devices that a sandbox has.
 var devices = map[string]uint32{"null": 3, "zero": 5, "full": 7, "random": 8, "urandom": 9}
 
@@ -96,7 +99,8 @@ func replaceRoot() error {
 }
 
 func populateRoot() error {
-	err := os.Mkdir("dev", 0o755)
+	possibleCPUs, err := os.ReadFile("/sys/devices/system/cpu/possible")
+	err = errors.Join(err, os.Mkdir("dev", 0o755), os.WriteFile("."+PossibleCPUsPath, possibleCPUs, 0o444))
 	for name, minor := range devices {
 		err = errors.Join(err, unix.Mknod("dev/"+name, unix.S_IFCHR|0o666, int(unix.Mkdev(1, minor))))
 	}

@@ -19,16 +19,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// SkipNotification, as the sixth argument of madvise or mremap, lets the call
+// SkipNotification, as the sixth argument of madvise, mremap or creat, lets the call
 // run without a notification. It is no secret: a process that passes it can
-// only corrupt its own memory.
+// only corrupt or exhaust its own memory.
 const SkipNotification = 0x6275727374736b70
 
 // allowedCalls are permitted with any arguments. Calls that are neither here
 // nor in conditionalCalls fail with ENOSYS, which makes libraries fall back.
 const allowedCalls = `
 	read write readv writev pread64 pwrite64 preadv pwritev preadv2 pwritev2 lseek sendfile copy_file_range splice tee
-	open openat openat2 creat close close_range dup dup2 dup3 fcntl ioctl flock pipe pipe2 memfd_create
+	close close_range dup dup2 dup3 fcntl ioctl flock pipe pipe2 memfd_create
 	stat fstat lstat newfstatat statx statfs fstatfs access faccessat faccessat2 readlink readlinkat getdents getdents64
 	getcwd chdir fchdir mkdir mkdirat rmdir rename renameat renameat2 link linkat symlink symlinkat unlink unlinkat
 	mknod mknodat chmod fchmod fchmodat fchmodat2 chown fchown lchown fchownat umask utime utimes utimensat futimesat
@@ -51,7 +51,7 @@ const allowedCalls = `
 	getuid geteuid getresuid getgid getegid getresgid getgroups capget capset
 	setuid setreuid setresuid setgid setregid setresgid setgroups
 	getrlimit setrlimit prlimit64 getrusage getpriority setpriority
-	sched_yield sched_getaffinity sched_setaffinity sched_getparam sched_setparam sched_getscheduler
+	sched_yield sched_getparam sched_setparam sched_getscheduler
 	sched_setscheduler sched_get_priority_max sched_get_priority_min sched_rr_get_interval
 	getcpu getrandom uname
 `
@@ -94,6 +94,13 @@ var conditionalCalls = []conditionalCall{
 	}},
 	{unix.SYS_BIND, []block{notify}},
 	{unix.SYS_SYSINFO, []block{notify}},
+	{unix.SYS_SCHED_GETAFFINITY, []block{notify}},
+	{unix.SYS_SCHED_SETAFFINITY, []block{notify}},
+	// The host makes room for /tmp before a sandbox creates its first file.
+	{unix.SYS_OPEN, []block{loadArgument(1), buildConditional(bpf.JumpBitsSet, creationFlags, notify), allow}},
+	{unix.SYS_OPENAT, []block{loadArgument(2), buildConditional(bpf.JumpBitsSet, creationFlags, notify), allow}},
+	{unix.SYS_OPENAT2, []block{notify}},
+	{unix.SYS_CREAT, []block{allowSixthArgument(SkipNotification), notify}},
 	// The host must know the sender of a signal that is taken without a delivery.
 	{unix.SYS_RT_SIGTIMEDWAIT, []block{notify}},
 	{unix.SYS_SIGNALFD, []block{notify}},
@@ -121,13 +128,18 @@ var conditionalCalls = []conditionalCall{
 }
 
 const (
+	creationFlags      = unix.O_CREAT | unix.O_TMPFILE&^unix.O_DIRECTORY
 	socketTypeMask     = 0xf
 	adviceGuardInstall = 102 // MADV_GUARD_INSTALL, which discards the pages
 )
 
-// MayNotify reports whether the system call with this number can wait for the host. None of these
-// returns ERESTARTSYS outside a sandbox.
-func MayNotify(number uint64) bool {
+// MayNotify reports whether the system call of a thread with these registers can wait for the host. None of these
+// returns ERESTARTSYS outside a sandbox, except the open of a FIFO with O_CREAT.
+func MayNotify(registers *unix.PtraceRegs) bool {
+	number := registers.Orig_rax
+	if number == unix.SYS_OPEN && registers.Rsi&creationFlags == 0 || number == unix.SYS_OPENAT && registers.Rdx&creationFlags == 0 {
+		return false
+	}
 	return slices.ContainsFunc(conditionalCalls, func(call conditionalCall) bool {
 		return uint64(call.number) == number && slices.Contains(slices.Concat(call.rules...), notify[0])
 	})

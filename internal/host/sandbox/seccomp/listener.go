@@ -37,7 +37,7 @@ type (
 	}
 	responseMessage struct {
 		id    uint64
-		_     int64
+		value uint64
 		errno int32
 		flags uint32
 	}
@@ -97,8 +97,8 @@ func (n *Notification) Continue() {
 	n.respond(responseMessage{id: n.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE})
 }
 
-// Succeed makes the system call return 0.
-func (n *Notification) Succeed() { n.respond(responseMessage{id: n.id}) }
+// Succeed makes the system call return result.
+func (n *Notification) Succeed(result uint64) { n.respond(responseMessage{id: n.id, value: result}) }
 
 // Fail makes the system call return errno.
 func (n *Notification) Fail(errno syscall.Errno) {
