@@ -32,7 +32,7 @@ func (f *settingFlags) addTo(command *cobra.Command) {
 	flags.StringArrayVar(&f.envPaths, "env-file", nil, "`FILE` with KEY=VALUE lines, or - for standard input; --env overrides it (repeatable)")
 	flags.Uint32Var(&config.MemoryMB, "memory", api.DefaultMemoryMB, "memory limit in MB")
 	flags.DurationVar(&f.timeout, "timeout", api.DefaultTimeout, "time limit of one invocation")
-	flags.Uint32Var(&config.MaxConcurrency, "max-concurrency", 0, "cluster-wide cap on unfinished invocations")
+	flags.Uint32Var(&config.MaxConcurrency, "max-concurrency", 0, "cluster-wide cap on unfinished invocations, and on sandboxes")
 	flags.Uint32Var(&config.ReservedConcurrency, "reserved-concurrency", 0, "slots that no other function may take")
 	flags.StringArrayVar(&config.AllowEgress, "allow-egress", nil, "`HOST:PORT` that the function may connect to (repeatable)")
 	flags.StringArrayVar(&config.AllowInvoke, "allow-invoke", nil, "`NAME` of a function that this one may call with an AWS SDK (repeatable)")

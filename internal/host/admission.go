@@ -33,6 +33,10 @@ func (h schedulerInterface) Reserve(reservation *wire.Reservation) {
 
 func (h schedulerInterface) CancelReservation(reservationID uint64) { h.slots.Cancel(reservationID) }
 
+func (h schedulerInterface) Evict(eviction *wire.Eviction) {
+	h.slots.TrimIdle(eviction.VersionKey, int(eviction.KeptIdleCount))
+}
+
 func (h *Host) askPeers(version *wire.Version, addresses []string) {
 	if len(addresses) > 0 {
 		h.versions.AskPeers(version, addresses)

@@ -54,7 +54,7 @@ func (h schedulerInterface) GetVersionReport(manifest chunk.Hash) *wire.VersionR
 		Key: placement.KeyOf(manifest[:]), BusyCount: uint32(counts.Running), IdleCount: uint32(counts.Idle), PrewarmedCount: uint32(counts.Prewarmed),
 		MakesNoCalls: counts.Running > 0 && len(h.slots.GetVersion(manifest).GetConfig().GetAllowInvoke()) == 0,
 		State:        wire.VersionState(h.versions.GetState(manifest)), Usage: h.versions.GetUsage(manifest),
-		StoredPermille: uint32(residency.StoredPermille), InstalledPermille: uint32(residency.InstalledPermille),
+		StoredPermille: uint32(residency.StoredPermille), InstalledPermille: uint32(residency.InstalledPermille), ExitingCount: uint32(counts.Exiting),
 	}
 }
 

@@ -33,6 +33,9 @@ func (s *Scheduler) Prewarm(ctx context.Context, request *wire.PrewarmCellReques
 	}
 	var sandboxCount, hostCount uint32 // guarded by mu
 	s.runPrefetches(ctx, prewarmTimeout, func(finish func(), now time.Time) int {
+		if request.SandboxCount == 0 { // The caller only needs the total.
+			return 0
+		}
 		return s.planner.GetCell(request.Cell).Prewarm(request, func(readyCount int) {
 			if readyCount > 0 {
 				sandboxCount += uint32(readyCount)
@@ -43,7 +46,8 @@ func (s *Scheduler) Prewarm(ctx context.Context, request *wire.PrewarmCellReques
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return &wire.PrewarmCellResponse{SandboxCount: sandboxCount, HostCount: hostCount}, nil
+	totalCount := s.planner.GetCell(request.Cell).CountSandboxes(request.Version.Function)
+	return &wire.PrewarmCellResponse{SandboxCount: sandboxCount, HostCount: hostCount, TotalSandboxCount: uint32(totalCount)}, nil
 }
 
 // runPrefetches calls start under mu, then waits up to timeout until finish has been called, also

@@ -69,6 +69,10 @@ func (h *fakeHost) Reserve(reservation *wire.Reservation) {
 
 func (h *fakeHost) CancelReservation(reservationID uint64) { h.slots.Cancel(reservationID) }
 
+func (h *fakeHost) Evict(eviction *wire.Eviction) {
+	h.slots.TrimIdle(eviction.VersionKey, int(eviction.KeptIdleCount))
+}
+
 func (h *fakeHost) Prefetch(_ context.Context, prefetch *wire.Prefetch) (int, error) {
 	h.isCached.Store(true)
 	return len(h.slots.Prewarm(prefetch.Version, int(prefetch.SandboxCount), time.Hour)), nil

@@ -686,7 +686,9 @@ type VersionReport struct {
 	// The part of idle_count that a prewarm holds.
 	PrewarmedCount uint32 `protobuf:"varint,20,opt,name=prewarmed_count,json=prewarmedCount,proto3" json:"prewarmed_count,omitempty"`
 	// The version has runs, and may call no function.
-	MakesNoCalls  bool `protobuf:"varint,21,opt,name=makes_no_calls,json=makesNoCalls,proto3" json:"makes_no_calls,omitempty"`
+	MakesNoCalls bool `protobuf:"varint,21,opt,name=makes_no_calls,json=makesNoCalls,proto3" json:"makes_no_calls,omitempty"`
+	// Sandboxes of a function with a max concurrency that have been killed, and may still have connections.
+	ExitingCount  uint32 `protobuf:"varint,30,opt,name=exiting_count,json=exitingCount,proto3" json:"exiting_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +784,13 @@ func (x *VersionReport) GetMakesNoCalls() bool {
 		return x.MakesNoCalls
 	}
 	return false
+}
+
+func (x *VersionReport) GetExitingCount() uint32 {
+	if x != nil {
+		return x.ExitingCount
+	}
+	return 0
 }
 
 type PlanEntry struct {
@@ -1127,7 +1136,7 @@ const file_placement_proto_rawDesc = "" +
 	"\bstall_us\x18\x05 \x01(\x04R\astallUs\x12\x1f\n" +
 	"\vended_count\x18\x06 \x01(\x04R\n" +
 	"endedCount\x12\x15\n" +
-	"\x06cpu_us\x18\a \x01(\x04R\x05cpuUs\"\xe2\x02\n" +
+	"\x06cpu_us\x18\a \x01(\x04R\x05cpuUs\"\x87\x03\n" +
 	"\rVersionReport\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
 	"\n" +
@@ -1139,7 +1148,8 @@ const file_placement_proto_rawDesc = "" +
 	"\x0fstored_permille\x18\x06 \x01(\rR\x0estoredPermille\x12-\n" +
 	"\x12installed_permille\x18\a \x01(\rR\x11installedPermille\x12'\n" +
 	"\x0fprewarmed_count\x18\x14 \x01(\rR\x0eprewarmedCount\x12$\n" +
-	"\x0emakes_no_calls\x18\x15 \x01(\bR\fmakesNoCalls\"\xcc\x01\n" +
+	"\x0emakes_no_calls\x18\x15 \x01(\bR\fmakesNoCalls\x12#\n" +
+	"\rexiting_count\x18\x1e \x01(\rR\fexitingCount\"\xcc\x01\n" +
 	"\tPlanEntry\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12)\n" +
 	"\x05level\x18\x02 \x01(\x0e2\x13.burst.v1.PlanLevelR\x05level\x12\x1a\n" +

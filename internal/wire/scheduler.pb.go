@@ -72,6 +72,61 @@ func (Priority) EnumDescriptor() ([]byte, []int) {
 	return file_scheduler_proto_rawDescGZIP(), []int{0}
 }
 
+// What one of several cells may do for a function that is near its max concurrency.
+type RestoreRole int32
+
+const (
+	// The function is not near its cap, or the cell is the only one.
+	RestoreRole_RESTORE_ROLE_UNRESTRICTED RestoreRole = 0
+	RestoreRole_RESTORE_ROLE_HOME         RestoreRole = 1
+	// The home cell has no room. This one restores what its summaries have announced.
+	RestoreRole_RESTORE_ROLE_OVERFLOW   RestoreRole = 2
+	RestoreRole_RESTORE_ROLE_REUSE_ONLY RestoreRole = 3
+)
+
+// Enum value maps for RestoreRole.
+var (
+	RestoreRole_name = map[int32]string{
+		0: "RESTORE_ROLE_UNRESTRICTED",
+		1: "RESTORE_ROLE_HOME",
+		2: "RESTORE_ROLE_OVERFLOW",
+		3: "RESTORE_ROLE_REUSE_ONLY",
+	}
+	RestoreRole_value = map[string]int32{
+		"RESTORE_ROLE_UNRESTRICTED": 0,
+		"RESTORE_ROLE_HOME":         1,
+		"RESTORE_ROLE_OVERFLOW":     2,
+		"RESTORE_ROLE_REUSE_ONLY":   3,
+	}
+)
+
+func (x RestoreRole) Enum() *RestoreRole {
+	p := new(RestoreRole)
+	*p = x
+	return p
+}
+
+func (x RestoreRole) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RestoreRole) Descriptor() protoreflect.EnumDescriptor {
+	return file_scheduler_proto_enumTypes[1].Descriptor()
+}
+
+func (RestoreRole) Type() protoreflect.EnumType {
+	return &file_scheduler_proto_enumTypes[1]
+}
+
+func (x RestoreRole) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RestoreRole.Descriptor instead.
+func (RestoreRole) EnumDescriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{1}
+}
+
 // Warmth tells how fast a cell can start a version. A higher value is faster.
 type Warmth int32
 
@@ -112,11 +167,11 @@ func (x Warmth) String() string {
 }
 
 func (Warmth) Descriptor() protoreflect.EnumDescriptor {
-	return file_scheduler_proto_enumTypes[1].Descriptor()
+	return file_scheduler_proto_enumTypes[2].Descriptor()
 }
 
 func (Warmth) Type() protoreflect.EnumType {
-	return &file_scheduler_proto_enumTypes[1]
+	return &file_scheduler_proto_enumTypes[2]
 }
 
 func (x Warmth) Number() protoreflect.EnumNumber {
@@ -125,7 +180,7 @@ func (x Warmth) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Warmth.Descriptor instead.
 func (Warmth) EnumDescriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{1}
+	return file_scheduler_proto_rawDescGZIP(), []int{2}
 }
 
 // PlaceRequest asks a store's own pool for one credit.
@@ -373,6 +428,9 @@ type CreditRequest struct {
 	AvoidEpochs       []uint64 `protobuf:"varint,8,rep,packed,name=avoid_epochs,json=avoidEpochs,proto3" json:"avoid_epochs,omitempty"`
 	ExcludedAddresses []string `protobuf:"bytes,9,rep,name=excluded_addresses,json=excludedAddresses,proto3" json:"excluded_addresses,omitempty"`
 	CallDepth         uint32   `protobuf:"varint,10,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	// The sandboxes that a function with a max concurrency has in other cells.
+	OtherSandboxCount uint32      `protobuf:"varint,30,opt,name=other_sandbox_count,json=otherSandboxCount,proto3" json:"other_sandbox_count,omitempty"`
+	RestoreRole       RestoreRole `protobuf:"varint,31,opt,name=restore_role,json=restoreRole,proto3,enum=burst.v1.RestoreRole" json:"restore_role,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -477,6 +535,20 @@ func (x *CreditRequest) GetCallDepth() uint32 {
 	return 0
 }
 
+func (x *CreditRequest) GetOtherSandboxCount() uint32 {
+	if x != nil {
+		return x.OtherSandboxCount
+	}
+	return 0
+}
+
+func (x *CreditRequest) GetRestoreRole() RestoreRole {
+	if x != nil {
+		return x.RestoreRole
+	}
+	return RestoreRole_RESTORE_ROLE_UNRESTRICTED
+}
+
 type CreditGrant struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -488,8 +560,10 @@ type CreditGrant struct {
 	IsQueued bool `protobuf:"varint,5,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
 	// Set with the refusal of a request that excludes hosts, if no host of the cell has the memory of one run in total.
 	HasOnlySmallHosts bool `protobuf:"varint,6,opt,name=has_only_small_hosts,json=hasOnlySmallHosts,proto3" json:"has_only_small_hosts,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set instead of refusal_reason if the missing credits need a sandbox that the function has already.
+	AwaitsSandbox bool `protobuf:"varint,30,opt,name=awaits_sandbox,json=awaitsSandbox,proto3" json:"awaits_sandbox,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreditGrant) Reset() {
@@ -560,6 +634,13 @@ func (x *CreditGrant) GetIsQueued() bool {
 func (x *CreditGrant) GetHasOnlySmallHosts() bool {
 	if x != nil {
 		return x.HasOnlySmallHosts
+	}
+	return false
+}
+
+func (x *CreditGrant) GetAwaitsSandbox() bool {
+	if x != nil {
+		return x.AwaitsSandbox
 	}
 	return false
 }
@@ -733,7 +814,9 @@ type CellSummary struct {
 	// The distinct CPU feature sets of the hosts.
 	CpuFeatures []uint64 `protobuf:"fixed64,9,rep,packed,name=cpu_features,json=cpuFeatures,proto3" json:"cpu_features,omitempty"`
 	// Changes since the previous summary of this stream, by the first eight bytes of the manifest hash.
-	Warmth        map[uint64]Warmth `protobuf:"bytes,10,rep,name=warmth,proto3" json:"warmth,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=burst.v1.Warmth"`
+	Warmth map[uint64]Warmth `protobuf:"bytes,10,rep,name=warmth,proto3" json:"warmth,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=burst.v1.Warmth"`
+	// The numbers of sandboxes that have changed since the previous summary of this stream, by function.
+	SandboxCounts map[string]uint32 `protobuf:"bytes,30,rep,name=sandbox_counts,json=sandboxCounts,proto3" json:"sandbox_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +903,13 @@ func (x *CellSummary) GetCpuFeatures() []uint64 {
 func (x *CellSummary) GetWarmth() map[uint64]Warmth {
 	if x != nil {
 		return x.Warmth
+	}
+	return nil
+}
+
+func (x *CellSummary) GetSandboxCounts() map[string]uint32 {
+	if x != nil {
+		return x.SandboxCounts
 	}
 	return nil
 }
@@ -1055,7 +1145,8 @@ type HostCommands struct {
 	// Asks for nothing but the report.
 	IsProbe bool `protobuf:"varint,5,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	// Stops storing versions ahead for this time. Fills of resident versions go on.
-	PauseStoringMs uint32 `protobuf:"varint,20,opt,name=pause_storing_ms,json=pauseStoringMs,proto3" json:"pause_storing_ms,omitempty"`
+	PauseStoringMs uint32      `protobuf:"varint,20,opt,name=pause_storing_ms,json=pauseStoringMs,proto3" json:"pause_storing_ms,omitempty"`
+	Evictions      []*Eviction `protobuf:"bytes,30,rep,name=evictions,proto3" json:"evictions,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1132,19 +1223,82 @@ func (x *HostCommands) GetPauseStoringMs() uint32 {
 	return 0
 }
 
-type PrewarmCellRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Version       *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
-	SandboxCount  uint32                 `protobuf:"varint,3,opt,name=sandbox_count,json=sandboxCount,proto3" json:"sandbox_count,omitempty"`
-	HoldMs        uint32                 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+func (x *HostCommands) GetEvictions() []*Eviction {
+	if x != nil {
+		return x.Evictions
+	}
+	return nil
+}
+
+// Ends the oldest idle sandboxes of a version.
+type Eviction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in VersionReport.
+	VersionKey    uint64 `protobuf:"fixed64,1,opt,name=version_key,json=versionKey,proto3" json:"version_key,omitempty"`
+	KeptIdleCount uint32 `protobuf:"varint,2,opt,name=kept_idle_count,json=keptIdleCount,proto3" json:"kept_idle_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *Eviction) Reset() {
+	*x = Eviction{}
+	mi := &file_scheduler_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Eviction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Eviction) ProtoMessage() {}
+
+func (x *Eviction) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Eviction.ProtoReflect.Descriptor instead.
+func (*Eviction) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Eviction) GetVersionKey() uint64 {
+	if x != nil {
+		return x.VersionKey
+	}
+	return 0
+}
+
+func (x *Eviction) GetKeptIdleCount() uint32 {
+	if x != nil {
+		return x.KeptIdleCount
+	}
+	return 0
+}
+
+type PrewarmCellRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Cell         string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Version      *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	SandboxCount uint32                 `protobuf:"varint,3,opt,name=sandbox_count,json=sandboxCount,proto3" json:"sandbox_count,omitempty"`
+	HoldMs       uint32                 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// As in CreditRequest.
+	OtherSandboxCount uint32 `protobuf:"varint,30,opt,name=other_sandbox_count,json=otherSandboxCount,proto3" json:"other_sandbox_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
 func (x *PrewarmCellRequest) Reset() {
 	*x = PrewarmCellRequest{}
-	mi := &file_scheduler_proto_msgTypes[13]
+	mi := &file_scheduler_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1310,7 @@ func (x *PrewarmCellRequest) String() string {
 func (*PrewarmCellRequest) ProtoMessage() {}
 
 func (x *PrewarmCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[13]
+	mi := &file_scheduler_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1323,7 @@ func (x *PrewarmCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmCellRequest.ProtoReflect.Descriptor instead.
 func (*PrewarmCellRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{13}
+	return file_scheduler_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PrewarmCellRequest) GetCell() string {
@@ -1200,17 +1354,26 @@ func (x *PrewarmCellRequest) GetHoldMs() uint32 {
 	return 0
 }
 
+func (x *PrewarmCellRequest) GetOtherSandboxCount() uint32 {
+	if x != nil {
+		return x.OtherSandboxCount
+	}
+	return 0
+}
+
 type PrewarmCellResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SandboxCount  uint32                 `protobuf:"varint,1,opt,name=sandbox_count,json=sandboxCount,proto3" json:"sandbox_count,omitempty"`
-	HostCount     uint32                 `protobuf:"varint,2,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SandboxCount uint32                 `protobuf:"varint,1,opt,name=sandbox_count,json=sandboxCount,proto3" json:"sandbox_count,omitempty"`
+	HostCount    uint32                 `protobuf:"varint,2,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	// All of the function's sandboxes in the cell.
+	TotalSandboxCount uint32 `protobuf:"varint,30,opt,name=total_sandbox_count,json=totalSandboxCount,proto3" json:"total_sandbox_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PrewarmCellResponse) Reset() {
 	*x = PrewarmCellResponse{}
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1385,7 @@ func (x *PrewarmCellResponse) String() string {
 func (*PrewarmCellResponse) ProtoMessage() {}
 
 func (x *PrewarmCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1398,7 @@ func (x *PrewarmCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmCellResponse.ProtoReflect.Descriptor instead.
 func (*PrewarmCellResponse) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{14}
+	return file_scheduler_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PrewarmCellResponse) GetSandboxCount() uint32 {
@@ -1252,6 +1415,13 @@ func (x *PrewarmCellResponse) GetHostCount() uint32 {
 	return 0
 }
 
+func (x *PrewarmCellResponse) GetTotalSandboxCount() uint32 {
+	if x != nil {
+		return x.TotalSandboxCount
+	}
+	return 0
+}
+
 type PreseedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1261,7 +1431,7 @@ type PreseedRequest struct {
 
 func (x *PreseedRequest) Reset() {
 	*x = PreseedRequest{}
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1443,7 @@ func (x *PreseedRequest) String() string {
 func (*PreseedRequest) ProtoMessage() {}
 
 func (x *PreseedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1456,7 @@ func (x *PreseedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreseedRequest.ProtoReflect.Descriptor instead.
 func (*PreseedRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{15}
+	return file_scheduler_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PreseedRequest) GetVersion() *Version {
@@ -1306,7 +1476,7 @@ type FleetStatusRequest struct {
 
 func (x *FleetStatusRequest) Reset() {
 	*x = FleetStatusRequest{}
-	mi := &file_scheduler_proto_msgTypes[16]
+	mi := &file_scheduler_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1488,7 @@ func (x *FleetStatusRequest) String() string {
 func (*FleetStatusRequest) ProtoMessage() {}
 
 func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[16]
+	mi := &file_scheduler_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1501,7 @@ func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatusRequest.ProtoReflect.Descriptor instead.
 func (*FleetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{16}
+	return file_scheduler_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FleetStatusRequest) GetManifest() []byte {
@@ -1370,7 +1540,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_scheduler_proto_msgTypes[17]
+	mi := &file_scheduler_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1552,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[17]
+	mi := &file_scheduler_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1565,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{17}
+	return file_scheduler_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HostStatus) GetName() string {
@@ -1512,7 +1682,7 @@ type FleetStatus struct {
 
 func (x *FleetStatus) Reset() {
 	*x = FleetStatus{}
-	mi := &file_scheduler_proto_msgTypes[18]
+	mi := &file_scheduler_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1694,7 @@ func (x *FleetStatus) String() string {
 func (*FleetStatus) ProtoMessage() {}
 
 func (x *FleetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[18]
+	mi := &file_scheduler_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1707,7 @@ func (x *FleetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatus.ProtoReflect.Descriptor instead.
 func (*FleetStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{18}
+	return file_scheduler_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FleetStatus) GetHosts() []*HostStatus {
@@ -1570,7 +1740,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\rPlaceResponse\x121\n" +
 	"\tplacement\x18\x01 \x01(\v2\x13.burst.v1.PlacementR\tplacement\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12%\n" +
-	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\"\xf3\x02\n" +
+	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\"\xdd\x03\n" +
 	"\rCreditRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12+\n" +
@@ -1584,7 +1754,9 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x12excluded_addresses\x18\t \x03(\tR\x11excludedAddresses\x12\x1d\n" +
 	"\n" +
 	"call_depth\x18\n" +
-	" \x01(\rR\tcallDepth\"\xf6\x01\n" +
+	" \x01(\rR\tcallDepth\x12.\n" +
+	"\x13other_sandbox_count\x18\x1e \x01(\rR\x11otherSandboxCount\x128\n" +
+	"\frestore_role\x18\x1f \x01(\x0e2\x15.burst.v1.RestoreRoleR\vrestoreRole\"\x9d\x02\n" +
 	"\vCreditGrant\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
@@ -1592,7 +1764,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1b\n" +
 	"\tis_queued\x18\x05 \x01(\bR\bisQueued\x12/\n" +
-	"\x14has_only_small_hosts\x18\x06 \x01(\bR\x11hasOnlySmallHosts\"2\n" +
+	"\x14has_only_small_hosts\x18\x06 \x01(\bR\x11hasOnlySmallHosts\x12%\n" +
+	"\x0eawaits_sandbox\x18\x1e \x01(\bR\rawaitsSandbox\"2\n" +
 	"\fCreditReturn\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"v\n" +
@@ -1601,7 +1774,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\areturns\x18\x02 \x03(\v2\x16.burst.v1.CreditReturnR\areturns\"r\n" +
 	"\fPlacerUpdate\x12-\n" +
 	"\x06grants\x18\x01 \x03(\v2\x15.burst.v1.CreditGrantR\x06grants\x123\n" +
-	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"\xe7\x02\n" +
+	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"\xfa\x03\n" +
 	"\vCellSummary\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1d\n" +
 	"\n" +
@@ -1614,10 +1787,14 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0eis_nearly_full\x18\x06 \x01(\bR\fisNearlyFull\x12!\n" +
 	"\fcpu_features\x18\t \x03(\x06R\vcpuFeatures\x129\n" +
 	"\x06warmth\x18\n" +
-	" \x03(\v2!.burst.v1.CellSummary.WarmthEntryR\x06warmth\x1aK\n" +
+	" \x03(\v2!.burst.v1.CellSummary.WarmthEntryR\x06warmth\x12O\n" +
+	"\x0esandbox_counts\x18\x1e \x03(\v2(.burst.v1.CellSummary.SandboxCountsEntryR\rsandboxCounts\x1aK\n" +
 	"\vWarmthEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x10.burst.v1.WarmthR\x05value:\x028\x01\"B\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x10.burst.v1.WarmthR\x05value:\x028\x01\x1a@\n" +
+	"\x12SandboxCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"B\n" +
 	"\x0eMemoryEstimate\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xcb\x02\n" +
@@ -1634,7 +1811,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x14\n" +
 	"\x05peers\x18\x03 \x03(\tR\x05peers\x12!\n" +
 	"\fmemory_bytes\x18\x04 \x01(\x04R\vmemoryBytes\x12.\n" +
-	"\x13promised_idle_count\x18\x05 \x01(\rR\x11promisedIdleCount\"\xa7\x02\n" +
+	"\x13promised_idle_count\x18\x05 \x01(\rR\x11promisedIdleCount\"\xd9\x02\n" +
 	"\fHostCommands\x12:\n" +
 	"\x19cancelled_reservation_ids\x18\x01 \x03(\x06R\x17cancelledReservationIds\x129\n" +
 	"\freservations\x18\x02 \x03(\v2\x15.burst.v1.ReservationR\freservations\x12'\n" +
@@ -1643,16 +1820,23 @@ const file_scheduler_proto_rawDesc = "" +
 	"prefetches\x18\x04 \x03(\v2\x12.burst.v1.PrefetchR\n" +
 	"prefetches\x12\x19\n" +
 	"\bis_probe\x18\x05 \x01(\bR\aisProbe\x12(\n" +
-	"\x10pause_storing_ms\x18\x14 \x01(\rR\x0epauseStoringMs\"\x93\x01\n" +
+	"\x10pause_storing_ms\x18\x14 \x01(\rR\x0epauseStoringMs\x120\n" +
+	"\tevictions\x18\x1e \x03(\v2\x12.burst.v1.EvictionR\tevictions\"S\n" +
+	"\bEviction\x12\x1f\n" +
+	"\vversion_key\x18\x01 \x01(\x06R\n" +
+	"versionKey\x12&\n" +
+	"\x0fkept_idle_count\x18\x02 \x01(\rR\rkeptIdleCount\"\xc3\x01\n" +
 	"\x12PrewarmCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12#\n" +
 	"\rsandbox_count\x18\x03 \x01(\rR\fsandboxCount\x12\x17\n" +
-	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\"Y\n" +
+	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x12.\n" +
+	"\x13other_sandbox_count\x18\x1e \x01(\rR\x11otherSandboxCount\"\x89\x01\n" +
 	"\x13PrewarmCellResponse\x12#\n" +
 	"\rsandbox_count\x18\x01 \x01(\rR\fsandboxCount\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x02 \x01(\rR\thostCount\"=\n" +
+	"host_count\x18\x02 \x01(\rR\thostCount\x12.\n" +
+	"\x13total_sandbox_count\x18\x1e \x01(\rR\x11totalSandboxCount\"=\n" +
 	"\x0ePreseedRequest\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\"0\n" +
 	"\x12FleetStatusRequest\x12\x1a\n" +
@@ -1685,7 +1869,12 @@ const file_scheduler_proto_rawDesc = "" +
 	"\bPriority\x12\x14\n" +
 	"\x10PRIORITY_ARRIVAL\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_NESTED\x10\x01\x12\x15\n" +
-	"\x11PRIORITY_ACCEPTED\x10\x02*N\n" +
+	"\x11PRIORITY_ACCEPTED\x10\x02*{\n" +
+	"\vRestoreRole\x12\x1d\n" +
+	"\x19RESTORE_ROLE_UNRESTRICTED\x10\x00\x12\x15\n" +
+	"\x11RESTORE_ROLE_HOME\x10\x01\x12\x19\n" +
+	"\x15RESTORE_ROLE_OVERFLOW\x10\x02\x12\x1b\n" +
+	"\x17RESTORE_ROLE_REUSE_ONLY\x10\x03*N\n" +
 	"\x06Warmth\x12\x0f\n" +
 	"\vWARMTH_COLD\x10\x00\x12\x11\n" +
 	"\rWARMTH_CACHED\x10\x01\x12\x0f\n" +
@@ -1708,75 +1897,81 @@ func file_scheduler_proto_rawDescGZIP() []byte {
 	return file_scheduler_proto_rawDescData
 }
 
-var file_scheduler_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_scheduler_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_scheduler_proto_goTypes = []any{
 	(Priority)(0),               // 0: burst.v1.Priority
-	(Warmth)(0),                 // 1: burst.v1.Warmth
-	(*PlaceRequest)(nil),        // 2: burst.v1.PlaceRequest
-	(*Placement)(nil),           // 3: burst.v1.Placement
-	(*PlaceResponse)(nil),       // 4: burst.v1.PlaceResponse
-	(*CreditRequest)(nil),       // 5: burst.v1.CreditRequest
-	(*CreditGrant)(nil),         // 6: burst.v1.CreditGrant
-	(*CreditReturn)(nil),        // 7: burst.v1.CreditReturn
-	(*PlacerMessage)(nil),       // 8: burst.v1.PlacerMessage
-	(*PlacerUpdate)(nil),        // 9: burst.v1.PlacerUpdate
-	(*CellSummary)(nil),         // 10: burst.v1.CellSummary
-	(*MemoryEstimate)(nil),      // 11: burst.v1.MemoryEstimate
-	(*HostReport)(nil),          // 12: burst.v1.HostReport
-	(*Reservation)(nil),         // 13: burst.v1.Reservation
-	(*HostCommands)(nil),        // 14: burst.v1.HostCommands
-	(*PrewarmCellRequest)(nil),  // 15: burst.v1.PrewarmCellRequest
-	(*PrewarmCellResponse)(nil), // 16: burst.v1.PrewarmCellResponse
-	(*PreseedRequest)(nil),      // 17: burst.v1.PreseedRequest
-	(*FleetStatusRequest)(nil),  // 18: burst.v1.FleetStatusRequest
-	(*HostStatus)(nil),          // 19: burst.v1.HostStatus
-	(*FleetStatus)(nil),         // 20: burst.v1.FleetStatus
-	nil,                         // 21: burst.v1.CellSummary.WarmthEntry
-	(*Version)(nil),             // 22: burst.v1.Version
-	(*Member)(nil),              // 23: burst.v1.Member
-	(*HostLoad)(nil),            // 24: burst.v1.HostLoad
-	(*VersionReport)(nil),       // 25: burst.v1.VersionReport
-	(*PrefetchResult)(nil),      // 26: burst.v1.PrefetchResult
-	(*PlanEntry)(nil),           // 27: burst.v1.PlanEntry
-	(*Prefetch)(nil),            // 28: burst.v1.Prefetch
-	(*Empty)(nil),               // 29: burst.v1.Empty
+	(RestoreRole)(0),            // 1: burst.v1.RestoreRole
+	(Warmth)(0),                 // 2: burst.v1.Warmth
+	(*PlaceRequest)(nil),        // 3: burst.v1.PlaceRequest
+	(*Placement)(nil),           // 4: burst.v1.Placement
+	(*PlaceResponse)(nil),       // 5: burst.v1.PlaceResponse
+	(*CreditRequest)(nil),       // 6: burst.v1.CreditRequest
+	(*CreditGrant)(nil),         // 7: burst.v1.CreditGrant
+	(*CreditReturn)(nil),        // 8: burst.v1.CreditReturn
+	(*PlacerMessage)(nil),       // 9: burst.v1.PlacerMessage
+	(*PlacerUpdate)(nil),        // 10: burst.v1.PlacerUpdate
+	(*CellSummary)(nil),         // 11: burst.v1.CellSummary
+	(*MemoryEstimate)(nil),      // 12: burst.v1.MemoryEstimate
+	(*HostReport)(nil),          // 13: burst.v1.HostReport
+	(*Reservation)(nil),         // 14: burst.v1.Reservation
+	(*HostCommands)(nil),        // 15: burst.v1.HostCommands
+	(*Eviction)(nil),            // 16: burst.v1.Eviction
+	(*PrewarmCellRequest)(nil),  // 17: burst.v1.PrewarmCellRequest
+	(*PrewarmCellResponse)(nil), // 18: burst.v1.PrewarmCellResponse
+	(*PreseedRequest)(nil),      // 19: burst.v1.PreseedRequest
+	(*FleetStatusRequest)(nil),  // 20: burst.v1.FleetStatusRequest
+	(*HostStatus)(nil),          // 21: burst.v1.HostStatus
+	(*FleetStatus)(nil),         // 22: burst.v1.FleetStatus
+	nil,                         // 23: burst.v1.CellSummary.WarmthEntry
+	nil,                         // 24: burst.v1.CellSummary.SandboxCountsEntry
+	(*Version)(nil),             // 25: burst.v1.Version
+	(*Member)(nil),              // 26: burst.v1.Member
+	(*HostLoad)(nil),            // 27: burst.v1.HostLoad
+	(*VersionReport)(nil),       // 28: burst.v1.VersionReport
+	(*PrefetchResult)(nil),      // 29: burst.v1.PrefetchResult
+	(*PlanEntry)(nil),           // 30: burst.v1.PlanEntry
+	(*Prefetch)(nil),            // 31: burst.v1.Prefetch
+	(*Empty)(nil),               // 32: burst.v1.Empty
 }
 var file_scheduler_proto_depIdxs = []int32{
-	22, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
-	3,  // 1: burst.v1.PlaceResponse.placement:type_name -> burst.v1.Placement
-	22, // 2: burst.v1.CreditRequest.version:type_name -> burst.v1.Version
+	25, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
+	4,  // 1: burst.v1.PlaceResponse.placement:type_name -> burst.v1.Placement
+	25, // 2: burst.v1.CreditRequest.version:type_name -> burst.v1.Version
 	0,  // 3: burst.v1.CreditRequest.priority:type_name -> burst.v1.Priority
-	3,  // 4: burst.v1.CreditGrant.credits:type_name -> burst.v1.Placement
-	5,  // 5: burst.v1.PlacerMessage.requests:type_name -> burst.v1.CreditRequest
-	7,  // 6: burst.v1.PlacerMessage.returns:type_name -> burst.v1.CreditReturn
-	6,  // 7: burst.v1.PlacerUpdate.grants:type_name -> burst.v1.CreditGrant
-	10, // 8: burst.v1.PlacerUpdate.summaries:type_name -> burst.v1.CellSummary
-	21, // 9: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
-	23, // 10: burst.v1.HostReport.member:type_name -> burst.v1.Member
-	24, // 11: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
-	25, // 12: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
-	26, // 13: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
-	11, // 14: burst.v1.HostReport.memory_estimates:type_name -> burst.v1.MemoryEstimate
-	22, // 15: burst.v1.Reservation.version:type_name -> burst.v1.Version
-	13, // 16: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
-	27, // 17: burst.v1.HostCommands.plan:type_name -> burst.v1.PlanEntry
-	28, // 18: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
-	22, // 19: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
-	22, // 20: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
-	19, // 21: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
-	1,  // 22: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
-	15, // 23: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
-	17, // 24: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
-	18, // 25: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
-	16, // 26: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
-	29, // 27: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
-	20, // 28: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
-	26, // [26:29] is the sub-list for method output_type
-	23, // [23:26] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	1,  // 4: burst.v1.CreditRequest.restore_role:type_name -> burst.v1.RestoreRole
+	4,  // 5: burst.v1.CreditGrant.credits:type_name -> burst.v1.Placement
+	6,  // 6: burst.v1.PlacerMessage.requests:type_name -> burst.v1.CreditRequest
+	8,  // 7: burst.v1.PlacerMessage.returns:type_name -> burst.v1.CreditReturn
+	7,  // 8: burst.v1.PlacerUpdate.grants:type_name -> burst.v1.CreditGrant
+	11, // 9: burst.v1.PlacerUpdate.summaries:type_name -> burst.v1.CellSummary
+	23, // 10: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
+	24, // 11: burst.v1.CellSummary.sandbox_counts:type_name -> burst.v1.CellSummary.SandboxCountsEntry
+	26, // 12: burst.v1.HostReport.member:type_name -> burst.v1.Member
+	27, // 13: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
+	28, // 14: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
+	29, // 15: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
+	12, // 16: burst.v1.HostReport.memory_estimates:type_name -> burst.v1.MemoryEstimate
+	25, // 17: burst.v1.Reservation.version:type_name -> burst.v1.Version
+	14, // 18: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
+	30, // 19: burst.v1.HostCommands.plan:type_name -> burst.v1.PlanEntry
+	31, // 20: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
+	16, // 21: burst.v1.HostCommands.evictions:type_name -> burst.v1.Eviction
+	25, // 22: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
+	25, // 23: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
+	21, // 24: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
+	2,  // 25: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
+	17, // 26: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
+	19, // 27: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
+	20, // 28: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
+	18, // 29: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
+	32, // 30: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
+	22, // 31: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
+	29, // [29:32] is the sub-list for method output_type
+	26, // [26:29] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
@@ -1791,8 +1986,8 @@ func file_scheduler_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_scheduler_proto_rawDesc), len(file_scheduler_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   20,
+			NumEnums:      3,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ type Host interface {
 	Reserve(*wire.Reservation)
 	// CancelReservation frees a reservation that has not been claimed. Unknown IDs are ignored.
 	CancelReservation(reservationID uint64)
+	Evict(*wire.Eviction)
 	// Prefetch returns when the version is open and its idle sandboxes are restored. readyCount is valid
 	// with an error too.
 	Prefetch(context.Context, *wire.Prefetch) (readyCount int, err error)

@@ -111,6 +111,9 @@ func (s *schedulerStream) executeCommands(commands *wire.HostCommands) {
 	for _, reservationID := range commands.CancelledReservationIds {
 		host.CancelReservation(reservationID)
 	}
+	for _, eviction := range commands.Evictions {
+		host.Evict(eviction)
+	}
 	for _, reservation := range commands.Reservations {
 		host.Reserve(reservation)
 	}

@@ -65,6 +65,8 @@ type Config[S Sandbox] struct {
 // Counts describes all slots or those of one version. Restoring slots are also busy or idle, and prewarmed ones idle.
 type Counts struct {
 	Reserved, Running, Idle, Restoring, Prewarmed int
+	// Exiting counts sandboxes that have no slot any more. Only GetVersionCounts sets it, and only for a capped function.
+	Exiting int
 }
 
 // Busy returns the number of slots that new work cannot take.
@@ -75,11 +77,12 @@ type Pool[S Sandbox] struct {
 	config     Config[S]
 	goroutines sync.WaitGroup
 
-	mutex        sync.Mutex
-	counts       Counts
-	slots        map[*Slot[S]]struct{}
-	groups       map[chunk.Hash]*group
-	reservations map[uint64]*Slot[S]
+	mutex         sync.Mutex
+	counts        Counts
+	slots         map[*Slot[S]]struct{}
+	groups        map[chunk.Hash]*group
+	reservations  map[uint64]*Slot[S]
+	exitingCounts map[chunk.Hash]int
 	// idle holds every idle slot, oldest first.
 	idle list.List
 	// settled holds the IDs of claimed and cancelled reservations, which Reserve may still repeat.
@@ -104,7 +107,7 @@ type group struct {
 func New[S Sandbox](config Config[S]) *Pool[S] {
 	return &Pool[S]{
 		config: config, slots: map[*Slot[S]]struct{}{}, groups: map[chunk.Hash]*group{}, reservations: map[uint64]*Slot[S]{},
-		settled: expiring.Map[uint64, struct{}]{Limit: maxSettledCount}, rotatedAt: time.Now(),
+		settled: expiring.Map[uint64, struct{}]{Limit: maxSettledCount}, rotatedAt: time.Now(), exitingCounts: map[chunk.Hash]int{},
 	}
 }
 
@@ -128,7 +131,9 @@ func (p *Pool[S]) Reserve(reservationID uint64, version *wire.Version, promisedI
 func (p *Pool[S]) Cancel(reservationID uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if slot := p.settleLocked(reservationID); slot != nil {
+	if slot := p.settleLocked(reservationID); slot != nil && slot.group.isCapped() && !slot.isUsed {
+		p.removeLocked(slot) // The scheduler no longer counts it.
+	} else if slot != nil {
 		p.makeIdleLocked(slot)
 	}
 }
@@ -226,13 +231,14 @@ func (p *Pool[S]) GetCounts() Counts {
 }
 
 // GetVersionCounts returns the counts of one version's slots.
-func (p *Pool[S]) GetVersionCounts(manifest chunk.Hash) Counts {
+func (p *Pool[S]) GetVersionCounts(manifest chunk.Hash) (counts Counts) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if group := p.groups[manifest]; group != nil {
-		return group.counts
+		counts = group.counts
 	}
-	return Counts{}
+	counts.Exiting = p.exitingCounts[manifest]
+	return counts
 }
 
 // GetVersion returns nil for a version that has no slot.

@@ -31,7 +31,7 @@ type Slot[S Sandbox] struct {
 	// The fields below are guarded by Pool.mutex.
 	state                                state
 	isRestoring, isAlive, isDead, isUsed bool
-	isPrewarmed                          bool
+	isPrewarmed, isExiting               bool
 	expiresAt                            time.Time
 	poolElement, groupElement            *list.Element
 	// claimElement is set while a claim waits for this restore.
@@ -93,6 +93,7 @@ func (p *Pool[S]) handleExit(slot *Slot[S]) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	slot.isAlive, slot.isDead = false, true
+	p.setExitingLocked(slot, false)
 	if slot.state != stateRunning {
 		p.removeLocked(slot)
 	}
@@ -133,6 +134,7 @@ func (p *Pool[S]) removeLocked(slot *Slot[S]) {
 	slot.cancelRestore()
 	if slot.isAlive {
 		slot.sandbox.Kill()
+		p.setExitingLocked(slot, slot.group.isCapped())
 	}
 	if slot.group.counts.Busy()+slot.group.counts.Idle == 0 {
 		delete(p.groups, slot.group.manifest)

@@ -43,6 +43,8 @@ type Cell struct {
 	OnBusyChange func(descriptor *wire.Version, change int)
 	// FillCount counts the times that a host has joined a replica set.
 	FillCount uint64
+	// HasCappedCountChanged is set while TakeSandboxCountChanges would return a function with a max concurrency.
+	HasCappedCountChanged bool
 
 	planner  *Planner
 	name     string
@@ -55,6 +57,9 @@ type Cell struct {
 	versions map[VersionKey]*Version
 	// changedVersions holds the versions whose warmth may differ from the last summary.
 	changedVersions map[*Version]struct{}
+	// These are by function.
+	sandboxCounts, announcedCounts map[string]int
+	changedSandboxCounts           map[string]uint32
 
 	sets map[*function]*replicaSet
 	// recentStall sums the seconds for which recent runs are expected to wait for pages.
@@ -106,12 +111,15 @@ type Version struct {
 	holdings         map[*Host]*holding
 	busyCount        int
 	summarizedWarmth wire.Warmth
+	// uncountedSandboxes is zero once function is set.
+	uncountedSandboxes int
 }
 
 // holding is what one host has of one version: as reported, and as commanded since. The zero value is nothing.
 type holding struct {
 	state                                wire.VersionState
 	busyCount, idleCount, prewarmedCount int
+	exitingCount                         int
 	storedPermille, installedPermille    int
 	usage                                *wire.VersionUsage
 	// runCount outlasts the closing of the version, as do the chunks that those runs have fetched.
@@ -120,6 +128,8 @@ type holding struct {
 	unsettledRuns decay.Sum
 	// pendingReuseCount of the pendingCount placements take an idle sandbox.
 	pendingCount, pendingReuseCount, prefetchingCount int
+	// prewarmingCount sums the sandbox counts of unanswered prefetches.
+	prewarmingCount int
 }
 
 func (h *holding) getFreeIdleCount() int { return max(0, h.idleCount-h.pendingReuseCount) }
@@ -134,6 +144,7 @@ func newCell(planner *Planner, name string) *Cell {
 	return &Cell{
 		OnBusyChange: func(*wire.Version, int) {}, planner: planner, name: name, hash: xxhash.Sum64String(name), versions: make(map[VersionKey]*Version),
 		changedVersions: make(map[*Version]struct{}), sets: make(map[*function]*replicaSet),
+		sandboxCounts: make(map[string]int), announcedCounts: make(map[string]int), changedSandboxCounts: make(map[string]uint32),
 	}
 }
 
@@ -225,7 +236,7 @@ func (h *Host) ApplyReport(report *wire.HostReport, now time.Time) {
 			if previous != nil {
 				h.recordUsage(v, held, state.Usage, now)
 			}
-			held.state, held.usage = state.State, state.Usage
+			held.state, held.usage, held.exitingCount = state.State, state.Usage, int(state.ExitingCount)
 			held.busyCount, held.idleCount, held.prewarmedCount = int(state.BusyCount), int(state.IdleCount), int(state.PrewarmedCount)
 			held.storedPermille, held.installedPermille = int(state.StoredPermille), int(state.InstalledPermille)
 			held.runCount = max(held.runCount, int(state.Usage.GetRunCount()))
@@ -271,7 +282,8 @@ func (h *Host) updateHolding(v *Version, change func(*holding)) {
 	h.newRestoreCount += max(0, pendingChange-(held.pendingReuseCount-before.pendingReuseCount))
 	v.busyCount += busyChange
 	v.addToFunction(busyChange, pendingChange)
-	if held.state == wire.VersionState_VERSION_STATE_ABSENT && held.busyCount+held.idleCount+held.pendingCount+held.prefetchingCount == 0 {
+	v.addSandboxes(held.countSandboxes() - before.countSandboxes())
+	if held.state == wire.VersionState_VERSION_STATE_ABSENT && held.countSandboxes()+held.prefetchingCount == 0 {
 		delete(v.holdings, h)
 		delete(h.holdings, v)
 	}
@@ -314,6 +326,7 @@ func (c *Cell) GetVersion(descriptor *wire.Version) *Version {
 		v.function, v.descriptor = c.planner.getFunction(descriptor.Function), descriptor
 		v.addToFunction(v.busyCount, 0)
 	}
+	v.addSandboxes(0)
 	return v
 }
 

@@ -18,8 +18,9 @@ const (
 
 // prefetch is a command to open a version, and perhaps to restore sandboxes.
 type prefetch struct {
-	id      uint64
-	version *Version
+	id           uint64
+	version      *Version
+	sandboxCount int
 	// awaitsFill delays done while the host fills the version.
 	awaitsFill bool
 	// result is nil until the host has answered. done receives nil if its session ends first.
@@ -31,8 +32,11 @@ func (h *Host) startPrefetch(command *wire.Prefetch, awaitsFill bool, done func(
 	v := h.cell.GetVersion(command.Version)
 	h.lastPrefetchID++
 	command.Id, command.Peers = h.lastPrefetchID, h.ListPeers(v)
-	h.prefetches = append(h.prefetches, &prefetch{id: command.Id, version: v, awaitsFill: awaitsFill, done: done})
-	h.updateHolding(v, func(held *holding) { held.prefetchingCount++ })
+	h.prefetches = append(h.prefetches, &prefetch{id: command.Id, version: v, sandboxCount: int(command.SandboxCount), awaitsFill: awaitsFill, done: done})
+	h.updateHolding(v, func(held *holding) {
+		held.prefetchingCount++
+		held.prewarmingCount += int(command.SandboxCount)
+	})
 	h.Commander.Send(&wire.HostCommands{Prefetches: []*wire.Prefetch{command}})
 }
 
@@ -41,7 +45,10 @@ func (h *Host) finishPrefetches(results []*wire.PrefetchResult) {
 	h.prefetches = slices.DeleteFunc(h.prefetches, func(p *prefetch) bool {
 		if index := slices.IndexFunc(results, func(result *wire.PrefetchResult) bool { return result.Id == p.id }); index >= 0 {
 			p.result = results[index]
-			h.updateHolding(p.version, func(held *holding) { held.prefetchingCount-- })
+			h.updateHolding(p.version, func(held *holding) {
+				held.prefetchingCount--
+				held.prewarmingCount -= p.sandboxCount
+			})
 		}
 		isFilling := p.result.GetSucceeded() && h.Load.ResidencyBytes > 0 && h.planned[p.version.key].GetLevel() == wire.PlanLevel_PLAN_LEVEL_RESIDENT &&
 			p.version.getHolding(h).storedPermille < filledPermille
@@ -147,8 +154,14 @@ func (c *Cell) Prewarm(request *wire.PrewarmCellRequest, done func(sandboxCount 
 
 	// Hosts with little room go first, so that the others take up what they cannot.
 	slices.SortStableFunc(targets, func(a, b *Host) int { return cmp.Compare(countRoom(a), countRoom(b)) })
+	capRemainder := remaining
+	if limit := request.Version.GetConfig().GetMaxConcurrency(); limit > 0 {
+		capRemainder = max(0, int(limit)-int(request.OtherSandboxCount)-c.CountSandboxes(f.name))
+	}
 	for index, h := range targets {
-		if sandboxCount := min(countRoom(h), remaining/(len(targets)-index)); sandboxCount > 0 {
+		prewarmedCount := v.getHolding(h).prewarmedCount
+		if sandboxCount := min(countRoom(h), remaining/(len(targets)-index), prewarmedCount+capRemainder); sandboxCount > 0 {
+			capRemainder -= max(0, sandboxCount-prewarmedCount)
 			remaining, hostCount = remaining-sandboxCount, hostCount+1
 			command := &wire.Prefetch{Version: request.Version, SandboxCount: uint32(sandboxCount), HoldMs: request.HoldMs}
 			h.startPrefetch(command, false, func(result *wire.PrefetchResult) { done(int(result.GetSandboxCount())) })

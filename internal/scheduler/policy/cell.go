@@ -40,6 +40,8 @@ type Cell struct {
 	// queued holds the requests of accepted invocations that await a slot, oldest first.
 	queued []queuedRequest
 	shares shares
+	// announcedAt has the functions for which announceRestores is in effect.
+	announcedAt map[string]time.Time
 
 	// isChanged is set while the last summary is out of date.
 	isChanged    bool
@@ -102,7 +104,7 @@ func (h *Host) getCapacityIgnoringDrain() capacity {
 // NewCell returns a cell without hosts. firstCreditID must be random and leave room to count upwards, because
 // hosts tell the credits of different schedulers apart by their IDs alone.
 func NewCell(name string, hosts *placement.Cell, firstCreditID uint64) *Cell {
-	c := &Cell{name: name, placement: hosts, firstCreditID: firstCreditID, shares: newShares()}
+	c := &Cell{name: name, placement: hosts, firstCreditID: firstCreditID, shares: newShares(), announcedAt: map[string]time.Time{}}
 	hosts.OnBusyChange = c.shares.addBusy
 	return c
 }

@@ -18,10 +18,11 @@ const (
 // cellEstimate is what a store believes about one cell: one scheduler's last summary, corrected by the
 // store's own requests since. It has no hosts while that scheduler's stream is down.
 type cellEstimate struct {
-	name      string
-	scheduler *SchedulerLink
-	summary   *wire.CellSummary
-	warmth    map[placement.VersionKey]wire.Warmth
+	name          string
+	scheduler     *SchedulerLink
+	summary       *wire.CellSummary
+	warmth        map[placement.VersionKey]wire.Warmth
+	sandboxCounts map[string]uint32 // by function
 	// requestedCount counts the credits of unanswered requests, and grantedCount those newer than the summary.
 	requestedCount, grantedCount int
 }
@@ -32,6 +33,11 @@ func (e *cellEstimate) applySummary(summary *wire.CellSummary) {
 			delete(e.warmth, key)
 		} else {
 			e.warmth[key] = warmth
+		}
+	}
+	for function, count := range summary.SandboxCounts {
+		if e.sandboxCounts[function] = count; count == 0 {
+			delete(e.sandboxCounts, function)
 		}
 	}
 	e.summary, e.grantedCount = summary, 0
@@ -66,6 +72,9 @@ type candidate struct {
 // It samples two cells by their free slots: one among those where the version is warmest, and one among all.
 // The warmer wins unless it is much busier. A version that no cell holds is warmest in its home cell.
 func (f *Fleet) chooseCell(p *pool, mayBeFull bool, now time.Time) *cellEstimate {
+	if f.isNearSandboxCap(p) {
+		return f.chooseCellNearCap(p, mayBeFull)
+	}
 	version, warmest, maxWarmth := p.latest.Version, wire.Warmth_WARMTH_COLD, wire.Warmth_WARMTH_IDLE
 	if p.isRestoring(now) { // One idle sandbox must not attract a burst.
 		maxWarmth = wire.Warmth_WARMTH_USED

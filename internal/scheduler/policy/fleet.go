@@ -121,7 +121,7 @@ func (f *Fleet) SetView(view *membership.View, now time.Time) map[string]*Schedu
 
 func (l *SchedulerLink) getCell(name string) *cellEstimate {
 	if l.cells[name] == nil {
-		l.cells[name] = &cellEstimate{name: name, scheduler: l, warmth: map[placement.VersionKey]wire.Warmth{}}
+		l.cells[name] = &cellEstimate{name: name, scheduler: l, warmth: map[placement.VersionKey]wire.Warmth{}, sandboxCounts: map[string]uint32{}}
 	}
 	return l.cells[name]
 }
@@ -160,6 +160,7 @@ func (f *Fleet) Disconnect(link *SchedulerLink, now time.Time) {
 	for _, cell := range link.cells {
 		cell.summary, cell.requestedCount = nil, 0
 		clear(cell.warmth)
+		clear(cell.sandboxCounts)
 	}
 	f.updateRoutes()
 	for _, r := range requests {

@@ -89,10 +89,14 @@ func isAcceptedCall(priority wire.Priority, callDepth uint32) bool {
 func (c *Cell) RequestCredits(request *wire.CreditRequest, reply func(*wire.CreditGrant), now time.Time) {
 	c.shares.recordRequest(request.Version, now)
 	answer := c.grantCredits(request, now)
-	if len(answer.Credits) == 0 && request.Priority == wire.Priority_PRIORITY_ACCEPTED {
-		c.queued = append(c.queued, queuedRequest{request, reply, now.Add(QueueTimeout)})
+	timeout := QueueTimeout
+	if answer.AwaitsSandbox || request.RestoreRole != wire.RestoreRole_RESTORE_ROLE_UNRESTRICTED { // OtherSandboxCount would become stale.
+		timeout = sandboxWaitTimeout
+	}
+	if len(answer.Credits) == 0 && !isReuseOnly(request) && (answer.AwaitsSandbox || request.Priority == wire.Priority_PRIORITY_ACCEPTED) {
+		c.queued = append(c.queued, queuedRequest{request, reply, now.Add(timeout)})
 		answer = &wire.CreditGrant{RequestId: request.Id, IsQueued: true}
-	} else {
+	} else if !answer.AwaitsSandbox {
 		c.Counters.Refused += uint64(max(0, int(request.NeededCount)-len(answer.Credits)))
 	}
 	reply(answer)
@@ -133,14 +137,15 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 	g.addCredits(v, neededCount, isPreferred, nil)
 	// Neither a silent host nor one failure causes a refusal. An exclusion does, unless it leaves no host to wait for.
 	if len(g.answer.Credits) < neededCount {
-		hasOtherHost := len(request.ExcludedAddresses) == 0 || g.hasOtherHost()
+		hasOtherHost := len(request.ExcludedAddresses) == 0 || isReuseOnly(request) || g.hasOtherHost()
 		g.addCredits(v, neededCount, func(h *Host) bool { return !hasOtherHost || !g.isExcluded(h) }, nil)
 	}
 	if len(g.answer.Credits) == 0 && isAcceptedCall(request.Priority, request.CallDepth) && c.shares.hasLostRoomForCallees(request, c.total.slots) {
 		g.usesDrainingHosts = true
 		g.addCredits(v, neededCount, func(h *Host) bool { return !g.isExcluded(h) }, nil)
 	}
-	if len(g.answer.Credits) < neededCount {
+	g.enforceSandboxCap(neededCount - len(g.answer.Credits))
+	if len(g.answer.Credits) < neededCount && !g.answer.AwaitsSandbox {
 		g.answer.RefusalReason, g.answer.RetryAfterMs = g.explainRefusal(), uint32(c.estimateRetryAfter(now).Milliseconds())
 		g.answer.HasOnlySmallHosts = len(request.ExcludedAddresses) > 0 &&
 			!slices.ContainsFunc(c.hosts, func(h *Host) bool { return g.isSuitable(h) && g.isLargeEnough(h) })
@@ -155,7 +160,7 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 		// Part of each host's free memory is too small for a credit.
 		surplus := min(int64(c.getSurplusSlots()), c.total.freeBytes/g.bytes-int64(len(c.hosts))-minSurplusSlots)
 		mayRestore := request.SparesMayRestore || f.busyCount >= minConcurrentCount
-		g.addCredits(v, neededCount+int(min(int64(request.SpareCount), surplus/spareDivisor)), isPreferred, func(h *Host) bool {
+		g.addCredits(v, neededCount+int(min(int64(request.SpareCount), surplus/spareDivisor, g.getMaxSpareCount())), isPreferred, func(h *Host) bool {
 			// Only an invocation that has arrived opens the version on another host.
 			return h.HasIdleSandbox(v) || mayRestore && h.HasOpened(v)
 		})
@@ -221,13 +226,17 @@ func (g *grant) addCredits(v *placement.Version, count int, isAllowed, isWorthwh
 	if len(g.answer.Credits) >= count || g.getTotalCapacity().freeSlots == 0 || !g.isWithinShare() {
 		return
 	}
-	hasRoom := func(h *Host) bool { return g.findShortage(h) == "" && isAllowed(h) && g.leavesMemoryForCallees(h) }
+	mayRestore := g.mayRestore()
+	hasRoom := func(h *Host) bool {
+		return (mayRestore || h.HasIdleSandbox(v)) && g.findShortage(h) == "" && isAllowed(h) && g.leavesMemoryForCallees(h)
+	}
 	for h, isRestore := range placement.ChooseHosts(v, g.hosts, hasRoom, isWorthwhile, g.now) {
 		id, next := g.firstCreditID+uint64(len(g.credits)), credit{h, v, g.bytes, isRestore, g.now.Add(CreditTimeout)}
 		g.credits = append(g.credits, next)
 		g.countCredit(next, 1)
 		var reservation *wire.Reservation
 		if isRestore {
+			g.useAnnouncement()
 			reservation = &wire.Reservation{
 				Id: id, Version: g.request.Version, Peers: h.ListPeers(v), MemoryBytes: uint64(g.function.memoryBytes),
 				PromisedIdleCount: uint32(h.GetPendingReuseCount(v)),
@@ -237,7 +246,7 @@ func (g *grant) addCredits(v *placement.Version, count int, isAllowed, isWorthwh
 		g.answer.Credits = append(g.answer.Credits, &wire.Placement{Address: h.Member.Address, HostEpoch: h.Member.Epoch, ReservationId: id, Restores: isRestore})
 		if len(g.answer.Credits) == count || !g.isWithinShare() {
 			return
-		} else if len(g.chainCharges) > 0 { // This credit may have left the callees only the memory of another host.
+		} else if len(g.chainCharges) > 0 || mayRestore != g.mayRestore() { // This credit may have ruled out other hosts too.
 			g.addCredits(v, count, isAllowed, isWorthwhile)
 			return
 		}
@@ -296,8 +305,11 @@ func (c *Cell) Tick(now time.Time) {
 		c.settleCredit(c.firstCreditID)
 		c.Counters.Expired++
 	}
+	c.expireAnnouncements(now)
 	c.serveQueued(now)
 }
 
 // NeedsTick reports whether a timeout is pending or the summary is out of date.
-func (c *Cell) NeedsTick() bool { return c.isChanged || len(c.credits) > 0 || len(c.queued) > 0 }
+func (c *Cell) NeedsTick() bool {
+	return c.isChanged || c.placement.HasCappedCountChanged || len(c.credits)+len(c.queued)+len(c.announcedAt) > 0
+}

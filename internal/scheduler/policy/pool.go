@@ -54,6 +54,8 @@ type pool struct {
 	refusal      *wire.CreditGrant
 	// smallCells have answered the present waiters with CreditGrant.HasOnlySmallHosts.
 	smallCells []string
+	// awaitedCells have answered the present waiters with CreditGrant.AwaitsSandbox.
+	awaitedCells []string
 }
 
 func (p *pool) isRestoring(now time.Time) bool {
@@ -182,6 +184,7 @@ func (f *Fleet) startRound(p *pool, now time.Time) {
 	}
 	p.requestCount, p.askedCount, p.isRoundVoid = len(requests), len(p.waiters), false
 	for _, r := range requests {
+		f.describeOtherCells(r)
 		f.sendRequest(r, now)
 	}
 }
@@ -206,6 +209,9 @@ func (f *Fleet) applyAnswer(r *request, answer *wire.CreditGrant, now time.Time)
 		return
 	}
 	p.refillTime += (now.Sub(r.sentAt) - p.refillTime) / 4
+	if answer.AwaitsSandbox {
+		p.awaitedCells = append(p.awaitedCells, r.cell.name)
+	}
 	// Accepted invocations that got any credit return to the cell's queue.
 	if answer.RefusalReason != "" && (!p.latest.Accepted || len(answer.Credits) == 0) {
 		if answer.HasOnlySmallHosts && !slices.Contains(p.smallCells, r.cell.name) { // This costs the waiters no round.
@@ -237,7 +243,7 @@ func (f *Fleet) endRequest(p *pool, now time.Time) {
 	if len(p.waiters) > 0 {
 		f.startRound(p, now)
 	} else {
-		p.smallCells = nil
+		p.smallCells, p.awaitedCells = nil, nil
 	}
 }
 

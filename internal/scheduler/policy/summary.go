@@ -28,20 +28,22 @@ func (c *Cell) getSurplusSlots() int {
 // TakeSummary returns a summary with the warmth that changed since the previous one, or nil if none is due.
 func (c *Cell) TakeSummary(now time.Time) *wire.CellSummary {
 	warmth := c.placement.TakeWarmthChanges()
-	if warmth == nil && (!c.isChanged || c.getSurplusSlots() > 0 && now.Sub(c.summarizedAt) < relaxedSummaryInterval) {
+	if warmth == nil && !c.placement.HasCappedCountChanged && (!c.isChanged || c.getSurplusSlots() > 0 && now.Sub(c.summarizedAt) < relaxedSummaryInterval) {
 		return nil
 	}
 	c.isChanged, c.summarizedAt = false, now
-	return c.summarize(warmth)
+	return c.summarize(warmth, c.placement.TakeSandboxCountChanges())
 }
 
 // GetCompleteSummary returns the first summary of a store's stream, to which those from TakeSummary are deltas.
-func (c *Cell) GetCompleteSummary() *wire.CellSummary { return c.summarize(c.placement.ListWarmth()) }
+func (c *Cell) GetCompleteSummary() *wire.CellSummary {
+	return c.summarize(c.placement.ListWarmth(), c.placement.ListSandboxCounts())
+}
 
-func (c *Cell) summarize(warmth map[placement.VersionKey]wire.Warmth) *wire.CellSummary {
+func (c *Cell) summarize(warmth map[placement.VersionKey]wire.Warmth, sandboxCounts map[string]uint32) *wire.CellSummary {
 	summary := &wire.CellSummary{
 		Cell: c.name, HostCount: uint32(len(c.hosts)), Slots: uint32(c.total.slots), FreeSlots: uint32(c.total.freeSlots),
-		IsNearlyFull: c.getSurplusSlots() <= 0, Warmth: warmth,
+		IsNearlyFull: c.getSurplusSlots() <= 0, Warmth: warmth, SandboxCounts: sandboxCounts,
 	}
 	for _, h := range c.hosts {
 		summary.StartCount += uint32(h.CountRestores())

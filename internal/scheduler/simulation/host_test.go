@@ -80,14 +80,23 @@ func (h *host) crash() []*invocation {
 	return h.running
 }
 
-// Send starts the restore of each reservation. A cancelled one leaves an idle sandbox.
+// Send starts the restore of each reservation. A cancelled one leaves an idle sandbox, unless its function is capped.
 func (h *host) Send(commands *wire.HostCommands) {
 	h.schedule(networkDelay, func() {
 		for _, id := range commands.CancelledReservationIds {
 			if reserved := h.reservations[id]; reserved != nil {
 				delete(h.reservations, id)
-				h.addIdle(reserved.version)
+				if reserved.isReused || reserved.version.Config.MaxConcurrency == 0 {
+					h.addIdle(reserved.version)
+				}
 				h.sendReport(reserved.version, &wire.HostReport{})
+			}
+		}
+		for _, eviction := range commands.Evictions {
+			for _, version := range slices.Clone(h.idle) {
+				if placement.KeyOf(version.Manifest) == eviction.VersionKey && h.holdings[version].idleCount > int(eviction.KeptIdleCount) {
+					h.sendReport(h.removeIdle(slices.Index(h.idle, version)), &wire.HostReport{})
+				}
 			}
 		}
 		for _, reservation := range commands.Reservations {
@@ -163,6 +172,7 @@ func (h *host) takeSandbox(version *wire.Version) *sandbox {
 	}
 	restored := &sandbox{version: version, wasCold: !held.cached, onReady: func() {}}
 	h.restoringCount++
+	h.onRestore()
 	held.usage.RestoreCount++
 	h.load(version, func() {
 		h.runRestore(held, func() {
@@ -212,7 +222,9 @@ func (h *host) runHandler(call *invocation, cpuTime time.Duration) {
 			if !call.version.Config.GetNoReuse() {
 				h.addIdle(call.version)
 			}
-			h.sendReport(call.version, &wire.HostReport{})
+			if h.sendReport(call.version, &wire.HostReport{}); call.onEnd != nil {
+				call.onEnd()
+			}
 		})
 	})
 }

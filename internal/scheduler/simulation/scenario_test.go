@@ -18,6 +18,7 @@ type world struct {
 	random, arrivals *rand.Rand
 	place            func(*invocation)
 	deploy           func([]*wire.FunctionState)
+	onRestore        func()
 	// storedUntil ends the time before the scenario, in which the hosts have stored their plans.
 	storedUntil  time.Duration
 	fillingCount int
@@ -39,6 +40,7 @@ type invocation struct {
 	latency, overhead time.Duration
 	remoteFaultCount  int
 	wasCold, isRerun  bool
+	onEnd             func() // may be nil
 }
 
 type fleet struct {
@@ -318,6 +320,7 @@ func newWorld(install strategy, hosts fleet, seed uint64) *world {
 		fleet:       hosts,
 		storedUntil: time.Second,
 		deploy:      func([]*wire.FunctionState) {},
+		onRestore:   func() {},
 		holders:     make(map[*wire.Version][]*host),
 	}
 	for range hosts.hostCount {

@@ -117,6 +117,13 @@ func (l *leader) prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wi
 	view := membership.NewView(l.state.listMembers())
 	holdMs := request.HoldMs + uint32(max(0, time.Until(time.UnixMilli(request.AtUnixMs)).Milliseconds()))
 	remainingCount, remainingSlots := uint64(request.Concurrency), countSlots(view.Hosts())
+	limit := uint64(version.GetConfig().GetMaxConcurrency())
+	var sandboxCounts map[string]uint64
+	var capRemainder uint64
+	if limit > 0 {
+		sandboxCounts, capRemainder = l.countSandboxes(ctx, view, version)
+		remainingCount = min(remainingCount, limit)
+	}
 
 	var mu sync.Mutex
 	var calls sync.WaitGroup
@@ -125,9 +132,12 @@ func (l *leader) prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wi
 		slotCount := countSlots(cell.Hosts)
 		share := remainingCount * slotCount / max(1, remainingSlots)
 		remainingCount, remainingSlots = remainingCount-share, remainingSlots-slotCount
+		addedCount := min(share, capRemainder)
+		capRemainder -= addedCount
+		otherCount := limit - min(limit, sandboxCounts[cell.Name]+addedCount)
 		calls.Go(func() {
 			response := l.prewarmCell(ctx, view.SchedulersFor(cell.Name),
-				&wire.PrewarmCellRequest{Cell: cell.Name, Version: version, SandboxCount: uint32(share), HoldMs: holdMs})
+				&wire.PrewarmCellRequest{Cell: cell.Name, Version: version, SandboxCount: uint32(share), HoldMs: holdMs, OtherSandboxCount: uint32(otherCount)})
 			mu.Lock()
 			defer mu.Unlock()
 			total.SandboxCount += response.GetSandboxCount()
@@ -136,6 +146,17 @@ func (l *leader) prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wi
 	}
 	calls.Wait()
 	return total, nil
+}
+
+// countSandboxes returns those of version's function by cell, and what they leave of its max concurrency.
+func (l *leader) countSandboxes(ctx context.Context, view *membership.View, version *wire.Version) (counts map[string]uint64, remainder uint64) {
+	counts, remainder = map[string]uint64{}, uint64(version.GetConfig().GetMaxConcurrency())
+	for _, cell := range view.Cells() {
+		response := l.prewarmCell(ctx, view.SchedulersFor(cell.Name), &wire.PrewarmCellRequest{Cell: cell.Name, Version: version})
+		counts[cell.Name] = uint64(response.GetTotalSandboxCount())
+		remainder -= min(remainder, counts[cell.Name])
+	}
+	return counts, remainder
 }
 
 // prewarmCell returns the answer of the first scheduler that gives one, or nil.
