@@ -14,7 +14,7 @@ import (
 )
 
 // errorKind is one of Lambda's error shapes. SDKs retry kindTooManyRequests, kindService and
-// kindRequestTimeout.
+// kindRequestTimeout. The last has status 500, because botocore's default retry mode does not retry 408.
 type errorKind struct {
 	status int
 	name   string
@@ -26,7 +26,7 @@ var (
 	kindRecursive           = errorKind{http.StatusBadRequest, "RecursiveInvocationException"}
 	kindSnapStart           = errorKind{http.StatusBadRequest, "SnapStartException"}
 	kindSnapStartTimeout    = errorKind{http.StatusRequestTimeout, "SnapStartTimeoutException"}
-	kindRequestTimeout      = errorKind{http.StatusRequestTimeout, "RequestTimeoutException"}
+	kindRequestTimeout      = errorKind{http.StatusInternalServerError, "RequestTimeoutException"}
 	kindIncompleteSignature = errorKind{http.StatusForbidden, "IncompleteSignatureException"}
 	kindInvalidSignature    = errorKind{http.StatusForbidden, "InvalidSignatureException"}
 	kindAccessDenied        = errorKind{http.StatusForbidden, "AccessDeniedException"}
@@ -103,7 +103,7 @@ func writeError(w http.ResponseWriter, err error) {
 		body["Type"] = "Service"
 	}
 	if failure.retryAfter > 0 {
-		// The JavaScript SDK reads the first header, and the Go and Python SDKs only the second.
+		// The JavaScript SDK reads the first header, and the Go SDK only the second. By default botocore reads neither.
 		header.Set("Retry-After", strconv.FormatInt(int64((failure.retryAfter+time.Second-1)/time.Second), 10))
 		header.Set("X-Amz-Retry-After", strconv.FormatInt(failure.retryAfter.Milliseconds(), 10))
 	}

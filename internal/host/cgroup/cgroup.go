@@ -22,8 +22,9 @@ import (
 
 // Pool hands out groups. It is safe for concurrent use. A nil Pool hands out nil groups.
 type Pool struct {
-	version version
-	subtree *subtree
+	version      version
+	subtree      *subtree
+	groupKillers []string
 
 	mu         sync.Mutex
 	all        []*Group
@@ -46,7 +47,7 @@ func NewPool() (*Pool, error) {
 			return nil, errors.Join(err, created.remove())
 		}
 	}
-	return &Pool{version: version, subtree: created}, nil
+	return &Pool{version: version, subtree: created, groupKillers: disableGroupKill(parent)}, nil
 }
 
 // Close removes every group. Their processes must have exited.

@@ -72,6 +72,9 @@ func NewManager(config Config) (_ *Manager, err error) {
 			m.shared.Close()
 			return nil, fmt.Errorf("create sandbox manager: %w", err)
 		}
+		for _, directory := range m.cgroups.ListGroupKillers() {
+			m.logger.Warn("a lack of memory would kill this host with its sandboxes; set memory.oom.group to 0", "cgroup", directory)
+		}
 	}
 	m.networks = network.NewPool(m.logger, config.GetLease)
 	m.spares = newSparePool(m)
