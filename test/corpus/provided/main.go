@@ -43,6 +43,7 @@ var programs = map[string]func() handler{
 	"unused_pcg":         newUnusedPCG,
 	"pools":              newPools,
 	"unknown_state":      newUnknownState,
+	"cpu_count":          newCPUCount,
 	"large_heap":         newLargeHeap,
 	"starved_large_heap": newStarvedLargeHeap,
 	"hooks":              newHooks,
