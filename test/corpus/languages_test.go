@@ -59,6 +59,13 @@ func TestDotnetMatchesFresh(t *testing.T) {
 	comparePrograms(t, dotnet, []string{"garbage_collection", "threads", "constant_seeds"})
 }
 
+func TestJavaSeesTheCPUCountOfItsMemory(t *testing.T) {
+	t.Parallel()
+	f := java.newFunction(t, "cpu_count")
+	f.spec.MemoryMB = 8000
+	require.Equal(t, "5", f.takeSnapshot()().call("0"))
+}
+
 func TestManagedHeapsAreSizedFromTheMemoryLimit(t *testing.T) {
 	t.Parallel()
 	const memoryMB = 256

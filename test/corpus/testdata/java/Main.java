@@ -214,6 +214,7 @@ public final class Main {
           case "instance_id" -> keepValue(UUID.randomUUID());
           case "key" -> keepValue(new SecureRandom().nextLong());
           case "tls_context" -> newTlsContext();
+          case "cpu_count" -> step -> Runtime.getRuntime().availableProcessors();
           case "heap_limit" -> step -> Runtime.getRuntime().maxMemory();
           default -> throw new IllegalArgumentException("unknown _HANDLER");
         };
