@@ -21,3 +21,6 @@ would have answered 404 meanwhile. An empty catalog would reissue generations an
 `TestNoTimeoutEndsTheWaitForALateStore` hung. An empty replica now takes that from the first directory.
 
 **Tests.** `simulation_loss_test.go` and `test/e2e/lostshards_test.go`.
+
+**Result.** In one run of the nine-store fault on three busy cores, the status named the four lost shards, and none of 4,707 accepted IDs got a wrong answer. 340 stayed unavailable,
+and a deploy did not finish meanwhile, because it must reach every shard. Only placement by zone can prevent the loss itself.
