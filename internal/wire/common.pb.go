@@ -856,10 +856,13 @@ type CallContext struct {
 	// Equal in the reruns of the caller, and different in its retries and repeats.
 	CallerRound uint64 `protobuf:"fixed64,2,opt,name=caller_round,json=callerRound,proto3" json:"caller_round,omitempty"`
 	// Result.call_ids of the previous try.
-	CallIds       []string `protobuf:"bytes,3,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
-	ChainId       *ChainID `protobuf:"bytes,4,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallIds []string `protobuf:"bytes,3,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
+	ChainId *ChainID `protobuf:"bytes,4,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	// The invocation that has made this unnamed call. Both are empty in a replay.
+	CallerFunction string `protobuf:"bytes,60,opt,name=caller_function,json=callerFunction,proto3" json:"caller_function,omitempty"`
+	CallerId       string `protobuf:"bytes,61,opt,name=caller_id,json=callerId,proto3" json:"caller_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CallContext) Reset() {
@@ -918,6 +921,20 @@ func (x *CallContext) GetChainId() *ChainID {
 		return x.ChainId
 	}
 	return nil
+}
+
+func (x *CallContext) GetCallerFunction() string {
+	if x != nil {
+		return x.CallerFunction
+	}
+	return ""
+}
+
+func (x *CallContext) GetCallerId() string {
+	if x != nil {
+		return x.CallerId
+	}
+	return ""
 }
 
 // ChainID tells apart two uses of an invocation ID, between which its result has expired. A restore alone changes neither
@@ -1057,13 +1074,15 @@ const file_common_proto_rawDesc = "" +
 	"\n" +
 	"http_error\x18\x0f \x01(\tR\thttpError\x12&\n" +
 	"\x0fhandler_time_ns\x18\x10 \x01(\x03R\rhandlerTimeNs\x12\x19\n" +
-	"\bcall_ids\x18\x11 \x03(\tR\acallIds\"\x98\x01\n" +
+	"\bcall_ids\x18\x11 \x03(\tR\acallIds\"\xde\x01\n" +
 	"\vCallContext\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12!\n" +
 	"\fcaller_round\x18\x02 \x01(\x06R\vcallerRound\x12\x19\n" +
 	"\bcall_ids\x18\x03 \x03(\tR\acallIds\x12,\n" +
-	"\bchain_id\x18\x04 \x01(\v2\x11.burst.v1.ChainIDR\achainId\"T\n" +
+	"\bchain_id\x18\x04 \x01(\v2\x11.burst.v1.ChainIDR\achainId\x12'\n" +
+	"\x0fcaller_function\x18< \x01(\tR\x0ecallerFunction\x12\x1b\n" +
+	"\tcaller_id\x18= \x01(\tR\bcallerId\"T\n" +
 	"\aChainID\x12\x1f\n" +
 	"\vroot_period\x18\x01 \x01(\x03R\n" +
 	"rootPeriod\x12(\n" +

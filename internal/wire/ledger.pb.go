@@ -149,70 +149,6 @@ func (InvocationStatus) EnumDescriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{1}
 }
 
-type WaitCause int32
-
-const (
-	// The platform lacks capacity, or has a fault.
-	WaitCause_WAIT_CAUSE_UNSPECIFIED WaitCause = 0
-	// The function's concurrency cap or retry delay.
-	WaitCause_WAIT_CAUSE_SETTINGS WaitCause = 1
-	// A store has no room for results.
-	WaitCause_WAIT_CAUSE_SPACE WaitCause = 2
-	// An invocation that fills the function's cap waits for the platform, and may have done so during the last refusals.
-	WaitCause_WAIT_CAUSE_STALLED_CAP WaitCause = 3
-	// Only for a probe: its sender must not wait, because the call would be accepted, or the wait may be a deadlock at a cap.
-	WaitCause_WAIT_CAUSE_NONE WaitCause = 4
-	// No host has a free slot, and the invocation is not accepted without one.
-	WaitCause_WAIT_CAUSE_SLOT WaitCause = 5
-)
-
-// Enum value maps for WaitCause.
-var (
-	WaitCause_name = map[int32]string{
-		0: "WAIT_CAUSE_UNSPECIFIED",
-		1: "WAIT_CAUSE_SETTINGS",
-		2: "WAIT_CAUSE_SPACE",
-		3: "WAIT_CAUSE_STALLED_CAP",
-		4: "WAIT_CAUSE_NONE",
-		5: "WAIT_CAUSE_SLOT",
-	}
-	WaitCause_value = map[string]int32{
-		"WAIT_CAUSE_UNSPECIFIED": 0,
-		"WAIT_CAUSE_SETTINGS":    1,
-		"WAIT_CAUSE_SPACE":       2,
-		"WAIT_CAUSE_STALLED_CAP": 3,
-		"WAIT_CAUSE_NONE":        4,
-		"WAIT_CAUSE_SLOT":        5,
-	}
-)
-
-func (x WaitCause) Enum() *WaitCause {
-	p := new(WaitCause)
-	*p = x
-	return p
-}
-
-func (x WaitCause) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (WaitCause) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledger_proto_enumTypes[2].Descriptor()
-}
-
-func (WaitCause) Type() protoreflect.EnumType {
-	return &file_ledger_proto_enumTypes[2]
-}
-
-func (x WaitCause) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use WaitCause.Descriptor instead.
-func (WaitCause) EnumDescriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{2}
-}
-
 // LedgerCalls is what a gateway sends on a stream of the service "ledger", and LedgerReplies is what it receives.
 // The end of the stream cancels all of its calls.
 type LedgerCalls struct {
@@ -470,14 +406,8 @@ type SubmitRequest struct {
 	CallDepth         uint32       `protobuf:"varint,31,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
 	RootArrivalUnixNs int64        `protobuf:"varint,32,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
 	CallContext       *CallContext `protobuf:"bytes,33,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
-	// Makes a lookup a probe for a call by this function: the refusal's wait_cause says what that call would wait for.
-	ProbingFunction string `protobuf:"bytes,34,opt,name=probing_function,json=probingFunction,proto3" json:"probing_function,omitempty"`
-	// A probe that gets a token keeps it briefly for the call with its ID. It does not go ahead of new arrivals.
-	ReservesToken bool `protobuf:"varint,35,opt,name=reserves_token,json=reservesToken,proto3" json:"reserves_token,omitempty"`
-	// Makes a lookup a host's report about the invocation. The answer has no meaning.
-	RerunDelay    *RerunDelay `protobuf:"bytes,36,opt,name=rerun_delay,json=rerunDelay,proto3" json:"rerun_delay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -643,99 +573,6 @@ func (x *SubmitRequest) GetCallContext() *CallContext {
 	return nil
 }
 
-func (x *SubmitRequest) GetProbingFunction() string {
-	if x != nil {
-		return x.ProbingFunction
-	}
-	return ""
-}
-
-func (x *SubmitRequest) GetReservesToken() bool {
-	if x != nil {
-		return x.ReservesToken
-	}
-	return false
-}
-
-func (x *SubmitRequest) GetRerunDelay() *RerunDelay {
-	if x != nil {
-		return x.RerunDelay
-	}
-	return nil
-}
-
-// RerunDelay is what the host of a failed run waits for before it reports the failure. It is never stored.
-type RerunDelay struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// RunID.assignment of the failed run.
-	Assignment uint32 `protobuf:"varint,1,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	// The unanswered call. Both are empty if its shard does not answer.
-	Function     string `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
-	InvocationId string `protobuf:"bytes,3,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
-	// The call waits for its acceptance, and not for its result.
-	IsRefused     bool `protobuf:"varint,4,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RerunDelay) Reset() {
-	*x = RerunDelay{}
-	mi := &file_ledger_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RerunDelay) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RerunDelay) ProtoMessage() {}
-
-func (x *RerunDelay) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RerunDelay.ProtoReflect.Descriptor instead.
-func (*RerunDelay) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *RerunDelay) GetAssignment() uint32 {
-	if x != nil {
-		return x.Assignment
-	}
-	return 0
-}
-
-func (x *RerunDelay) GetFunction() string {
-	if x != nil {
-		return x.Function
-	}
-	return ""
-}
-
-func (x *RerunDelay) GetInvocationId() string {
-	if x != nil {
-		return x.InvocationId
-	}
-	return ""
-}
-
-func (x *RerunDelay) GetIsRefused() bool {
-	if x != nil {
-		return x.IsRefused
-	}
-	return false
-}
-
 type GetFunctionURLRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -746,7 +583,7 @@ type GetFunctionURLRequest struct {
 
 func (x *GetFunctionURLRequest) Reset() {
 	*x = GetFunctionURLRequest{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +595,7 @@ func (x *GetFunctionURLRequest) String() string {
 func (*GetFunctionURLRequest) ProtoMessage() {}
 
 func (x *GetFunctionURLRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +608,7 @@ func (x *GetFunctionURLRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFunctionURLRequest.ProtoReflect.Descriptor instead.
 func (*GetFunctionURLRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetFunctionURLRequest) GetShard() uint32 {
@@ -799,7 +636,7 @@ type CurrentURL struct {
 
 func (x *CurrentURL) Reset() {
 	*x = CurrentURL{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +648,7 @@ func (x *CurrentURL) String() string {
 func (*CurrentURL) ProtoMessage() {}
 
 func (x *CurrentURL) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +661,7 @@ func (x *CurrentURL) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrentURL.ProtoReflect.Descriptor instead.
 func (*CurrentURL) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CurrentURL) GetUrl() *FunctionURL {
@@ -853,7 +690,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +702,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +715,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetRequest) GetShard() uint32 {
@@ -921,7 +758,7 @@ type BodyReference struct {
 
 func (x *BodyReference) Reset() {
 	*x = BodyReference{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +770,7 @@ func (x *BodyReference) String() string {
 func (*BodyReference) ProtoMessage() {}
 
 func (x *BodyReference) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +783,7 @@ func (x *BodyReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodyReference.ProtoReflect.Descriptor instead.
 func (*BodyReference) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BodyReference) GetBucketId() uint64 {
@@ -976,7 +813,7 @@ type ReadResultPartRequest struct {
 
 func (x *ReadResultPartRequest) Reset() {
 	*x = ReadResultPartRequest{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +825,7 @@ func (x *ReadResultPartRequest) String() string {
 func (*ReadResultPartRequest) ProtoMessage() {}
 
 func (x *ReadResultPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +838,7 @@ func (x *ReadResultPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResultPartRequest.ProtoReflect.Descriptor instead.
 func (*ReadResultPartRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadResultPartRequest) GetShard() uint32 {
@@ -1048,7 +885,7 @@ type ResultPart struct {
 
 func (x *ResultPart) Reset() {
 	*x = ResultPart{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +897,7 @@ func (x *ResultPart) String() string {
 func (*ResultPart) ProtoMessage() {}
 
 func (x *ResultPart) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +910,7 @@ func (x *ResultPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultPart.ProtoReflect.Descriptor instead.
 func (*ResultPart) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResultPart) GetData() []byte {
@@ -1104,7 +941,7 @@ type StoreSpace struct {
 
 func (x *StoreSpace) Reset() {
 	*x = StoreSpace{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +953,7 @@ func (x *StoreSpace) String() string {
 func (*StoreSpace) ProtoMessage() {}
 
 func (x *StoreSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +966,7 @@ func (x *StoreSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSpace.ProtoReflect.Descriptor instead.
 func (*StoreSpace) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreSpace) GetFreeBytes() int64 {
@@ -1197,7 +1034,7 @@ type ListInvocationsRequest struct {
 
 func (x *ListInvocationsRequest) Reset() {
 	*x = ListInvocationsRequest{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1046,7 @@ func (x *ListInvocationsRequest) String() string {
 func (*ListInvocationsRequest) ProtoMessage() {}
 
 func (x *ListInvocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1059,7 @@ func (x *ListInvocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvocationsRequest.ProtoReflect.Descriptor instead.
 func (*ListInvocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListInvocationsRequest) GetShard() uint32 {
@@ -1277,7 +1114,7 @@ type InvocationList struct {
 
 func (x *InvocationList) Reset() {
 	*x = InvocationList{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1126,7 @@ func (x *InvocationList) String() string {
 func (*InvocationList) ProtoMessage() {}
 
 func (x *InvocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1139,7 @@ func (x *InvocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvocationList.ProtoReflect.Descriptor instead.
 func (*InvocationList) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InvocationList) GetSummaries() []*InvocationSummary {
@@ -1333,7 +1170,7 @@ type InvocationSummary struct {
 
 func (x *InvocationSummary) Reset() {
 	*x = InvocationSummary{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1182,7 @@ func (x *InvocationSummary) String() string {
 func (*InvocationSummary) ProtoMessage() {}
 
 func (x *InvocationSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1195,7 @@ func (x *InvocationSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvocationSummary.ProtoReflect.Descriptor instead.
 func (*InvocationSummary) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InvocationSummary) GetInvocationId() string {
@@ -1406,7 +1243,7 @@ type ActivityReport struct {
 
 func (x *ActivityReport) Reset() {
 	*x = ActivityReport{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1255,7 @@ func (x *ActivityReport) String() string {
 func (*ActivityReport) ProtoMessage() {}
 
 func (x *ActivityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1268,7 @@ func (x *ActivityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityReport.ProtoReflect.Descriptor instead.
 func (*ActivityReport) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ActivityReport) GetWindowMs() uint32 {
@@ -1467,7 +1304,7 @@ type FunctionActivity struct {
 
 func (x *FunctionActivity) Reset() {
 	*x = FunctionActivity{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1316,7 @@ func (x *FunctionActivity) String() string {
 func (*FunctionActivity) ProtoMessage() {}
 
 func (x *FunctionActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1329,7 @@ func (x *FunctionActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FunctionActivity.ProtoReflect.Descriptor instead.
 func (*FunctionActivity) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FunctionActivity) GetFunction() string {
@@ -1564,23 +1401,17 @@ type InvocationState struct {
 	Generation     uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Set in place of result.body.
 	BodyReference *BodyReference `protobuf:"bytes,8,opt,name=body_reference,json=bodyReference,proto3" json:"body_reference,omitempty"`
-	// Why the invocation is refused, or is accepted and has no slot.
-	WaitCause WaitCause `protobuf:"varint,20,opt,name=wait_cause,json=waitCause,proto3,enum=burst.v1.WaitCause" json:"wait_cause,omitempty"`
 	// The host of an unfinished invocation that has a slot. It is absent from the answer that accepts it.
 	HostAddress string `protobuf:"bytes,21,opt,name=host_address,json=hostAddress,proto3" json:"host_address,omitempty"`
 	// Set with a function error: CallContext.caller_round of the request that was accepted. Since cluster version 5.
-	CallerRound uint64 `protobuf:"fixed64,22,opt,name=caller_round,json=callerRound,proto3" json:"caller_round,omitempty"`
-	// LedgerRecord.call_depth of an unfinished invocation that needs no token. It is absent from the answer that accepts it.
-	CallDepth uint32 `protobuf:"varint,30,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
-	// The last report of the invocation's host, if allow_invoke leads from its callee back to the invocation's function.
-	CyclicDelay   *RerunDelay `protobuf:"bytes,40,opt,name=cyclic_delay,json=cyclicDelay,proto3" json:"cyclic_delay,omitempty"`
+	CallerRound   uint64 `protobuf:"fixed64,22,opt,name=caller_round,json=callerRound,proto3" json:"caller_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InvocationState) Reset() {
 	*x = InvocationState{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1423,7 @@ func (x *InvocationState) String() string {
 func (*InvocationState) ProtoMessage() {}
 
 func (x *InvocationState) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1436,7 @@ func (x *InvocationState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvocationState.ProtoReflect.Descriptor instead.
 func (*InvocationState) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InvocationState) GetStatus() InvocationStatus {
@@ -1664,13 +1495,6 @@ func (x *InvocationState) GetBodyReference() *BodyReference {
 	return nil
 }
 
-func (x *InvocationState) GetWaitCause() WaitCause {
-	if x != nil {
-		return x.WaitCause
-	}
-	return WaitCause_WAIT_CAUSE_UNSPECIFIED
-}
-
 func (x *InvocationState) GetHostAddress() string {
 	if x != nil {
 		return x.HostAddress
@@ -1685,20 +1509,6 @@ func (x *InvocationState) GetCallerRound() uint64 {
 	return 0
 }
 
-func (x *InvocationState) GetCallDepth() uint32 {
-	if x != nil {
-		return x.CallDepth
-	}
-	return 0
-}
-
-func (x *InvocationState) GetCyclicDelay() *RerunDelay {
-	if x != nil {
-		return x.CyclicDelay
-	}
-	return nil
-}
-
 type SetFunctionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1710,7 +1520,7 @@ type SetFunctionRequest struct {
 
 func (x *SetFunctionRequest) Reset() {
 	*x = SetFunctionRequest{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1532,7 @@ func (x *SetFunctionRequest) String() string {
 func (*SetFunctionRequest) ProtoMessage() {}
 
 func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1545,7 @@ func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFunctionRequest.ProtoReflect.Descriptor instead.
 func (*SetFunctionRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetFunctionRequest) GetShard() uint32 {
@@ -1768,7 +1578,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1590,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1603,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardStatusRequest) GetShard() uint32 {
@@ -1824,7 +1634,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1646,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1659,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardStatus) GetUnfinishedCount() uint64 {
@@ -1915,24 +1725,22 @@ func (x *ShardStatus) GetResultRetentionMs() int64 {
 	return 0
 }
 
-// TokenHolding is the most invocations of a function that a shard may have unfinished.
+// TokenHolding is the most invocations of a function that a shard may have placed or running.
 type TokenHolding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The holder's Raft term and a counter within it order its statements. Term zero is no statement: its count
 	// only tells how many tokens are in use.
-	Term     uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Count    uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
-	// An invocation that uses one of the tokens waits for the platform. Only the answer to an urgent recall has it, and it is never stored.
-	HasStalledHolder bool `protobuf:"varint,5,opt,name=has_stalled_holder,json=hasStalledHolder,proto3" json:"has_stalled_holder,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenHolding) Reset() {
 	*x = TokenHolding{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +1752,7 @@ func (x *TokenHolding) String() string {
 func (*TokenHolding) ProtoMessage() {}
 
 func (x *TokenHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +1765,7 @@ func (x *TokenHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenHolding.ProtoReflect.Descriptor instead.
 func (*TokenHolding) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TokenHolding) GetShard() uint32 {
@@ -1988,13 +1796,6 @@ func (x *TokenHolding) GetCount() uint32 {
 	return 0
 }
 
-func (x *TokenHolding) GetHasStalledHolder() bool {
-	if x != nil {
-		return x.HasStalledHolder
-	}
-	return false
-}
-
 type AcquireTokensRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	OwnerShard     uint32                 `protobuf:"varint,1,opt,name=owner_shard,json=ownerShard,proto3" json:"owner_shard,omitempty"`
@@ -2004,15 +1805,15 @@ type AcquireTokensRequest struct {
 	Holding *TokenHolding `protobuf:"bytes,4,opt,name=holding,proto3" json:"holding,omitempty"`
 	// A total, not an increment.
 	NeededCount uint32 `protobuf:"varint,5,opt,name=needed_count,json=neededCount,proto3" json:"needed_count,omitempty"`
-	// An accepted invocation or a call between functions waits, which goes ahead of every shard's arrivals.
-	IsUrgent      bool `protobuf:"varint,6,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// The ranks of the waiters that need the further tokens, in order. Without any they are arrivals, which go last.
+	Ranks         []*QueueRank `protobuf:"bytes,60,rep,name=ranks,proto3" json:"ranks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcquireTokensRequest) Reset() {
 	*x = AcquireTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +1825,7 @@ func (x *AcquireTokensRequest) String() string {
 func (*AcquireTokensRequest) ProtoMessage() {}
 
 func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +1838,7 @@ func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireTokensRequest.ProtoReflect.Descriptor instead.
 func (*AcquireTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AcquireTokensRequest) GetOwnerShard() uint32 {
@@ -2075,11 +1876,11 @@ func (x *AcquireTokensRequest) GetNeededCount() uint32 {
 	return 0
 }
 
-func (x *AcquireTokensRequest) GetIsUrgent() bool {
+func (x *AcquireTokensRequest) GetRanks() []*QueueRank {
 	if x != nil {
-		return x.IsUrgent
+		return x.Ranks
 	}
-	return false
+	return nil
 }
 
 type TokenGrant struct {
@@ -2096,7 +1897,7 @@ type TokenGrant struct {
 
 func (x *TokenGrant) Reset() {
 	*x = TokenGrant{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +1909,7 @@ func (x *TokenGrant) String() string {
 func (*TokenGrant) ProtoMessage() {}
 
 func (x *TokenGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +1922,7 @@ func (x *TokenGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenGrant.ProtoReflect.Descriptor instead.
 func (*TokenGrant) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TokenGrant) GetCount() uint32 {
@@ -2160,7 +1961,7 @@ type MarkReplayedRequest struct {
 
 func (x *MarkReplayedRequest) Reset() {
 	*x = MarkReplayedRequest{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +1973,7 @@ func (x *MarkReplayedRequest) String() string {
 func (*MarkReplayedRequest) ProtoMessage() {}
 
 func (x *MarkReplayedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +1986,7 @@ func (x *MarkReplayedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkReplayedRequest.ProtoReflect.Descriptor instead.
 func (*MarkReplayedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MarkReplayedRequest) GetShard() uint32 {
@@ -2238,7 +2039,7 @@ type FindEqualCallRequest struct {
 
 func (x *FindEqualCallRequest) Reset() {
 	*x = FindEqualCallRequest{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2051,7 @@ func (x *FindEqualCallRequest) String() string {
 func (*FindEqualCallRequest) ProtoMessage() {}
 
 func (x *FindEqualCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2064,7 @@ func (x *FindEqualCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindEqualCallRequest.ProtoReflect.Descriptor instead.
 func (*FindEqualCallRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FindEqualCallRequest) GetShard() uint32 {
@@ -2311,7 +2112,7 @@ type EqualCall struct {
 
 func (x *EqualCall) Reset() {
 	*x = EqualCall{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2124,7 @@ func (x *EqualCall) String() string {
 func (*EqualCall) ProtoMessage() {}
 
 func (x *EqualCall) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2137,7 @@ func (x *EqualCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EqualCall.ProtoReflect.Descriptor instead.
 func (*EqualCall) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EqualCall) GetInvocationId() string {
@@ -2356,7 +2157,7 @@ type ExpiryWatermark struct {
 
 func (x *ExpiryWatermark) Reset() {
 	*x = ExpiryWatermark{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2169,7 @@ func (x *ExpiryWatermark) String() string {
 func (*ExpiryWatermark) ProtoMessage() {}
 
 func (x *ExpiryWatermark) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2182,7 @@ func (x *ExpiryWatermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryWatermark.ProtoReflect.Descriptor instead.
 func (*ExpiryWatermark) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExpiryWatermark) GetUnixNs() int64 {
@@ -2403,7 +2204,7 @@ type RecallTokensRequest struct {
 
 func (x *RecallTokensRequest) Reset() {
 	*x = RecallTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2216,7 @@ func (x *RecallTokensRequest) String() string {
 func (*RecallTokensRequest) ProtoMessage() {}
 
 func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2229,7 @@ func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallTokensRequest.ProtoReflect.Descriptor instead.
 func (*RecallTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecallTokensRequest) GetShard() uint32 {
@@ -2473,7 +2274,7 @@ type FailedEvent struct {
 
 func (x *FailedEvent) Reset() {
 	*x = FailedEvent{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2286,7 @@ func (x *FailedEvent) String() string {
 func (*FailedEvent) ProtoMessage() {}
 
 func (x *FailedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2299,7 @@ func (x *FailedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedEvent.ProtoReflect.Descriptor instead.
 func (*FailedEvent) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FailedEvent) GetEvent() []byte {
@@ -2561,7 +2362,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\bburst.v1\x1a\fcommon.proto\"^\n" +
+	"\fledger.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\vqueue.proto\"^\n" +
 	"\vLedgerCalls\x12*\n" +
 	"\x05calls\x18\x01 \x03(\v2\x14.burst.v1.LedgerCallR\x05calls\x12#\n" +
 	"\rcancelled_ids\x18\x02 \x03(\x04R\fcancelledIds\"\x89\x01\n" +
@@ -2575,7 +2376,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x15.burst.v1.LedgerReplyR\areplies\"W\n" +
 	"\vLedgerReply\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xd2\x06\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xc9\x05\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -2598,20 +2399,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"call_depth\x18\x1f \x01(\rR\tcallDepth\x12/\n" +
 	"\x14root_arrival_unix_ns\x18  \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
-	"\fcall_context\x18! \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x12)\n" +
-	"\x10probing_function\x18\" \x01(\tR\x0fprobingFunction\x12%\n" +
-	"\x0ereserves_token\x18# \x01(\bR\rreservesToken\x125\n" +
-	"\vrerun_delay\x18$ \x01(\v2\x14.burst.v1.RerunDelayR\n" +
-	"rerunDelay\"\x8c\x01\n" +
-	"\n" +
-	"RerunDelay\x12\x1e\n" +
-	"\n" +
-	"assignment\x18\x01 \x01(\rR\n" +
-	"assignment\x12\x1a\n" +
-	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
-	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12\x1d\n" +
-	"\n" +
-	"is_refused\x18\x04 \x01(\bR\tisRefused\"I\n" +
+	"\fcall_context\x18! \x01(\v2\x15.burst.v1.CallContextR\vcallContext\"I\n" +
 	"\x15GetFunctionURLRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\"U\n" +
@@ -2683,7 +2471,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0flast_error_type\x18\x05 \x01(\tR\rlastErrorType\x12-\n" +
 	"\x13last_failure_age_ms\x18\x06 \x01(\rR\x10lastFailureAgeMs\x12.\n" +
 	"\x13slot_success_counts\x18\a \x03(\rR\x11slotSuccessCounts\x12.\n" +
-	"\x13slot_failure_counts\x18\b \x03(\rR\x11slotFailureCounts\"\xb4\x04\n" +
+	"\x13slot_failure_counts\x18\b \x03(\rR\x11slotFailureCounts\"\xa8\x03\n" +
 	"\x0fInvocationState\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.burst.v1.InvocationStatusR\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12(\n" +
@@ -2694,14 +2482,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
 	"generation\x12>\n" +
-	"\x0ebody_reference\x18\b \x01(\v2\x17.burst.v1.BodyReferenceR\rbodyReference\x122\n" +
-	"\n" +
-	"wait_cause\x18\x14 \x01(\x0e2\x13.burst.v1.WaitCauseR\twaitCause\x12!\n" +
+	"\x0ebody_reference\x18\b \x01(\v2\x17.burst.v1.BodyReferenceR\rbodyReference\x12!\n" +
 	"\fhost_address\x18\x15 \x01(\tR\vhostAddress\x12!\n" +
-	"\fcaller_round\x18\x16 \x01(\x06R\vcallerRound\x12\x1d\n" +
-	"\n" +
-	"call_depth\x18\x1e \x01(\rR\tcallDepth\x127\n" +
-	"\fcyclic_delay\x18( \x01(\v2\x14.burst.v1.RerunDelayR\vcyclicDelay\"q\n" +
+	"\fcaller_round\x18\x16 \x01(\x06R\vcallerRound\"q\n" +
 	"\x12SetFunctionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x18\n" +
@@ -2720,21 +2503,20 @@ const file_ledger_proto_rawDesc = "" +
 	"\x13result_retention_ms\x18\x14 \x01(\x03R\x11resultRetentionMs\x1aC\n" +
 	"\x15UnfinishedCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x98\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"j\n" +
 	"\fTokenHolding\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\x12,\n" +
-	"\x12has_stalled_holder\x18\x05 \x01(\bR\x10hasStalledHolder\"\xee\x01\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\x82\x02\n" +
 	"\x14AcquireTokensRequest\x12\x1f\n" +
 	"\vowner_shard\x18\x01 \x01(\rR\n" +
 	"ownerShard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12'\n" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x120\n" +
 	"\aholding\x18\x04 \x01(\v2\x16.burst.v1.TokenHoldingR\aholding\x12!\n" +
-	"\fneeded_count\x18\x05 \x01(\rR\vneededCount\x12\x1b\n" +
-	"\tis_urgent\x18\x06 \x01(\bR\bisUrgent\"v\n" +
+	"\fneeded_count\x18\x05 \x01(\rR\vneededCount\x12)\n" +
+	"\x05ranks\x18< \x03(\v2\x13.burst.v1.QueueRankR\x05ranksJ\x04\b\x06\x10\a\"v\n" +
 	"\n" +
 	"TokenGrant\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12$\n" +
@@ -2789,14 +2571,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1cINVOCATION_STATUS_NOT_LEADER\x10\b\x12 \n" +
 	"\x1cINVOCATION_STATUS_TERM_ENDED\x10\t\x12\x1a\n" +
 	"\x16INVOCATION_STATUS_SHED\x10\n" +
-	"*\x9c\x01\n" +
-	"\tWaitCause\x12\x1a\n" +
-	"\x16WAIT_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n" +
-	"\x13WAIT_CAUSE_SETTINGS\x10\x01\x12\x14\n" +
-	"\x10WAIT_CAUSE_SPACE\x10\x02\x12\x1a\n" +
-	"\x16WAIT_CAUSE_STALLED_CAP\x10\x03\x12\x13\n" +
-	"\x0fWAIT_CAUSE_NONE\x10\x04\x12\x13\n" +
-	"\x0fWAIT_CAUSE_SLOT\x10\x052\x8d\a\n" +
+	"2\xcc\a\n" +
 	"\x06Ledger\x12M\n" +
 	"\x0fListInvocations\x12 .burst.v1.ListInvocationsRequest\x1a\x18.burst.v1.InvocationList\x12G\n" +
 	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12>\n" +
@@ -2810,7 +2585,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0eGetShardStatus\x12\x1c.burst.v1.ShardStatusRequest\x1a\x15.burst.v1.ShardStatus\x12E\n" +
 	"\rAcquireTokens\x12\x1e.burst.v1.AcquireTokensRequest\x1a\x14.burst.v1.TokenGrant\x12E\n" +
 	"\fRecallTokens\x12\x1d.burst.v1.RecallTokensRequest\x1a\x16.burst.v1.TokenHolding\x12@\n" +
-	"\rDeclareTokens\x12\x1e.burst.v1.AcquireTokensRequest\x1a\x0f.burst.v1.EmptyB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\rDeclareTokens\x12\x1e.burst.v1.AcquireTokensRequest\x1a\x0f.burst.v1.Empty\x12=\n" +
+	"\tCheckCall\x12\x1a.burst.v1.CheckCallRequest\x1a\x14.burst.v1.CallStatusB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once
@@ -2824,105 +2600,106 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_ledger_proto_goTypes = []any{
 	(CallerKind)(0),                // 0: burst.v1.CallerKind
 	(InvocationStatus)(0),          // 1: burst.v1.InvocationStatus
-	(WaitCause)(0),                 // 2: burst.v1.WaitCause
-	(*LedgerCalls)(nil),            // 3: burst.v1.LedgerCalls
-	(*LedgerCall)(nil),             // 4: burst.v1.LedgerCall
-	(*LedgerReplies)(nil),          // 5: burst.v1.LedgerReplies
-	(*LedgerReply)(nil),            // 6: burst.v1.LedgerReply
-	(*SubmitRequest)(nil),          // 7: burst.v1.SubmitRequest
-	(*RerunDelay)(nil),             // 8: burst.v1.RerunDelay
-	(*GetFunctionURLRequest)(nil),  // 9: burst.v1.GetFunctionURLRequest
-	(*CurrentURL)(nil),             // 10: burst.v1.CurrentURL
-	(*GetRequest)(nil),             // 11: burst.v1.GetRequest
-	(*BodyReference)(nil),          // 12: burst.v1.BodyReference
-	(*ReadResultPartRequest)(nil),  // 13: burst.v1.ReadResultPartRequest
-	(*ResultPart)(nil),             // 14: burst.v1.ResultPart
-	(*StoreSpace)(nil),             // 15: burst.v1.StoreSpace
-	(*ListInvocationsRequest)(nil), // 16: burst.v1.ListInvocationsRequest
-	(*InvocationList)(nil),         // 17: burst.v1.InvocationList
-	(*InvocationSummary)(nil),      // 18: burst.v1.InvocationSummary
-	(*ActivityReport)(nil),         // 19: burst.v1.ActivityReport
-	(*FunctionActivity)(nil),       // 20: burst.v1.FunctionActivity
-	(*InvocationState)(nil),        // 21: burst.v1.InvocationState
-	(*SetFunctionRequest)(nil),     // 22: burst.v1.SetFunctionRequest
-	(*ShardStatusRequest)(nil),     // 23: burst.v1.ShardStatusRequest
-	(*ShardStatus)(nil),            // 24: burst.v1.ShardStatus
-	(*TokenHolding)(nil),           // 25: burst.v1.TokenHolding
-	(*AcquireTokensRequest)(nil),   // 26: burst.v1.AcquireTokensRequest
-	(*TokenGrant)(nil),             // 27: burst.v1.TokenGrant
-	(*MarkReplayedRequest)(nil),    // 28: burst.v1.MarkReplayedRequest
-	(*FindEqualCallRequest)(nil),   // 29: burst.v1.FindEqualCallRequest
-	(*EqualCall)(nil),              // 30: burst.v1.EqualCall
-	(*ExpiryWatermark)(nil),        // 31: burst.v1.ExpiryWatermark
-	(*RecallTokensRequest)(nil),    // 32: burst.v1.RecallTokensRequest
-	(*FailedEvent)(nil),            // 33: burst.v1.FailedEvent
-	nil,                            // 34: burst.v1.StoreSpace.FunctionBytesEntry
-	nil,                            // 35: burst.v1.ShardStatus.UnfinishedCountsEntry
-	(*CallContext)(nil),            // 36: burst.v1.CallContext
-	(*FunctionURL)(nil),            // 37: burst.v1.FunctionURL
-	(*Result)(nil),                 // 38: burst.v1.Result
-	(*Version)(nil),                // 39: burst.v1.Version
-	(*Empty)(nil),                  // 40: burst.v1.Empty
+	(*LedgerCalls)(nil),            // 2: burst.v1.LedgerCalls
+	(*LedgerCall)(nil),             // 3: burst.v1.LedgerCall
+	(*LedgerReplies)(nil),          // 4: burst.v1.LedgerReplies
+	(*LedgerReply)(nil),            // 5: burst.v1.LedgerReply
+	(*SubmitRequest)(nil),          // 6: burst.v1.SubmitRequest
+	(*GetFunctionURLRequest)(nil),  // 7: burst.v1.GetFunctionURLRequest
+	(*CurrentURL)(nil),             // 8: burst.v1.CurrentURL
+	(*GetRequest)(nil),             // 9: burst.v1.GetRequest
+	(*BodyReference)(nil),          // 10: burst.v1.BodyReference
+	(*ReadResultPartRequest)(nil),  // 11: burst.v1.ReadResultPartRequest
+	(*ResultPart)(nil),             // 12: burst.v1.ResultPart
+	(*StoreSpace)(nil),             // 13: burst.v1.StoreSpace
+	(*ListInvocationsRequest)(nil), // 14: burst.v1.ListInvocationsRequest
+	(*InvocationList)(nil),         // 15: burst.v1.InvocationList
+	(*InvocationSummary)(nil),      // 16: burst.v1.InvocationSummary
+	(*ActivityReport)(nil),         // 17: burst.v1.ActivityReport
+	(*FunctionActivity)(nil),       // 18: burst.v1.FunctionActivity
+	(*InvocationState)(nil),        // 19: burst.v1.InvocationState
+	(*SetFunctionRequest)(nil),     // 20: burst.v1.SetFunctionRequest
+	(*ShardStatusRequest)(nil),     // 21: burst.v1.ShardStatusRequest
+	(*ShardStatus)(nil),            // 22: burst.v1.ShardStatus
+	(*TokenHolding)(nil),           // 23: burst.v1.TokenHolding
+	(*AcquireTokensRequest)(nil),   // 24: burst.v1.AcquireTokensRequest
+	(*TokenGrant)(nil),             // 25: burst.v1.TokenGrant
+	(*MarkReplayedRequest)(nil),    // 26: burst.v1.MarkReplayedRequest
+	(*FindEqualCallRequest)(nil),   // 27: burst.v1.FindEqualCallRequest
+	(*EqualCall)(nil),              // 28: burst.v1.EqualCall
+	(*ExpiryWatermark)(nil),        // 29: burst.v1.ExpiryWatermark
+	(*RecallTokensRequest)(nil),    // 30: burst.v1.RecallTokensRequest
+	(*FailedEvent)(nil),            // 31: burst.v1.FailedEvent
+	nil,                            // 32: burst.v1.StoreSpace.FunctionBytesEntry
+	nil,                            // 33: burst.v1.ShardStatus.UnfinishedCountsEntry
+	(*CallContext)(nil),            // 34: burst.v1.CallContext
+	(*FunctionURL)(nil),            // 35: burst.v1.FunctionURL
+	(*Result)(nil),                 // 36: burst.v1.Result
+	(*Version)(nil),                // 37: burst.v1.Version
+	(*QueueRank)(nil),              // 38: burst.v1.QueueRank
+	(*Empty)(nil),                  // 39: burst.v1.Empty
+	(*CheckCallRequest)(nil),       // 40: burst.v1.CheckCallRequest
+	(*CallStatus)(nil),             // 41: burst.v1.CallStatus
 }
 var file_ledger_proto_depIdxs = []int32{
-	4,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
-	7,  // 1: burst.v1.LedgerCall.submit:type_name -> burst.v1.SubmitRequest
-	11, // 2: burst.v1.LedgerCall.get:type_name -> burst.v1.GetRequest
-	6,  // 3: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
-	21, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
+	3,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
+	6,  // 1: burst.v1.LedgerCall.submit:type_name -> burst.v1.SubmitRequest
+	9,  // 2: burst.v1.LedgerCall.get:type_name -> burst.v1.GetRequest
+	5,  // 3: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
+	19, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
 	0,  // 5: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	36, // 6: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
-	8,  // 7: burst.v1.SubmitRequest.rerun_delay:type_name -> burst.v1.RerunDelay
-	37, // 8: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
-	34, // 9: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
-	18, // 10: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
-	18, // 11: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
-	20, // 12: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
-	1,  // 13: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	38, // 14: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	12, // 15: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	2,  // 16: burst.v1.InvocationState.wait_cause:type_name -> burst.v1.WaitCause
-	8,  // 17: burst.v1.InvocationState.cyclic_delay:type_name -> burst.v1.RerunDelay
-	39, // 18: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	35, // 19: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	25, // 20: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	36, // 21: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
-	16, // 22: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	13, // 23: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	11, // 24: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	28, // 25: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
-	29, // 26: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
-	23, // 27: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
-	9,  // 28: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	40, // 29: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	22, // 30: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	23, // 31: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	26, // 32: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	32, // 33: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	26, // 34: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
-	17, // 35: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	14, // 36: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	33, // 37: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	40, // 38: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
-	30, // 39: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
-	31, // 40: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
-	10, // 41: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	19, // 42: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	40, // 43: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	24, // 44: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	27, // 45: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	25, // 46: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	40, // 47: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
-	35, // [35:48] is the sub-list for method output_type
-	22, // [22:35] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	34, // 6: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
+	35, // 7: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	32, // 8: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
+	16, // 9: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
+	16, // 10: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
+	18, // 11: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
+	1,  // 12: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
+	36, // 13: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	10, // 14: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
+	37, // 15: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	33, // 16: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	23, // 17: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	38, // 18: burst.v1.AcquireTokensRequest.ranks:type_name -> burst.v1.QueueRank
+	34, // 19: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
+	14, // 20: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	11, // 21: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	9,  // 22: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	26, // 23: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
+	27, // 24: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
+	21, // 25: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
+	7,  // 26: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	39, // 27: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	20, // 28: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	21, // 29: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	24, // 30: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	30, // 31: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	24, // 32: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
+	40, // 33: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
+	15, // 34: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	12, // 35: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	31, // 36: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	39, // 37: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	28, // 38: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
+	29, // 39: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
+	8,  // 40: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	17, // 41: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	39, // 42: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	22, // 43: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	25, // 44: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	23, // 45: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	39, // 46: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	41, // 47: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
+	34, // [34:48] is the sub-list for method output_type
+	20, // [20:34] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2931,14 +2708,15 @@ func file_ledger_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_ledger_proto_msgTypes[30].OneofWrappers = []any{}
+	file_queue_proto_init()
+	file_ledger_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   33,
+			NumEnums:      2,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

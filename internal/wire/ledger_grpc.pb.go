@@ -32,6 +32,7 @@ const (
 	Ledger_AcquireTokens_FullMethodName      = "/burst.v1.Ledger/AcquireTokens"
 	Ledger_RecallTokens_FullMethodName       = "/burst.v1.Ledger/RecallTokens"
 	Ledger_DeclareTokens_FullMethodName      = "/burst.v1.Ledger/DeclareTokens"
+	Ledger_CheckCall_FullMethodName          = "/burst.v1.Ledger/CheckCall"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -66,6 +67,8 @@ type LedgerClient interface {
 	// DeclareTokens commits a holding that no grant covers, on the shard that owns the cap. It returns when no shard
 	// can use an earlier grant for another invocation.
 	DeclareTokens(ctx context.Context, in *AcquireTokensRequest, opts ...grpc.CallOption) (*Empty, error)
+	// CheckCall tells the shard of a suspended caller about its call, or that of a queued call about its caller.
+	CheckCall(ctx context.Context, in *CheckCallRequest, opts ...grpc.CallOption) (*CallStatus, error)
 }
 
 type ledgerClient struct {
@@ -206,6 +209,16 @@ func (c *ledgerClient) DeclareTokens(ctx context.Context, in *AcquireTokensReque
 	return out, nil
 }
 
+func (c *ledgerClient) CheckCall(ctx context.Context, in *CheckCallRequest, opts ...grpc.CallOption) (*CallStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CallStatus)
+	err := c.cc.Invoke(ctx, Ledger_CheckCall_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LedgerServer is the server API for Ledger service.
 // All implementations must embed UnimplementedLedgerServer
 // for forward compatibility.
@@ -238,6 +251,8 @@ type LedgerServer interface {
 	// DeclareTokens commits a holding that no grant covers, on the shard that owns the cap. It returns when no shard
 	// can use an earlier grant for another invocation.
 	DeclareTokens(context.Context, *AcquireTokensRequest) (*Empty, error)
+	// CheckCall tells the shard of a suspended caller about its call, or that of a queued call about its caller.
+	CheckCall(context.Context, *CheckCallRequest) (*CallStatus, error)
 	mustEmbedUnimplementedLedgerServer()
 }
 
@@ -286,6 +301,9 @@ func (UnimplementedLedgerServer) RecallTokens(context.Context, *RecallTokensRequ
 }
 func (UnimplementedLedgerServer) DeclareTokens(context.Context, *AcquireTokensRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeclareTokens not implemented")
+}
+func (UnimplementedLedgerServer) CheckCall(context.Context, *CheckCallRequest) (*CallStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckCall not implemented")
 }
 func (UnimplementedLedgerServer) mustEmbedUnimplementedLedgerServer() {}
 func (UnimplementedLedgerServer) testEmbeddedByValue()                {}
@@ -542,6 +560,24 @@ func _Ledger_DeclareTokens_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_CheckCall_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckCallRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).CheckCall(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_CheckCall_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).CheckCall(ctx, req.(*CheckCallRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ledger_ServiceDesc is the grpc.ServiceDesc for Ledger service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -600,6 +636,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeclareTokens",
 			Handler:    _Ledger_DeclareTokens_Handler,
+		},
+		{
+			MethodName: "CheckCall",
+			Handler:    _Ledger_CheckCall_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -23,6 +23,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RecordState int32
+
+const (
+	// Only in a stored record that no command of cluster version 6 or later has written.
+	RecordState_RECORD_STATE_UNSPECIFIED RecordState = 0
+	// The invocation has a slot, and a token if its function has a cap.
+	RecordState_RECORD_STATE_ASSIGNED RecordState = 1
+	// It keeps that token while it waits for a slot.
+	RecordState_RECORD_STATE_UNPLACED RecordState = 2
+	// It has neither, and is in its function's queue from its due time on.
+	RecordState_RECORD_STATE_QUEUED RecordState = 3
+	// It has neither, and is in that queue once its awaited_calls are answered.
+	RecordState_RECORD_STATE_SUSPENDED RecordState = 4
+)
+
+// Enum value maps for RecordState.
+var (
+	RecordState_name = map[int32]string{
+		0: "RECORD_STATE_UNSPECIFIED",
+		1: "RECORD_STATE_ASSIGNED",
+		2: "RECORD_STATE_UNPLACED",
+		3: "RECORD_STATE_QUEUED",
+		4: "RECORD_STATE_SUSPENDED",
+	}
+	RecordState_value = map[string]int32{
+		"RECORD_STATE_UNSPECIFIED": 0,
+		"RECORD_STATE_ASSIGNED":    1,
+		"RECORD_STATE_UNPLACED":    2,
+		"RECORD_STATE_QUEUED":      3,
+		"RECORD_STATE_SUSPENDED":   4,
+	}
+)
+
+func (x RecordState) Enum() *RecordState {
+	p := new(RecordState)
+	*p = x
+	return p
+}
+
+func (x RecordState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RecordState) Descriptor() protoreflect.EnumDescriptor {
+	return file_ledger_state_proto_enumTypes[0].Descriptor()
+}
+
+func (RecordState) Type() protoreflect.EnumType {
+	return &file_ledger_state_proto_enumTypes[0]
+}
+
+func (x RecordState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RecordState.Descriptor instead.
+func (RecordState) EnumDescriptor() ([]byte, []int) {
+	return file_ledger_state_proto_rawDescGZIP(), []int{0}
+}
+
 // LedgerSlot is a reservation on a host.
 type LedgerSlot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -102,7 +162,7 @@ type LedgerRecord struct {
 	FirstStartedUnixNs int64 `protobuf:"varint,11,opt,name=first_started_unix_ns,json=firstStartedUnixNs,proto3" json:"first_started_unix_ns,omitempty"`
 	// Since cluster version 2.
 	TraceId string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
-	// Set from a restore or a retry until the next slot: the invocation holds no token of its function's cap.
+	// Stands for RECORD_STATE_QUEUED in a record without a state.
 	NeedsToken bool `protobuf:"varint,13,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"`
 	// Lambda's invocation type Event: a run whose handler fails may be retried.
 	IsAsync bool `protobuf:"varint,20,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
@@ -120,8 +180,11 @@ type LedgerRecord struct {
 	CallContext       *CallContext `protobuf:"bytes,32,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
 	// The runs that have failed in an outage of the origin. attempt includes them, and its limit does not. Since cluster version 5.
 	ExemptAttemptCount uint32 `protobuf:"varint,40,opt,name=exempt_attempt_count,json=exemptAttemptCount,proto3" json:"exempt_attempt_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Both since cluster version 6.
+	State         RecordState    `protobuf:"varint,60,opt,name=state,proto3,enum=burst.v1.RecordState" json:"state,omitempty"`
+	AwaitedCalls  []*AwaitedCall `protobuf:"bytes,61,rep,name=awaited_calls,json=awaitedCalls,proto3" json:"awaited_calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerRecord) Reset() {
@@ -306,6 +369,20 @@ func (x *LedgerRecord) GetExemptAttemptCount() uint32 {
 		return x.ExemptAttemptCount
 	}
 	return 0
+}
+
+func (x *LedgerRecord) GetState() RecordState {
+	if x != nil {
+		return x.State
+	}
+	return RecordState_RECORD_STATE_UNSPECIFIED
+}
+
+func (x *LedgerRecord) GetAwaitedCalls() []*AwaitedCall {
+	if x != nil {
+		return x.AwaitedCalls
+	}
+	return nil
 }
 
 // LedgerResult is a completed invocation.
@@ -855,8 +932,10 @@ type LedgerCommand_Move struct {
 	CallIds []string `protobuf:"bytes,6,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
 	// Set with rerun to increment LedgerRecord.exempt_attempt_count. Since cluster version 5.
 	IsAttemptExempt bool `protobuf:"varint,7,opt,name=is_attempt_exempt,json=isAttemptExempt,proto3" json:"is_attempt_exempt,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The invocation is suspended until these are answered. Since cluster version 6.
+	AwaitedCalls  []*AwaitedCall `protobuf:"bytes,60,rep,name=awaited_calls,json=awaitedCalls,proto3" json:"awaited_calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerCommand_Move) Reset() {
@@ -936,6 +1015,13 @@ func (x *LedgerCommand_Move) GetIsAttemptExempt() bool {
 		return x.IsAttemptExempt
 	}
 	return false
+}
+
+func (x *LedgerCommand_Move) GetAwaitedCalls() []*AwaitedCall {
+	if x != nil {
+		return x.AwaitedCalls
+	}
+	return nil
 }
 
 type LedgerCommand_Complete struct {
@@ -1255,13 +1341,13 @@ var File_ledger_state_proto protoreflect.FileDescriptor
 
 const file_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x12ledger_state.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\fledger.proto\"l\n" +
+	"\x12ledger_state.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\fledger.proto\x1a\vqueue.proto\"l\n" +
 	"\n" +
 	"LedgerSlot\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xb8\x06\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xa1\a\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -1292,7 +1378,9 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\fis_anonymous\x18\x1e \x01(\bR\visAnonymous\x12/\n" +
 	"\x14root_arrival_unix_ns\x18\x1f \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
 	"\fcall_context\x18  \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x120\n" +
-	"\x14exempt_attempt_count\x18( \x01(\rR\x12exemptAttemptCount\"^\n" +
+	"\x14exempt_attempt_count\x18( \x01(\rR\x12exemptAttemptCount\x12+\n" +
+	"\x05state\x18< \x01(\x0e2\x15.burst.v1.RecordStateR\x05state\x12:\n" +
+	"\rawaited_calls\x18= \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\"^\n" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +
 	"event_hash\x18\x01 \x01(\fR\teventHash\x12/\n" +
@@ -1311,7 +1399,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12&\n" +
 	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xe8\r\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xa4\x0e\n" +
 	"\rLedgerCommand\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
@@ -1329,7 +1417,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x125\n" +
 	"\vcaller_kind\x18\b \x01(\x0e2\x14.burst.v1.CallerKindR\n" +
 	"callerKind\x12'\n" +
-	"\x0fcontinues_chain\x18\t \x01(\bR\x0econtinuesChain\x1a\xfc\x01\n" +
+	"\x0fcontinues_chain\x18\t \x01(\bR\x0econtinuesChain\x1a\xb8\x02\n" +
 	"\x04Move\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x04slot\x18\x02 \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x12\x14\n" +
@@ -1337,7 +1425,8 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x0fstarted_unix_ns\x18\x04 \x01(\x03R\rstartedUnixNs\x12\"\n" +
 	"\rretry_unix_ns\x18\x05 \x01(\x03R\vretryUnixNs\x12\x19\n" +
 	"\bcall_ids\x18\x06 \x03(\tR\acallIds\x12*\n" +
-	"\x11is_attempt_exempt\x18\a \x01(\bR\x0fisAttemptExempt\x1a\xdd\x01\n" +
+	"\x11is_attempt_exempt\x18\a \x01(\bR\x0fisAttemptExempt\x12:\n" +
+	"\rawaited_calls\x18< \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x1a\xdd\x01\n" +
 	"\bComplete\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x06result\x18\x02 \x01(\v2\x10.burst.v1.ResultR\x06result\x12\x1b\n" +
@@ -1361,7 +1450,13 @@ const file_ledger_state_proto_rawDesc = "" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x12!\n" +
 	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x12\x1e\n" +
 	"\vnow_unix_ns\x18\x03 \x01(\x03R\tnowUnixNsB\x06\n" +
-	"\x04kindB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\x04kind*\x96\x01\n" +
+	"\vRecordState\x12\x1c\n" +
+	"\x18RECORD_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15RECORD_STATE_ASSIGNED\x10\x01\x12\x19\n" +
+	"\x15RECORD_STATE_UNPLACED\x10\x02\x12\x17\n" +
+	"\x13RECORD_STATE_QUEUED\x10\x03\x12\x1a\n" +
+	"\x16RECORD_STATE_SUSPENDED\x10\x04B.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_ledger_state_proto_rawDescOnce sync.Once
@@ -1375,63 +1470,69 @@ func file_ledger_state_proto_rawDescGZIP() []byte {
 	return file_ledger_state_proto_rawDescData
 }
 
+var file_ledger_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_ledger_state_proto_goTypes = []any{
-	(*LedgerSlot)(nil),                // 0: burst.v1.LedgerSlot
-	(*LedgerRecord)(nil),              // 1: burst.v1.LedgerRecord
-	(*LedgerResult)(nil),              // 2: burst.v1.LedgerResult
-	(*LedgerMetadata)(nil),            // 3: burst.v1.LedgerMetadata
-	(*LedgerTokenAccount)(nil),        // 4: burst.v1.LedgerTokenAccount
-	(*LedgerCommand)(nil),             // 5: burst.v1.LedgerCommand
-	(*LedgerMetadata_Bucket)(nil),     // 6: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),      // 7: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),        // 8: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),    // 9: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_Retry)(nil),       // 10: burst.v1.LedgerCommand.Retry
-	(*LedgerCommand_SplitResult)(nil), // 11: burst.v1.LedgerCommand.SplitResult
-	(*LedgerCommand_GrantTokens)(nil), // 12: burst.v1.LedgerCommand.GrantTokens
-	(*LedgerCommand_AdvanceTime)(nil), // 13: burst.v1.LedgerCommand.AdvanceTime
-	(*Version)(nil),                   // 14: burst.v1.Version
-	(*CallContext)(nil),               // 15: burst.v1.CallContext
-	(*InvocationState)(nil),           // 16: burst.v1.InvocationState
-	(*TokenHolding)(nil),              // 17: burst.v1.TokenHolding
-	(*SetFunctionRequest)(nil),        // 18: burst.v1.SetFunctionRequest
-	(*MarkReplayedRequest)(nil),       // 19: burst.v1.MarkReplayedRequest
-	(CallerKind)(0),                   // 20: burst.v1.CallerKind
-	(*RunID)(nil),                     // 21: burst.v1.RunID
-	(*Result)(nil),                    // 22: burst.v1.Result
-	(*AcquireTokensRequest)(nil),      // 23: burst.v1.AcquireTokensRequest
+	(RecordState)(0),                  // 0: burst.v1.RecordState
+	(*LedgerSlot)(nil),                // 1: burst.v1.LedgerSlot
+	(*LedgerRecord)(nil),              // 2: burst.v1.LedgerRecord
+	(*LedgerResult)(nil),              // 3: burst.v1.LedgerResult
+	(*LedgerMetadata)(nil),            // 4: burst.v1.LedgerMetadata
+	(*LedgerTokenAccount)(nil),        // 5: burst.v1.LedgerTokenAccount
+	(*LedgerCommand)(nil),             // 6: burst.v1.LedgerCommand
+	(*LedgerMetadata_Bucket)(nil),     // 7: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),      // 8: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),        // 9: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),    // 10: burst.v1.LedgerCommand.Complete
+	(*LedgerCommand_Retry)(nil),       // 11: burst.v1.LedgerCommand.Retry
+	(*LedgerCommand_SplitResult)(nil), // 12: burst.v1.LedgerCommand.SplitResult
+	(*LedgerCommand_GrantTokens)(nil), // 13: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_AdvanceTime)(nil), // 14: burst.v1.LedgerCommand.AdvanceTime
+	(*Version)(nil),                   // 15: burst.v1.Version
+	(*CallContext)(nil),               // 16: burst.v1.CallContext
+	(*AwaitedCall)(nil),               // 17: burst.v1.AwaitedCall
+	(*InvocationState)(nil),           // 18: burst.v1.InvocationState
+	(*TokenHolding)(nil),              // 19: burst.v1.TokenHolding
+	(*SetFunctionRequest)(nil),        // 20: burst.v1.SetFunctionRequest
+	(*MarkReplayedRequest)(nil),       // 21: burst.v1.MarkReplayedRequest
+	(CallerKind)(0),                   // 22: burst.v1.CallerKind
+	(*RunID)(nil),                     // 23: burst.v1.RunID
+	(*Result)(nil),                    // 24: burst.v1.Result
+	(*AcquireTokensRequest)(nil),      // 25: burst.v1.AcquireTokensRequest
 }
 var file_ledger_state_proto_depIdxs = []int32{
-	14, // 0: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
-	0,  // 1: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	15, // 2: burst.v1.LedgerRecord.call_context:type_name -> burst.v1.CallContext
-	16, // 3: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	6,  // 4: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	17, // 5: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	7,  // 6: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	8,  // 7: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	9,  // 8: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	18, // 9: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	12, // 10: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	13, // 11: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	11, // 12: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	10, // 13: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
-	19, // 14: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
-	1,  // 15: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	20, // 16: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	21, // 17: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	0,  // 18: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	21, // 19: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	22, // 20: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	21, // 21: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
-	23, // 22: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	17, // 23: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	15, // 0: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	1,  // 1: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
+	16, // 2: burst.v1.LedgerRecord.call_context:type_name -> burst.v1.CallContext
+	0,  // 3: burst.v1.LedgerRecord.state:type_name -> burst.v1.RecordState
+	17, // 4: burst.v1.LedgerRecord.awaited_calls:type_name -> burst.v1.AwaitedCall
+	18, // 5: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	7,  // 6: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	19, // 7: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	8,  // 8: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	9,  // 9: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	10, // 10: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	20, // 11: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	13, // 12: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	14, // 13: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	12, // 14: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	11, // 15: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
+	21, // 16: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
+	2,  // 17: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	22, // 18: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	23, // 19: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	1,  // 20: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	17, // 21: burst.v1.LedgerCommand.Move.awaited_calls:type_name -> burst.v1.AwaitedCall
+	23, // 22: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	24, // 23: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	23, // 24: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
+	25, // 25: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	19, // 26: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_ledger_state_proto_init() }
@@ -1441,6 +1542,7 @@ func file_ledger_state_proto_init() {
 	}
 	file_common_proto_init()
 	file_ledger_proto_init()
+	file_queue_proto_init()
 	file_ledger_state_proto_msgTypes[5].OneofWrappers = []any{
 		(*LedgerCommand_Accept_)(nil),
 		(*LedgerCommand_Move_)(nil),
@@ -1457,13 +1559,14 @@ func file_ledger_state_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_state_proto_rawDesc), len(file_ledger_state_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_ledger_state_proto_goTypes,
 		DependencyIndexes: file_ledger_state_proto_depIdxs,
+		EnumInfos:         file_ledger_state_proto_enumTypes,
 		MessageInfos:      file_ledger_state_proto_msgTypes,
 	}.Build()
 	File_ledger_state_proto = out.File

@@ -571,6 +571,8 @@ type CompleteRequest struct {
 	WithheldBodyBytes uint32 `protobuf:"varint,7,opt,name=withheld_body_bytes,json=withheldBodyBytes,proto3" json:"withheld_body_bytes,omitempty"`
 	// From the release. It tells apart the runs of two uses of an invocation ID, whose other fields may be equal.
 	ReservationId uint64 `protobuf:"fixed64,20,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
+	// Set with platform_error: the invocation is suspended until these calls are answered.
+	AwaitedCalls []*AwaitedCall `protobuf:"bytes,60,rep,name=awaited_calls,json=awaitedCalls,proto3" json:"awaited_calls,omitempty"`
 	// Set with a function error: the IDs at which a retry or repeat of the invocation continues its calls, even if
 	// results have expired.
 	CallIds []string `protobuf:"bytes,21,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
@@ -667,6 +669,13 @@ func (x *CompleteRequest) GetReservationId() uint64 {
 	return 0
 }
 
+func (x *CompleteRequest) GetAwaitedCalls() []*AwaitedCall {
+	if x != nil {
+		return x.AwaitedCalls
+	}
+	return nil
+}
+
 func (x *CompleteRequest) GetCallIds() []string {
 	if x != nil {
 		return x.CallIds
@@ -686,7 +695,7 @@ var File_runs_proto protoreflect.FileDescriptor
 const file_runs_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"runs.proto\x12\bburst.v1\x1a\fcommon.proto\"\xc8\x01\n" +
+	"runs.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\vqueue.proto\"\xc8\x01\n" +
 	"\vRunCommands\x12*\n" +
 	"\x06probes\x18\x01 \x03(\v2\x12.burst.v1.RunProbeR\x06probes\x124\n" +
 	"\breleases\x18\x02 \x03(\v2\x18.burst.v1.ReleaseRequestR\breleases\x12)\n" +
@@ -736,7 +745,7 @@ const file_runs_proto_rawDesc = "" +
 	"\x0fReleaseResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.burst.v1.ReleaseStatusR\x06status\x12&\n" +
 	"\x0fstarted_unix_ns\x18\x02 \x01(\x03R\rstartedUnixNs\x12\x17\n" +
-	"\acall_id\x18\x03 \x01(\x04R\x06callId\"\xfd\x02\n" +
+	"\acall_id\x18\x03 \x01(\x04R\x06callId\"\xb9\x03\n" +
 	"\x0fCompleteRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x1d\n" +
 	"\n" +
@@ -746,7 +755,8 @@ const file_runs_proto_rawDesc = "" +
 	"\ris_host_fault\x18\x05 \x01(\bR\visHostFault\x12\x0e\n" +
 	"\x02id\x18\x06 \x01(\x04R\x02id\x12.\n" +
 	"\x13withheld_body_bytes\x18\a \x01(\rR\x11withheldBodyBytes\x12%\n" +
-	"\x0ereservation_id\x18\x14 \x01(\x06R\rreservationId\x12\x19\n" +
+	"\x0ereservation_id\x18\x14 \x01(\x06R\rreservationId\x12:\n" +
+	"\rawaited_calls\x18< \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x12\x19\n" +
 	"\bcall_ids\x18\x15 \x03(\tR\acallIds\x121\n" +
 	"\x15has_waited_for_origin\x18\x16 \x01(\bR\x12hasWaitedForOrigin*\xc8\x01\n" +
 	"\rReleaseStatus\x12\x1e\n" +
@@ -784,6 +794,7 @@ var file_runs_proto_goTypes = []any{
 	(*Version)(nil),         // 9: burst.v1.Version
 	(*CallContext)(nil),     // 10: burst.v1.CallContext
 	(*Result)(nil),          // 11: burst.v1.Result
+	(*AwaitedCall)(nil),     // 12: burst.v1.AwaitedCall
 }
 var file_runs_proto_depIdxs = []int32{
 	3,  // 0: burst.v1.RunCommands.probes:type_name -> burst.v1.RunProbe
@@ -797,11 +808,12 @@ var file_runs_proto_depIdxs = []int32{
 	0,  // 8: burst.v1.ReleaseResponse.status:type_name -> burst.v1.ReleaseStatus
 	8,  // 9: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
 	11, // 10: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 11: burst.v1.CompleteRequest.awaited_calls:type_name -> burst.v1.AwaitedCall
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_runs_proto_init() }
@@ -810,6 +822,7 @@ func file_runs_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_queue_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

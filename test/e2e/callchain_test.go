@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -180,15 +179,6 @@ func TestReplayOfTheLastTryKeepsItsRequestIDAndItsCalls(t *testing.T) {
 	chargeIDs := listRequestIDs("payment")
 	require.LessOrEqual(t, len(chargeIDs), cluster.waitForInvocation(t, "payment", chargeIDs[0]).Attempt, "only a rerun may run payment again")
 	require.Len(t, slices.Compact(chargeIDs), 1)
-}
-
-func (c *testCluster) waitForInvocation(t *testing.T, function, id string) (invocation *client.Invocation) {
-	require.Eventually(t, func() bool {
-		var err error
-		invocation, err = c.client.Get(t.Context(), function, id, time.Second)
-		return err == nil && invocation.Completed
-	}, waitTimeout, pollInterval)
-	return invocation
 }
 
 // payment fails until its third try, which a replay submits. checkout makes its second call only after that.

@@ -48,7 +48,7 @@ func checkCallsCompleteOnce(t *testing.T, caller client.Deployment) {
 	t.Cleanup(witness.CloseClientConnections)
 	charge := newPythonDeployment(t, "charge", chargeSource)
 	caller.Function, caller.AllowInvoke, caller.TimeoutMs = "front", []string{"charge"}, 120_000
-	charge.MaxConcurrency = 4 // most calls are refused at first
+	charge.MaxConcurrency = 4 // most calls are queued
 	for _, deployment := range []client.Deployment{charge, caller} {
 		deployment.Env = map[string]string{"WITNESS_URL": witness.URL, "AWS_EC2_METADATA_DISABLED": "true"}
 		deployment.AllowEgress = []string{witness.Listener.Addr().String()}

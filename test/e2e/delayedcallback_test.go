@@ -39,8 +39,8 @@ def handler(event, context):
     return event`
 
 // shop and payment have reserved both slots of host-0, so shop's call of export stalls until host-1 returns. Meanwhile
-// shop's delayed rerun holds the token that payment's callback needs.
-func TestCalleeKeepsItsAttemptsWhileItsCallbackNeedsADelayedCallersToken(t *testing.T) {
+// payment's callback needs the token that shop has held until its suspension.
+func TestCallbackGetsTheTokenOfASuspendedCaller(t *testing.T) {
 	const shortTimeoutSeconds, stallTime = 3, 15 * time.Second
 	cluster := startCluster(t, localcluster.Options{Hosts: 2, Slots: 2})
 	var runs idCounter
@@ -79,14 +79,12 @@ func TestCalleeKeepsItsAttemptsWhileItsCallbackNeedsADelayedCallersToken(t *test
 	time.Sleep(stallTime)
 	require.Equal(t, 1, runs.get("order"))
 	require.Equal(t, 1, runs.get("charge"))
-	invocation, err := cluster.client.Get(newContext(t), "payment", "payment-1", 0)
-	require.NoError(t, err)
-	require.False(t, invocation.Completed, "the callback must wait for shop's token")
+	require.Equal(t, `"notification"`, string(cluster.waitForInvocation(t, "shop", "notification-1").Body))
 
 	callTimeoutSeconds.Store(int32(waitTimeout / time.Second))
 	require.NoError(t, cluster.Restart(newContext(t), "host-1"))
 	require.Equal(t, `"order"`, string(cluster.waitForInvocation(t, "shop", "order-1").Body))
 	require.Equal(t, `"charge"`, string(cluster.waitForInvocation(t, "payment", "payment-1").Body))
 	require.Equal(t, `"notification"`, string(cluster.waitForInvocation(t, "shop", "notification-1").Body))
-	require.Equal(t, 2, runs.get("charge"))
+	require.Equal(t, 1, runs.get("charge"))
 }

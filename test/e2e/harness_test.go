@@ -212,3 +212,12 @@ func decodeJSON[T any](t *testing.T, text string) (document T) {
 	require.NoError(t, json.Unmarshal([]byte(text), &document), text)
 	return document
 }
+
+func (c *testCluster) waitForInvocation(t *testing.T, function, id string) (invocation *client.Invocation) {
+	require.Eventually(t, func() bool {
+		var err error
+		invocation, err = c.client.Get(t.Context(), function, id, time.Second)
+		return err == nil && invocation.Completed
+	}, waitTimeout, pollInterval)
+	return invocation
+}

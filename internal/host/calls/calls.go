@@ -4,7 +4,7 @@
 // A call's invocation ID is a function of its caller's invocation and of what it asks for (series.go, repeats.go). A
 // rerun that makes the same call therefore joins the first one, or gets its saved result. The host submits the call
 // to the callee's shard as a gateway would, so no gateway's failure concerns it. The time that a call waits for the
-// platform does not count against the caller's timeout (stall.go), and delays its rerun (heldcallees.go).
+// platform does not count against the caller's timeout (stall.go).
 package calls
 
 import (
@@ -90,8 +90,8 @@ type Caller interface {
 	HasOpenCall() bool
 	// Close ends the open calls, and returns the value of wire.CompleteRequest.CallIds.
 	Close() (callIDs []string)
-	// WaitForCallees follows Close. It returns once the platform would not delay the unanswered calls in a rerun, or ctx ends.
-	WaitForCallees(ctx context.Context)
+	// ListUnansweredCalls follows Close, and returns the value of wire.CompleteRequest.AwaitedCalls.
+	ListUnansweredCalls() []*wire.AwaitedCall
 }
 
 // caller is one run of an invocation.
@@ -119,7 +119,7 @@ type caller struct {
 	stalls    stallMeter
 	watchers  watcherSet
 	// unanswered is set by Close.
-	unanswered []unansweredCall
+	unanswered []*wire.AwaitedCall
 	// repeats is nil in a chain of calls that an earlier release has begun, and usedIDs in every other.
 	repeats *repeats
 	usedIDs *usedIDs

@@ -38,25 +38,11 @@ type fakeCluster struct {
 	isHostPaused bool
 	// isUnassigned reports no host for an accepted call.
 	isUnassigned bool
-	// isInCappedCycle answers a probe for an accepted call with WAIT_CAUSE_NONE.
-	isInCappedCycle bool
 	// silentFunction gets no answers.
 	silentFunction string
-	calleeDepth    uint32
 	acceptedAt     map[string]time.Time
 	// resultDelay is the time from the end of the callee's handler until its result is saved.
 	resultDelay time.Duration
-	// cyclicDelays is keyed by the ID of an accepted call.
-	cyclicDelays map[string]*wire.RerunDelay
-	reports      []delayReport
-	// reservationTime is when a probe can first reserve a token, and reservedIDs lists those that did.
-	reservationTime time.Time
-	reservedIDs     []string
-}
-
-type delayReport struct {
-	*wire.SubmitRequest
-	sentAt time.Time
 }
 
 func (*fakeCluster) ShardCount() int                { return 1 }
@@ -81,28 +67,12 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 	switch {
 	case call.Submit.GetFunction()+call.Get.GetFunction() == f.silentFunction:
 		return func() {}
-	case call.Submit.GetRerunDelay() != nil:
-		f.reports = append(f.reports, delayReport{call.Submit, time.Now()})
-		replies <- buildRefusal(wire.WaitCause_WAIT_CAUSE_UNSPECIFIED)
-		return func() {}
-	case isKnown && f.isInCappedCycle && call.Submit.GetProbingFunction() != "":
-		replies <- buildRefusal(wire.WaitCause_WAIT_CAUSE_NONE)
-		return func() {}
 	case isKnown:
 	case call.Submit == nil:
 		replies <- &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION}
 		return func() {}
 	case f.refusal != nil:
 		replies <- f.refusal
-		return func() {}
-	case call.Submit.ReservesToken && time.Now().Before(f.reservationTime):
-		replies <- buildRefusal(wire.WaitCause_WAIT_CAUSE_SETTINGS)
-		return func() {}
-	case call.Submit.IsLookupOnly:
-		if call.Submit.ReservesToken {
-			f.reservedIDs = append(f.reservedIDs, id)
-		}
-		replies <- buildRefusal(wire.WaitCause_WAIT_CAUSE_NONE)
 		return func() {}
 	default:
 		f.acceptedAt[id] = time.Now()
@@ -115,7 +85,7 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 		replies <- result
 		return func() {}
 	}
-	accepted := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, CallDepth: f.calleeDepth, CyclicDelay: f.cyclicDelays[id]}
+	accepted := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED}
 	if isKnown && !f.isUnassigned { // The answer that accepts a new invocation names no host.
 		accepted.HostAddress = "host-2"
 	}
@@ -195,8 +165,8 @@ func sendParallelCalls(t *testing.T, run Caller, invocationType string, count in
 	return responses
 }
 
-func buildRefusal(cause wire.WaitCause) *wire.InvocationState {
-	return &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_REFUSED, RetryAfterMs: 100, WaitCause: cause}
+func buildRefusal() *wire.InvocationState {
+	return &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_REFUSED, RetryAfterMs: 100}
 }
 
 // storedIDPrefix is what the releases of cluster version 3 derive for the call of invoke.
@@ -301,7 +271,7 @@ func TestRerunOfARetryKeepsTheIDsOfItsRound(t *testing.T) {
 
 func TestEndOfARunEndsItsCalls(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
-		f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_SETTINGS)
+		f.refusal = buildRefusal()
 		run := f.startRun(t, 0, nil)
 		go invoke(t.Context(), run)
 		synctest.Wait()

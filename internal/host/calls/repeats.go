@@ -199,7 +199,7 @@ func (c *caller) buildCallContext(ctx context.Context, call *lambdaapi.NestedCal
 	if repeatIndex > 0 {
 		previous, err = c.readState(ctx, call.Function, invoker.FormatRepeatID(requestID, repeatIndex-1))
 	}
-	return &wire.CallContext{RequestId: requestID, CallerRound: c.repeats.round, ChainId: c.chainID, CallIds: previous.GetResult().GetCallIds()}, err
+	return &wire.CallContext{CallerFunction: c.function, CallerId: c.run.InvocationId, RequestId: requestID, CallerRound: c.repeats.round, ChainId: c.chainID, CallIds: previous.GetResult().GetCallIds()}, err
 }
 
 // readState does not wait for a result, so all of its time is the platform's.

@@ -1,7 +1,6 @@
 package runs_test
 
 import (
-	"context"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -21,17 +20,12 @@ type fakeCaller struct {
 	// openLoss is added to loss.Abandoned by the end of the handler.
 	openLoss               time.Duration
 	hasCalled, hasOpenCall bool
-	// waitForRelease is nil unless a callee is held.
-	waitForRelease func()
+	unanswered             []*wire.AwaitedCall
 }
 
 func (c *fakeCaller) HasCalled() bool { return c.hasCalled }
 
-func (c *fakeCaller) WaitForCallees(context.Context) {
-	if c.waitForRelease != nil {
-		c.waitForRelease()
-	}
-}
+func (c *fakeCaller) ListUnansweredCalls() []*wire.AwaitedCall { return c.unanswered }
 
 func (c *fakeCaller) HasOpenCall() bool { return c.hasOpenCall }
 func (*fakeCaller) Close() []string     { return []string{"call-1"} }
@@ -62,20 +56,16 @@ func TestSandboxThatMayHoldCallsIsNotReused(t *testing.T) {
 	}
 }
 
-func TestRerunWaitsForAHeldCallee(t *testing.T) {
+func TestProvisionalFailureReportsItsUnansweredCalls(t *testing.T) {
 	runWithTable(t, func(t *testing.T, f *fixture) {
 		go f.Run(t.Context())
-		held, releaseCallee := context.WithCancel(t.Context())
-		defer releaseCallee()
-		caller := &fakeCaller{openLoss: time.Second, waitForRelease: func() { <-held.Done() }}
-		f.caller, f.functionError = caller, "TimeoutError"
+		f.caller = &fakeCaller{openLoss: time.Second, unanswered: []*wire.AwaitedCall{{Function: "payment", InvocationId: "call-1"}}}
+		f.functionError = "TimeoutError"
 		f.release(newRequest("a"))
 		finishRuns()
-		require.Empty(t, f.outcomes)
 		require.Zero(t, f.pool.GetCounts().Running)
-		releaseCallee()
-		finishRuns()
 		require.NotEmpty(t, f.outcomes[0].PlatformError)
+		require.Equal(t, "call-1", f.outcomes[0].AwaitedCalls[0].InvocationId)
 	})
 }
 
@@ -145,6 +135,7 @@ func TestBlockedCallerEndsAMinuteAfterItsTimeout(t *testing.T) {
 			require.Equal(t, expectedRunningCount, f.pool.GetCounts().Running)
 		}
 		require.Contains(t, f.outcomes[0].PlatformError, runs.ErrBlocked.Error())
+		require.True(t, f.outcomes[0].HasWaitedForOrigin, "the run must use no attempt")
 	})
 }
 

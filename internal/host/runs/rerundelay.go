@@ -7,7 +7,6 @@ import (
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
-	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/runclock"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -43,7 +42,7 @@ func (t *Table[S]) hasReceivedChunks(r *run, version *wire.Version) bool {
 
 // delayRerun returns once a rerun would not meet the fault that has failed this run. A drain that has begun after the
 // run's release ends the delay too. isExempt is set if the run must not count against the limit of attempts.
-func (t *Table[S]) delayRerun(ctx context.Context, r *run, request *wire.ReleaseRequest, caller calls.Caller, result handlerResult, err error) (isExempt bool) {
+func (t *Table[S]) delayRerun(ctx context.Context, r *run, request *wire.ReleaseRequest, result handlerResult, err error) (isExempt bool) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// A draining host still gets the calls that have no other room, which would otherwise run without a limit.
@@ -67,12 +66,7 @@ func (t *Table[S]) delayRerun(ctx context.Context, r *run, request *wire.Release
 		result.hasTimedOutOnPages(err, r.startedUnixNs.Load() != 0) && t.hasReceivedChunks(r, request.Version) {
 		isExempt = true
 	}
-	// Each rerun would use an attempt to wait for the same callee. The loss of a sandbox is no evidence of that:
-	// the handler may not need the answer, and the delay would keep its token.
-	if caller != nil && !result.hasSandboxFailed {
-		caller.WaitForCallees(ctx)
-	}
-	return isExempt || errors.Is(context.Cause(ctx), errHostDraining)
+	return isExempt || errors.Is(err, ErrBlocked) || errors.Is(context.Cause(ctx), errHostDraining)
 }
 
 func (t *Table[S]) isDraining() bool { return t.config.IsDraining != nil && t.config.IsDraining() }

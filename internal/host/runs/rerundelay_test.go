@@ -13,7 +13,6 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/calls"
-	"github.com/burst-runtime/burst/internal/host/runclock"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/slots"
@@ -21,18 +20,15 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// blockedCaller has a callee that never starts.
-type blockedCaller struct{ fakeCaller }
-
-func (*blockedCaller) WaitForCallees(ctx context.Context) { <-ctx.Done() }
-
 func TestDrainEndsTheDelayOfAnEarlierRunWithoutUsingAnAttempt(t *testing.T) {
 	for _, isReleasedInDrain := range []bool{false, true} {
 		runWithTable(t, func(t *testing.T, f *fixture) {
 			go f.Run(t.Context())
-			f.caller = &blockedCaller{fakeCaller{loss: runclock.CallLoss{Abandoned: time.Second}}}
-			f.functionError, f.isDraining = "TimeoutError", isReleasedInDrain
-			f.release(newRequest("a"))
+			f.isOriginDown, f.functionError, f.isDraining = true, "TimeoutError", isReleasedInDrain
+			request := newRequest("a")
+			request.Attempt = 2
+			f.release(request)
+			f.update(func() { f.pageStall = time.Second })
 			finishRuns()
 			time.Sleep(10 * time.Second)
 			f.update(func() {

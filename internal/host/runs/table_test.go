@@ -67,6 +67,7 @@ func (s *fakeSandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocati
 }
 
 type fixture struct {
+	isOriginDown bool
 	*runs.Table[*fakeSandbox]
 	pool   *slots.Pool[*fakeSandbox]
 	store  *store
@@ -170,10 +171,16 @@ func runWithTable(t *testing.T, test func(*testing.T, *fixture)) {
 		})
 		f.Table = runs.New(runs.Config[*fakeSandbox]{
 			Name: "host-1", Slots: f.pool, Logger: slog.New(slog.DiscardHandler),
-			GetLease:     func() (lease membership.State) { f.update(func() { lease = f.lease }); return lease },
-			CanRun:       func(version *wire.Version) bool { return version.RequiredCpuFeatures == 0 },
-			NewCaller:    func(*wire.ReleaseRequest) calls.Caller { return f.caller },
-			SelfTest:     f,
+			GetLease:  func() (lease membership.State) { f.update(func() { lease = f.lease }); return lease },
+			CanRun:    func(version *wire.Version) bool { return version.RequiredCpuFeatures == 0 },
+			NewCaller: func(*wire.ReleaseRequest) calls.Caller { return f.caller },
+			SelfTest:  f,
+			WaitForOrigin: func(ctx context.Context, _ *wire.Version) bool {
+				if f.isOriginDown {
+					<-ctx.Done()
+				}
+				return false
+			},
 			IsDraining:   func() (isDraining bool) { f.update(func() { isDraining = f.isDraining }); return isDraining },
 			StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
 		})

@@ -11,16 +11,15 @@ import (
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
-	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // This file and runs.go implement coordinator.Environment. Its methods are called on the loop.
 
 const (
-	acquireTimeout     = time.Second
-	recallTimeout      = 250 * time.Millisecond
-	handlerTimeTimeout = time.Second
+	acquireTimeout   = time.Second
+	recallTimeout    = 250 * time.Millisecond
+	checkCallTimeout = time.Second
 )
 
 func (l *leader) Now() time.Time { return l.service.loop.now }
@@ -109,12 +108,14 @@ func (l *leader) RecallTokens(request *wire.RecallTokensRequest, done func(*wire
 	}()
 }
 
-func (l *leader) GetHandlerTime(address string, request *wire.HandlerTimeRequest, done func(*wire.HandlerTime)) {
+func (l *leader) CheckCall(request *wire.CheckCallRequest, done func(*wire.CallStatus)) {
 	go func() {
-		ctx, cancel := context.WithTimeout(l.ctx, handlerTimeTimeout)
-		defer cancel()
-		answer, _ := wire.NewHostClient(l.service.config.Endpoint.Conn(address, transport.ClassControl)).GetHandlerTime(ctx, request) // nil on failure
-		l.post(func() { done(answer) })
+		var status *wire.CallStatus
+		if l.service.config.Router.WaitReady(l.ctx) == nil {
+			request.Shard = l.service.config.Router.ShardFor(request.Call.Function, request.Call.InvocationId)
+			status = callShard(l, request.Shard, checkCallTimeout, wire.LedgerClient.CheckCall, request)
+		}
+		l.post(func() { done(status) })
 	}()
 }
 

@@ -80,3 +80,11 @@ func (s *server) RecallTokens(ctx context.Context, request *wire.RecallTokensReq
 	}
 	return askLeader(ctx, l, func(reply func(*wire.TokenHolding)) { reply(l.coordinator.RecallTokens(request)) })
 }
+
+func (s *server) CheckCall(ctx context.Context, request *wire.CheckCallRequest) (*wire.CallStatus, error) {
+	l, err := s.service.getLeader(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return askLeader(ctx, l, func(reply func(*wire.CallStatus)) { l.coordinator.CheckCall(request, reply) })
+}

@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/store/kv"
-	"github.com/burst-runtime/burst/internal/store/settinglimits"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -16,19 +15,20 @@ func (l *Ledger) ListRecords() []*wire.LedgerRecord {
 	defer l.mu.RUnlock()
 	records := make([]*wire.LedgerRecord, 0, len(l.records))
 	for _, record := range l.records {
-		records = append(records, shortenRecord(record))
+		records = append(records, convertRecord(record))
 	}
 	return records
 }
 
-// shortenRecord makes a record, which may be nil, fit into a message. The stored one keeps an oversized setting of an earlier release,
-// because every replica must write the same bytes for that release's commands.
-func shortenRecord(record *wire.LedgerRecord) *wire.LedgerRecord {
-	if settinglimits.IsOversized(record.GetVersion().GetConfig()) {
-		record = proto.CloneOf(record)
-		settinglimits.Shorten(record.Version.Config)
-	}
-	return record
+// HoldsToken reports whether a record counts against its function's cap.
+func HoldsToken(record *wire.LedgerRecord) bool {
+	state := getState(record)
+	return state == wire.RecordState_RECORD_STATE_ASSIGNED || state == wire.RecordState_RECORD_STATE_UNPLACED
+}
+
+// GetCap returns the current cap of a record's function, or the record's own if the function has been deleted.
+func (l *Ledger) GetCap(record *wire.LedgerRecord) uint32 {
+	return cmp.Or(l.getStoredVersion(record.Function), record.Version).GetConfig().GetMaxConcurrency()
 }
 
 // HasRecord reports whether an invocation is accepted and unfinished.
@@ -52,7 +52,7 @@ func (l *Ledger) findInvocation(state kv.Getter, key Key) Outcome {
 
 // applyAccept records nothing if the function is unknown or does not serve the caller, or if a deploy
 // has set a cap for which the leader took no token.
-func (l *Ledger) applyAccept(state kv.ReadWriter, accept *wire.LedgerCommand_Accept) Outcome {
+func (l *Ledger) applyAccept(state kv.ReadWriter, commandVersion uint32, accept *wire.LedgerCommand_Accept) Outcome {
 	record := accept.Record
 	key := GetRecordKey(record)
 	if known := l.findInvocation(state, key); known != (Outcome{}) {
@@ -73,12 +73,29 @@ func (l *Ledger) applyAccept(state kv.ReadWriter, accept *wire.LedgerCommand_Acc
 			chainID.OldestBucketId = l.metadata.Buckets[0].Id
 		}
 	}
+	if commandVersion != 0 {
+		record.State = selectState(record, record.CallDepth > 0)
+	}
 	state.Set(encodeInvocationKey(tableEvents, key), accept.Event)
 	l.saveRecord(state, key, record)
 	return Outcome{Record: record}
 }
 
-func (l *Ledger) applyMove(state kv.ReadWriter, move *wire.LedgerCommand_Move) Outcome {
+// selectState returns the state for a record's new slot and calls. Without either, isQueued decides.
+func selectState(record *wire.LedgerRecord, isQueued bool) wire.RecordState {
+	switch {
+	case record.Slot != nil:
+		return wire.RecordState_RECORD_STATE_ASSIGNED
+	case len(record.AwaitedCalls) > 0:
+		return wire.RecordState_RECORD_STATE_SUSPENDED
+	case isQueued:
+		return wire.RecordState_RECORD_STATE_QUEUED
+	default:
+		return wire.RecordState_RECORD_STATE_UNPLACED
+	}
+}
+
+func (l *Ledger) applyMove(state kv.ReadWriter, commandVersion uint32, move *wire.LedgerCommand_Move) Outcome {
 	key := GetRunKey(move.Run)
 	current := l.findInvocation(state, key)
 	if current.Record == nil || current.Record.Assignment != move.Run.Assignment {
@@ -86,8 +103,12 @@ func (l *Ledger) applyMove(state kv.ReadWriter, move *wire.LedgerCommand_Move) O
 	}
 	record := proto.CloneOf(current.Record)
 	record.Assignment++
-	record.Slot = move.Slot
-	record.NeedsToken = record.NeedsToken && move.Slot == nil
+	record.Slot, record.AwaitedCalls = move.Slot, move.AwaitedCalls
+	if commandVersion == 0 {
+		setNeedsToken(record, move)
+	} else {
+		record.State = selectState(record, move.RetryUnixNs != 0 || !HoldsToken(current.Record))
+	}
 	record.FirstStartedUnixNs = cmp.Or(record.FirstStartedUnixNs, move.StartedUnixNs)
 	if move.Rerun {
 		record.Attempt++
@@ -96,7 +117,7 @@ func (l *Ledger) applyMove(state kv.ReadWriter, move *wire.LedgerCommand_Move) O
 		record.ExemptAttemptCount++
 	}
 	if move.RetryUnixNs != 0 {
-		record.RetryCount, record.RetryUnixNs, record.NeedsToken = record.RetryCount+1, move.RetryUnixNs, true
+		record.RetryCount, record.RetryUnixNs = record.RetryCount+1, move.RetryUnixNs
 		record.CallIds = move.CallIds
 	}
 	l.saveRecord(state, key, record)

@@ -107,20 +107,20 @@ func (l *Ledger) readTables(state kv.Reader) error {
 // Apply executes one committed command that DecodeCommand has accepted. It may modify command.
 func (l *Ledger) Apply(state kv.ReadWriter, command *wire.LedgerCommand) Outcome {
 	outcome := l.applyCommand(state, command)
-	outcome.Record = shortenRecord(outcome.Record)
+	outcome.Record = convertRecord(outcome.Record)
 	return outcome
 }
 
 func (l *Ledger) applyCommand(state kv.ReadWriter, command *wire.LedgerCommand) Outcome {
 	switch kind := command.Kind.(type) {
 	case *wire.LedgerCommand_Accept_:
-		return l.applyAccept(state, kind.Accept)
+		return l.applyAccept(state, command.Version, kind.Accept)
 	case *wire.LedgerCommand_Move_:
-		return l.applyMove(state, kind.Move)
+		return l.applyMove(state, command.Version, kind.Move)
 	case *wire.LedgerCommand_Complete_:
 		return l.applyComplete(state, command.Version, kind.Complete)
 	case *wire.LedgerCommand_Retry_:
-		return l.applyMove(state, convertRetry(kind.Retry))
+		return l.applyMove(state, command.Version, convertRetry(kind.Retry))
 	case *wire.LedgerCommand_GrantTokens_:
 		return Outcome{GrantedCount: l.applyGrantTokens(state, kind.GrantTokens)}
 	case *wire.LedgerCommand_SetFunction:

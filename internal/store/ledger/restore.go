@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/burst-runtime/burst/internal/store/kv"
+import (
+	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/wire"
+)
 
 // AmendRestored changes a shard restored from a backup.
 //
@@ -19,7 +22,7 @@ func AmendRestored(restored kv.Reader, state kv.ReadWriter, keepsURL func(functi
 		state.Delete(encodeFunctionKey(tableAccounts, function))
 	}
 	for key, record := range l.records {
-		if record.Version.GetConfig().GetMaxConcurrency() == 0 {
+		if !HoldsToken(record) || l.GetCap(record) == 0 && record.Version.GetConfig().GetMaxConcurrency() == 0 {
 			continue
 		}
 		if record.Slot != nil {
@@ -27,7 +30,7 @@ func AmendRestored(restored kv.Reader, state kv.ReadWriter, keepsURL func(functi
 			record.Assignment++
 			record.Attempt++
 		}
-		record.NeedsToken = true
+		record.State = wire.RecordState_RECORD_STATE_QUEUED
 		l.saveRecord(state, key, record)
 	}
 	for function, entry := range l.functions {

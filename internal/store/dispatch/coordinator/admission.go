@@ -24,24 +24,13 @@ var (
 	causeGateway     = refusalCause{"gateway", "the gateway is overloaded"}
 	causeSpace       = refusalCause{"space", "a store has no room for more results"}
 	causeConcurrency = refusalCause{"max_concurrency", "the function has reached its max concurrency"}
-	causeStalledCap  = refusalCause{"max_concurrency", "the function has reached its max concurrency, and some of its invocations wait for a slot or a host"}
 	causeTokenDelay  = refusalCause{"overload", "the stores did not count the function's unfinished invocations in time"}
 	causeBacklog     = refusalCause{"backlog", "accepted invocations of the function are waiting for slots"}
-	causeDelays      = refusalCause{"backlog", "accepted invocations of the function are waiting for their calls before they run again"}
+	causeQueue       = refusalCause{"queue", "the function's queue is full"}
 	causeCapacity    = refusalCause{"capacity", "no host has a free slot"}
 	causeEvent       = refusalCause{"event", "the offered event did not arrive in time"}
 	causeScheduler   = refusalCause{"scheduler", "no scheduler answered in time"}
-	causeProbe       = refusalCause{"probe", "the request has met a probe for the same invocation ID"}
 )
-
-// waitCauses tells a caller's host how to count the wait after a refusal.
-var waitCauses = map[refusalCause]wire.WaitCause{
-	causeConcurrency: wire.WaitCause_WAIT_CAUSE_SETTINGS,
-	causeStalledCap:  wire.WaitCause_WAIT_CAUSE_STALLED_CAP,
-	causeSpace:       wire.WaitCause_WAIT_CAUSE_SPACE,
-	causeCapacity:    wire.WaitCause_WAIT_CAUSE_SLOT,
-	causeProbe:       wire.WaitCause_WAIT_CAUSE_NONE,
-}
 
 type admissionStage int
 
@@ -63,13 +52,10 @@ type admission struct {
 	draft *wire.LedgerRecord
 	// version is the function's version at admission. The ledger may choose a later one.
 	version *wire.Version
-	// maxConcurrency is the cap under which the invocation got its token; zero without a token.
+	// maxConcurrency is the cap under which the invocation gets its token; zero without a cap.
 	maxConcurrency uint32
-	// isIDNew, isLookupOnly and probingFunction come from wire.SubmitRequest.
+	// isIDNew and isLookupOnly come from wire.SubmitRequest.
 	isIDNew, isLookupOnly bool
-	probingFunction       string
-	// isCyclicProbe is set if the function can call probingFunction. Such a probe never has reservesToken.
-	isCyclicProbe, reservesToken bool
 	// eventBytes is the size of the event, offered or sent.
 	eventBytes int
 	// releaseBytes is set while the invocation holds a part of the store's byte budget.
@@ -80,9 +66,6 @@ type admission struct {
 	decisionTimeout time.Duration
 	stopTimer       func() bool
 }
-
-// isProbe reports whether the admission ends in a refusal even if it gets a token and a slot.
-func (state *admission) isProbe() bool { return state.probingFunction != "" }
 
 func (inv *invocation) isAtStage(stage admissionStage) bool {
 	return inv.admission != nil && inv.admission.stage == stage
@@ -101,14 +84,8 @@ func (inv *invocation) endAdmission() {
 
 // Submit decides a request. The coordinator keeps request.Event but not request.
 func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
-	if request.RerunDelay != nil {
-		c.recordRerunDelay(request.RerunDelay, caller)
-		return
-	}
 	if inv := c.invocations[caller.Key]; inv != nil {
-		if request.ProbingFunction != "" && c.mayNeedCallersToken(inv.key.Function, request.ProbingFunction) {
-			caller.replyState(&wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_REFUSED, WaitCause: waitCauses[causeProbe]})
-		} else if inv.isAtStage(stageEvent) && request.OfferedEventHash == nil && !request.IsLookupOnly && !caller.isMismatch(inv.admission.draft.EventHash) {
+		if inv.isAtStage(stageEvent) && request.OfferedEventHash == nil && !request.IsLookupOnly && !caller.isMismatch(inv.admission.draft.EventHash) {
 			c.completeOffer(inv, request, caller)
 		} else {
 			c.attachCaller(inv, caller)
@@ -116,16 +93,12 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 		return
 	}
 	inv := &invocation{key: caller.Key, isNested: request.CallDepth > 0, callers: []*Caller{caller}, event: request.Event}
-	isCyclicProbe := request.ProbingFunction != "" && c.canCall(inv.key.Function, request.ProbingFunction)
 	inv.admission = &admission{
-		isCyclicProbe:   isCyclicProbe,
-		reservesToken:   request.ReservesToken && !isCyclicProbe,
 		submitter:       caller,
 		callerKind:      request.CallerKind,
 		continuesChain:  request.CallContext != nil,
 		isIDNew:         request.IsIdNew,
 		isLookupOnly:    request.IsLookupOnly,
-		probingFunction: request.ProbingFunction,
 		eventBytes:      max(len(request.Event), int(request.OfferedEventBytes)),
 		decisionTimeout: cmp.Or(time.Duration(request.DecisionTimeoutUs)*time.Microsecond, defaultDecisionTimeout),
 		isOffer:         request.OfferedEventHash != nil,
@@ -167,7 +140,7 @@ func (c *Coordinator) buildDraft(request *wire.SubmitRequest, caller *Caller) *w
 func (c *Coordinator) admitInvocation(inv *invocation) {
 	state := inv.admission
 	state.version = c.config.Ledger.GetVersion(inv.key.Function)
-	switch shortage := c.reserveSpace(inv); {
+	switch shortage, backlogged := c.reserveSpace(inv), c.findLongQueue(inv.key.Function); {
 	case len(inv.callers) == 0:
 		// The gateway has already answered 503. A store that is this far behind only catches up by
 		// starting less.
@@ -177,15 +150,14 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 		c.announceRefusal(inv, stateUnknownFunction)
 	case shortage != "":
 		c.refuseInvocation(inv, causeSpace, &wire.PlaceResponse{RefusalReason: shortage, RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
-	case state.isCyclicProbe && c.hasCap(state.probingFunction):
-		// The holders of the tokens may be stalled because they wait for the sender's token.
-		c.refuseInvocation(inv, causeProbe, nil)
-	case state.isLookupOnly && !state.isProbe():
+	case state.isLookupOnly:
 		c.refuseInvocation(inv, causeGateway, nil)
 	case !inv.isNested && c.isWaitingForCapacity(state.version): // A waiting rerun may need this caller to end.
 		c.refuseInvocation(inv, causeBacklog, nil)
-	case !inv.isNested && c.delayCounts[inv.key.Function] >= maxDelayCount && !c.hasCap(inv.key.Function):
-		c.refuseInvocation(inv, causeDelays, nil)
+	case !inv.isNested && backlogged != "":
+		c.refuseInvocation(inv, causeQueue, &wire.PlaceResponse{RefusalReason: "many accepted invocations of function " + backlogged + " are queued or wait for their calls"})
+	case inv.isNested && c.getDepthLength(inv.key.Function, state.draft.CallDepth) >= c.maxQueueLength:
+		c.refuseInvocation(inv, causeQueue, nil)
 	case !c.reserveBytes(inv):
 		c.refuseInvocation(inv, causeOverload, nil)
 	default:
@@ -233,26 +205,26 @@ func (state *admission) endReservation() {
 }
 
 func (c *Coordinator) placeArrival(inv *invocation) {
-	if inv.admission.isProbe() && c.mayCallWaitForSlot(inv) {
-		c.passProbe(inv)
-		return
-	}
 	inv.admission.stage = stagePlacement
 	c.startPlacement(inv, &wire.PlaceRequest{Version: inv.admission.version, CallDepth: inv.admission.draft.CallDepth}, func(call *placement) {
-		switch isRefused := call.getSlot() == nil && !c.mayCallWaitForSlot(inv); {
+		switch isRefused := call.getSlot() == nil && !inv.isNested; {
 		case isRefused && call.response == nil:
 			c.refuseInvocation(inv, causeScheduler, nil)
 		case isRefused:
 			c.refuseInvocation(inv, causeCapacity, call.response)
-		case inv.admission.isProbe():
-			c.cancelReservation(call)
-			c.passProbe(inv)
-		case inv.admission.isOffer:
-			c.requestEvent(inv, call)
 		default:
-			c.proposeAcceptance(inv, call)
+			c.acceptInvocation(inv, call)
 		}
 	})
+}
+
+// acceptInvocation takes a call that may be nil or a refusal.
+func (c *Coordinator) acceptInvocation(inv *invocation, call *placement) {
+	if inv.admission.isOffer {
+		c.requestEvent(inv, call)
+	} else {
+		c.proposeAcceptance(inv, call)
+	}
 }
 
 // proposeAcceptance commits the record, with the slot of call if it has one.
@@ -261,7 +233,7 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 	state.stage = stageProposal
 	state.stopTimer()
 	if state.draft.Slot = call.getSlot(); state.draft.Slot == nil {
-		c.setUnplaced(inv, true)
+		c.setUnplaced(inv, !inv.isNested)
 		c.metrics.unplacedAcceptances.Inc()
 	}
 	accept := &wire.LedgerCommand_Accept{Record: state.draft, Event: inv.event, MaxConcurrency: state.maxConcurrency, CallerKind: state.callerKind, ContinuesChain: state.continuesChain}
@@ -284,7 +256,7 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 		}
 		// The function was deleted, or its cap or URL changed, between admission and the commit.
 		c.setUnplaced(inv, false)
-		c.returnToken(inv)
+		c.leaveQueue(inv)
 		state.maxConcurrency = 0
 		c.admitInvocation(inv)
 	})
@@ -292,13 +264,10 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 
 // refuseInvocation prefers the reason and delay in the scheduler's response, which may be nil.
 func (c *Coordinator) refuseInvocation(inv *invocation, cause refusalCause, response *wire.PlaceResponse) {
-	if !inv.admission.isProbe() {
-		c.refusedCount++
-		c.metrics.refusals.WithLabelValues(cause.label).Inc()
-	}
+	c.refusedCount++
+	c.metrics.refusals.WithLabelValues(cause.label).Inc()
 	c.announceRefusal(inv, &wire.InvocationState{
 		Status:        wire.InvocationStatus_INVOCATION_STATUS_REFUSED,
-		WaitCause:     waitCauses[cause],
 		RefusalReason: cmp.Or(response.GetRefusalReason(), cause.reason),
 		RetryAfterMs:  cmp.Or(response.GetRetryAfterMs(), c.drawRetryAfterMs(baseRetryAfterMs)),
 	})

@@ -27,18 +27,14 @@ func (c *Coordinator) adoptRecords() {
 		if record.IsAnonymous {
 			c.setAnonymousBytes(inv, int(record.EventBytes))
 		}
-		if record.NeedsToken {
-			c.resumeWhenDue(inv) // after this loop, since a request for tokens states how many the shard uses
-			continue
+		if ledger.HoldsToken(record) && (c.config.Ledger.GetCap(record) != 0 || record.Version.GetConfig().GetMaxConcurrency() != 0) {
+			c.getQueue(record.Function).takeToken(inv)
 		}
-		if c.getCap(record) != 0 || record.Version.GetConfig().GetMaxConcurrency() != 0 {
-			c.getTokenPool(record.Function).takeToken(inv)
-		}
-		if record.Slot == nil {
-			c.setUnplaced(inv, inv.isNested)
-			c.leaveAssignment(inv)
-		} else {
+		if record.State == wire.RecordState_RECORD_STATE_ASSIGNED {
+			c.setState(inv, stateRunning)
 			placed = append(placed, record)
+		} else {
+			c.startAssignment(inv, record) // It asks for no token during this loop, since a request states how many the shard uses.
 		}
 	}
 	c.metrics.adoptions.Add(float64(len(records)))
@@ -50,7 +46,7 @@ func (c *Coordinator) adoptRecords() {
 
 func (c *Coordinator) repeatReleases(records []*wire.LedgerRecord) {
 	for count := 0; count < adoptionBatchSize && len(records) > 0; records = records[1:] {
-		if inv := c.invocations[ledger.GetRecordKey(records[0])]; inv != nil && inv.record == records[0] && !inv.run.isLeaving {
+		if inv := c.invocations[ledger.GetRecordKey(records[0])]; inv != nil && inv.isInState(stateRunning, records[0]) {
 			count++
 			c.releaseEvent(inv, 0)
 		}

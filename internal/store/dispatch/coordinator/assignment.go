@@ -29,10 +29,11 @@ const (
 
 // runState is what the leader knows about an accepted invocation beyond its record.
 type runState struct {
-	// isLeaving is set once a move or a final error for the current assignment is under way.
-	isLeaving bool
 	// mayHaveRun makes the next move count as an attempt.
 	mayHaveRun bool
+	// isAttemptRefundable is set from a suspension that has used an attempt until the next move, which returns that attempt
+	// unless the calls were answered at once. A caller could otherwise lose all of them in races for the room in a full queue.
+	isAttemptRefundable bool
 	// avoidEpoch is the host that last failed the invocation.
 	avoidEpoch uint64
 	// failedAddresses lists the hosts that have cost the invocation an attempt, and excludedAddresses those
@@ -45,26 +46,32 @@ type runState struct {
 	isStartUnobserved bool
 	// failureTime is when the first failure since the last acknowledged release became known.
 	failureTime time.Time
-	probe       holderProbe
-	// delay is nil unless the host of the current assignment delays the rerun.
-	delay *wire.RerunDelay
 }
 
-// startAssignment acts on a newly committed record.
+// startAssignment acts on a newly committed or adopted record.
 func (c *Coordinator) startAssignment(inv *invocation, record *wire.LedgerRecord) {
-	inv.record = record
-	inv.run.isLeaving, inv.run.mayHaveRun, inv.run.probe = false, false, holderProbe{}
-	c.setRerunDelay(inv, nil)
-	if record.NeedsToken {
-		c.resumeWhenDue(inv)
-		return
-	} else if record.Slot == nil {
-		inv.event = nil
-		c.leaveAssignment(inv)
+	isAcceptance := inv.record == nil
+	inv.record, inv.run.mayHaveRun = record, false
+	if record.State == wire.RecordState_RECORD_STATE_ASSIGNED {
+		c.setState(inv, stateRunning)
+		c.setUnplaced(inv, false)
+		c.releaseEvent(inv, 0)
 		return
 	}
-	c.setUnplaced(inv, false)
-	c.releaseEvent(inv, 0)
+	switch inv.event = nil; {
+	case record.State == wire.RecordState_RECORD_STATE_UNPLACED:
+		c.leaveAssignment(inv)
+	case record.State == wire.RecordState_RECORD_STATE_SUSPENDED:
+		c.suspendInvocation(inv)
+		c.leaveQueue(inv)
+	case !isAcceptance:
+		c.enqueueWhenDue(inv)
+		c.leaveQueue(inv)
+	case inv.rank != nil:
+		c.setState(inv, stateQueued)
+	default:
+		c.startQueued(inv)
+	}
 }
 
 // releaseEvent repeats the release until the host answers for it or the assignment is obsolete.
@@ -96,7 +103,7 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 		ExemptAttemptCount: record.ExemptAttemptCount,
 	}
 	c.env.Release(record.Slot.Address, request, int(record.EventBytes)-len(request.Event), func(response *wire.ReleaseResponse) {
-		if inv.record != record || inv.run.isLeaving {
+		if !inv.isInState(stateRunning, record) {
 			return
 		}
 		switch response.GetStatus() {
@@ -107,7 +114,7 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 			c.leaveAssignment(inv)
 		default:
 			c.env.StartTimer(computeBackoff(failureCount, maxReleaseDelay), func() {
-				if inv.record == record && !inv.run.isLeaving {
+				if inv.isInState(stateRunning, record) {
 					c.releaseEvent(inv, failureCount+1)
 				}
 			})
@@ -140,7 +147,7 @@ func (c *Coordinator) observeStartLatency(inv *invocation, latencyNs int64) {
 func (c *Coordinator) CheckEpochs() {
 	var lost []*invocation
 	for _, inv := range c.invocations {
-		if slot := inv.record.GetSlot(); slot != nil && !inv.run.isLeaving && c.env.IsEpochEnded(slot.HostEpoch) {
+		if inv.state == stateRunning && c.env.IsEpochEnded(inv.record.Slot.HostEpoch) {
 			lost = append(lost, inv)
 		}
 	}
@@ -153,9 +160,7 @@ func (c *Coordinator) CheckEpochs() {
 // handleEpochEnd finds the new slot first, so that the rerun costs one commit.
 func (c *Coordinator) handleEpochEnd(inv *invocation) {
 	if c.hasExhaustedAttempts(inv.record) {
-		inv.run.isLeaving = true
-		command := c.buildFinalError(inv.record, "the host stopped")
-		c.env.Propose(command, func(outcome ledger.Outcome) { c.observeOutcome(inv, outcome) })
+		c.endInvocation(inv, AttemptsExhaustedError, describeExhaustion(inv.record, "the host stopped"))
 		return
 	}
 	c.noteFailure(inv, "epoch_ended")
@@ -196,7 +201,7 @@ func (c *Coordinator) listExcludedAddresses(inv *invocation) []string {
 // leaveAssignment starts the search for another slot.
 func (c *Coordinator) leaveAssignment(inv *invocation) {
 	record := inv.record
-	inv.run.isLeaving = true
+	c.setState(inv, stateMoving)
 	inv.run.avoidEpoch = cmp.Or(record.Slot.GetHostEpoch(), inv.run.avoidEpoch)
 	if record.Assignment <= immediateMoveCount {
 		c.findSlot(inv)
@@ -220,11 +225,17 @@ func (c *Coordinator) findSlot(inv *invocation) {
 		case call.response.GetPlacement() == nil:
 			// The avoided host may be the only one with room.
 			inv.run.avoidEpoch = 0
-			c.enqueueForSlot(inv, call.response != nil)
+			if inv.state == stateStarting && inv.hasToken && len(record.Version.GetConfig().GetAllowInvoke()) > 0 {
+				c.yieldToken(inv) // The callers that fill the slots may wait for a deeper call of this function.
+			} else {
+				c.enqueueForSlot(inv, call.response != nil)
+			}
 		default:
-			c.env.Propose(c.buildMove(inv, call.getSlot(), inv.run.mayHaveRun), func(outcome ledger.Outcome) {
-				c.cancelUnusedSlot(call, outcome)
-				c.observeOutcome(inv, outcome)
+			c.confirmCaller(inv, call, func() {
+				c.env.Propose(c.buildMove(inv, call.getSlot(), inv.run.mayHaveRun), func(outcome ledger.Outcome) {
+					c.cancelUnusedSlot(call, outcome)
+					c.observeOutcome(inv, outcome)
+				})
 			})
 			c.expandProbes(record)
 		}
@@ -266,12 +277,18 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 		command = c.buildMove(inv, nil, true)
 		command.GetMove().IsAttemptExempt = true
 	case c.hasExhaustedAttempts(inv.record):
-		command = c.buildFinalError(inv.record, request.PlatformError)
+		command = c.buildFinalError(inv.record, AttemptsExhaustedError, describeExhaustion(inv.record, request.PlatformError))
 	default:
 		// The host forgets the run after done, so the failure must commit before a slot is found.
 		c.noteFailure(inv, "platform_error")
-		inv.run.recordFailedAttempt(inv.record.Slot.Address, c.env.Now())
+		if len(request.AwaitedCalls) == 0 { // A wait for a callee is no evidence against the host.
+			inv.run.recordFailedAttempt(inv.record.Slot.Address, c.env.Now())
+		}
 		command = c.buildMove(inv, nil, true)
+	}
+	if move := command.GetMove(); move != nil && len(request.AwaitedCalls) > 0 {
+		c.metrics.suspensions.Inc()
+		move.AwaitedCalls, inv.run.isAttemptRefundable = request.AwaitedCalls, move.Rerun && !move.IsAttemptExempt
 	}
 	c.env.Propose(command, func(outcome ledger.Outcome) {
 		c.observeOutcome(inv, outcome)
@@ -291,17 +308,27 @@ func (c *Coordinator) buildRunID(record *wire.LedgerRecord) *wire.RunID {
 
 func (c *Coordinator) buildMove(inv *invocation, slot *wire.LedgerSlot, isRerun bool) *wire.LedgerCommand {
 	move := &wire.LedgerCommand_Move{Run: c.buildRunID(inv.record), Slot: slot, Rerun: isRerun, StartedUnixNs: inv.run.startedUnixNs}
+	move.IsAttemptExempt = inv.run.isAttemptRefundable && inv.record.State == wire.RecordState_RECORD_STATE_SUSPENDED
 	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Move_{Move: move}}
 }
 
+func describeExhaustion(record *wire.LedgerRecord, cause string) string {
+	return fmt.Sprintf("the platform failed in each of %d attempts; the last failure was: %s", record.Attempt, cause)
+}
+
+// endInvocation saves an error for an accepted invocation, in any state in which no run of it is alive.
+func (c *Coordinator) endInvocation(inv *invocation, errorType, message string) {
+	c.setState(inv, stateEnding)
+	if inv.rank != nil {
+		c.leaveQueue(inv)
+	}
+	c.env.Propose(c.buildFinalError(inv.record, errorType, message), func(outcome ledger.Outcome) { c.observeOutcome(inv, outcome) })
+}
+
 // buildFinalError saves an error object in Lambda's format as the result.
-func (c *Coordinator) buildFinalError(record *wire.LedgerRecord, cause string) *wire.LedgerCommand {
-	// A map of strings always encodes.
-	body, _ := json.Marshal(map[string]string{
-		"errorType":    AttemptsExhaustedError,
-		"errorMessage": fmt.Sprintf("the platform failed in each of %d attempts; the last failure was: %s", record.Attempt, cause),
-	})
-	return c.buildComplete(record, &wire.Result{Body: body, FunctionError: AttemptsExhaustedError, Attempt: record.Attempt})
+func (c *Coordinator) buildFinalError(record *wire.LedgerRecord, errorType, message string) *wire.LedgerCommand {
+	body, _ := json.Marshal(map[string]string{"errorType": errorType, "errorMessage": message}) // A map of strings always encodes.
+	return c.buildComplete(record, &wire.Result{Body: body, FunctionError: errorType, Attempt: record.Attempt})
 }
 
 func (c *Coordinator) buildComplete(record *wire.LedgerRecord, result *wire.Result) *wire.LedgerCommand {

@@ -110,27 +110,13 @@ func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 			// The result has committed, and the callback of its proposal answers the caller.
 			return
 		}
-		caller.replyState(c.describeProgress(inv, record))
+		state := ledger.DescribeRecord(record)
+		state.HostAddress = record.Slot.GetAddress()
+		caller.replyState(state)
 		if caller.isDone {
 			c.Detach(caller)
 		}
 	})
-}
-
-// describeProgress adds what a caller's host needs to tell whether it waits for the callee or for the platform.
-func (c *Coordinator) describeProgress(inv *invocation, record *wire.LedgerRecord) *wire.InvocationState {
-	state := ledger.DescribeRecord(record)
-	if delay := inv.run.delay; delay != nil && c.canCall(delay.Function, record.Function) {
-		state.CyclicDelay = delay
-	}
-	if state.HostAddress = record.Slot.GetAddress(); !record.NeedsToken || inv.run.isLeaving {
-		state.CallDepth = record.CallDepth
-		return state
-	}
-	if pool := c.tokenPools[record.Function]; pool == nil || !slices.Contains(pool.waiters, inv) || !c.isCapStalled(pool) {
-		state.WaitCause = wire.WaitCause_WAIT_CAUSE_SETTINGS
-	}
-	return state
 }
 
 // announceAcceptance answers the callers that waited for the decision. The commit has confirmed the

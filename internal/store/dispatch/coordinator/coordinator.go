@@ -3,7 +3,7 @@
 // code runs under the production driver and in a seeded simulation.
 //
 // An invocation passes through admission (admission.go), which ends in a refusal or a committed
-// record, and then through assignments (assignment.go) until a result commits. The invariants are:
+// record, and then through the states of state.go until a result commits. The invariants are:
 //
 //   - The invocation table holds every unfinished record of the shard and every ID under admission.
 //     An ID leaves it only when it is refused or its result is readable, so a second request for the
@@ -13,6 +13,7 @@
 //     waits for a leadership confirmation that began after the request arrived.
 //   - An event goes only to the slot in the committed record. The record moves only when that host
 //     has rejected the release, has reported a platform error, or has lost its epoch.
+//   - An invocation that waits for a token, a due time or its calls holds no token and no slot.
 //
 // A Coordinator is not safe for concurrent use: the environment serializes methods and callbacks.
 package coordinator
@@ -65,8 +66,8 @@ type Environment interface {
 	AcquireTokens(request *wire.AcquireTokensRequest, done func(*wire.TokenGrant))
 	// RecallTokens passes nil to done if the shard did not answer.
 	RecallTokens(request *wire.RecallTokensRequest, done func(*wire.TokenHolding))
-	// GetHandlerTime passes nil to done if the host did not answer.
-	GetHandlerTime(address string, request *wire.HandlerTimeRequest, done func(*wire.HandlerTime))
+	// CheckCall sets request.Shard and calls that shard. It passes nil to done on failure.
+	CheckCall(request *wire.CheckCallRequest, done func(*wire.CallStatus))
 }
 
 // Config configures a Coordinator. All fields are required.
@@ -89,17 +90,17 @@ type Coordinator struct {
 
 	invocations map[ledger.Key]*invocation
 	slotQueues  map[slotQueueKey]*slotQueue
-	// tokenPools is keyed by function.
-	tokenPools    map[string]*tokenPool
-	tokenSequence uint64
-	// urgentDemands is the state of the caps that this shard owns.
-	urgentDemands map[urgentDemandKey]urgentDemand
+	// queues is keyed by function. longQueueCount counts those of longQueueLength or more.
+	queues         map[string]*functionQueue
+	longQueueCount int
+	// maxQueueLength is the constant of that name, which a simulation lowers.
+	maxQueueLength int
+	tokenSequence  uint64
+	// tokenDemands is the state of the caps that this shard owns.
+	tokenDemands map[tokenDemandKey]tokenDemand
 
-	// unplacedCount is the number of arrivals with isUnplaced set, and unplacedCallCounts that of each function's nested calls.
-	unplacedCount      int
-	unplacedCallCounts map[string]int
-	// delayCounts is the number of each function's invocations whose rerun is delayed.
-	delayCounts map[string]int
+	// unplacedCount is the number of arrivals with isUnplaced set.
+	unplacedCount int
 	// anonymousBytes sums invocation.anonymousBytes by function.
 	anonymousBytes map[string]int
 	// lastFullTime is when a scheduler last refused a placement.
@@ -112,7 +113,8 @@ type Coordinator struct {
 
 // invocation is the leader's state for one ID.
 type invocation struct {
-	key ledger.Key
+	key   ledger.Key
+	state invocationState
 	// isNested is set for a call by a running invocation.
 	isNested bool
 	// anonymousBytes is the size of the event if it is from a public URL.
@@ -123,14 +125,14 @@ type invocation struct {
 	event []byte
 	// admission is nil once the invocation is refused or recorded.
 	admission *admission
-	// record is the committed record. It is nil before acceptance and after completion, so a callback
-	// compares it with the record that it was started for to learn whether it is obsolete.
+	// record is the committed record. It is nil in stateAdmitting and stateRemoved.
 	record *wire.LedgerRecord
-	// pool is set while the invocation holds a token.
-	pool *tokenPool
+	// rank is set while the invocation is among the waiters of its function's queue, and hasToken after that.
+	rank     *wire.QueueRank
+	hasToken bool
 	// placement is a scheduler call whose answer has not been used yet.
 	placement *placement
-	// isUnplaced is set from an acceptance without a slot until the first slot.
+	// isUnplaced is set from an arrival's acceptance without a slot until the first slot.
 	isUnplaced bool
 	run        runState
 }
@@ -143,13 +145,12 @@ func New(config Config) *Coordinator {
 		metrics:     config.Metrics,
 		invocations: map[ledger.Key]*invocation{},
 		slotQueues:  map[slotQueueKey]*slotQueue{},
-		tokenPools:  map[string]*tokenPool{},
+		queues:      map[string]*functionQueue{},
 		resultSizes: map[string]resultSizes{},
 
-		urgentDemands:      map[urgentDemandKey]urgentDemand{},
-		delayCounts:        map[string]int{},
-		anonymousBytes:     map[string]int{},
-		unplacedCallCounts: map[string]int{},
+		maxQueueLength: maxQueueLength,
+		tokenDemands:   map[tokenDemandKey]tokenDemand{},
+		anonymousBytes: map[string]int{},
 	}
 	c.adoptRecords()
 	return c
@@ -187,13 +188,13 @@ func (c *Coordinator) finishInvocation(inv *invocation, result *wire.LedgerResul
 // removeInvocation frees everything that inv holds, and returns its callers.
 func (c *Coordinator) removeInvocation(inv *invocation) []*Caller {
 	delete(c.invocations, inv.key)
+	c.setState(inv, stateRemoved)
 	inv.endAdmission()
 	inv.record = nil
 	inv.event = nil
 	c.setUnplaced(inv, false)
 	c.setAnonymousBytes(inv, 0)
-	c.setRerunDelay(inv, nil)
-	c.returnToken(inv)
+	c.leaveQueue(inv)
 	callers := inv.callers
 	inv.callers = nil
 	return callers

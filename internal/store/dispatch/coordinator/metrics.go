@@ -22,6 +22,7 @@ type Metrics struct {
 	adoptions           prometheus.Counter
 	rejectedReleases    prometheus.Counter
 	supersededReports   prometheus.Counter
+	suspensions         prometheus.Counter
 	refusals            *prometheus.CounterVec
 	reruns              *prometheus.CounterVec
 	successes           prometheus.Counter
@@ -52,6 +53,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		adoptions:           newCounter("burst_ledger_adopted_total", "Unfinished invocations inherited from an earlier leader."),
 		rejectedReleases:    newCounter("burst_ledger_rejected_releases_total", "Releases that a host rejected without running them."),
 		supersededReports:   newCounter("burst_ledger_superseded_reports_total", "Repeated or fenced reports from hosts."),
+		suspensions:         newCounter("burst_ledger_suspended_total", "Runs that ended with unanswered calls, and are repeated once those are answered."),
 		refusals:            newCounterVector("burst_ledger_refused_total", "Invocations refused with nothing recorded.", "cause"),
 		reruns:              newCounterVector("burst_ledger_reruns_total", "Runs given up and started again.", "cause"),
 		successes:           completions.WithLabelValues("success"),

@@ -15,6 +15,7 @@ func (c *Coordinator) requestEvent(inv *invocation, call *placement) {
 	state.stopTimer = c.env.StartTimer(state.decisionTimeout, func() {
 		if inv.isAtStage(stageEvent) {
 			c.cancelReservation(call)
+			c.abandonPlacement(inv)
 			c.refuseInvocation(inv, causeEvent, nil)
 		}
 	})

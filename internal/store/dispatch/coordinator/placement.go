@@ -70,8 +70,8 @@ func (c *Coordinator) abandonPlacement(inv *invocation) {
 }
 
 func (c *Coordinator) cancelReservation(call *placement) {
-	if granted := call.response.GetPlacement(); granted != nil {
-		c.env.CancelReservation(granted)
+	if call.getSlot() != nil {
+		c.env.CancelReservation(call.response.Placement)
 	}
 }
 

@@ -42,12 +42,32 @@ func TestCapHoldsAfterARestore(t *testing.T) {
 	}
 }
 
+func TestCapHoldsAfterARestoreOfInvocationsFromBeforeIt(t *testing.T) {
+	const maxConcurrency = 2
+	original := newQuietWorld(t, worldConfig{shardCount: 3, hostCount: 1, slotCount: 100}, 0, time.Second)
+	require.Equal(t, statusCounts{statusAccepted: 6}, original.submitAndDecide(6, smallEvent))
+	original.deployHandlers(map[string]*simHandler{testFunction: buildCaller(maxConcurrency)})
+	var backup []ledgertest.State
+	for _, shard := range original.shards {
+		backup = append(backup, maps.Clone(shard.committed.state))
+	}
+	restored := original.restoreBackup(backup)
+	restored.drawRunTime = original.drawRunTime
+	restored.advanceTime(time.Second / 2)
+	require.Equal(t, maxConcurrency, restored.hosts[0].runningCount)
+	restored.drainCalls()
+}
+
 // restoreShard gives an unused shard a state in which no host of this world has a slot.
 func (w *world) restoreShard(shard *simShard, state ledgertest.State) {
 	shard.committed.state = state
 	require.NoError(w.t, shard.committed.ledger.Load(state))
 	for _, record := range shard.committed.ledger.ListRecords() {
-		w.checker.getHistory(ledger.GetRecordKey(record)).record = record
+		past := w.checker.getHistory(ledger.GetRecordKey(record))
+		past.record, past.retryCount, past.outageCount = record, record.RetryCount, record.ExemptAttemptCount
+		if past.isWaiting = !ledger.HoldsToken(record); !past.isWaiting {
+			w.checker.countToken(past, getCappedFunction(record))
+		}
 	}
 	shard.replaceLeader(0)
 }

@@ -12,8 +12,6 @@ import (
 
 // An asynchronous invocation whose handler fails runs again, because no caller is there to repeat it.
 //
-//	running --Move commits--> waiting --due--> needs a token --> needs a slot --Move commits--> running
-//
 // Invariants:
 //   - Only the last run's result is saved, and until then the invocation is unfinished for every caller.
 //   - The count and the due time are in the record, so a new leader continues both.
@@ -45,22 +43,6 @@ func addCallIDs(record *wire.LedgerRecord, report *wire.CompleteRequest) *wire.R
 	result := proto.CloneOf(report.Result)
 	result.CallIds = report.CallIds
 	return result
-}
-
-// resumeWhenDue continues an invocation whose record needs a token. That of a restored one is due at once.
-func (c *Coordinator) resumeWhenDue(inv *invocation) {
-	record := inv.record
-	c.returnToken(inv)
-	// The limit bounds the effect of an earlier leader's wrong clock.
-	c.env.StartTimer(min(max(time.Unix(0, record.RetryUnixNs).Sub(c.env.Now()), 0), api.MaxAsyncRetryDelay), func() {
-		switch {
-		case inv.record != record:
-		case c.getCap(record) == 0:
-			c.leaveAssignment(inv)
-		default:
-			c.requestTokenForRecord(inv)
-		}
-	})
 }
 
 // hasExhaustedAttempts reports whether another failure of the platform ends the invocation.

@@ -48,6 +48,9 @@ func (c *checker) checkRetryState(record *wire.LedgerRecord) {
 		}
 		c.unfinishedCounts[past.counted]--
 		past.retryHistory = retryHistory{retryCount: record.RetryCount, earliestStart: failureTime + simRetryDelay<<past.retryCount, isWaiting: true}
+	case !past.isWaiting && !ledger.HoldsToken(record):
+		past.isWaiting = true
+		c.unfinishedCounts[past.counted]--
 	case past.isWaiting && record.Slot != nil:
 		past.isWaiting = false
 		capped := getCappedFunction(record)

@@ -34,6 +34,9 @@ type simRequest struct {
 	// isIDNew is set for the first submit of an ID, and isLookupOnly by an overloaded gateway.
 	isIDNew, isLookupOnly bool
 	deployedGeneration    uint64
+	// call has the type, depth and context of a handler's request, whose replies go to onReply.
+	call    *wire.SubmitRequest
+	onReply func(*wire.InvocationState)
 }
 
 func (r *simRequest) getLastReply() *wire.InvocationState {
@@ -57,8 +60,10 @@ type history struct {
 	result *wire.LedgerResult
 	runs   []*simRun
 	retryHistory
-	// outageCount counts the runs that have failed in an outage of the origin.
-	outageCount uint32
+	// outageCount counts the failed runs that use no attempt.
+	outageCount    uint32
+	completionTime time.Duration
+	journal        []string
 }
 
 // checker tests the promises at every commit, start and reply.
@@ -103,19 +108,23 @@ func (w *world) sendRequest(key ledger.Key, event []byte, wait bool) *simRequest
 }
 
 func (w *world) sendRequestWithNewID(key ledger.Key, event []byte, wait, isIDNew bool) *simRequest {
+	request := w.newRequest(key, event)
+	request.isIDNew, request.isLookupOnly = isIDNew, event != nil && w.offerShare > 0 && w.drawChance(w.faults.loss)
+	w.deliverRequest(request, wait, event != nil && w.offerShare > 0 && w.drawChance(w.offerShare))
+	return request
+}
+
+func (w *world) newRequest(key ledger.Key, event []byte) *simRequest {
 	past := w.checker.getHistory(key)
 	request := &simRequest{
 		name:               fmt.Sprint("request ", len(w.checker.requests)),
 		key:                key,
 		event:              event,
-		isIDNew:            isIDNew,
-		isLookupOnly:       event != nil && w.offerShare > 0 && w.drawChance(w.faults.loss),
 		wasAccepted:        past.record != nil,
 		wasCompleted:       past.result != nil,
 		deployedGeneration: w.checker.deployedGenerations[key.Function],
 	}
 	w.checker.requests[request.name] = request
-	w.deliverRequest(request, wait, event != nil && w.offerShare > 0 && w.drawChance(w.offerShare))
 	return request
 }
 
@@ -134,6 +143,9 @@ func (w *world) deliverRequest(request *simRequest, wait, isOffer bool) {
 	}
 	submit.IsAsync = w.asyncShare > 0 && w.drawChance(w.asyncShare)
 	submit.IsIdNew, submit.IsLookupOnly, submit.CallDepth = request.isIDNew, request.isLookupOnly, w.callDepth
+	if call := request.call; call != nil {
+		submit.IsAsync, submit.CallDepth, submit.CallContext, submit.ArrivalUnixNs = call.IsAsync, call.CallDepth, call.CallContext, w.getTime().UnixNano()
+	}
 	if isOffer || request.isLookupOnly {
 		submit.Event, submit.OfferedEventHash = nil, request.event
 		submit.OfferedEventBytes = uint32(len(request.event) + w.extraEventBytes)
@@ -175,6 +187,9 @@ func (c *checker) checkReply(request *simRequest, state *wire.InvocationState) {
 		c.world.failf("%+v got %v; the ledger has record %v and result %v", *request, state, past.record, past.result)
 	}
 	request.replies = append(request.replies, state)
+	if request.onReply != nil {
+		c.world.sendMessage(func() { request.onReply(state) })
+	}
 }
 
 func (c *checker) checkCommit(command *wire.LedgerCommand, outcome ledger.Outcome) {
@@ -205,7 +220,9 @@ func (c *checker) checkAcceptance(record *wire.LedgerRecord) {
 		c.world.failf("%v was sent after generation %d was deployed", record, request.deployedGeneration)
 	}
 	past.record = record
-	c.countToken(past, getCappedFunction(record))
+	if past.isWaiting = !ledger.HoldsToken(record); !past.isWaiting {
+		c.countToken(past, getCappedFunction(record))
+	}
 }
 
 func (c *checker) countToken(past *history, capped cappedFunction) {
@@ -220,8 +237,12 @@ func (c *checker) checkCompletion(past *history, result *wire.LedgerResult) {
 		require.True(c.world.t, proto.Equal(past.result, result), "seed %d: result changed", c.world.config.seed)
 		return
 	}
-	past.result = result
-	c.unfinishedCounts[past.counted]--
+	if past.result, past.completionTime = result, c.world.now; !past.isWaiting {
+		c.unfinishedCounts[past.counted]--
+	}
+	if result.State.Result.FunctionError == CancelledError {
+		c.checkCancellation(past)
+	}
 	c.checkRetriesUsed(past, result.State.Result)
 	c.checkRunsEnded(past, result.State.Result.FunctionError == "")
 	if attempt := result.State.Result.Attempt; attempt < uint32(len(past.runs)) || attempt > c.world.config.maxAttempts+past.retryCount+past.outageCount {
@@ -262,15 +283,15 @@ func (c *checker) checkQuiescence() {
 	for _, shard := range c.world.shards {
 		l := shard.getCurrentLeader()
 		final := l.coordinator
-		if len(final.invocations)+len(final.slotQueues)+final.unplacedCount+len(final.unplacedCallCounts) != 0 {
+		if len(final.invocations)+len(final.slotQueues)+final.unplacedCount+final.longQueueCount != 0 {
 			c.world.failf("shard %d leaked state: %+v", shard.id, *final)
 		}
 		if l.reservationCount != 0 {
 			c.world.failf("shard %d leaked %d reservations of bytes: %+v", shard.id, l.reservationCount, *final)
 		}
-		for _, pool := range final.tokenPools {
-			if pool.usedCount != 0 || len(pool.waiters) != 0 {
-				c.world.failf("shard %d leaked tokens: %+v", shard.id, *pool)
+		for _, queue := range final.queues {
+			if queue.usedCount != 0 || len(queue.waiters) != 0 || queue.length != 0 {
+				c.world.failf("shard %d leaked tokens: %+v", shard.id, *queue)
 			}
 		}
 		require.Equal(c.world.t, shard.committed.state, l.state, "seed %d", c.world.config.seed)

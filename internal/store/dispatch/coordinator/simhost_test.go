@@ -26,9 +26,8 @@ type simHost struct {
 	reservations map[uint64]bool
 	answers      map[assignmentID]*wire.ReleaseResponse
 	highestTerms map[uint32]uint64
-	// isPaused and stalledSince affect only the answers to GetHandlerTime. stalledSince is zero while handler times advance.
-	isPaused     bool
-	stalledSince time.Duration
+	// functionCounts divides runningCount by function.
+	functionCounts map[string]uint32
 	// outageCount is the number of further runs that fail in an outage of the origin.
 	outageCount uint32
 }
@@ -41,6 +40,8 @@ func (w *world) newHost() *simHost {
 		reservations: map[uint64]bool{},
 		answers:      map[assignmentID]*wire.ReleaseResponse{},
 		highestTerms: map[uint32]uint64{},
+
+		functionCounts: map[string]uint32{},
 	}
 }
 
@@ -111,11 +112,20 @@ func (h *simHost) startRun(request *wire.ReleaseRequest) {
 		StartedUnixNs: int64(h.world.now),
 	}}
 	h.runningCount++
+	h.functionCounts[request.Run.Function]++
+	handler := h.world.handlers[request.Run.Function]
+	if handler != nil {
+		h.world.checker.checkRunningCount(request.Run.Function, handler.maxConcurrency)
+	}
 	h.world.schedule(h.world.drawRunTime(), func() {
 		if h.isDead {
 			return
 		}
-		h.runningCount--
+		if handler != nil && len(handler.callees) > 0 {
+			(&simCaller{simHandler: handler, world: h.world, run: run, release: request, report: report, steps: handler.listSteps(request)}).startStep(0)
+			return
+		}
+		h.endRun(request)
 		if h.outageCount > 0 {
 			h.outageCount--
 			h.world.checker.getHistory(ledger.GetRunKey(request.Run)).outageCount++
@@ -130,6 +140,11 @@ func (h *simHost) startRun(request *wire.ReleaseRequest) {
 		}
 		h.sendReport(report)
 	})
+}
+
+func (h *simHost) endRun(request *wire.ReleaseRequest) {
+	h.runningCount--
+	h.functionCounts[request.Run.Function]--
 }
 
 func (h *simHost) sendReport(report *wire.CompleteRequest) {

@@ -69,6 +69,7 @@ func (s *simShard) electLeader() {
 		Metrics:     s.world.metrics,
 		MaxAttempts: s.world.config.maxAttempts,
 	})
+	l.coordinator.maxQueueLength = cmp.Or(s.world.config.maxQueueLength, maxQueueLength)
 }
 
 // replaceLeader commits a random prefix of the proposals in flight and elects a successor. The
@@ -135,7 +136,7 @@ func (l *simLeader) schedule(delay time.Duration, run func()) {
 	})
 }
 
-func (l *simLeader) Now() time.Time     { return time.Unix(1e9, int64(l.world.now)) }
+func (l *simLeader) Now() time.Time     { return l.world.getTime() }
 func (l *simLeader) DrawRandom() uint64 { return l.world.random.Uint64() }
 
 func (l *simLeader) StartTimer(delay time.Duration, expire func()) func() bool {
@@ -159,6 +160,7 @@ func (l *simLeader) IsEpochEnded(epoch uint64) bool {
 func (l *simLeader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome)) {
 	if l.isCurrent() {
 		command.Version = clusterversion.Latest
+		l.world.checker.checkFirstSlot(command.GetMove())
 		l.uncommitted = append(l.uncommitted, proposal{proto.CloneOf(command), done})
 		l.schedule(l.world.commitDelay+l.world.drawLatency(), l.commitNext)
 	}
@@ -201,7 +203,9 @@ func (l *simLeader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
 	l.schedule(l.world.drawLatency(), func() { done(result) })
 }
 
-func (*simLeader) GetSpaceShortage(string, bool) string { return "" }
+func (l *simLeader) GetSpaceShortage(function string, _ bool) string {
+	return l.world.spaceShortages[function]
+}
 
 func (*simLeader) GetResultRetention() time.Duration { return 24 * time.Hour }
 
@@ -262,11 +266,9 @@ func (l *simLeader) Release(address string, request *wire.ReleaseRequest, stored
 	}, done)
 }
 
-func (l *simLeader) GetHandlerTime(address string, _ *wire.HandlerTimeRequest, done func(*wire.HandlerTime)) {
-	callFromLeader(l, func(reply func(*wire.HandlerTime)) {
-		if host := l.findHost(address); !host.isDead && !host.isPaused {
-			reply(&wire.HandlerTime{DurationNs: int64(cmp.Or(host.stalledSince, l.world.now))})
-		}
+func (l *simLeader) CheckCall(request *wire.CheckCallRequest, done func(*wire.CallStatus)) {
+	callFromLeader(l, func(reply func(*wire.CallStatus)) {
+		l.world.findShard(getCallKey(request.Call)).routeRequest(func(callee *simLeader) { callee.coordinator.CheckCall(request, reply) })
 	}, done)
 }
 

@@ -23,6 +23,8 @@ type worldConfig struct {
 	seed                             uint64
 	shardCount, hostCount, slotCount int
 	maxAttempts                      uint32
+	// maxQueueLength replaces the constant, unless it is zero.
+	maxQueueLength int
 }
 
 type world struct {
@@ -58,6 +60,12 @@ type world struct {
 	checker     *checker
 	// callDepth is that of every request.
 	callDepth uint32
+	// minPlacedDepth is the lowest call depth that gets a slot.
+	minPlacedDepth uint32
+	// spaceShortages is keyed by function.
+	spaceShortages map[string]string
+	// handlers holds the functions that make calls or are called.
+	handlers map[string]*simHandler
 }
 
 func newWorld(t testing.TB, config worldConfig, metrics *Metrics) *world {
@@ -103,6 +111,8 @@ func (w *world) schedule(delay time.Duration, run func()) {
 	w.eventCount++
 	heap.Push(&w.events, event{w.now + delay, w.eventCount, run})
 }
+
+func (w *world) getTime() time.Time { return time.Unix(1e9, int64(w.now)) }
 
 func (w *world) advanceTime(duration time.Duration) {
 	end := w.now + duration
@@ -165,7 +175,7 @@ func (w *world) placeInvocation(request *wire.PlaceRequest) *wire.PlaceResponse 
 	hasOtherHost := len(request.ExcludedAddresses) < len(w.hosts)
 	for _, index := range w.random.Perm(len(w.hosts)) {
 		host := w.hosts[index]
-		if slices.Contains(request.AvoidEpochs, host.epoch) || hasOtherHost && slices.Contains(request.ExcludedAddresses, fmt.Sprint(index)) {
+		if request.CallDepth < w.minPlacedDepth || slices.Contains(request.AvoidEpochs, host.epoch) || hasOtherHost && slices.Contains(request.ExcludedAddresses, fmt.Sprint(index)) {
 			continue
 		}
 		if w.drawChance(w.faults.stalePlacement) || host.reserveSlot(reservationID) {

@@ -2,24 +2,23 @@ package coordinator
 
 import (
 	"maps"
+	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// urgentDemandLifetime outlasts the delay before a refused call is repeated.
-const urgentDemandLifetime = 3 * baseRetryAfterMs * time.Millisecond
+// tokenDemandLifetime outlasts a recall that gets no answer. A shard withdraws its demand, unless its leader has changed.
+const tokenDemandLifetime = 500 * time.Millisecond
 
-// urgentDemand is what one shard's last urgent request did not get. The owner grants no arrival those tokens.
-type urgentDemand struct {
-	count     uint32
+// tokenDemand is what one shard's last request did not get. The owner grants those tokens to no higher rank.
+type tokenDemand struct {
+	ranks     []*wire.QueueRank
 	expiresAt time.Time
 }
 
-type urgentDemandKey struct {
+type tokenDemandKey struct {
 	function string
 	shard    uint32
 }
@@ -32,20 +31,18 @@ type tokenRecall struct {
 	statements   []*wire.TokenHolding
 	pendingCount int
 	// usedCount sums the tokens in use in the shards that have answered.
-	usedCount        uint32
-	hasStalledHolder bool
+	usedCount uint32
 	// reply is nil once the request is decided.
 	reply func(*wire.TokenGrant)
 }
 
 // GrantTokens answers a shard's request for tokens of a function whose cap this shard owns. The
-// ledger computes the grant; the checks here only avoid recalls and commits that cannot help.
+// ledger computes the grant; the checks here order the shards, and avoid recalls and commits that cannot help.
 func (c *Coordinator) GrantTokens(request *wire.AcquireTokensRequest, reply func(*wire.TokenGrant)) {
-	if !request.IsUrgent {
-		request = c.subtractUrgentDemand(request)
-	}
+	maps.DeleteFunc(c.tokenDemands, func(_ tokenDemandKey, demand tokenDemand) bool { return c.env.Now().After(demand.expiresAt) })
 	recall := &tokenRecall{request: request, holdings: c.config.Ledger.GetHoldings(request.Function), reply: reply}
-	if !recall.isSufficient() {
+	// Every shard with a queue polls the owner, so only the one that is next causes recalls.
+	if _, isSufficient := c.countGrantable(recall); !isSufficient && c.countPrecedingDemand(request, 0) == 0 {
 		for _, held := range recall.holdings {
 			if held.Count > 0 && held.Shard != request.Holding.GetShard() {
 				c.recallFromShard(recall, held.Shard)
@@ -55,41 +52,41 @@ func (c *Coordinator) GrantTokens(request *wire.AcquireTokensRequest, reply func
 	c.maybeDecideGrant(recall)
 }
 
-// subtractUrgentDemand returns request with a cap that is lower by the tokens for which urgent requests wait.
-func (c *Coordinator) subtractUrgentDemand(request *wire.AcquireTokensRequest) *wire.AcquireTokensRequest {
-	maps.DeleteFunc(c.urgentDemands, func(_ urgentDemandKey, demand urgentDemand) bool { return c.env.Now().After(demand.expiresAt) })
-	lowered := proto.CloneOf(request)
-	for key, demand := range c.urgentDemands {
-		if key.function == request.Function {
-			lowered.MaxConcurrency -= min(lowered.MaxConcurrency, demand.count)
+// countPrecedingDemand returns how many waiters of other shards precede the requester's waiter at index.
+func (c *Coordinator) countPrecedingDemand(request *wire.AcquireTokensRequest, index int) (count int) {
+	rank := arrivalRank
+	if index < len(request.Ranks) {
+		rank = request.Ranks[index]
+	}
+	for key, demand := range c.tokenDemands {
+		if key.function == request.Function && key.shard != request.Holding.GetShard() {
+			precedingCount, _ := slices.BinarySearchFunc(demand.ranks, rank, compareRanks)
+			count += precedingCount
 		}
 	}
-	return lowered
+	return count
 }
 
-func (c *Coordinator) recordUrgentDemand(recall *tokenRecall) {
-	request := recall.request
-	key := urgentDemandKey{request.Function, request.Holding.GetShard()}
-	if recall.isSufficient() {
-		delete(c.urgentDemands, key)
-	} else {
-		grantedCount := max(recall.holdings.CountAvailable(request), request.Holding.GetCount())
-		c.urgentDemands[key] = urgentDemand{request.NeededCount - grantedCount, c.env.Now().Add(urgentDemandLifetime)}
+func (recall *tokenRecall) countFreeTokens() int {
+	return max(0, int(recall.holdings.CountAvailable(recall.request))-int(recall.request.Holding.GetCount()))
+}
+
+// countGrantable returns how many of the requester's waiters get a free token, and whether those are all.
+func (c *Coordinator) countGrantable(recall *tokenRecall) (count int, isSufficient bool) {
+	waiterCount, freeCount := int(recall.request.NeededCount)-int(recall.request.Holding.GetCount()), recall.countFreeTokens()
+	for count < waiterCount && count+c.countPrecedingDemand(recall.request, count) < freeCount {
+		count++
 	}
-}
-
-func (recall *tokenRecall) isSufficient() bool {
-	return recall.holdings.CountAvailable(recall.request) >= recall.request.NeededCount
+	return count, count >= waiterCount
 }
 
 func (c *Coordinator) recallFromShard(recall *tokenRecall, shard uint32) {
 	recall.pendingCount++
-	c.env.RecallTokens(&wire.RecallTokensRequest{Shard: shard, Function: recall.request.Function, IncludesUsed: recall.request.IsUrgent}, func(statement *wire.TokenHolding) {
+	request := &wire.RecallTokensRequest{Shard: shard, Function: recall.request.Function, IncludesUsed: len(recall.request.Ranks) > 0}
+	c.env.RecallTokens(request, func(statement *wire.TokenHolding) {
 		recall.pendingCount--
 		recall.usedCount += statement.GetCount()
-		recall.hasStalledHolder = recall.hasStalledHolder || statement == nil || statement.HasStalledHolder
 		if statement.GetTerm() != 0 {
-			statement.HasStalledHolder = false
 			recall.holdings, _ = recall.holdings.Merge(statement)
 			recall.statements = append(recall.statements, statement)
 		}
@@ -98,21 +95,28 @@ func (c *Coordinator) recallFromShard(recall *tokenRecall, shard uint32) {
 }
 
 func (c *Coordinator) maybeDecideGrant(recall *tokenRecall) {
-	reply := recall.reply
-	if reply == nil || recall.pendingCount > 0 && !recall.isSufficient() {
+	request, reply := recall.request, recall.reply
+	grantableCount, isSufficient := c.countGrantable(recall)
+	if reply == nil || recall.pendingCount > 0 && !isSufficient {
 		return
 	}
 	recall.reply = nil
-	if recall.request.IsUrgent {
-		c.recordUrgentDemand(recall)
+	key := tokenDemandKey{request.Function, request.Holding.GetShard()}
+	if delete(c.tokenDemands, key); grantableCount < len(request.Ranks) {
+		c.tokenDemands[key] = tokenDemand{request.Ranks[grantableCount:], c.env.Now().Add(tokenDemandLifetime)}
 	}
-	isCapReached := recall.usedCount+recall.request.NeededCount > recall.request.MaxConcurrency
-	if recall.holdings.CountAvailable(recall.request) <= recall.request.Holding.GetCount() {
-		reply(&wire.TokenGrant{IsCapReached: isCapReached, HasStalledHolder: recall.hasStalledHolder})
+	demandedCount := c.countPrecedingDemand(request, len(request.Ranks))
+	isCapReached := demandedCount > 0 || recall.usedCount+request.NeededCount > request.MaxConcurrency
+	if grantableCount == 0 {
+		reply(&wire.TokenGrant{IsCapReached: isCapReached})
 		return
 	}
-	grant := &wire.LedgerCommand_GrantTokens{Request: recall.request, Recalled: recall.statements}
+	// The lower cap keeps the tokens for which other shards wait out of the grant.
+	grant := &wire.LedgerCommand_GrantTokens{Recalled: recall.statements, Request: &wire.AcquireTokensRequest{
+		Function: request.Function, Holding: request.Holding, NeededCount: request.NeededCount,
+		MaxConcurrency: request.MaxConcurrency - uint32(min(demandedCount, recall.countFreeTokens()-grantableCount)),
+	}}
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_GrantTokens_{GrantTokens: grant}}, func(outcome ledger.Outcome) {
-		reply(&wire.TokenGrant{Count: outcome.GrantedCount, IsCapReached: isCapReached, HasStalledHolder: recall.hasStalledHolder})
+		reply(&wire.TokenGrant{Count: outcome.GrantedCount, IsCapReached: isCapReached})
 	})
 }

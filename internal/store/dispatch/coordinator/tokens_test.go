@@ -61,7 +61,7 @@ func TestRepeatedCallGetsTheNextTokenOfAnyShard(t *testing.T) {
 				w.advanceTime(floodInterval)
 				w.callDepth = 0
 			}
-			return w.checker.histories[key].record != nil
+			return len(w.checker.histories[key].runs) > 0
 		}), "seed %d", seed)
 	}
 }
@@ -106,7 +106,6 @@ func TestRefusalNamesTheCapOnlyIfItIsReached(t *testing.T) {
 		w.advanceTime(4 * decisionLimit)
 		for _, request := range requests {
 			require.Equal(t, expected.reason, request.getLastReply().GetRefusalReason())
-			require.Equal(t, waitCauses[expected], request.getLastReply().GetWaitCause())
 		}
 	}
 	w.commitDelay = decisionLimit

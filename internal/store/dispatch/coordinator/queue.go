@@ -1,0 +1,171 @@
+package coordinator
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// Both limits apply to one function in one shard. journal/queued-calls.md has the reasons for them and for the order.
+const (
+	// From longQueueLength on, arrivals are refused if they can reach the function.
+	longQueueLength = 64
+	// From maxQueueLength on, calls are refused too. Each depth has this limit, so the deepest calls always get room.
+	maxQueueLength = 1024
+)
+
+// The classes of wire.QueueRank. Those between classCall and classEvent are the depths of a recursive function.
+const (
+	classCall    = 0
+	classEvent   = api.MaxCallChainLength + 1
+	classArrival = math.MaxUint32
+)
+
+var arrivalRank = &wire.QueueRank{Class: classArrival}
+
+// functionQueue orders a function's calls, retries, resumed callers and arrivals for the tokens of its cap. Without a
+// cap they leave it at once.
+type functionQueue struct {
+	tokenPool
+	function string
+	// waiters is sorted by invocation.rank. A call keeps its position while its acceptance commits.
+	waiters []*invocation
+	// length counts the invocations whose state isBacklog, and depthLengths those of each call depth.
+	length       int
+	depthLengths map[uint32]int
+}
+
+func (c *Coordinator) getQueue(function string) *functionQueue {
+	queue := c.queues[function]
+	if queue == nil {
+		queue = &functionQueue{function: function, depthLengths: map[uint32]int{}}
+		c.queues[function] = queue
+	}
+	return queue
+}
+
+func compareRanks(a, b *wire.QueueRank) int {
+	return cmp.Or(cmp.Compare(a.Class, b.Class), cmp.Compare(a.DueUnixNs, b.DueUnixNs))
+}
+
+// computeRank puts a backlog of Event calls behind everything else, because no caller waits for them. A recursive
+// function is served depth first instead, because its shallower invocations wait for the deeper ones.
+func (c *Coordinator) computeRank(record *wire.LedgerRecord) *wire.QueueRank {
+	rank := &wire.QueueRank{Class: classCall, DueUnixNs: max(record.ArrivalUnixNs, record.RetryUnixNs)}
+	if slices.Contains(c.config.Ledger.ListCallees(record.Function), record.Function) {
+		rank.Class = api.MaxCallChainLength - record.CallDepth
+	} else if record.IsAsync && record.Attempt <= 1 {
+		rank.Class = classEvent
+	}
+	return rank
+}
+
+// countPrecedingWaiters returns the index at which an invocation with rank would join the waiters.
+func (q *functionQueue) countPrecedingWaiters(rank *wire.QueueRank) int {
+	return sort.Search(len(q.waiters), func(index int) bool { return compareRanks(q.waiters[index].rank, rank) > 0 })
+}
+
+func (c *Coordinator) joinQueue(inv *invocation, rank *wire.QueueRank) {
+	queue := c.getQueue(inv.key.Function)
+	inv.rank = rank
+	queue.waiters = slices.Insert(queue.waiters, queue.countPrecedingWaiters(rank), inv)
+	c.serveQueue(queue)
+}
+
+// leaveQueue gives up the position or the token of inv, if it has one.
+func (c *Coordinator) leaveQueue(inv *invocation) {
+	switch {
+	case inv.rank != nil:
+		queue := c.queues[inv.key.Function]
+		inv.rank, queue.waiters = nil, slices.DeleteFunc(queue.waiters, func(other *invocation) bool { return other == inv })
+	case inv.hasToken:
+		queue := c.queues[inv.key.Function]
+		inv.hasToken = false
+		queue.usedCount--
+		c.serveQueue(queue)
+	}
+}
+
+func (c *Coordinator) serveQueue(queue *functionQueue) {
+	if len(queue.waiters) == 0 && !queue.hasSentRanks {
+		return
+	}
+	if version := c.config.Ledger.GetVersion(queue.function); version != nil { // The cap may change while records wait.
+		queue.setLimit(version.GetConfig().GetMaxConcurrency())
+	}
+	for len(queue.waiters) > 0 && (queue.usedCount < queue.usableCount || queue.maxConcurrency == 0) {
+		inv := queue.waiters[0]
+		inv.rank, queue.waiters = nil, slices.Delete(queue.waiters, 0, 1)
+		if queue.maxConcurrency > 0 {
+			queue.takeToken(inv)
+		}
+		if inv.state == stateQueued {
+			c.startQueued(inv)
+		} else if inv.admission.maxConcurrency = queue.maxConcurrency; inv.isAtStage(stageToken) {
+			c.placeArrival(inv)
+		}
+	}
+	if (len(queue.waiters) > 0 || queue.hasSentRanks) && queue.acquisition == nil && !queue.isBackingOff {
+		c.acquireTokens(queue)
+	}
+}
+
+// enqueueWhenDue continues an invocation whose record is queued. Only a retry is due later.
+func (c *Coordinator) enqueueWhenDue(inv *invocation) {
+	record := inv.record
+	c.setState(inv, stateDelayed)
+	// The limit bounds the effect of an earlier leader's wrong clock.
+	c.env.StartTimer(min(max(time.Unix(0, record.RetryUnixNs).Sub(c.env.Now()), 0), api.MaxAsyncRetryDelay), func() {
+		if inv.isInState(stateDelayed, record) {
+			c.enqueueRecord(inv, c.computeRank(record))
+		}
+	})
+}
+
+func (c *Coordinator) enqueueRecord(inv *invocation, rank *wire.QueueRank) {
+	c.setState(inv, stateQueued)
+	c.getQueue(inv.key.Function).setLimit(c.config.Ledger.GetCap(inv.record))
+	c.joinQueue(inv, rank)
+}
+
+func (c *Coordinator) startQueued(inv *invocation) {
+	c.setState(inv, stateStarting)
+	c.findSlot(inv)
+}
+
+// yieldToken returns an invocation that cannot start to the end of its class, so that others may use its token.
+func (c *Coordinator) yieldToken(inv *invocation) {
+	record := inv.record
+	c.setState(inv, stateQueued)
+	c.leaveQueue(inv)
+	c.env.StartTimer(maxProbeDelay, func() {
+		if inv.isInState(stateQueued, record) {
+			c.enqueueRecord(inv, &wire.QueueRank{Class: c.computeRank(record).Class, DueUnixNs: c.env.Now().UnixNano()})
+		}
+	})
+}
+
+// findLongQueue returns function, or one that it can reach, if that has a long queue, and otherwise "".
+func (c *Coordinator) findLongQueue(function string) string {
+	if c.longQueueCount == 0 {
+		return ""
+	}
+	for _, reached := range append(c.config.Ledger.ListCallees(function), function) {
+		if queue := c.queues[reached]; queue != nil && queue.length >= longQueueLength {
+			return reached
+		}
+	}
+	return ""
+}
+
+func (c *Coordinator) getDepthLength(function string, callDepth uint32) int {
+	if queue := c.queues[function]; queue != nil {
+		return queue.depthLengths[callDepth]
+	}
+	return 0
+}

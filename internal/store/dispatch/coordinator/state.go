@@ -1,0 +1,59 @@
+package coordinator
+
+import "github.com/burst-runtime/burst/internal/wire"
+
+// invocationState refines wire.RecordState by what only the leader knows. Double arrows are commits.
+//
+//	admitting ==> running ==> moving ==> running    a failure of the platform; the invocation keeps its token
+//	admitting ==> queued --> starting ==> running   a call that finds no token or no slot
+//	running ==> delayed --> queued                  an asynchronous retry
+//	running ==> suspended --> queued                a failed or blocked run with unanswered calls
+//
+// A result, or the refusal of an admission, leads to removed.
+type invocationState int
+
+const (
+	stateAdmitting invocationState = iota
+	// stateDelayed waits for the record's due time, and stateSuspended for the answers to its calls.
+	stateDelayed
+	stateSuspended
+	// stateQueued waits for a token.
+	stateQueued
+	// These three hold a token if the function has a cap. The first two look for a slot.
+	stateStarting
+	stateMoving
+	stateRunning
+	// stateEnding commits an error that the leader has decided.
+	stateEnding
+	stateRemoved
+)
+
+// isBacklog reports whether the state counts toward the length of the function's queue.
+func (s invocationState) isBacklog() bool {
+	return s == stateSuspended || s == stateQueued || s == stateStarting
+}
+
+func (s invocationState) needsToken() bool {
+	return s == stateStarting || s == stateMoving || s == stateRunning
+}
+
+// isInState tells a callback whether the state and the record for which it was started still hold.
+func (inv *invocation) isInState(state invocationState, record *wire.LedgerRecord) bool {
+	return inv.state == state && inv.record == record
+}
+
+func (c *Coordinator) setState(inv *invocation, state invocationState) {
+	wasBacklog := inv.state.isBacklog()
+	if inv.state = state; state.isBacklog() == wasBacklog {
+		return
+	}
+	queue, change := c.getQueue(inv.key.Function), 1
+	if wasBacklog {
+		change = -1
+	}
+	if max(queue.length, queue.length+change) == longQueueLength {
+		c.longQueueCount += change
+	}
+	queue.length += change
+	queue.depthLengths[inv.record.CallDepth] += change
+}
