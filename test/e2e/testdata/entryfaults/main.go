@@ -1,12 +1,12 @@
-// Command entryfaults is a function whose handler reads 16 MiB of random bytes, and returns the number of pages
+// Command entryfaults is a function whose handler reads 16 MiB of pseudorandom bytes, and returns the number of pages
 // that the process had waited for before that. With RAW_HANDLER set, it implements lambda.Handler.
 package main
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"hash/crc32"
+	"math/rand/v2"
 	"os"
 	"syscall"
 
@@ -33,7 +33,7 @@ func (rawHandler) Invoke(ctx context.Context, _ []byte) ([]byte, error) {
 }
 
 func main() {
-	rand.Read(table)
+	rand.NewChaCha8([32]byte{}).Read(table)
 	if os.Getenv("RAW_HANDLER") != "" {
 		lambda.Start(rawHandler{})
 	}
