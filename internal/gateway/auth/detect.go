@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 )
 
 const (
@@ -21,8 +22,9 @@ var (
 	scopedTokenPattern = regexp.MustCompile(`burst_[0-9a-f]{64}`)
 	backslashUnescaper = strings.NewReplacer(`\\`, `\`, `\"`, `"`, `\/`, `/`)
 	base64Normalizer   = strings.NewReplacer("-", "+", "_", "/")
-	// rollingHashBase is secret, so the duration of a search does not reveal how much of a token matched.
-	rollingHashBase = rand.Uint64() | 1
+	// getRollingHashBase is secret, so the duration of a search does not reveal how much of a token matched.
+	// A draw during initialization would prevent a full snapshot of this binary, which the verifier deploys.
+	getRollingHashBase = sync.OnceValue(func() uint64 { return rand.Uint64() | 1 })
 )
 
 // ContainsToken reports whether text contains a configured token or one of the scoped form, valid or not. The
@@ -70,6 +72,7 @@ func containsSecret(text, secret string) bool {
 		return false
 	}
 	secretHash, windowHash, leavingWeight := uint64(0), uint64(0), uint64(1)
+	rollingHashBase := getRollingHashBase()
 	for index := range length {
 		secretHash = secretHash*rollingHashBase + uint64(secret[index])
 		leavingWeight *= rollingHashBase

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/burst-runtime/burst/api"
@@ -13,12 +14,13 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// readClockID and readClockStart define the clock of api.HeaderReadTime.
-var readClockID, readClockStart = strconv.FormatUint(rand.Uint64(), 36), time.Now()
+// getReadClockID and readClockStart define the clock of api.HeaderReadTime. The ID is drawn at its first use, because the
+// verifier deploys this binary as a function, and a draw during initialization prevents a full snapshot.
+var getReadClockID, readClockStart = sync.OnceValue(func() string { return strconv.FormatUint(rand.Uint64(), 36) }), time.Now()
 
 // SetReadTime lets a client find out how long its request waited before this process read it.
 func (e *Event) SetReadTime(header http.Header) {
-	header.Set(api.HeaderReadTime, readClockID+":"+strconv.FormatInt(e.receivedAt.Sub(readClockStart).Nanoseconds(), 10))
+	header.Set(api.HeaderReadTime, getReadClockID()+":"+strconv.FormatInt(e.receivedAt.Sub(readClockStart).Nanoseconds(), 10))
 }
 
 // DescribeUnconfirmed sets the headers of a 503 if err calls for one, and returns err.
