@@ -42,6 +42,8 @@ func Command(root, runtime, handler string, memoryMB int) (argv, env []string, e
 		// OpenBLAS would start a thread for each core of the building host,
 		// and every copy would restore them all.
 		env = append(env, "PYTHONPATH="+runtimeDirectory, "PYTHONDONTWRITEBYTECODE=1", "PYTHONNOUSERSITE=1", "OPENBLAS_NUM_THREADS=1")
+		// A process that is killed at its timeout cannot flush a buffer.
+		env = append(env, "PYTHONUNBUFFERED=1")
 		// A conda build would search only its original prefix.
 		env = append(env, "PYTHONTZPATH="+zoneDirectory)
 		return []string{pythonExecutable, runtimeDirectory + "/bootstrap.py"}, env, nil

@@ -13,7 +13,7 @@ import (
 	"path"
 )
 
-//go:embed bootstrap/*.py bootstrap/*.js
+//go:embed bootstrap/*.py bootstrap/*.js bootstrap/postgres.json
 var bootstrapFiles embed.FS
 
 // interpreter describes how to find a language's real executable, which a
@@ -53,11 +53,11 @@ func (b *rootBuilder) addInterpreterExecutable(name, filePath string) error {
 	return err
 }
 
-// addBootstrapFiles puts the embedded files with an extension in runtimeDirectory.
+// addBootstrapFiles puts the embedded files with an extension, and the data of both languages, in runtimeDirectory.
 func (b *rootBuilder) addBootstrapFiles(extension string) error {
 	names, _ := fs.Glob(bootstrapFiles, "bootstrap/*"+extension) // the pattern is valid
 	var errs []error
-	for _, name := range names {
+	for _, name := range append(names, "bootstrap/postgres.json") {
 		content, err := bootstrapFiles.ReadFile(name)
 		errs = append(errs, err, b.root.add(path.Join(runtimeDirectory, path.Base(name)), newContentEntry(content)))
 	}

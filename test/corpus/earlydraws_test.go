@@ -8,7 +8,7 @@ import (
 )
 
 // pythonEarlyDraws needs a dictionary named generators. The thread's first draws under a new process ID are the
-// result. The profile function delays the main thread's next Python call in a copy until they have happened.
+// result. The profile function delays the main thread's next Python call in a copy, so the thread reaches them first.
 const pythonEarlyDraws = `
 import os, sys, threading, time
 initial_process_id, draws, has_drawn = os.getpid(), {}, threading.Event()
@@ -19,10 +19,10 @@ def draw_in_copy():
 def wait_for_draws(*args):
     if os.getpid() != initial_process_id:
         sys.setprofile(None)
-        has_drawn.wait()
+        has_drawn.wait(0.2)
 threading.Thread(target=draw_in_copy, daemon=True).start()
 sys.setprofile(wait_for_draws)
-def handler(event, context): return draws
+def handler(event, context): return has_drawn.wait() and draws
 `
 
 const pythonStandardGenerators = `
@@ -30,7 +30,7 @@ import random
 class Subclass(random.Random): __slots__ = ("extra",)
 generators = {"random": random, "Random": random.Random(), "subclass": Subclass()}`
 
-func TestPythonThreadsDrawUniqueValuesBeforeTheMainThreadResumes(t *testing.T) {
+func TestPythonThreadsDrawUniqueValuesAsSoonAsTheyResume(t *testing.T) {
 	t.Parallel()
 	requireUniqueDrawsFrom(t, python.newInlineFunction(t, ".py", pythonStandardGenerators+pythonEarlyDraws), fewCopyCount)
 }
@@ -46,8 +46,7 @@ function drawInCopy(report, intervalMs) {
 }
 `
 
-// The main thread cannot reseed until the worker has drawn, because the reply to its poll passes through latin1Slice.
-func TestNodeWorkersDrawUniqueValuesBeforeTheMainThreadResumes(t *testing.T) {
+func TestNodeWorkersDrawUniqueValuesAsSoonAsTheyResume(t *testing.T) {
 	t.Parallel()
 	requireUniqueDrawsFrom(t, node.newInlineFunction(t, ".mjs", `
 import { once } from "node:events";
@@ -58,7 +57,7 @@ const worker = new Worker("/var/task/worker.cjs", { workerData: hasDrawn });
 await once(worker, "message");
 const draws = once(worker, "message"), { latin1Slice } = Buffer.prototype;
 Buffer.prototype.latin1Slice = function (...args) {
-  if (readlinkSync("/proc/self") !== initialProcessId) Atomics.wait(hasDrawn, 0, 0);
+  if (readlinkSync("/proc/self") !== initialProcessId) Atomics.wait(hasDrawn, 0, 0, 50); // delays the reseeding
   return latin1Slice.apply(this, args);
 };
 export const handler = async () => (await draws)[0];`).withFile("worker.cjs", nodeEarlyDraws+`

@@ -1,21 +1,10 @@
 package corpus
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
-
-// listEntropyCallSites appends the state that fails a deploy, if any, to each location.
-func (f *function) listEntropyCallSites() (descriptions []string) {
-	info, err := manager.Snapshot(f.t.Context(), f.directory, f.spec)
-	require.NoError(f.t, err)
-	for _, site := range info.EntropyCallSites {
-		descriptions = append(descriptions, strings.TrimSuffix(site.Location+": "+site.State, ": "))
-	}
-	return descriptions
-}
 
 func TestPythonCopiesRenewGeneratorsWithVariableSeeds(t *testing.T) {
 	t.Parallel()
@@ -73,18 +62,6 @@ def handler(event, context):
     assert thread.is_alive()
     return [*calls, asyncio.run_coroutine_threadsafe(asyncio.sleep(0.001, "loop"), loop).result(), pool.submit(str, "pool").result()]`).takeSnapshot()
 	require.JSONEq(t, `["before b", "before a", "after_in_child a", "after_in_child b", "after restore", "loop", "pool"]`, restore().call("0"))
-}
-
-func TestPythonDeployNamesEntropyCallSites(t *testing.T) {
-	t.Parallel()
-	require.Equal(t, []string{"main.py:4", "main.py:3 from main.py:5", "main.py:6"}, python.newInlineFunction(t, ".py", `
-import multiprocessing, os, random, secrets, uuid
-def create_token(): return secrets.token_hex()
-INSTANCE_ID = uuid.uuid4()
-TOKEN = create_token()
-SHARD = random.randrange(8)
-renewed, constant = random.Random(os.urandom(8)), random.Random(1).random()
-def handler(event, context): pass`).listEntropyCallSites())
 }
 
 func TestNodeCopiesRenewPools(t *testing.T) {
@@ -145,18 +122,7 @@ const digest = () => [...values, getKey(), rotatingKey].map((value) => JSON.stri
 const expected = digest();
 export const handler = async () => {
   if (digest() !== expected || Number(execSync("echo $PPID")) !== process.pid) throw new Error("a value or the process ID is wrong");
-};`).withFalseAlarms(3), defaultStepCount)
-}
-
-func TestNodeDeployNamesEntropyCallSites(t *testing.T) {
-	t.Parallel()
-	require.Equal(t, []string{"main.js:4:27", "main.js:3:27 from main.js:5:15", "main.js:6:20"}, node.newInlineFunction(t, ".js", `
-const crypto = require("node:crypto"), { randomBytes } = crypto;
-const createToken = () => randomBytes(16);
-const instanceId = crypto.randomUUID();
-const token = createToken();
-const shard = Math.random(), startedAt = Date.now();
-exports.handler = async () => {};`).listEntropyCallSites())
+};`), defaultStepCount)
 }
 
 func TestNodeCopiesRenewTheGeneratorsOfContexts(t *testing.T) {

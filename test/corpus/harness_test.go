@@ -17,7 +17,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -25,7 +24,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/bundle"
-	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
@@ -115,8 +113,6 @@ type function struct {
 	t         testing.TB
 	directory string
 	spec      sandbox.Spec
-	// falseAlarmCount is the number of call sites that a deploy of this correct program must accept.
-	falseAlarmCount int
 }
 
 func (s *suite) newFunction(t testing.TB, handler string) *function {
@@ -140,11 +136,6 @@ func (s *suite) newInlineFunction(t testing.TB, extension, source string) *funct
 	return f
 }
 
-func (f *function) withFalseAlarms(count int) *function {
-	f.falseAlarmCount = count
-	return f
-}
-
 // process is a sandbox that is killed when the test ends.
 type process struct {
 	t testing.TB
@@ -159,12 +150,10 @@ func (f *function) adopt(started *sandbox.Sandbox, err error) process {
 
 func (f *function) boot() process { return f.adopt(manager.Boot(f.t.Context(), f.directory, f.spec)) }
 
-// takeSnapshot returns a function that restores a copy.
+// takeSnapshot returns a function that restores a copy. It ignores barriers, as if the deployer had accepted them.
 func (f *function) takeSnapshot() (restore func() process) {
-	info, err := manager.Snapshot(f.t.Context(), f.directory, f.spec)
+	_, err := manager.Snapshot(f.t.Context(), f.directory, f.spec)
 	require.NoError(f.t, err)
-	refused := slices.DeleteFunc(info.EntropyCallSites, func(site entropy.CallSite) bool { return site.State == "" })
-	require.Len(f.t, refused, f.falseAlarmCount, "call sites that a deploy would refuse")
 	return f.openSnapshot()
 }
 

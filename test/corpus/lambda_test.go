@@ -178,7 +178,7 @@ func TestLogsSurviveATimeout(t *testing.T) {
 		"python": {".py", `
 import logging, time
 def handler(event, context):
-    print("printed"); logging.warning("logged"); time.sleep(event)`, `printed\n\[WARNING\]\t\S+Z\tid-1\tlogged\n$`},
+    print("printed"); logging.warning("logged"); print("partial", end=""); time.sleep(event)`, `printed\n\[WARNING\]\t\S+Z\tid-1\tlogged\npartial$`},
 		"node": {".js", `exports.handler = async (event) => { console.warn("logged %d", 1); while (event); };`, `Z\tid-1\tWARN\tlogged 1\n$`},
 	}, func(t *testing.T, f *function, expected string) {
 		restored := f.takeSnapshot()()

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/host/barrier"
 )
 
 func runWithEachNumpy(t *testing.T, check func(language *suite)) {
@@ -54,20 +56,8 @@ def handler(event, context):
     assert derive_values() == expected and root.entropy == entropy and default_rng(entropy).random() == expected[0]
     assert sequences[2].spawn_key == (1,) and default_rng(SeedSequence(**sequences[2].state)).random() == expected[2]
     return {"child": default_rng(root.spawn(1)[0]).random()}`
-		requireUniqueDrawsFrom(t, language.newInlineFunction(t, ".py", source), fewCopyCount)
+		requireUniqueDrawsOfCopies(t, language.newInlineFunction(t, ".py", source).deployAs(barrier.Early).restore, fewCopyCount)
 	})
-}
-
-func TestDeployReadsEachDrawOnceForAllSeedSequences(t *testing.T) {
-	t.Parallel()
-	restore := pythonLibraries.newInlineFunction(t, ".py", `
-import burst_draws, uuid
-from numpy.random import SeedSequence
-ids, children, reads = [uuid.uuid4() for _ in range(300)], SeedSequence(12345).spawn(300), []
-list_numbers = burst_draws._list_numbers
-burst_draws._list_numbers = lambda data: reads.append(data) or list_numbers(data)
-def handler(event, context): return len(reads)`).takeSnapshot()
-	require.InDelta(t, 600, decodeJSON[int](t, restore().call("0")), 300)
 }
 
 func TestCopiesRenewTheChildrenOfASeedSequenceWithComputedEntropy(t *testing.T) {
@@ -76,7 +66,7 @@ func TestCopiesRenewTheChildrenOfASeedSequenceWithComputedEntropy(t *testing.T) 
 import random
 from numpy.random import SeedSequence, default_rng
 root = SeedSequence(random.getrandbits(64))
-def handler(event, context): return default_rng(root.spawn(1)[0]).random()`).takeSnapshot()
+def handler(event, context): return default_rng(root.spawn(1)[0]).random()`).deployAs(barrier.Early).restore
 	first, second := restore().call("0"), restore().call("0")
 	require.NotEqual(t, first, second)
 }
@@ -117,7 +107,7 @@ variable = [
     *ThreadPoolExecutor(4).map(SeedSequence, [draw_entropy() for _ in range(100)]),
 ]
 constant, variable = list(map(spawn_in_handler, constant)), list(map(spawn_in_handler, variable))
-`)
+`, barrier.Early)
 	})
 }
 
@@ -145,6 +135,6 @@ variable = [
     *map(spawn_in_handler, [SeedSequence(), used, used.spawn(1)[0], SeedSequence([1, time.time_ns()]), clock_key]),
     Generator(with_key(counter=0)),
 ]
-`)
+`, barrier.Early)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/host/barrier"
 )
 
 // newUpdatedSuite repacks a bundle as an update does. Its bootstrap is only an empty main file.
@@ -43,7 +44,7 @@ func newUpdatedSuite(t *testing.T, runtime string) *suite {
 
 func TestUpdateKeepsTheConstantSeedsOfAnEarlierBootstrap(t *testing.T) {
 	t.Parallel()
-	checkSeedOrigins(t, newUpdatedSuite(t, bundle.RuntimePython), "import sys\nassert 'burst_preload' in sys.modules"+pythonSeedOrigins)
+	checkSeedOrigins(t, newUpdatedSuite(t, bundle.RuntimePython), "import sys\nassert 'burst_preload' in sys.modules"+pythonSeedOrigins, barrier.Full)
 }
 
 func TestUpdateReplacesAnEarlierNodeBootstrap(t *testing.T) {

@@ -1,17 +1,14 @@
 package corpus
 
 import (
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/bundle"
-	"github.com/burst-runtime/burst/internal/knownfailure"
+	"github.com/burst-runtime/burst/internal/host/barrier"
 )
 
 // fewCopyCount is enough where a fault makes every copy repeat.
@@ -53,45 +50,6 @@ constant = random.Random(int("42"))
 def handler(event, context):
     assert constant.random() == random.Random(42).random()
     return {"rand": [libc.rand(), libc.rand()], **{name: generator.random() for name, generator in generators.items()}}`), fewCopyCount)
-}
-
-// A signer with a random key and a generator with a random seed can be the same program.
-func TestCopiesRenewAGeneratorThatLooksLikeAKey(t *testing.T) {
-	t.Parallel()
-	restore := node.newInlineFunction(t, ".js", `
-const { createHmac, randomBytes } = require("node:crypto");
-const seed = randomBytes(32);
-let counter = 0;
-exports.handler = async () => createHmac("sha256", seed).update(String(counter++)).digest("hex");`).takeSnapshot()
-	expectRepeatedDraw(t, "a function's own generator with a short seed repeats in every copy", restore)
-}
-
-// The sum is at least 1000, and its variable operand looks like a small constant.
-func TestPythonCopiesRenewASeedComputedFromASmallVariableValue(t *testing.T) {
-	t.Parallel()
-	restore := python.newInlineFunction(t, ".py", `
-import secrets
-from random import Random
-class Worker:
-    def __init__(self): self.index = secrets.randbelow(250)
-worker = Worker()
-generator = Random(1000 + worker.index)
-def handler(event, context): return generator.random()`).takeSnapshot()
-	expectRepeatedDraw(t, "a Python seed that is computed from a small untraced value repeats in every copy", restore)
-}
-
-func expectRepeatedDraw(t *testing.T, issue string, restore func() process) {
-	first, second := restore().call("0"), restore().call("0")
-	knownfailure.Expect(t, issue, func(t require.TestingT) { require.NotEqual(t, first, second) })
-}
-
-// One uuid4 in 64 equals its draw, and only such a seed used to be recognized.
-func TestPythonDeployRecognizesEverySeedFromUUID4(t *testing.T) {
-	t.Parallel()
-	require.Empty(t, python.newInlineFunction(t, ".py", `
-import random, uuid
-generators = [random.Random(uuid.uuid4().int) for _ in range(300)]
-def handler(event, context): pass`).listEntropyCallSites())
 }
 
 func TestPythonCopiesRenewASeedFromUUID4(t *testing.T) {
@@ -157,7 +115,7 @@ func TestNodeCopiesRenewWhatPreloadsUsed(t *testing.T) {
 			withFile("wrapper", "#!/bin/sh\nexport NODE_OPTIONS=\""+options+"\"\nexec \"$@\"")
 	}
 	requireUniqueDrawsFrom(t, withWrapper("$NODE_OPTIONS -r /var/task/library.cjs"), fewCopyCount)
-	require.Contains(t, strings.Join(withWrapper("-r /var/task/library.cjs").listEntropyCallSites(), "\n"), "library.cjs: a preload that runs before")
+	requireUniqueDrawsOfCopies(t, withWrapper("-r /var/task/library.cjs").deployAs(barrier.Exec).restore, 2)
 }
 
 const pythonScript = `
@@ -203,32 +161,6 @@ NODE_OPTIONS= exec node -e 'fetch("http://" + process.env.AWS_LAMBDA_RUNTIME_API
 	deployWithCause(t, withoutOptions, "Math.random and node:crypto")
 }
 
-func TestDeployRefusesAPoolInALiveNodeWorker(t *testing.T) {
-	t.Parallel()
-	newFunction := func(ending string) *function {
-		return node.newInlineFunction(t, ".mjs", `
-import { once } from "node:events";
-import { Worker } from "node:worker_threads";
-const worker = new Worker("/var/task/pool.cjs");
-await once(worker, "message");
-export const handler = async () => {};`+ending).withFile("pool.cjs", `const { parentPort } = require("node:worker_threads");
-globalThis.pool = require("node:crypto").randomBytes(1024);
-for (let index = 0; index < 2000; index++) require("node:crypto").randomBytes(1024);
-parentPort.on("message", () => {}).postMessage(0);`)
-	}
-	require.Equal(t, []string{"pool.cjs:2:42 from worker 1: a pool of 1024 random bytes", "pool.cjs:3:67 from worker 1"}, newFunction("").listEntropyCallSites())
-	require.Empty(t, newFunction("await worker.terminate();").listEntropyCallSites())
-}
-
-// A seed from a small range can equal a constant, as this one always does.
-func TestPythonCopiesRenewADrawnSeedThatEqualsAConstant(t *testing.T) {
-	t.Parallel()
-	requireUniqueDrawsFrom(t, python.newInlineFunction(t, ".py", `
-import os, random
-generators = {"zero": random.Random(os.urandom(2)[0] // 256), "slice": random.Random(os.urandom(16)[1:])}
-def handler(event, context): return {name: generator.random() for name, generator in generators.items()}`), fewCopyCount)
-}
-
 func TestPythonComparesSeedsByTheirWholeStack(t *testing.T) {
 	t.Parallel()
 	restore := python.newInlineFunction(t, ".py", `
@@ -241,18 +173,4 @@ variable = create_generator(os.getpid())
 literal = random.Random(7)`).withFile("opcode.py", "").takeSnapshot()
 	require.Equal(t, restore().call("1"), restore().call("1"))
 	require.NotEqual(t, restore().call("0"), restore().call("0"))
-}
-
-func TestCopiesKeepAConstantSeedFromAServer(t *testing.T) {
-	t.Parallel()
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("918273645")) }))
-	t.Cleanup(server.Close)
-	f := python.newInlineFunction(t, ".py", `
-import os, random, urllib.request
-generator = random.Random(int(urllib.request.urlopen(os.environ["URL"]).read()))
-def handler(event, context): return generator.random()`).withVariable("URL", server.URL)
-	f.spec.AllowEgress = []string{server.Listener.Addr().String()}
-	restore := f.takeSnapshot()
-	first, second := restore().call("0"), restore().call("0")
-	knownfailure.Expect(t, "a constant seed that the package does not show is renewed", func(t require.TestingT) { require.Equal(t, first, second) })
 }

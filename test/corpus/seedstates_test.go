@@ -66,7 +66,7 @@ func TestCopiesOfGeneratedNumpyProgramsAgreeIfFreshProcessesDo(t *testing.T) {
 	compareGeneratedPrograms(t, newPythonVersionSuite(t, "3.12", "numpy"), numpySeedGrammar) // NumPy 2
 }
 
-func TestCopiesKeepStatesFromThePackageAndDeployNamesOthers(t *testing.T) {
+func TestCopiesKeepStatesFromThePackage(t *testing.T) {
 	t.Parallel()
 	files := decodeJSON[map[string][]byte](t, pythonLibraries.newInlineFunction(t, ".py", `
 import base64, bz2, gzip, io, json, lzma, pickle, random, zlib, numpy as np
@@ -96,6 +96,5 @@ def handler(event, context): return [generator.random() for generator in generat
 		f.withFile(name, string(content))
 	}
 	expected := f.boot().call("0")
-	require.Contains(t, f.listEntropyCallSites(), "main.py:4"+unknownSeedNote)
-	require.Equal(t, expected, f.openSnapshot()().call("0"))
+	require.Equal(t, expected, f.takeSnapshot()().call("0"))
 }

@@ -11,6 +11,9 @@ apt-get install -y -qq --no-install-recommends \
   ruby ruby-bson openjdk-17-jdk-headless
 dotnet="${XDG_CACHE_HOME:-$HOME/.cache}/burst-ci/dotnet"
 [ -d "$dotnet" ] || micromamba create -q -y -p "$dotnet" -c conda-forge dotnet-sdk=10
+libraries="${XDG_CACHE_HOME:-$HOME/.cache}/burst-ci/python-libraries"
+[ -d "$libraries" ] || micromamba create -q -y -p "$libraries" -c conda-forge python=3.11 \
+  boto3 django faker fastapi httpx numpy opentelemetry-sdk pg8000 psycopg psycopg-pool psycopg2 pymongo redis-py requests sentry-sdk sqlalchemy
 "$(dirname "$0")/setup-clients.sh"
 for package in testdata/nodejs_libraries ../e2e/testdata/express; do
   (cd "$(dirname "$0")/$package" && npm install --no-package-lock --ignore-scripts --no-audit --no-fund)

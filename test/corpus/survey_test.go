@@ -46,9 +46,6 @@ func TestLibrariesDrawUniqueValues(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := program.suite.newFunction(t, program.handler)
-			if program.suite.runtime == bundle.RuntimeNode {
-				f.falseAlarmCount = 1 // node-forge draws 1,024 bytes for its generator, but does so again for each value
-			}
 			requireUniqueDrawsFrom(t, f, 100)
 		})
 	}

@@ -8,25 +8,31 @@ const { AsyncResource } = require("node:async_hooks");
 const fs = require("node:fs");
 
 const { setTimeout: sleep } = require("node:timers/promises");
-const { getHeapCodeStatistics } = require("node:v8");
+const { getHeapCodeStatistics, setFlagsFromString } = require("node:v8");
+const { MODE } = require("./barriers.js");
 const { Client, connect, formatPost, INVOCATION_NEXT, RESTORE_NEXT } = require("./client.js");
+const { closeIdleConnections, runPendingCallbacks, waitForIO } = require("./connections.js");
 const { runDry } = require("./dry-run.js");
 const { createPlatformError, describeError, HAS_NODE_24_RULES } = require("./errors.js");
 const fillHeap = require("./fill_heap.node");
+const { releaseSources } = require("./frames.js");
+const { endInitialization, expireSeeds, isInitializing } = require("./generators.js");
 const { Invocation } = require("./invocation.js");
 const { loadHandler } = require("./loader.js");
 const { configureLogging, REQUEST_ID } = require("./logging.js");
-const { checkOpenRequests, runPendingCallbacks, startIOTracking, stopIOTracking, waitForIO } = require("./pending-io.js");
+const { closeDebugger } = require("./pools.js");
 const { findLateCompletion } = require("./reachability.js");
-const { prepareSnapshot, reportDraws, reseed, startTracking } = require("./reseed.js");
+const { prepareSnapshot, reseed, startTracking } = require("./reseed.js");
 const hooks = require("./snapshot-restore.js");
 
 const { gc, setImmediate } = globalThis; // the function may replace them
 
+const { now } = Date;
 const { cpuUsage } = process;
 
 // The wait after a result keeps the event loop busy, so its limit is in CPU time, which a loaded host does not use up.
 const MAX_FILE_WAIT_US = 100_000;
+const STATUS_STOP = 200;
 const WARM_UP_COUNT = 64; // their replies must fit in the client's first read
 const WARM_UP_REPLY =
   'HTTP/1.1 200 OK\r\nContent-Length: 15\r\nLambda-Runtime-Deadline-Ms: 1\r\n\r\n{"key":[1,"a"]}';
@@ -167,33 +173,21 @@ function hasActiveHandle() {
 
 /** Leaves V8 with no collection work, which every copy would otherwise repeat. */
 function collectGarbage() {
+  closeDebugger();
+  releaseSources();
   gc();
   // gc returns before sweeping has ended, and V8 then links the swept pages to
   // its free lists at a later allocation. Iterating the heap forces both now.
   getHeapCodeStatistics();
 }
 
-/** Runs the hooks around the snapshot point, and asks for the first event. */
-async function waitForRestore() {
-  let operations = await waitForIO(); // a hook may close a connection, and may await or cancel what remains
-  if (hooks.beforeSnapshotHooks.length > 0) {
-    await runHooks(hooks.beforeSnapshotHooks, "Runtime.BeforeSnapshotError");
-    operations = await waitForIO();
-  }
-  stopIOTracking();
-  checkOpenRequests(operations);
-  client.send(formatPost("/init/entropy", reportDraws()));
-  client.receiveReply();
-  mayHavePendingCallbacks = hasActiveHandle() || hooks.afterRestoreHooks.length > 0;
-  collectGarbage();
-  prepareSnapshot();
-  fillHeap();
-  await runPendingCallbacks();
-
+/** Takes the snapshot, and returns in each copy. Without remaining work, the copy has asked for its first event. */
+function waitForRestore(hasRemainingWork) {
+  prepareSnapshot(client);
   client.send(RESTORE_NEXT);
   client.receiveReply();
   startErrorPath = "/restore/error";
-  if (hooks.afterRestoreHooks.length === 0) {
+  if (!hasRemainingWork) {
     client.send(INVOCATION_NEXT); // the round trip overlaps the reseeding
     reseed();
     return;
@@ -201,8 +195,44 @@ async function waitForRestore() {
   reseed();
   client.send(formatPost("/restore/hooks", "")); // from here on, a delay is the function's
   client.receiveReply();
+}
+
+/** Takes an early snapshot, unless the deployer has accepted barrier. A collection here would delay the function's timers. */
+function stopAtBarrier(barrier) {
+  if (client.postJSON("/init/barrier", barrier) === STATUS_STOP) {
+    setFlagsFromString("--lazy"); // each copy compiles the remaining modules, so it should compile only what runs
+    waitForRestore(true);
+    // The monotonic clock of an early copy excludes the snapshot's age.
+    Reflect.defineProperty(performance, "timeOrigin", { value: now() - performance.now(), configurable: true });
+  }
+}
+
+/** Runs the hooks, with the snapshot between them if it is still to be taken, and asks for the first event. */
+async function finishInitialization() {
+  if (hooks.beforeSnapshotHooks.length > 0) {
+    if (isInitializing()) {
+      await waitForIO(); // a hook may close a connection, and may await or cancel what remains
+    }
+    await runHooks(hooks.beforeSnapshotHooks, "Runtime.BeforeSnapshotError");
+  }
+  // In an early run, any callback may reach a barrier, and so continue in a copy.
+  const reconnects = isInitializing() ? await closeIdleConnections() : [];
+  if (isInitializing()) {
+    mayHavePendingCallbacks = hasActiveHandle();
+    collectGarbage();
+    fillHeap();
+    await runPendingCallbacks();
+  }
+  const steps = [...reconnects, ...hooks.afterRestoreHooks];
+  if (isInitializing()) {
+    waitForRestore(steps.length > 0);
+    if (steps.length === 0) {
+      return;
+    }
+  }
+  mayHavePendingCallbacks = true;
   await runPendingCallbacks(); // as before a handler
-  await runHooks(hooks.afterRestoreHooks, "Runtime.AfterRestoreError");
+  await runHooks(steps, "Runtime.AfterRestoreError");
   client.send(INVOCATION_NEXT);
 }
 
@@ -221,15 +251,24 @@ async function main() {
   process.on("exit", reportSkippedHandler);
   process.on("beforeExit", () => invocation?.finish());
 
-  await warmUp();
-  startTracking();
-  startIOTracking();
+  delete process.env.BURST_SNAPSHOT_MODE;
+  if (MODE === "exec") {
+    setFlagsFromString("--lazy");
+    endInitialization();
+    expireSeeds();
+  } else {
+    await warmUp();
+    startTracking();
+  }
+  if (MODE === "early") {
+    require("./early.js").observeBarriers(stopAtBarrier);
+  }
   const handler = await loadHandler(process.env.LAMBDA_TASK_ROOT, process.env._HANDLER);
   lateCompletion = findLateCompletion(handler, process.env.LAMBDA_TASK_ROOT);
   // Node.js loads fetch at its first use, which would cost each copy 100 ms.
   // It is loaded after the function, which may install its own dispatcher.
-  void globalThis.Headers;
-  await waitForRestore();
+  void (isInitializing() && globalThis.Headers);
+  await finishInitialization();
   serve(handler);
 }
 

@@ -16,15 +16,18 @@ from collections.abc import Callable
 from time import time_ns
 from typing import Any, NoReturn
 
+import burst_barriers
+import burst_early
+import burst_fork
 import burst_ric as bootstrap  # the name under which Sentry looks for it
 import snapshot_restore_py
 from burst_client import INVOCATION_NEXT, RESTORE_NEXT, Client, connect, format_post, get_header
 from burst_context import LambdaContext
 from burst_dry_run import run_dry
-from burst_egress import wait_for_requests
 from burst_json import decode_json, encode_json
 from burst_logging import configure_logging, flush_output, log_error
-from burst_reseed import prepare_snapshot, start_tracking
+from burst_postgres import failed_sessions, retry_failed_sessions
+from burst_snapshot import prepare_snapshot, start_tracking
 
 Handler = Callable[[Any, LambdaContext], Any]
 
@@ -37,6 +40,7 @@ _WARM_UP_REPLY = (
 _request_id = ""
 _entered_ns = 0
 _trace_id = b""
+_start_error_path = b"/init/error"
 
 
 class PlatformError(Exception):
@@ -63,10 +67,10 @@ def report_error(error: BaseException, default_type: str = "") -> bytes:
     return encode_json(fields)
 
 
-def exit_with_error(client: Client, path: bytes, error_object: bytes) -> NoReturn:
+def exit_with_error(client: Client, error_object: bytes) -> NoReturn:
     """Report a failure to start. The server answers by closing the connection."""
     flush_output()
-    client.send(format_post(path, error_object))
+    client.send(format_post(_start_error_path, error_object))
     try:
         client.receive_reply()
     finally:
@@ -98,6 +102,8 @@ def call_handler(handler: Handler, head: bytes, body: bytes) -> bytes:
         context = LambdaContext(_request_id, head)
     except (ValueError, AttributeError, RecursionError) as error:
         raise PlatformError("Runtime.UnmarshalError", f"Unable to unmarshal input: {error}") from None
+    if failed_sessions:
+        retry_failed_sessions()
     _entered_ns = time_ns()
     result = run_dry(handler, event, context) if b"\r\nBurst-Dry-Run: " in head else handler(event, context)
     if isinstance(result, bytes):
@@ -151,38 +157,53 @@ def warm_up() -> None:
             far_end.recv(4096)
 
 
-def wait_for_restore(client: Client) -> None:
-    """Run the hooks around the snapshot point, and ask for the first event."""
+def run_hooks(client: Client, hooks: list[snapshot_restore_py.Hook], error_type: str) -> None:
+    """Call hooks in order, and exit if one raises."""
     try:
-        for hook, args, kwargs in reversed(snapshot_restore_py.get_before_snapshot()):
+        for hook, args, kwargs in hooks:
             hook(*args, **kwargs)
     except Exception as error:
-        exit_with_error(client, b"/init/error", report_error(error, "Runtime.BeforeSnapshotError"))
-    resumers = wait_for_requests(client)
-    after_restore = snapshot_restore_py.get_after_restore()
-    reseeders = prepare_snapshot(client) + resumers
+        exit_with_error(client, report_error(error, error_type))
+
+
+def wait_for_restore(client: Client, has_remaining_work: bool) -> None:
+    """Take the snapshot, and return in each copy. Without remaining work, the copy has asked for its first event."""
+    global _start_error_path
+    restore_steps = prepare_snapshot(client)
     flush_output()
     # A collection writes to every tracked object, which would copy the whole
     # heap into each sandbox. Frozen objects are not visited.
-    gc.collect()
+    if burst_barriers.MODE == "full":  # in an early run, the function's timers may be running
+        gc.collect()
     gc.freeze()
 
     client.send(RESTORE_NEXT)
     client.receive_reply()
-    has_hooks = bool(after_restore)
-    if not has_hooks:
+    _start_error_path = b"/restore/error"
+    if not has_remaining_work:
         client.send(INVOCATION_NEXT)  # the round trip overlaps the reseeding
     try:
-        for reseed in reseeders:
-            reseed()
-        if not has_hooks:
-            return
+        for step in restore_steps:
+            step()
+    except Exception as error:
+        exit_with_error(client, report_error(error, "Runtime.AfterRestoreError"))
+    if has_remaining_work:
         client.send(format_post(b"/restore/hooks", b""))  # from here on, a delay is the function's
         client.receive_reply()
-        for hook, args, kwargs in after_restore:
-            hook(*args, **kwargs)
-    except Exception as error:
-        exit_with_error(client, b"/restore/error", report_error(error, "Runtime.AfterRestoreError"))
+
+
+def finish_initialization(client: Client) -> None:
+    """Run the hooks, with the snapshot between them if it is still to be taken, and ask for the first event."""
+    run_hooks(client, snapshot_restore_py.get_before_snapshot()[::-1], "Runtime.BeforeSnapshotError")
+    after_restore = snapshot_restore_py.get_after_restore()
+    if burst_barriers.is_tracking:
+        after_restore = [(hook, (), {}) for hook in burst_fork.begin_fork()] + after_restore
+    if burst_barriers.is_tracking:  # a fork hook may have reached a barrier
+        burst_early.stop_observing()
+        wait_for_restore(client, has_remaining_work=bool(after_restore))
+        if not after_restore:
+            return
+    run_hooks(client, after_restore, "Runtime.AfterRestoreError")
     client.send(INVOCATION_NEXT)
 
 
@@ -192,15 +213,19 @@ def main() -> NoReturn:
     configure_logging(lambda: _request_id)
     if os.environ.get("AWS_EXECUTION_ENV") == "AWS_Lambda_python":  # a host does not know the version
         os.environ["AWS_EXECUTION_ENV"] += f"3.{sys.version_info.minor}"
-    warm_up()
-    start_tracking()
+    os.environ.pop("BURST_SNAPSHOT_MODE", None)
+    if burst_barriers.is_tracking:
+        warm_up()
+        start_tracking()
+    if burst_barriers.MODE == "early":
+        burst_early.start_observing(client, lambda: wait_for_restore(client, has_remaining_work=True))
     sys.path.insert(0, os.environ["LAMBDA_TASK_ROOT"])
     try:
         handler = load_handler(os.environ["_HANDLER"])
     except Exception as error:
-        exit_with_error(client, b"/init/error", report_error(error))
+        exit_with_error(client, report_error(error))
 
-    wait_for_restore(client)
+    finish_initialization(client)
     handler = bootstrap.apply_patches(handler)
     while True:
         run_invocation(client, handler)

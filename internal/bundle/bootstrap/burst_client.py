@@ -6,6 +6,7 @@ HTTP that our server sends, and does not use http.client.
 
 from __future__ import annotations
 
+import json
 import os
 import socket
 
@@ -55,6 +56,14 @@ class Client:
             pending += self._receive_bytes(length - len(pending), socket.MSG_WAITALL)
         self._pending = pending[length:]
         return head, pending[:length]
+
+    def post_json(self, path: bytes, value: object) -> tuple[int, bytes]:
+        """Return the status and the body of the reply, or raise RuntimeError if the host refuses value."""
+        self.send(format_post(path, json.dumps(value).encode()))
+        head, body = self.receive_reply()
+        if not head.startswith(b"HTTP/1.1 2"):
+            raise RuntimeError(f"the host has refused POST {path.decode()}: {body.decode()}")
+        return int(head.split()[1]), body
 
     def _receive_bytes(self, byte_count: int, flags: int) -> bytes:
         received = self._receive(byte_count, flags)

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import functools
-import gc
 import os
 import sys
 import threading
@@ -11,8 +10,8 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
-import snapshot_restore_py
-from burst_draws import is_platform_frame, replace_attribute
+from burst_barriers import is_platform_frame
+from burst_patches import find_instances, find_library_objects, replace_attribute
 
 _LOOP_PAUSE_TIMEOUT_SECONDS = 1
 
@@ -44,23 +43,11 @@ def _run_fork_hook(hook: Callable[[], object]) -> None:
         traceback.print_exc()
 
 
-def begin_fork() -> None:
-    """Run the before hooks, and put the after_in_child hooks ahead of the after-restore hooks."""
+def begin_fork() -> list[Callable[[], object]]:
+    """Run the before hooks, and return the after_in_child hooks."""
     for hook in reversed(_before_hooks):
         _run_fork_hook(hook)
-    snapshot_restore_py.get_after_restore()[:0] = [(_run_fork_hook, (hook,), {}) for hook in _child_hooks]
-
-
-def run_child_hooks() -> None:
-    """Run the after_in_child hooks in a process that has no after-restore hooks."""
-    for hook in _child_hooks:
-        _run_fork_hook(hook)
-
-
-def find_instances(*types: type) -> list[Any]:
-    """Search the whole heap, which only a deploy may do."""
-    gc.unfreeze()
-    return [candidate for candidate in gc.get_objects() if issubclass(type(candidate), types)]
+    return [functools.partial(_run_fork_hook, hook) for hook in _child_hooks]
 
 
 def list_thread_pool_updates() -> list[Callable[[], object]]:
@@ -68,8 +55,8 @@ def list_thread_pool_updates() -> list[Callable[[], object]]:
 
     A pool that notices another one takes its threads for dead, and discards its tasks.
     """
-    pool_type = getattr(sys.modules.get("gevent.threadpool"), "ThreadPool", None)
-    return [functools.partial(_update_process_id, pool) for pool in find_instances(pool_type)] if pool_type else []
+    pools = find_library_objects("gevent.threadpool", "ThreadPool")
+    return [functools.partial(_update_process_id, pool) for pool in pools]
 
 
 def _update_process_id(pool: Any) -> None:

@@ -1,195 +1,217 @@
-"""Records how initialization seeds NumPy's generators.
+"""Observes how initialization seeds NumPy's generators, and its draws from those without a seed.
 
-Their compiled methods cannot be wrapped, so this module wraps the Python functions that they call: a constructor
-creates a lock, which identifies the generator, and RandomState.seed holds that lock while it converts the seed.
-Every way to copy, pickle, jump or restore a generator passes through the attribute state of its bit generator.
+Their compiled methods cannot be wrapped, but each holds the lock that the constructor has created through a Python
+function. Every way to copy, pickle, jump or restore a generator passes through the attribute state.
 """
 
 from __future__ import annotations
 
+import _thread
+import collections
 import functools
 import gc
-import numbers
 import operator
+import os
 import sys
-import weakref
-from collections.abc import Callable
 from types import ModuleType, SimpleNamespace
 from typing import Any
 
-import burst_draws
-import burst_fork
-import burst_sequences
-from burst_draws import TrackedGenerator
-from burst_origins import CONSTANT, OPAQUE, VARIABLE, Inputs, Seeding, resolve_inputs
+import burst_barriers
+from burst_draws import Seeding, TrackedGenerator, announce_draw, entropy_states
+from burst_patches import find_instances, replace_attribute, set_type_attribute, undo_steps
 
 _GENERATOR_CLASSES = ("MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64")
-# The state in a pickle of a SeedSequence, which NumPy keeps readable across its versions.
-_SEQUENCE_FIELDS = ("entropy", "n_children_spawned", "pool", "pool_size", "spawn_key")
-_MAX_ENTROPY_PART_COUNT = 8
-_MAX_CHILD_INDEX = 1 << 20  # a larger element of a spawn key does not come from spawn
 
-_seedings: weakref.WeakKeyDictionary[Any, Seeding] = weakref.WeakKeyDictionary()  # by lock
-# The locks of the generators whose state does not follow from their own seed sequence.
-_assigned_locks: weakref.WeakSet[Any] = weakref.WeakSet()
-_last_reseeded_locks: list[weakref.ref[Any]] = []  # at most one
-# Whether the entropy of a generator's seed sequence is a draw or the time, by lock.
-_variable_entropies: weakref.WeakKeyDictionary[Any, bool] = weakref.WeakKeyDictionary()
-# The inputs of the call that has put each element above _MAX_CHILD_INDEX in a spawn key.
-_spawn_key_inputs: dict[int, Inputs] = {}
+_get_random_bytes = os.urandom  # before it is observed
+_thread_state = _thread._local()  # new_lock and held_lock
+_drawn_entropies: set[int] = set()
 # The interpreter's inline caches refer to these without owning them.
 _state_properties: list[property] = []
 
 
-def track_generators(numpy_random: ModuleType) -> None:
-    """Install the wrappers. Without them, as in an unknown NumPy, only a seed sequence can show a constant seed."""
-    base, mersenne = numpy_random.bit_generator, sys.modules.get("numpy.random._mt19937")
-    lock_name = next((name for name in ("Lock", "RLock") if hasattr(base, name)), None)
-    if lock_name is None or not hasattr(base, "randbits") or not hasattr(mersenne, "operator"):
-        return
-    shared = numpy_random.mtrand._rand
-    _seedings[shared._bit_generator.lock] = Seeding(VARIABLE, "")
-    last_constructor_call: object = None
+class _GeneratorLock(_thread.RLock):  # type: ignore[misc]
+    """Observes one generator until the snapshot, which removes __enter__ and __exit__."""
 
-    def record_construction(lock: Any) -> None:
-        nonlocal last_constructor_call
-        last_constructor_call = _get_caller()
-        _record_construction(lock)
+    def __init__(self) -> None:
+        self.seeding = Seeding(is_from_entropy=False)
+        self.generator: Any = None
+        self.is_assigned = False  # the state does not follow from the generator's seed sequence
+        self.depth = 0
+        self.state_hash: int | None = None  # at the last release
 
-    def record_draw(*_args: object) -> None:
-        if last_constructor_call != _get_caller():
-            _record_reseeding(lambda: Seeding(VARIABLE, ""))
+    def __enter__(self: Any) -> bool:  # type: ignore[override]
+        if not self._is_owned():
+            burst_barriers.wait_if_reported()
+            self.read_initial_state()
+            if burst_barriers.MODE == "early" and self.seeding.is_from_entropy and not _may_be_seeding():
+                announce_draw()
+        self.acquire()
+        self.depth += 1
+        _thread_state.held_lock = self
+        return True
+
+    def __exit__(self, *_args: object) -> None:
+        try:
+            if self.depth == 1:
+                _thread_state.held_lock = None
+                self.read_initial_state()
+                if self.seeding.is_from_entropy and self.generator is not None:
+                    self._report_draw()
+        finally:
+            self.depth -= 1
+            self.release()
+
+    def _report_draw(self) -> None:
+        if self.state_hash != (state_hash := _hash_state(self.generator)):
+            self.state_hash, self.seeding.has_reported_draws = state_hash, True
+            burst_barriers.add_barrier("draw", burst_barriers.describe_call_site(), "a random value")
+
+    def assign_seeding(self, is_from_entropy: bool) -> None:
+        self.seeding, self.is_assigned = Seeding(is_from_entropy), True
+
+    def read_initial_state(self) -> None:
+        """Complete self.seeding. It must precede the first draw after that seeding."""
+        if self.seeding.state_hash is not None or not self._find_generator():
+            return
+        entropy = getattr(self.generator._seed_seq, "entropy", None)
+        if not self.is_assigned and isinstance(entropy, int) and entropy in _drawn_entropies:
+            self.seeding.is_from_entropy = True
+        self.acquire()
+        self.depth += 1
+        try:
+            self.state_hash = self.seeding.state_hash = _hash_state(self.generator)
+        finally:
+            self.depth -= 1
+            self.release()
+
+    def _find_generator(self) -> bool:
+        """Search the youngest objects first, and serve all locks in one pass."""
+        base_class = sys.modules["numpy.random.bit_generator"].BitGenerator
+        for generation in range(3):
+            for candidate in gc.get_objects(generation) if self.generator is None else ():
+                if issubclass(type(candidate), base_class) and isinstance(candidate.lock, _GeneratorLock):
+                    candidate.lock.generator = candidate
+        return self.generator is not None
+
+
+def _may_be_seeding() -> bool:
+    """RandomState takes the lock to seed too. After a wrong guess, the draw is reported and the mode is exec."""
+    caller = burst_barriers.find_caller()
+    return (
+        caller is None
+        or "/numpy/random/" in caller.f_code.co_filename
+        or not {"seed", "RandomState"}.isdisjoint(caller.f_code.co_names)
+    )
+
+
+def _track_constructors(bit_generator: ModuleType) -> None:
+    lock_name, draw_bits = "Lock" if hasattr(bit_generator, "Lock") else "RLock", bit_generator.randbits
+
+    def create_lock() -> _GeneratorLock:
+        burst_barriers.wait_if_reported()
+        lock = _thread_state.new_lock = _GeneratorLock()
+        return lock
+
+    def draw_entropy(bit_count: int) -> Any:
+        new_lock, held_lock = vars(_thread_state).pop("new_lock", None), getattr(_thread_state, "held_lock", None)
+        if held_lock is not None:
+            held_lock.assign_seeding(is_from_entropy=True)
+        elif new_lock is None or new_lock.seeding.position != Seeding(is_from_entropy=True).position:
+            return draw_bits(bit_count)  # the function's own SeedSequence is a random value
+        entropy = int.from_bytes(_get_random_bytes(bit_count // 8), "little")
+        _drawn_entropies.add(entropy)
+        return entropy
+
+    replace_attribute(bit_generator, lock_name, create_lock)
+    replace_attribute(bit_generator, "randbits", draw_entropy)
+    undo_steps.extend(functools.partial(delattr, _GeneratorLock, name) for name in ("__enter__", "__exit__"))
+
+
+def _track_assignments(numpy_random: ModuleType) -> None:
+    mersenne = numpy_random._mt19937
 
     def convert_seed(seed: Any) -> int:
-        _record_reseeding(lambda: burst_draws.trace_seeding(seed, len(_seedings)))
+        if (held_lock := getattr(_thread_state, "held_lock", None)) is not None:
+            held_lock.assign_seeding(is_from_entropy=False)
         return operator.index(seed)
 
-    def find_seeding(value: Any) -> Seeding | None:
-        if issubclass(type(value), (numpy_random.Generator, numpy_random.RandomState)):
-            value = value._bit_generator
-        return _get_seeding(value) if issubclass(type(value), numpy_random.BitGenerator) else None
-
-    burst_draws.observe_calls(base, lock_name, record_construction)
-    burst_draws.observe_calls(base, "randbits", record_draw)
-    if hasattr(base, "_coerce_to_uint32_array"):
-        burst_sequences.track_constructions(base, _record_spawn_key)
     for generator_class in numpy_random.BitGenerator.__subclasses__():
         _track_state(generator_class)
     vars(mersenne)["operator"] = SimpleNamespace(**{**vars(operator), "index": convert_seed})
-    burst_draws.undo_steps.append(lambda: vars(mersenne).update(operator=operator))
-    burst_draws.seeding_lookups.append(find_seeding)
+    undo_steps.append(lambda: vars(mersenne).update(operator=operator))
 
 
 def _track_state(generator_class: type) -> None:
-    """Observe the attribute state. setattr refuses a compiled class, so this writes to the class's dictionary."""
-    (attributes,) = gc.get_referents(vars(generator_class))
-    original = attributes["state"]
+    original = vars(generator_class)["state"]
 
     def get_state(generator: Any) -> Any:
-        state = original.__get__(generator)
-        if attributes["state"] is not original:
-            burst_draws.save_state(_list_words(state), _get_seeding(generator))
+        state, lock = original.__get__(generator), generator.lock
+        if burst_barriers.is_tracking and sys._getframe(1).f_code is not _hash_state.__code__:
+            lock.read_initial_state()
+            if lock.seeding.is_from_entropy:
+                entropy_states.add(_hash_state(generator))
         return state
 
     def set_state(generator: Any, state: object) -> None:
-        original.__set__(generator, state)
-        if attributes["state"] is not original:
-            seeding = burst_draws.trace_loaded_state(_list_words(original.__get__(generator)))
-            jump_inputs = burst_draws.get_call().trace_method("jumped") or CONSTANT
-            _seedings[generator.lock] = _get_seeding(generator)
-            _assign_seeding(generator.lock, seeding._replace(inputs=seeding.inputs | jump_inputs))
-
-    def install_descriptor(descriptor: object) -> None:
-        attributes["state"] = descriptor
-        (getattr(sys, "_clear_internal_caches", None) or sys._clear_type_cache)()
+        with generator.lock:
+            original.__set__(generator, state)
+            if burst_barriers.is_tracking:
+                generator.lock.assign_seeding(_hash_state(generator) in entropy_states)
 
     _state_properties.append(property(get_state, set_state, doc=original.__doc__))
-    install_descriptor(_state_properties[-1])
-    burst_draws.undo_steps.append(lambda: install_descriptor(original))
+    set_type_attribute(generator_class, "state", _state_properties[-1])
+    undo_steps.append(lambda: set_type_attribute(generator_class, "state", original))
 
 
-def _list_words(state: dict[str, Any]) -> tuple[int, ...]:
-    """The words of an MT19937 are those of a random.Random in the same state."""
-    parts = [part.tolist() if hasattr(part, "tolist") else [part] for part in state["state"].values()]
-    return tuple(word for part in parts for word in part)
+def _is_known_class(generator: object) -> bool:
+    return type(generator).__name__ in _GENERATOR_CLASSES and type(generator).__module__.startswith("numpy.")
 
 
-def _get_caller() -> object:
-    return [(id(frame.f_code), frame.f_lasti) for frame in burst_draws.list_frames()[:1]]
-
-
-def _assign_seeding(lock: Any, seeding: Seeding) -> None:
-    _seedings[lock] = burst_draws.get_call().replace_seeding(_seedings.get(lock), seeding)
-    _assigned_locks.add(lock)
-
-
-def _record_construction(lock: Any) -> None:
-    _seedings[lock] = burst_draws.limit_tracing(_trace_construction, lambda: OPAQUE, len(_seedings))
-
-
-def _trace_construction() -> Seeding:
-    call = burst_draws.get_call()
-    inputs = call.trace_method("spawn", includes_receiver=True)
-    return Seeding(call.trace_arguments() if inputs is None else inputs, burst_draws.describe_call_site())
-
-
-def _list_chosen_elements(spawn_key: tuple[object, ...]) -> list[int]:
-    return [int(each) for each in spawn_key if isinstance(each, numbers.Integral) and int(each) > _MAX_CHILD_INDEX]
-
-
-def _record_spawn_key(value: object) -> None:
-    """A seed sequence converts its spawn key, which is a tuple, when it is created."""
-    for element in _list_chosen_elements(value) if type(value) is tuple else []:
-        if element not in _spawn_key_inputs:
-            _spawn_key_inputs[element] = resolve_inputs(burst_draws.get_call().trace_arguments(), element)
-
-
-def _get_spawn_key_inputs(sequence: object) -> Inputs:
-    elements = _list_chosen_elements(getattr(sequence, "spawn_key", ()))
-    return CONSTANT.union(*(_spawn_key_inputs.get(element, CONSTANT) for element in elements))
-
-
-def _record_reseeding(get_seeding: Callable[[], Seeding]) -> None:
-    """A loop reseeds one generator, so the search begins with the last one."""
-    for list_references in (_last_reseeded_locks.copy, _seedings.keyrefs):
-        for reference in reversed(list_references()):
-            lock = reference()
-            if lock is not None and (lock._is_owned() if hasattr(lock, "_is_owned") else lock.locked()):
-                _last_reseeded_locks[:] = [reference]
-                _assign_seeding(lock, get_seeding())
-                return
-
-
-def _get_seeding(generator: Any) -> Seeding:
-    lock, entropy = generator.lock, getattr(generator._seed_seq, "entropy", None)
-    if lock not in _variable_entropies:
-        _variable_entropies[lock] = entropy is not None and burst_draws.claim_variable_seed(entropy)
-    seeding = _seedings.get(lock, Seeding(OPAQUE, "numpy.random"))
-    if lock in _assigned_locks:
-        return seeding
-    inputs = VARIABLE if _variable_entropies[lock] else resolve_inputs(seeding.inputs, entropy)
-    return seeding._replace(inputs=inputs | _get_spawn_key_inputs(generator._seed_seq))
+def _hash_state(generator: Any) -> int:
+    """The result for an MT19937 is that of a random.Random in the same state."""
+    if not _is_known_class(generator):
+        return hash(int.from_bytes(repr(generator.state).encode(), "little"))
+    parts = [part.tolist() if hasattr(part, "tolist") else [part] for part in generator.state["state"].values()]
+    return hash(tuple(word for part in parts for word in part))
 
 
 def list_generators(numpy_random: ModuleType) -> list[TrackedGenerator]:
-    """Return the bit generators, and the seed sequences from which a handler could derive others."""
-    found = burst_fork.find_instances(numpy_random.BitGenerator, numpy_random.RandomState, numpy_random.SeedSequence)
+    """Return the bit generators."""
+    found = find_instances(numpy_random.BitGenerator, numpy_random.RandomState)
     legacy_states: dict[int, list[Any]] = {}  # by the ID of their bit generator
     for state in (each for each in found if isinstance(each, numpy_random.RandomState)):
         legacy_states.setdefault(id(state._bit_generator), []).append(state)
-    bit_generators = [each for each in found if isinstance(each, numpy_random.BitGenerator)]
-    generators = [_describe_generator(numpy_random, each, legacy_states.get(id(each), [])) for each in bit_generators]
-    unused_sequence = numpy_random.mtrand._rand._bit_generator._seed_seq  # reseeding the shared generator drops it
-    sequences = [each for each in found if type(each) is numpy_random.SeedSequence and each is not unused_sequence]
-    variable_parts = burst_draws.select_variable_seeds(set().union(*map(_get_entropy_parts, sequences)))
-    return generators + [_describe_sequence(numpy_random, each, variable_parts) for each in sequences]
+    bit_generators = [each for each in found if isinstance(each, numpy_random.BitGenerator) and each.lock]
+    return [_describe_generator(numpy_random, each, legacy_states.get(id(each), [])) for each in bit_generators]
+
+
+def hash_seed_sequences(numpy_random: ModuleType) -> list[int]:
+    """Identify the sequences that the function itself refers to. The others are replaced with their generators."""
+    owner_counts = collections.Counter(id(each._seed_seq) for each in find_instances(numpy_random.BitGenerator))
+    sequences: list[Any] = [
+        object(),
+        *find_instances(numpy_random.SeedSequence),
+    ]  # nothing else refers to the first one
+    counts = [sys.getrefcount(each) - owner_counts[id(each)] for each in sequences]
+    kept = [each for index, each in enumerate(sequences) if counts[index] > counts[0] and each.pool is not None]
+    return [hash(tuple(each.pool.tolist())) for each in kept]
+
+
+def _get_seeding(generator: Any) -> Seeding:
+    lock = generator.lock
+    if not isinstance(lock, _GeneratorLock):
+        return Seeding(is_from_entropy=False)  # it is kept if it is constant, and otherwise a barrier
+    lock.generator = generator
+    lock.acquire()  # another thread reports its draw before it releases the lock
+    lock.read_initial_state()
+    lock.release()
+    return lock.seeding
 
 
 def _describe_generator(numpy_random: ModuleType, generator: Any, legacy_states: list[Any]) -> TrackedGenerator:
-    generator_class: type = type(generator)
     seeding = _get_seeding(generator)
     is_legacy = bool(legacy_states) and isinstance(generator, numpy_random.MT19937)
-    is_known_class = any(generator_class is getattr(numpy_random, name, None) for name in _GENERATOR_CLASSES)
+    is_known_class = _is_known_class(generator)
     from_buffer = sys.modules["numpy"].frombuffer
 
     def reseed_legacy(seed: bytes) -> None:
@@ -203,10 +225,8 @@ def _describe_generator(numpy_random: ModuleType, generator: Any, legacy_states:
             state.set_state({**state.get_state(legacy=False), "has_gauss": 0})
 
     reseed = reseed_legacy if is_legacy else reinitialize
-    if not is_known_class:
-        return TrackedGenerator(seeding, id(generator), reseed)
-    state_hash = hash((generator_class, _list_words(generator.state)))
-    offset, length = _locate_state(generator_class)
+    state_hash = _hash_state(generator)
+    offset, length = _locate_state(generator.__class__) if is_known_class else (-1, 0)
     return TrackedGenerator(seeding, state_hash, reseed, (id(generator) + offset, length) if offset > 0 else None)
 
 
@@ -220,25 +240,4 @@ def _locate_state(generator_class: type) -> tuple[int, int]:
     return ctypes.string_at(id(sample), generator_class.__basicsize__).find(state) if ctypes else -1, len(state)
 
 
-def _get_entropy_parts(sequence: Any) -> set[int]:
-    parts = sequence.entropy if isinstance(sequence.entropy, (list, tuple)) else [sequence.entropy]
-    return {part for part in parts[:_MAX_ENTROPY_PART_COUNT] if isinstance(part, int)}
-
-
-def _describe_sequence(numpy_random: ModuleType, sequence: Any, variable_parts: set[int]) -> TrackedGenerator:
-    """Renew only what spawn returns: the sequence itself is a single value, from which data may have been derived."""
-    fields = {name: getattr(sequence, name) for name in _SEQUENCE_FIELDS}
-
-    def reseed(seed: bytes) -> None:
-        """A key that is not empty may be in use. generate_state reads only the pool, which spawn does not read."""
-        if fields["spawn_key"]:
-            changes: dict[str, object] = {"n_children_spawned": (1 << 30) + (int.from_bytes(seed[:4], "little") >> 1)}
-        else:
-            changes = {"spawn_key": (int.from_bytes(seed, "little"),)}
-        sequence.__setstate__(tuple({**fields, **changes}.values()))  # in one step, because other threads may read it
-
-    seeding = burst_sequences.get_seeding(numpy_random.bit_generator, sequence)
-    inputs = seeding.inputs | _get_spawn_key_inputs(sequence)
-    if variable_parts & _get_entropy_parts(sequence):
-        inputs = VARIABLE
-    return TrackedGenerator(seeding._replace(inputs=inputs), hash(tuple(sequence.pool.tolist())), reseed)
+TRACKERS = {"numpy.random.bit_generator": _track_constructors, "numpy.random": _track_assignments}

@@ -12,9 +12,9 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-import burst_egress
+import burst_barriers
 import burst_fork
-import burst_reseed
+import burst_snapshot
 from burst_client import INVOCATION_NEXT, RESTORE_NEXT, Client, connect
 
 _POLL_PREFIXES = tuple(request.partition(b"HTTP/")[0] for request in (INVOCATION_NEXT, RESTORE_NEXT))
@@ -28,15 +28,14 @@ def _send_first_poll(connection: socket.socket, request: bytes) -> None:
     """Return once the reply is readable, which is in a copy."""
     with connect() as own_connection:
         client = Client(own_connection)
-        resumers = burst_egress.wait_for_requests(client)
-        reseeders = burst_reseed.prepare_snapshot(client) + resumers
+        fork_hooks = burst_fork.begin_fork()
+        restore_steps = burst_snapshot.prepare_snapshot(client) + fork_hooks
     connection.sendall(request)
     poller = select.poll()
     poller.register(connection, select.POLLIN)
     poller.poll()
-    for reseed in reseeders:
-        reseed()
-    burst_fork.run_child_hooks()
+    for step in restore_steps:
+        step()
 
 
 def _watch_for_poll(name: str) -> None:
@@ -44,7 +43,7 @@ def _watch_for_poll(name: str) -> None:
 
     def send(connection: socket.socket, data: Any, *args: int) -> Any:
         # A wrapper may run the bootstrap, which prepares the snapshot itself, under another name.
-        if burst_reseed.is_snapshot_prepared or not _is_poll(data) or not bytes(data).endswith(b"\r\n\r\n"):
+        if not burst_barriers.is_tracking or not _is_poll(data) or not bytes(data).endswith(b"\r\n\r\n"):
             return original(connection, data, *args)
         _send_first_poll(connection, bytes(data))
         return len(data) if name == "send" else None
@@ -52,7 +51,8 @@ def _watch_for_poll(name: str) -> None:
     setattr(socket.socket, name, send)
 
 
-burst_reseed.start_tracking()
-if sys.argv[0] != os.path.join(os.path.dirname(__file__), "bootstrap.py"):
+if burst_barriers.is_tracking:
+    burst_snapshot.start_tracking()
+if burst_barriers.is_tracking and sys.argv[0] != os.path.join(os.path.dirname(__file__), "bootstrap.py"):
     _watch_for_poll("send")
     _watch_for_poll("sendall")

@@ -10,102 +10,82 @@ from collections.abc import Callable
 from typing import Any
 
 import burst_draws
-import burst_fork
 import burst_numpy
-from burst_client import Client, format_post
+from burst_barriers import add_barrier
+from burst_client import Client
 from burst_draws import TrackedGenerator
-from burst_origins import VARIABLE, Seeding, is_constant, list_evidence
-from burst_states import LoadedState, select_packaged_states
+from burst_patches import find_library_objects
 
 Reseeder = Callable[[], object]
 
 _SEED_BYTES = 32
-# A request with this many seeds stays below the host's limit.
-_MAX_REQUEST_SEED_COUNT = 400
-_MAX_STATE_SPAN_COUNT = 25_000  # the host's limit
-# A _random.Random is an object header, an int and the state's words.
-_STATE_OFFSET, _STATE_BYTES = object.__basicsize__ + 4, 624 * 4
+_MAX_GENERATOR_COUNT = 25_000  # the host's limit for state spans, which also bounds the fingerprints
+_SEQUENCES_KEY = "sequences"
 
 _get_random_bytes = os.urandom  # the function may replace it
-is_snapshot_prepared = False
 
 
-@functools.cache
-def start_tracking() -> None:
-    """Observe initialization from the first call on. It must precede the function's imports."""
-    burst_draws.start_tracking(burst_numpy.track_generators)
-    burst_fork.track_fork_hooks()
+def prepare_reseeders(client: Client) -> list[Reseeder]:
+    """Return the functions that each copy must call, and add a barrier for each generator that they cannot renew.
 
-
-def prepare_snapshot(client: Client) -> list[Reseeder]:
-    """Report the draws that copies share, and return the functions that each copy must call.
-
-    The search runs before the snapshot, so that a copy pays only for what the
-    function uses. A module that a copy imports later seeds itself. The caller must
-    keep the functions until then: they own the memory that the host overwrites.
+    The caller must keep the functions until then: they own the memory that the host overwrites.
+    A module that a copy imports later seeds itself.
     """
-    global is_snapshot_prepared
-    is_snapshot_prepared = True
-    burst_fork.begin_fork()
-    burst_draws.stop_tracking()
-    generators = _find_variable_generators(client)
-    reseeders = _find_library_reseeders() + _create_reseeders(generators)
+    generators = burst_draws.list_generators()
+    numpy_random = sys.modules.get("numpy.random") if "numpy.random.mtrand" in sys.modules else None
+    if numpy_random:
+        generators += burst_numpy.list_generators(numpy_random)
+    generators.sort(key=lambda generator: generator.seeding.index)
+    sites: dict[str, list[TrackedGenerator]] = {}
+    for generator in generators:
+        if not generator.seeding.is_from_entropy:
+            sites.setdefault(f"{generator.seeding.position:x}", []).append(generator)
+    states = {key: [generator.state_hash for generator in site] for key, site in sites.items()}
+    if numpy_random and (sequence_hashes := burst_numpy.hash_seed_sequences(numpy_random)):
+        states[_SEQUENCES_KEY] = sequence_hashes
+
+    variable = [generator for generator in generators if generator.seeding.is_from_entropy]
+    for key, is_each_different in _compare_states(client, states).items():
+        if key == _SEQUENCES_KEY:
+            add_barrier("draw", "numpy.random.SeedSequence", "a seed sequence with variable entropy")
+        elif is_each_different:
+            variable += sites[key]
+        else:
+            add_barrier("draw", sites[key][0].seeding.location, "generators with both constant and variable seeds")
+    for seeding, state_hash, *_ in variable:
+        if state_hash != seeding.state_hash and not seeding.has_reported_draws:
+            add_barrier("draw", seeding.location, "a random value from the generator that is seeded here")
+
+    reseeders = _find_library_reseeders() + _create_reseeders(variable)
     for reseed in reseeders:
         reseed()  # does the libraries' one-time setup, and drops cached values
-    _report_state_spans(client, generators)
-    unknown_seed_sites = _list_unknown_seed_sites(generators)
-    client.send(format_post(b"/init/entropy", burst_draws.format_call_sites(unknown_seed_sites)))
-    client.receive_reply()
-    return burst_fork.list_thread_pool_updates() + reseeders + burst_fork.pause_event_loops()
+    # The host replaces these in each copy, where threads and signal handlers run before the reseeders.
+    spans = [generator.state_span for generator in variable if generator.state_span]
+    client.post_json(b"/init/generators", spans[:_MAX_GENERATOR_COUNT])
+    return reseeders
 
 
-def _select_constant(client: Client, texts: list[str]) -> set[object]:
-    """Return the seeds that the host finds in the function's settings or files."""
-    constants: set[object] = set(texts)
-    for start in range(0, len(texts), _MAX_REQUEST_SEED_COUNT):
-        client.send(format_post(b"/init/seeds", json.dumps(texts[start : start + _MAX_REQUEST_SEED_COUNT]).encode()))
-        head, body = client.receive_reply()
-        if not head.startswith(b"HTTP/1.1 200"):
-            raise RuntimeError(f"cannot classify the seeds of {len(texts)} random generators: {body!r}")
-        constants -= set(json.loads(body))
-    return constants
+def _compare_states(client: Client, states: dict[str, list[int]]) -> dict[str, bool]:
+    """Return the keys whose states were others in the first initialization, and whether each one of them differs.
 
-
-def _report_state_spans(client: Client, generators: list[TrackedGenerator]) -> None:
-    """Have the host replace the states in each copy, where threads and signal handlers run before the reseeders."""
-    spans = [generator.state_span for generator in generators if generator.state_span][:_MAX_STATE_SPAN_COUNT]
-    client.send(format_post(b"/init/generators", json.dumps(spans).encode()))
-    client.receive_reply()
-
-
-def _find_variable_generators(client: Client) -> list[TrackedGenerator]:
-    generators = [
-        _describe_generator(generator, burst_draws.seedings[key])
-        for key, generator in list(burst_draws.generators.items())
-    ]
-    if numpy_random := sys.modules.get("numpy.random"):
-        generators += burst_numpy.list_generators(numpy_random)
-    inputs = {each for generator in generators for each in list_evidence(generator.seeding.inputs)}
-    constants = _select_constant(client, [text for text in inputs if isinstance(text, str)])
-    constants |= select_packaged_states({state for state in inputs if isinstance(state, LoadedState)})
-    return [generator for generator in generators if not is_constant(generator.seeding.inputs, constants)]
-
-
-def _list_unknown_seed_sites(generators: list[TrackedGenerator]) -> list[str]:
-    """Return the call sites of the generators that are renewed only because their seed's origin is unknown."""
-    return sorted({each.seeding.call_site for each in generators if not each.seeding.inputs >= VARIABLE} - {""})
-
-
-def _describe_generator(generator: object, seeding: Seeding) -> TrackedGenerator:
-    native_class = sys.modules["_random"].Random
-    reseed = functools.partial(_reseed_generator, sys.modules["random"].Random.seed, generator)
-    has_known_layout = 0 <= native_class.__basicsize__ - (_STATE_OFFSET + _STATE_BYTES) < 8
-    span = (id(generator) + _STATE_OFFSET, _STATE_BYTES) if has_known_layout else None
-    return TrackedGenerator(seeding, hash(native_class.getstate(generator)), reseed, span)
-
-
-def _reseed_generator(set_seed: Callable[[object, int], None], generator: object, seed: bytes) -> None:
-    set_seed(generator, int.from_bytes(seed, "little"))
+    The order of constant seeds can vary, as in a loop over a set. Variable ones can overlap, as in time + index.
+    """
+    if not states:
+        return {}
+    has_details = sum(map(len, states.values())) <= _MAX_GENERATOR_COUNT
+    fingerprints = {
+        key: [f"{hash(tuple(sorted(hashes))):x}", *(f"{each & 0xFFFFFFFF:x}" for each in hashes if has_details)]
+        for key, hashes in states.items()
+    }
+    _, body = client.post_json(b"/init/compare", [" ".join([key, *words]) for key, words in fingerprints.items()])
+    if (lines := json.loads(body)) is None:
+        return {}  # this is the first initialization, which the host discards
+    reference = {key: words for key, *words in map(str.split, lines)}
+    return {
+        key: has_details and len(words) == len(other) and all(map(str.__ne__, words, other))
+        for key, words in fingerprints.items()
+        if words[:1] != (other := reference.get(key, []))[:1]
+    }
 
 
 def _create_reseeders(generators: list[TrackedGenerator]) -> list[Reseeder]:
@@ -130,6 +110,11 @@ def _find_library_reseeders() -> list[Reseeder]:
         # libuuid keeps its node and clock sequence. Without it, uuid1 draws a clock sequence for each call.
         vars(uuid)["_generate_time_safe"] = None
         reseeders.append(functools.partial(_renew_uuid_node, uuid))
+    for scope in find_library_objects("sentry_sdk.scope", "Scope"):
+        context = getattr(scope, "_propagation_context", None)
+        fields = context if isinstance(context, dict) else {"parent_span_id": getattr(context, "parent_span_id", None)}
+        if context is not None and not fields.get("parent_span_id"):
+            reseeders.append(scope.set_new_propagation_context)
     return reseeders
 
 

@@ -26,12 +26,26 @@ function getHeader(head, marker) {
   return start < 0 ? undefined : head.slice(start + marker.length, head.indexOf("\r\n", start + marker.length));
 }
 
+/** Reads into buffer from offset on, and returns the number of bytes. The process exits at the end of the stream. */
+function readBlocking(descriptor, buffer, offset) {
+  for (;;) {
+    try {
+      return readSync(descriptor, buffer, offset, buffer.length - offset, null) || process.exit(1);
+    } catch (error) {
+      if (error.code !== "EINTR") {
+        throw error;
+      }
+    }
+  }
+}
+
 class Client {
   #descriptor;
   #buffer = Buffer.allocUnsafeSlow(BUFFER_BYTES);
   #pendingBytes = 0;
 
-  constructor(descriptor) {
+  constructor(descriptor, close) {
+    this.close = close;
     this.#descriptor = descriptor;
   }
 
@@ -55,7 +69,7 @@ class Client {
       if (filledBytes === buffer.length) {
         buffer = Buffer.concat([buffer], 2 * buffer.length);
       }
-      filledBytes += this.#read(buffer, filledBytes);
+      filledBytes += readBlocking(this.#descriptor, buffer, filledBytes);
     }
     const head = buffer.utf8Slice(0, headBytes + 2);
     const replyBytes = headBytes + 4 + Number(getHeader(head, "\r\nContent-Length: "));
@@ -63,7 +77,7 @@ class Client {
       buffer = Buffer.concat([buffer], replyBytes);
     }
     while (filledBytes < replyBytes) {
-      filledBytes += this.#read(buffer, filledBytes);
+      filledBytes += readBlocking(this.#descriptor, buffer, filledBytes);
     }
     const body = buffer.utf8Slice(headBytes + 4, replyBytes);
     // Decoding replaces an invalid sequence by U+FFFD, which valid text may contain too.
@@ -77,16 +91,14 @@ class Client {
     return { head, body, isValidUTF8 };
   }
 
-  #read(buffer, offset) {
-    for (;;) {
-      try {
-        return readSync(this.#descriptor, buffer, offset, buffer.length - offset, null) || process.exit(1);
-      } catch (error) {
-        if (error.code !== "EINTR") {
-          throw error;
-        }
-      }
+  /** Returns the status of the reply, or throws if the host refuses value. */
+  postJSON(path, value) {
+    this.send(formatPost(path, JSON.stringify(value)));
+    const { head, body } = this.receiveReply();
+    if (!head.startsWith("HTTP/1.1 2")) {
+      throw new Error(`the host has refused POST ${path}: ${body}`);
     }
+    return Number(head.split(" ")[1]);
   }
 }
 
@@ -96,7 +108,7 @@ async function connect(address) {
   const socket = net.connect({ host, port: Number(port), noDelay: true }).pause();
   await once(socket, "connect");
   socket.unref()._handle.setBlocking(true);
-  return new Client(socket._handle.fd);
+  return new Client(socket._handle.fd, () => socket.destroy());
 }
 
-module.exports = { Client, connect, formatPost, getHeader, INVOCATION_NEXT, RESTORE_NEXT };
+module.exports = { Client, connect, formatPost, getHeader, INVOCATION_NEXT, readBlocking, RESTORE_NEXT };

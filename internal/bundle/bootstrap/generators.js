@@ -3,7 +3,6 @@
 "use strict";
 
 const crypto = require("node:crypto");
-const { readlinkSync } = require("node:fs");
 const { syncBuiltinESMExports } = require("node:module");
 const vm = require("node:vm");
 const workerThreads = require("node:worker_threads");
@@ -15,51 +14,15 @@ const UNCACHED = { disableEntropyCache: true };
 const RESTORE_COUNT_KEY = "burst.restoreCount";
 
 const { randomFillSync, randomInt, randomUUID, randomUUIDv7 } = crypto;
-const { now } = Date;
 // All threads share the count. Each generator compares it with the count at its last seeding.
-// The count is odd from just before the snapshot until a copy has reseeded. Any draw may then be the first one
-// of a copy, whose overdue timers fire at once.
-// The second element is 1 once initialization has ended, and the third is the process ID at the snapshot.
-const restoreCount = workerThreads.getEnvironmentData(RESTORE_COUNT_KEY) ?? new Int32Array(new SharedArrayBuffer(12));
+// The second element is the phase.
+const [PHASE_INITIALIZING, PHASE_REPORTED, PHASE_RESTORED] = [0, 1, 2];
+const restoreCount = workerThreads.getEnvironmentData(RESTORE_COUNT_KEY) ?? new Int32Array(new SharedArrayBuffer(8));
 const state = new Int32Array(4);
 let stateRestoreCount = -1;
-let lastCheckMs = 0;
-let hasNewProcessId = false;
 
-/** onDraw, if set, is called for each number from Math.random. watchWorker, if set, must call its argument and return the Worker. */
-const observer = { onDraw: undefined, watchWorker: undefined };
-
-/** Reports whether this is a copy of the process that called beginPendingRestore. A restore takes over a millisecond. */
-function isInCopy() {
-  if (!hasNewProcessId && lastCheckMs !== now()) {
-    lastCheckMs = now();
-    hasNewProcessId = Number(readlinkSync("/proc/self")) !== restoreCount[2];
-  }
-  return hasNewProcessId;
-}
-
-/** Returns a number that changes when seeds expire. The first thread that draws in a copy reseeds OpenSSL. */
-function getSeedEpoch() {
-  if ((restoreCount[0] & 1) === 1 && isInCopy()) {
-    try {
-      require("./reseed_openssl.node")();
-    } catch {
-      // In a worker with --no-addons, OpenSSL reseeds itself at the new process ID.
-    }
-    endPendingRestore();
-  }
-  return restoreCount[0] >> 1;
-}
-
-/** Makes a function that draws from OpenSSL reseed it first in a new copy. */
-function reseedBeforeCalls(owner, name) {
-  owner[name] = new Proxy(owner[name], {
-    apply(original, receiver, args) {
-      getSeedEpoch();
-      return Reflect.apply(original, receiver, args);
-    },
-  });
-}
+/** onDraw, if set, is called before each number from Math.random. onWorker is called before a worker starts. */
+const observer = { onDraw: undefined, onWorker: undefined };
 
 /** Returns the next output of xoshiro128**. */
 function generateInt32() {
@@ -77,11 +40,11 @@ function generateInt32() {
 
 // V8's own generator cannot be reseeded, so this one replaces it.
 Math.random = function random() {
-  if (stateRestoreCount !== getSeedEpoch()) {
-    stateRestoreCount = getSeedEpoch();
+  observer.onDraw?.();
+  if (stateRestoreCount !== restoreCount[0]) {
+    stateRestoreCount = restoreCount[0];
     randomFillSync(state);
   }
-  observer.onDraw?.();
   return ((generateInt32() >>> 5) * 2 ** 26 + (generateInt32() >>> 6)) / 2 ** 53;
 };
 
@@ -119,8 +82,8 @@ if (randomUUIDv7 !== undefined) {
 function renewCacheBeforeCalls(draw, cacheSize, discardValue) {
   let cacheRestoreCount = 0;
   return (...args) => {
-    if (cacheRestoreCount !== getSeedEpoch()) {
-      cacheRestoreCount = getSeedEpoch();
+    if (cacheRestoreCount !== restoreCount[0]) {
+      cacheRestoreCount = restoreCount[0];
       for (let index = 0; index < cacheSize; index++) {
         discardValue();
       }
@@ -133,42 +96,36 @@ crypto.randomInt = renewCacheBeforeCalls(randomInt, RANDOM_INT_CACHE_SIZE, () =>
 // No other module of Node.js calls its internal, cached randomUUID.
 URL.createObjectURL = renewCacheBeforeCalls(URL.createObjectURL, UUID_CACHE_SIZE, () => randomUUID());
 
-const isInitializing = () => restoreCount[1] === 0;
-
-// OpenSSL notices a new process ID by itself, but two copies may get the same one.
-if (!workerThreads.isMainThread && isInitializing()) {
-  ["randomBytes", "randomFill", "randomFillSync", "randomUUID"].forEach((name) => reseedBeforeCalls(crypto, name));
-  ["getRandomValues", "randomUUID"].forEach((name) => reseedBeforeCalls(Object.getPrototypeOf(crypto.webcrypto), name));
-}
+const isInitializing = () => Atomics.load(restoreCount, 1) === PHASE_INITIALIZING;
 
 // A worker that starts before the snapshot loads this file too.
 workerThreads.setEnvironmentData(RESTORE_COUNT_KEY, restoreCount);
 workerThreads.Worker = new Proxy(workerThreads.Worker, {
   construct(Worker, [path, options], newTarget) {
+    observer.onWorker?.();
     if (!isInitializing()) {
       return Reflect.construct(Worker, [path, options], newTarget);
     }
     const execArgv = ["--require", `${__dirname}/preload.js`, ...(options?.execArgv ?? [])];
-    const createWorker = () => Reflect.construct(Worker, [path, { ...options, execArgv }], newTarget);
-    return observer.watchWorker?.(createWorker) ?? createWorker();
+    return Reflect.construct(Worker, [path, { ...options, execArgv }], newTarget);
   },
 });
 syncBuiltinESMExports();
 
-/** Makes the generators of every thread look for a restore at each use, until endPendingRestore. */
-function beginPendingRestore() {
-  restoreCount[2] = Number(readlinkSync("/proc/self"));
-  restoreCount[0] |= 1;
-}
-
 /** Makes the generators of every thread draw a new seed at their next use. OpenSSL must have been reseeded. */
-function endPendingRestore() {
-  restoreCount[0] = (restoreCount[0] | 1) + 1;
+function expireSeeds() {
+  restoreCount[0]++;
+  Atomics.compareExchange(restoreCount, 1, PHASE_REPORTED, PHASE_RESTORED);
+  Atomics.notify(restoreCount, 1);
 }
 
 function endInitialization() {
-  restoreCount[1] = 1;
-  observer.onDraw = undefined;
+  Atomics.store(restoreCount, 1, PHASE_REPORTED);
 }
 
-module.exports = { beginPendingRestore, endInitialization, endPendingRestore, isInCopy, isInitializing, observer };
+/** Blocks a worker from the end of initialization until the main thread of a copy has reseeded. */
+function waitUntilRestored() {
+  Atomics.wait(restoreCount, 1, PHASE_REPORTED);
+}
+
+module.exports = { endInitialization, expireSeeds, isInitializing, observer, waitUntilRestored };

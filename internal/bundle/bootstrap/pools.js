@@ -145,6 +145,7 @@ function listRenewals() {
 
 function closeDebugger() {
   session?.disconnect();
+  session = undefined;
 }
 
 module.exports = { classifyCall, closeDebugger, listRenewals, MIN_POOL_BYTES, trackBuffer, trackReset };

@@ -4,11 +4,12 @@
 const { isMainThread } = require("node:worker_threads");
 
 // A subprocess inherits NODE_OPTIONS, and is no part of the snapshot.
-if (process.ppid <= 1 && isMainThread) {
+const isSaved = process.ppid <= 1 && require("./barriers.js").MODE !== "exec";
+if (isSaved && isMainThread) {
   require("./reseed.js").startTracking();
   if (process.argv[1] !== `${__dirname}/bootstrap.js`) {
     require("./provided.js").watchForPoll();
   }
-} else if (process.ppid <= 1) {
-  require("./draws.js").startWorkerTracking();
+} else if (isSaved) {
+  require("./draws.js").trackDraws();
 }

@@ -4,10 +4,14 @@
 
 const { readlinkSync } = require("node:fs");
 
-const { startTracking, stopTracking } = require("./draws.js");
-const { beginPendingRestore, endInitialization, endPendingRestore } = require("./generators.js");
-const { listRenewals } = require("./pools.js");
+const { earlyRun, takeBarriers } = require("./barriers.js");
+const { describeSockets, trackConnections } = require("./connections.js");
+const { trackDraws } = require("./draws.js");
+const { endInitialization, expireSeeds } = require("./generators.js");
+const { removePatches, undoSteps } = require("./patches.js");
+const { closeDebugger, listRenewals } = require("./pools.js");
 const reseedOpenSSL = require("./reseed_openssl.node");
+const { afterRestoreHooks } = require("./snapshot-restore.js");
 
 // This file's first load precedes every module of the function, unless a wrapper has changed NODE_OPTIONS.
 const PRELOAD_OPTION = /(?:^|\s)(?:-r|--require|--import|--(?:experimental-)?loader)[\s=]+(\S+)/;
@@ -16,20 +20,35 @@ const firstPreload = PRELOAD_OPTION.exec(`${process.env.NODE_OPTIONS} ${process.
 let renewals = [];
 let processId;
 
-/** Ends tracking, and returns the body of POST /init/entropy. */
-function reportDraws() {
-  endInitialization();
-  const callSites = stopTracking();
-  if (firstPreload !== undefined && firstPreload !== `${__dirname}/preload.js`) {
-    callSites.push({ location: firstPreload, state: "a preload that runs before the platform's; append it to the existing NODE_OPTIONS" });
+/** Observes initialization from the first call on. It must precede the function's imports. */
+function startTracking() {
+  if (undoSteps.length === 0) {
+    trackDraws();
+    trackConnections();
   }
-  return JSON.stringify(callSites);
 }
 
-/** Chooses what a copy renews. It follows the last garbage collection, which drops unused pools. */
-function prepareSnapshot() {
+function listBarriers() {
+  const barriers = takeBarriers();
+  if (firstPreload !== undefined && firstPreload !== `${__dirname}/preload.js`) {
+    const remedy = "append it to the existing NODE_OPTIONS";
+    barriers.push({ kind: "draw", location: firstPreload, description: "a preload that runs before the platform's", remedy });
+  }
+  if (process._getActiveRequests().some((request) => /^(GetAddrInfo|GetNameInfo|Query)ReqWrap$/.test(request.constructor?.name))) {
+    barriers.push({ kind: "pending", description: "a name lookup in progress" });
+  }
+  return barriers;
+}
+
+/** Reports the barriers, and chooses what a copy renews. No callback may run between this and the snapshot. */
+function prepareSnapshot(client) {
+  const sockets = describeSockets();
+  earlyRun.stop = undefined;
+  endInitialization();
+  removePatches();
+  closeDebugger();
+  client.postJSON("/init/report", { barriers: listBarriers(), sockets, has_after_restore_hooks: afterRestoreHooks.length > 0 });
   renewals = listRenewals();
-  beginPendingRestore();
   // Node.js reads the process ID once, at its start.
   Reflect.defineProperty(process, "pid", {
     get: () => (processId ??= Number(readlinkSync("/proc/self"))),
@@ -40,11 +59,11 @@ function prepareSnapshot() {
 /** Reseeds OpenSSL and the pools now, and the generators at their next use. */
 function reseed() {
   reseedOpenSSL();
-  endPendingRestore();
+  expireSeeds();
   processId = undefined;
   for (let index = 0; index < renewals.length; index++) {
     renewals[index]();
   }
 }
 
-module.exports = { prepareSnapshot, reportDraws, reseed, startTracking };
+module.exports = { prepareSnapshot, reseed, startTracking };

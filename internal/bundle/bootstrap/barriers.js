@@ -1,0 +1,54 @@
+// Collects barriers: the steps of initialization that copies cannot share.
+"use strict";
+
+const { BroadcastChannel, isMainThread, receiveMessageOnPort } = require("node:worker_threads");
+
+const MODE = process.env.BURST_SNAPSHOT_MODE ?? "full";
+const MAX_BARRIER_COUNT = 1000;
+
+/** In an early run, stop takes the snapshot unless the deployer has accepted the barrier. */
+const earlyRun = { stop: undefined };
+
+const barriers = [];
+const knownSites = new Set();
+// Workers send their barriers to the main thread on this channel.
+let channel;
+
+function openWorkerChannel() {
+  channel ??= new BroadcastChannel("burst.barriers");
+  channel.onmessage = ({ data }) => isMainThread && barriers.push(data);
+  channel.unref();
+  return channel;
+}
+
+/** Announces the caller's next step. In an early run, this may return in a copy. */
+function reachBarrier(kind, location, description) {
+  const site = `${kind} ${location.split(" from ")[0]}`;
+  if (knownSites.has(site)) {
+    return;
+  }
+  knownSites.add(site);
+  const barrier = { kind, location, description };
+  if (!isMainThread) {
+    openWorkerChannel().postMessage(barrier);
+  } else if (earlyRun.stop) {
+    earlyRun.stop(barrier);
+  } else {
+    barriers.push(barrier);
+  }
+}
+
+/** Returns the barriers that precede the snapshot, those of workers included. */
+function takeBarriers() {
+  for (let received; channel !== undefined && (received = receiveMessageOnPort(channel)); ) {
+    barriers.push(received.message);
+  }
+  channel?.close();
+  if (barriers.length > MAX_BARRIER_COUNT) {
+    const description = `over ${MAX_BARRIER_COUNT} call sites that draw random values`;
+    barriers.splice(MAX_BARRIER_COUNT, Infinity, { kind: "draw", location: "initialization", description });
+  }
+  return barriers.splice(0);
+}
+
+module.exports = { earlyRun, MODE, openWorkerChannel, reachBarrier, takeBarriers };

@@ -1,0 +1,231 @@
+"""Suspends the idle connections of psycopg and psycopg2. A copy reconnects each one at its first use.
+
+This works below SQLAlchemy, Django and the drivers' pools, which keep their connection objects. The server tells
+whether a session has state. Its settings are restored; any other state leaves the connection open, as a barrier.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import json
+import os
+import re
+import socket
+import sys
+import time
+import weakref
+from _thread import RLock
+from collections.abc import Callable
+from types import ModuleType
+from typing import Any
+
+import burst_barriers
+from burst_patches import find_library_objects, observe_calls, set_type_attribute
+
+# The values of PQstatus, PQtransactionStatus and PQresultStatus.
+_CONNECTION_OK, _IDLE, _IN_TRANSACTION, _TUPLES_OK = 0, 0, 2, 2
+_POOL_FILL_TIMEOUT_SECONDS, _POLL_INTERVAL_SECONDS = 10, 0.01
+_PSYCOPG2_STATEMENT_METHODS = ("callproc", "copy_expert", "copy_from", "copy_to", "execute", "executemany")
+_PSYCOPG2_CONNECTION_METHODS = (
+    *("cursor", "fileno", "get_backend_pid", "lobject", "poll", "reset", "commit", "rollback"),
+    *("set_client_encoding", "set_isolation_level", "set_session", "tpc_begin", "tpc_commit", "tpc_rollback"),
+)
+
+_sessions: weakref.WeakKeyDictionary[Any, _Session] = weakref.WeakKeyDictionary()
+# A fresh process would fail its initialization without these, and the next invocation would connect again.
+failed_sessions: set[_Session] = set()
+
+
+@functools.cache
+def _read_rules() -> dict[str, Any]:
+    with open(os.path.join(os.path.dirname(__file__), "postgres.json"), encoding="utf-8") as file:
+        return {name: "".join(parts) for name, parts in json.load(file).items()}
+
+
+@functools.cache
+def _load_libpq(path: str) -> Any:
+    """Return the libpq that the shared object at path links to."""
+    from ctypes import CDLL, c_char_p, c_void_p
+
+    libpq = CDLL(path)
+    libpq.PQexec.restype = type("Result", (c_void_p,), {})  # ctypes converts no subclass to an int
+    libpq.PQgetvalue.restype = libpq.PQerrorMessage.restype = libpq.PQpass.restype = c_char_p
+    return libpq
+
+
+class _Session:
+    """What is known about one connection."""
+
+    def __init__(self, connection: Any) -> None:
+        self.get_connection = weakref.ref(connection)
+        self.location = burst_barriers.describe_call_site()
+        self.lock = RLock()
+        self.has_hidden_state = False  # state that the server does not list
+        self.has_only_queries = True  # in the current transaction
+        self.setup_sql: bytes | None = None  # while it is suspended
+
+    def record_statement(self, text: str) -> None:
+        self.has_hidden_state |= bool(re.search(_read_rules()["hidden_state_pattern"], text, re.IGNORECASE))
+        self.has_only_queries &= bool(re.fullmatch(r"(?i)\s*(copy|select|show|table|values|with)\b[^;]*;?\s*", text))
+
+    def _get_handle(self) -> tuple[Any, Any]:
+        """Return libpq and the PGconn pointer."""
+        from ctypes import c_void_p
+
+        connection: Any = self.get_connection()
+        if not hasattr(connection, "pgconn"):
+            return _load_libpq(sys.modules["psycopg2._psycopg"].__file__), c_void_p(connection.pgconn_ptr)
+        module = sys.modules[type(connection.pgconn).__module__]
+        is_compiled = sys.modules["psycopg.pq"].__impl__ != "python"
+        path = module.__file__ if is_compiled else sys.modules["psycopg.pq._pq_ctypes"].pq._name
+        return _load_libpq(path), c_void_p(connection.pgconn.pgconn_ptr)
+
+    def _query_value(self, sql: bytes) -> bytes | None:
+        libpq, handle = self._get_handle()
+        result = libpq.PQexec(handle, sql)
+        has_row = libpq.PQresultStatus(result) == _TUPLES_OK and libpq.PQntuples(result) > 0
+        value = libpq.PQgetvalue(result, 0, 0) if has_row else None
+        libpq.PQclear(result)
+        return value
+
+    def suspend(self) -> bool:
+        """Close the socket without libpq's knowledge, unless the session has state."""
+        libpq, handle = self._get_handle()
+        status, rules = libpq.PQtransactionStatus(handle), _read_rules()
+        # The drivers begin a transaction before any query. Until it writes or locks, it holds nothing.
+        is_idle = status == _IDLE or (status == _IN_TRANSACTION and self.has_only_queries)
+        has_token = re.search(rules["token_pattern"].encode(), libpq.PQpass(handle) or b"")
+        if not is_idle or self.has_hidden_state or has_token:
+            return False
+        if (setup_sql := self._query_value(rules["setup_query"].encode())) is None:
+            return False
+        if status == _IN_TRANSACTION:
+            if (begin_sql := self._query_value(rules["begin_query"].encode())) is None:
+                return False
+            setup_sql = b"begin; %b; commit; %b; select 1" % (setup_sql, begin_sql)
+        near_end, far_end = socket.socketpair()
+        with near_end, far_end:
+            os.dup2(near_end.fileno(), libpq.PQsocket(handle), inheritable=False)
+        self.setup_sql = setup_sql
+        return True
+
+    def resume(self) -> None:
+        """Reconnect if the session is suspended, or raise the driver's OperationalError."""
+        connection: Any = self.get_connection()
+        with self.lock:
+            failed_sessions.discard(self)
+            if self.setup_sql is None or connection is None or not self._get_handle()[1]:
+                return
+            libpq, handle = self._get_handle()
+            libpq.PQreset(handle)
+            if libpq.PQstatus(handle) != _CONNECTION_OK or self._query_value(self.setup_sql) is None:
+                failed_sessions.add(self)
+                raise connection.OperationalError(libpq.PQerrorMessage(handle).decode(errors="replace"))
+            libpq.PQsetnonblocking(handle, hasattr(connection, "pgconn"))
+            self.setup_sql = None
+
+
+def _get_session(connection: Any) -> _Session:
+    return _sessions.get(connection) or _sessions.setdefault(connection, _Session(connection))
+
+
+def _record_statement(cursor: Any, statement: Any = None, *_args: object) -> None:
+    if burst_barriers.is_tracking:
+        session = _get_session(cursor.connection)
+        if hasattr(statement, "as_string"):
+            statement = statement.as_string(cursor)
+        session.has_only_queries |= cursor.connection.info.transaction_status == _IDLE
+        session.has_hidden_state |= not isinstance(statement, (str, bytes))
+        session.record_statement(statement.decode("latin-1") if isinstance(statement, bytes) else str(statement))
+
+
+def _track_psycopg(psycopg: ModuleType) -> None:
+    (base_cursor,) = psycopg.Cursor.__bases__
+    for name in ("_convert_query", "_start_copy_gen"):
+        observe_calls(base_cursor, name, _record_statement)
+
+
+def _suspend_psycopg(connection: Any) -> None:
+    """Every operation on the socket passes through wait, with the connection's lock."""
+    session, prepared, wait = _get_session(connection), connection._prepared, connection.wait
+
+    def resume_and_wait(*args: object, **kwargs: object) -> object:
+        session.resume()
+        vars(connection).pop("wait", None)
+        return wait(*args, **kwargs)
+
+    if not connection.closed and not connection._num_transactions and connection.lock.acquire(blocking=False):
+        try:
+            if session.suspend():
+                prepared._names.clear()
+                connection.wait = resume_and_wait
+        finally:
+            connection.lock.release()
+
+
+def _wrap_psycopg2_method(owner: type, name: str) -> None:
+    """The wrapper stays in the copies, since the function may keep a bound method."""
+    original, has_statement = vars(owner)[name], name in _PSYCOPG2_STATEMENT_METHODS
+
+    @functools.wraps(original)
+    def call(self: Any, *args: object, **kwargs: object) -> object:
+        connection = self.connection if has_statement else self
+        session = _get_session(connection) if burst_barriers.is_tracking else _sessions.get(connection)
+        if session is None:
+            return original(self, *args, **kwargs)
+        with session.lock:
+            session.resume()
+            if has_statement:
+                _record_statement(self, *args)
+            return original(self, *args, **kwargs)
+
+    set_type_attribute(owner, name, call)
+
+
+def _track_psycopg2(extensions: ModuleType) -> None:
+    for name in _PSYCOPG2_STATEMENT_METHODS:
+        _wrap_psycopg2_method(extensions.cursor, name)
+    for name in _PSYCOPG2_CONNECTION_METHODS:
+        _wrap_psycopg2_method(extensions.connection, name)
+
+
+def _suspend_psycopg2(connection: Any) -> None:
+    session = _get_session(connection)
+    if not connection.closed and not connection.async_ and session.lock.acquire(blocking=False):
+        try:
+            session.suspend()
+        finally:
+            session.lock.release()
+
+
+def _wait_for_pool(pool: Any) -> None:
+    """A pool opens its first connections in threads. Its method wait would close it at a timeout."""
+    deadline = time.monotonic() + _POOL_FILL_TIMEOUT_SECONDS
+    while not pool.closed and len(pool._pool) < pool._nconns and time.monotonic() < deadline:
+        time.sleep(_POLL_INTERVAL_SECONDS)
+
+
+def suspend_sessions() -> None:
+    """Suspend each idle connection, and record the call sites of the others."""
+    for module_name, class_name, prepare in (
+        ("psycopg_pool", "ConnectionPool", _wait_for_pool),
+        ("psycopg", "Connection", _suspend_psycopg),
+        ("psycopg2.extensions", "connection", _suspend_psycopg2),
+    ):
+        for owner in find_library_objects(module_name, class_name):
+            with contextlib.suppress(AttributeError):  # the connection of an unknown version stays open
+                prepare(owner)
+    for connection, session in list(_sessions.items()):
+        if session.setup_sql is None and not connection.closed:
+            burst_barriers.socket_sites[connection.fileno()] = session.location
+
+
+def retry_failed_sessions() -> None:
+    """Reconnect the sessions whose first use has failed. The drivers would never use them again."""
+    for session in list(failed_sessions):
+        with contextlib.suppress(Exception):  # the handler gets the driver's error if it uses the connection
+            session.resume()
+
+
+TRACKERS: dict[str, Callable[[ModuleType], None]] = {"psycopg": _track_psycopg, "psycopg2.extensions": _track_psycopg2}

@@ -1,0 +1,45 @@
+// The library call sites that are no barrier. docs/randomness.md lists them.
+//
+// A string is the start of a path below node_modules. A regular expression matches the source around a call, with @@
+// at its position, and so works in a minified bundle.
+"use strict";
+
+/** Their caller decides whether a draw is harmless. */
+const DRAW_HELPERS = ["uuid/", "@smithy/uuid/", /\(\)=>crypto\.@@randomUUID\(\):\(\)=>/];
+
+/** Copies may share these draws, or pools.js replaces them in each copy. */
+const HARMLESS_DRAWS = [
+  // The counter of bson's ObjectId.
+  /\bindex\s*=\s*Math\.floor\((?:16777215\s*\*\s*)?Math\.@@random\(\)(?:\s*\*\s*(?:0xffffff|0x1000000|1677721[56])|(?<=16777215.{0,20}))\)/,
+  // The name of a client in node-redis's metrics, which need only be unique within the process.
+  "@redis/client/dist/lib/client/identity.js",
+  /randomBytes\)@@\(4\)[^]*generateClientId/,
+];
+
+/** These draws belong to one request or span, which has ended by a full snapshot. An early one precedes them. */
+const PER_REQUEST_DRAWS = [
+  // amz-sdk-invocation-id, idempotency tokens and the jitter of retries.
+  "@smithy/",
+  /\.headers\[[\w$.]+\]=[^;]{0,20}@@[^]*`attempt=\$\{/,
+  "@aws-sdk/client-",
+  "@aws-sdk/core/",
+  // Multipart boundaries.
+  "axios/",
+  "form-data/",
+  "undici/",
+  // SCRAM nonces.
+  "pg/lib/",
+  /@@randomBytes\(18\)\.toString\("base64"\)[^]*clientNonce/,
+  // The IDs of queries and transactions.
+  "knex/",
+  "sequelize/lib/dialects/abstract/query.js",
+  "sequelize/lib/transaction.js",
+  // The IDs of spans and events. Each copy replaces the trace ID of Sentry's scopes.
+  "@opentelemetry/sdk-trace",
+  "@sentry/",
+];
+
+/** These read the clock or the process ID while they load, and put neither in a request or a seed. */
+const HARMLESS_CLOCK_IMPORTS = ["lodash/", "pino/"];
+
+module.exports = { DRAW_HELPERS, HARMLESS_CLOCK_IMPORTS, HARMLESS_DRAWS, PER_REQUEST_DRAWS };

@@ -1,0 +1,46 @@
+# Barriers in Python and Node.js
+
+## Problem
+
+The bootstraps guessed from one initialization. About 1,000 lines of bytecode analysis decided whether a seed was constant, a draw
+under 128 bytes counted as a key, and timeouts decided when I/O had ended. Each wrong guess was a wrong answer: Faker and Chance
+gave one UUID in every copy, and `psycopg_pool` failed the first invocation of each.
+
+## Decisions
+
+**Every draw is a barrier unless its site is listed** (`burst_sites.py`, `sites.js`). Real libraries drew in unexpected modules:
+`import httpx` through Rich, redis-py through OpenTelemetry's context keys and a pool ID, and node-redis for a client ID. A listed site
+may not fill a pool, because the function's own call could then take a value unobserved. Sequelize fills that of `uuid` 8, so the
+slices of that pool are observed. Node.js used to sample stacks after 5,000 calls, which could hide a second site behind an accepted
+one; too many calls are now a barrier.
+
+**Seeds are compared by call site.** Membership in the first run's set of states is wrong for `time + index`, whose ranges overlap.
+Comparison by order is wrong for a loop over a set. A site is constant if its sorted states are equal, variable if each differs in
+order, and otherwise a barrier. A seed from a small range, such as `time % 7`, can be equal in both runs. The bytecode analysis
+recognized some of those; the comparison cannot, and like a timestamp they are shared.
+
+**A function's own generator with a clock seed is a limit.** `x = Date.now()` is the same program for a timestamp and a seed until
+a handler uses `x`, and no handler runs at a deploy.
+
+**NumPy's draws are seen through its locks.** Its methods are compiled, but each holds a lock from a replaceable factory. Taking the
+lock is not always a draw, so the state is compared at the release.
+
+**An early snapshot precedes any thread or worker**, so it is always taken on the main thread. Python finds the point with a profile
+function, which sees `datetime.now` and leaves no wrapper in copies. No garbage collection precedes it, because that time would count
+against pending timers. Node.js keeps its `Date` proxy, since libraries compare the constructor that they have stored, and moves
+`performance.timeOrigin` by the age that the monotonic clock omits.
+
+**Another thread's draw after the report blocks until the restore.** That replaced the polling of the process ID in workers.
+
+**PostgreSQL is handled in the driver.** A hook for each pool would have left a plain connection as a barrier, and could not know
+whether a pooled session had state. The server is asked instead (`postgres.json`), and statements are searched for what it does not
+list, such as custom settings. The socket is closed without the driver's knowledge and reconnected at first use: an eager reconnect
+would open a connection in each sandbox of a surge, also for a handler that never queries. psycopg begins a transaction before any
+query. One at read committed that has only read is begun again, so `now()` is the copy's, as in a fresh process. The first version of
+the Node.js hook suspended nothing, because its own query matched the pattern for custom settings.
+
+**Node.js still waits for unawaited I/O**, since CommonJS has no other way to load data. Its timeouts now decide only the mode.
+
+## Not done
+
+Faker for JavaScript and Chance keep their state in closures and are not renewed. MySQL, MongoDB, pg8000 and asyncio clients have no hook.
