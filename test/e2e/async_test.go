@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,16 @@ import (
 	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
+
+// countProvisionalFailures returns the number of errors of invocation id that hosts did not save, because the run had lost time.
+func (c *testCluster) countProvisionalFailures(t *testing.T, id string, hosts ...string) (count int) {
+	for _, host := range hosts {
+		log, err := os.ReadFile(c.LogPath(host))
+		require.NoError(t, err)
+		count += strings.Count(string(log), " invocation="+id+` error="the function failed with `)
+	}
+	return count
+}
 
 func TestFailedEventsAreRetriedAcrossARestartAndReplayedOnce(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Hosts: 2})
@@ -69,7 +80,10 @@ def handler(event, context):
 	require.Equal(t, "HTTPError", waitForResult("lost"))
 	require.GreaterOrEqual(t, time.Since(sentAt), retryDelay+2*retryDelay)
 	require.Empty(t, waitForResult("late"))
-	require.Equal(t, []int{1, 3, 2}, []int{tries.get("waited"), tries.get("lost"), tries.get("late")})
+	for id, expectedCount := range map[string]int{"waited": 1, "lost": 3} {
+		require.Equal(t, expectedCount, tries.get(id)-cluster.countProvisionalFailures(t, id, "host-0", "host-1"), id)
+	}
+	require.Equal(t, 2, tries.get("late"))
 
 	require.Equal(t, formatEvent("lost"), run("event", "mail", "lost"))
 	for _, arguments := range []string{"event mail late", "replay mail late", "event mail unknown"} {

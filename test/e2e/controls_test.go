@@ -27,7 +27,8 @@ def handler(event, context):
 		return string(output), err
 	}
 	getURLStatus := func() int {
-		response, _ := cluster.sendRequest(t, http.MethodGet, "/fn/shop/", nil, "")
+		response, body := cluster.sendRequest(t, http.MethodGet, "/fn/shop/", nil, "")
+		t.Log(response.Status, body)
 		return response.StatusCode
 	}
 
