@@ -40,7 +40,7 @@ one result for each ID, that everything completes, and each cancellation. Its ha
 - **A full queue brought the old bug back.** With the limit lowered to 4, all callers whose calls were refused resumed at the first free position, lost the race,
   and saved their own timeout after five runs without any fault (seed 2).
 - The first fix returns the attempt of a suspension that really waited. I guessed that this was enough, but in a busy queue the first poll often sees a free position (seed 26).
-  Such a caller now also waits until the queue is half empty.
+  Such a caller now also waits until the queue is half empty. All 200 seeds then passed.
 - A restore can hold a queued call without its caller. The call is cancelled, which is the safe side.
 - Under faults, handlers with a 0.3 s timer saved it 18 times among about 46,600 results of two applications, before the second fix. The model counts lost hosts toward the five runs, as the product does.
 

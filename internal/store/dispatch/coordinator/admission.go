@@ -92,7 +92,7 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 		}
 		return
 	}
-	inv := &invocation{key: caller.Key, isNested: request.CallDepth > 0, callers: []*Caller{caller}, event: request.Event}
+	inv := &invocation{key: caller.Key, state: stateAdmitting, isNested: request.CallDepth > 0, callers: []*Caller{caller}, event: request.Event}
 	inv.admission = &admission{
 		submitter:       caller,
 		callerKind:      request.CallerKind,
