@@ -1,5 +1,3 @@
-import os
-
 import django
 from django.conf import settings
 from django.db import models
