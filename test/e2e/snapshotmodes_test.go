@@ -18,7 +18,7 @@ import (
 // Initialization runs the statement that a server sends it.
 func TestInitializationInASandboxFailsOnlyItsInvocation(t *testing.T) {
 	t.Parallel()
-	for _, mode := range []string{api.SnapshotExec} {
+	for _, mode := range []string{api.SnapshotEarly, api.SnapshotExec} {
 		t.Run(mode, func(t *testing.T) {
 			cluster := startCluster(t, localcluster.Options{Hosts: 1})
 			var statement atomic.Value
