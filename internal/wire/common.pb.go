@@ -733,7 +733,7 @@ type Result struct {
 	HttpError string `protobuf:"bytes,15,opt,name=http_error,json=httpError,proto3" json:"http_error,omitempty"`
 	// The time that counts against the timeout of a function that waits for this result.
 	HandlerTimeNs int64 `protobuf:"varint,16,opt,name=handler_time_ns,json=handlerTimeNs,proto3" json:"handler_time_ns,omitempty"`
-	// CompleteRequest.call_ids of a failed call between functions, for its repeat. Since cluster version 5.
+	// Only in the logs and results of cluster version 5. Nothing reads it.
 	CallIds       []string `protobuf:"bytes,17,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -846,18 +846,22 @@ func (x *Result) GetCallIds() []string {
 	return nil
 }
 
-// CallContext relates an invocation to the other tries of a call between functions. Only chain_id is set unless the
-// invocation is an unnamed call or the replay of one. It is absent from a whole chain of calls that began before cluster
-// version 5, and keeps its IDs.
+// CallContext relates an invocation to the other tries of a call between functions. Only nonce or chain_id is set unless
+// the invocation is an unnamed call or the replay of one. Records from before cluster version 5 lack it.
 type CallContext struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The ID of the call's first try. The handler gets it in every try, and the IDs of its own calls follow from it.
+	// The ID of the call's first try. The IDs of its own calls follow from it.
 	RequestId string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Equal in the reruns of the caller, and different in its retries and repeats.
 	CallerRound uint64 `protobuf:"fixed64,2,opt,name=caller_round,json=callerRound,proto3" json:"caller_round,omitempty"`
-	// Result.call_ids of the previous try.
+	// Only in the logs and records of cluster version 5. Nothing reads it.
 	CallIds []string `protobuf:"bytes,3,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
 	ChainId *ChainID `protobuf:"bytes,4,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	// Set at the acceptance of a chain's first invocation, and inherited by its calls. It tells apart the results of two uses
+	// of that invocation's ID. Since cluster version 6, like the next field.
+	Nonce uint64 `protobuf:"fixed64,50,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The handler's aws_request_id, if that is not request_id.
+	HandlerRequestId string `protobuf:"bytes,51,opt,name=handler_request_id,json=handlerRequestId,proto3" json:"handler_request_id,omitempty"`
 	// The invocation that has made this unnamed call. Both are empty in a replay.
 	CallerFunction string `protobuf:"bytes,60,opt,name=caller_function,json=callerFunction,proto3" json:"caller_function,omitempty"`
 	CallerId       string `protobuf:"bytes,61,opt,name=caller_id,json=callerId,proto3" json:"caller_id,omitempty"`
@@ -923,6 +927,20 @@ func (x *CallContext) GetChainId() *ChainID {
 	return nil
 }
 
+func (x *CallContext) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *CallContext) GetHandlerRequestId() string {
+	if x != nil {
+		return x.HandlerRequestId
+	}
+	return ""
+}
+
 func (x *CallContext) GetCallerFunction() string {
 	if x != nil {
 		return x.CallerFunction
@@ -937,8 +955,7 @@ func (x *CallContext) GetCallerId() string {
 	return ""
 }
 
-// ChainID tells apart two uses of an invocation ID, between which its result has expired. A restore alone changes neither
-// field. It is stored state, because the IDs of calls follow from it.
+// ChainID is what the IDs of calls depend on in a chain that began before cluster version 6.
 type ChainID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The arrival time of the chain's first invocation, divided by the retention time. It also tells apart two uses after
@@ -948,8 +965,10 @@ type ChainID struct {
 	// the shard has deleted a result of root_period or a higher one. Only the chain's first invocation has it, so that a named
 	// call is the same whichever chain of that period makes it.
 	OldestBucketId uint64 `protobuf:"varint,2,opt,name=oldest_bucket_id,json=oldestBucketId,proto3" json:"oldest_bucket_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set alone in a chain that began before cluster version 5: LedgerRecord.root_arrival_unix_ns.
+	RootArrivalUnixNs int64 `protobuf:"varint,50,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChainID) Reset() {
@@ -992,6 +1011,13 @@ func (x *ChainID) GetRootPeriod() int64 {
 func (x *ChainID) GetOldestBucketId() uint64 {
 	if x != nil {
 		return x.OldestBucketId
+	}
+	return 0
+}
+
+func (x *ChainID) GetRootArrivalUnixNs() int64 {
+	if x != nil {
+		return x.RootArrivalUnixNs
 	}
 	return 0
 }
@@ -1074,19 +1100,22 @@ const file_common_proto_rawDesc = "" +
 	"\n" +
 	"http_error\x18\x0f \x01(\tR\thttpError\x12&\n" +
 	"\x0fhandler_time_ns\x18\x10 \x01(\x03R\rhandlerTimeNs\x12\x19\n" +
-	"\bcall_ids\x18\x11 \x03(\tR\acallIds\"\xde\x01\n" +
+	"\bcall_ids\x18\x11 \x03(\tR\acallIds\"\xa2\x02\n" +
 	"\vCallContext\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12!\n" +
 	"\fcaller_round\x18\x02 \x01(\x06R\vcallerRound\x12\x19\n" +
 	"\bcall_ids\x18\x03 \x03(\tR\acallIds\x12,\n" +
-	"\bchain_id\x18\x04 \x01(\v2\x11.burst.v1.ChainIDR\achainId\x12'\n" +
+	"\bchain_id\x18\x04 \x01(\v2\x11.burst.v1.ChainIDR\achainId\x12\x14\n" +
+	"\x05nonce\x182 \x01(\x06R\x05nonce\x12,\n" +
+	"\x12handler_request_id\x183 \x01(\tR\x10handlerRequestId\x12'\n" +
 	"\x0fcaller_function\x18< \x01(\tR\x0ecallerFunction\x12\x1b\n" +
-	"\tcaller_id\x18= \x01(\tR\bcallerId\"T\n" +
+	"\tcaller_id\x18= \x01(\tR\bcallerId\"\x85\x01\n" +
 	"\aChainID\x12\x1f\n" +
 	"\vroot_period\x18\x01 \x01(\x03R\n" +
 	"rootPeriod\x12(\n" +
-	"\x10oldest_bucket_id\x18\x02 \x01(\x04R\x0eoldestBucketId*Q\n" +
+	"\x10oldest_bucket_id\x18\x02 \x01(\x04R\x0eoldestBucketId\x12/\n" +
+	"\x14root_arrival_unix_ns\x182 \x01(\x03R\x11rootArrivalUnixNs*Q\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tROLE_HOST\x10\x01\x12\x12\n" +

@@ -402,12 +402,11 @@ type SubmitRequest struct {
 	// The request has a hash and no event. A known ID is answered as usual, and any other is REFUSED.
 	IsLookupOnly bool `protobuf:"varint,24,opt,name=is_lookup_only,json=isLookupOnly,proto3" json:"is_lookup_only,omitempty"`
 	// As in LedgerRecord. A nested call, whose depth is positive, goes ahead of new arrivals.
-	IsAsync           bool         `protobuf:"varint,30,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
-	CallDepth         uint32       `protobuf:"varint,31,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
-	RootArrivalUnixNs int64        `protobuf:"varint,32,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
-	CallContext       *CallContext `protobuf:"bytes,33,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	IsAsync       bool         `protobuf:"varint,30,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
+	CallDepth     uint32       `protobuf:"varint,31,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	CallContext   *CallContext `protobuf:"bytes,33,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -555,13 +554,6 @@ func (x *SubmitRequest) GetIsAsync() bool {
 func (x *SubmitRequest) GetCallDepth() uint32 {
 	if x != nil {
 		return x.CallDepth
-	}
-	return 0
-}
-
-func (x *SubmitRequest) GetRootArrivalUnixNs() int64 {
-	if x != nil {
-		return x.RootArrivalUnixNs
 	}
 	return 0
 }
@@ -1404,7 +1396,9 @@ type InvocationState struct {
 	// The host of an unfinished invocation that has a slot. It is absent from the answer that accepts it.
 	HostAddress string `protobuf:"bytes,21,opt,name=host_address,json=hostAddress,proto3" json:"host_address,omitempty"`
 	// Set with a function error: CallContext.caller_round of the request that was accepted. Since cluster version 5.
-	CallerRound   uint64 `protobuf:"fixed64,22,opt,name=caller_round,json=callerRound,proto3" json:"caller_round,omitempty"`
+	CallerRound uint64 `protobuf:"fixed64,22,opt,name=caller_round,json=callerRound,proto3" json:"caller_round,omitempty"`
+	// CallContext.nonce of an unnamed call. Since cluster version 6.
+	CallNonce     uint64 `protobuf:"fixed64,50,opt,name=call_nonce,json=callNonce,proto3" json:"call_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1505,6 +1499,13 @@ func (x *InvocationState) GetHostAddress() string {
 func (x *InvocationState) GetCallerRound() uint64 {
 	if x != nil {
 		return x.CallerRound
+	}
+	return 0
+}
+
+func (x *InvocationState) GetCallNonce() uint64 {
+	if x != nil {
+		return x.CallNonce
 	}
 	return 0
 }
@@ -2262,7 +2263,7 @@ type FailedEvent struct {
 	ArrivalUnixNs int64                  `protobuf:"varint,4,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
 	// A replay has been accepted. It is unset if the event was saved before cluster version 4, which marked none.
 	IsReplayed *bool `protobuf:"varint,5,opt,name=is_replayed,json=isReplayed,proto3,oneof" json:"is_replayed,omitempty"`
-	// What a replay keeps: the chain ID, and the request ID of a synchronous unnamed call. Since cluster version 5.
+	// What a replay keeps: the nonce or chain ID, and the request ID of a synchronous unnamed call. Since cluster version 5.
 	CallContext *CallContext `protobuf:"bytes,6,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
 	// A lower bound of the time at which the failure was saved. It is set only in the answer of ReadFailedEvent.
 	EarliestCompletionUnixNs int64 `protobuf:"varint,7,opt,name=earliest_completion_unix_ns,json=earliestCompletionUnixNs,proto3" json:"earliest_completion_unix_ns,omitempty"`
@@ -2376,7 +2377,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x15.burst.v1.LedgerReplyR\areplies\"W\n" +
 	"\vLedgerReply\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xc9\x05\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\x98\x05\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -2397,8 +2398,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0eis_lookup_only\x18\x18 \x01(\bR\fisLookupOnly\x12\x19\n" +
 	"\bis_async\x18\x1e \x01(\bR\aisAsync\x12\x1d\n" +
 	"\n" +
-	"call_depth\x18\x1f \x01(\rR\tcallDepth\x12/\n" +
-	"\x14root_arrival_unix_ns\x18  \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
+	"call_depth\x18\x1f \x01(\rR\tcallDepth\x128\n" +
 	"\fcall_context\x18! \x01(\v2\x15.burst.v1.CallContextR\vcallContext\"I\n" +
 	"\x15GetFunctionURLRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
@@ -2471,7 +2471,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0flast_error_type\x18\x05 \x01(\tR\rlastErrorType\x12-\n" +
 	"\x13last_failure_age_ms\x18\x06 \x01(\rR\x10lastFailureAgeMs\x12.\n" +
 	"\x13slot_success_counts\x18\a \x03(\rR\x11slotSuccessCounts\x12.\n" +
-	"\x13slot_failure_counts\x18\b \x03(\rR\x11slotFailureCounts\"\xa8\x03\n" +
+	"\x13slot_failure_counts\x18\b \x03(\rR\x11slotFailureCounts\"\xc7\x03\n" +
 	"\x0fInvocationState\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.burst.v1.InvocationStatusR\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12(\n" +
@@ -2484,7 +2484,9 @@ const file_ledger_proto_rawDesc = "" +
 	"generation\x12>\n" +
 	"\x0ebody_reference\x18\b \x01(\v2\x17.burst.v1.BodyReferenceR\rbodyReference\x12!\n" +
 	"\fhost_address\x18\x15 \x01(\tR\vhostAddress\x12!\n" +
-	"\fcaller_round\x18\x16 \x01(\x06R\vcallerRound\"q\n" +
+	"\fcaller_round\x18\x16 \x01(\x06R\vcallerRound\x12\x1d\n" +
+	"\n" +
+	"call_nonce\x182 \x01(\x06R\tcallNonce\"q\n" +
 	"\x12SetFunctionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x18\n" +

@@ -171,11 +171,11 @@ type LedgerRecord struct {
 	RetryUnixNs int64  `protobuf:"varint,22,opt,name=retry_unix_ns,json=retryUnixNs,proto3" json:"retry_unix_ns,omitempty"`
 	// The number of invocations in the chain of calls that has led to this one.
 	CallDepth uint32 `protobuf:"varint,23,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
-	// CompleteRequest.call_ids of the run that caused the last retry. Since cluster version 4.
+	// What a run of cluster version 4 or 5 has reported about its calls before a retry.
 	CallIds []string `protobuf:"bytes,24,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
 	// The caller used a public function URL.
 	IsAnonymous bool `protobuf:"varint,30,opt,name=is_anonymous,json=isAnonymous,proto3" json:"is_anonymous,omitempty"`
-	// The arrival time of the first invocation in the chain of calls. It is zero in that one, and in the records of earlier releases.
+	// The arrival time of the first invocation in the chain of calls. Only the calls of cluster versions 4 and 5 have it.
 	RootArrivalUnixNs int64        `protobuf:"varint,31,opt,name=root_arrival_unix_ns,json=rootArrivalUnixNs,proto3" json:"root_arrival_unix_ns,omitempty"`
 	CallContext       *CallContext `protobuf:"bytes,32,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
 	// The runs that have failed in an outage of the origin. attempt includes them, and its limit does not. Since cluster version 5.
@@ -570,6 +570,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_SplitResult_
 	//	*LedgerCommand_Retry_
 	//	*LedgerCommand_MarkReplayed
+	//	*LedgerCommand_AppendJournal
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -700,6 +701,15 @@ func (x *LedgerCommand) GetMarkReplayed() *MarkReplayedRequest {
 	return nil
 }
 
+func (x *LedgerCommand) GetAppendJournal() *AppendJournalRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_AppendJournal); ok {
+			return x.AppendJournal
+		}
+	}
+	return nil
+}
+
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -741,6 +751,11 @@ type LedgerCommand_MarkReplayed struct {
 	MarkReplayed *MarkReplayedRequest `protobuf:"bytes,8,opt,name=mark_replayed,json=markReplayed,proto3,oneof"`
 }
 
+type LedgerCommand_AppendJournal struct {
+	// Since cluster version 6.
+	AppendJournal *AppendJournalRequest `protobuf:"bytes,20,opt,name=append_journal,json=appendJournal,proto3,oneof"`
+}
+
 func (*LedgerCommand_Accept_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Move_) isLedgerCommand_Kind() {}
@@ -758,6 +773,8 @@ func (*LedgerCommand_SplitResult_) isLedgerCommand_Kind() {}
 func (*LedgerCommand_Retry_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_MarkReplayed) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_AppendJournal) isLedgerCommand_Kind() {}
 
 type LedgerMetadata_Bucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1341,7 +1358,7 @@ var File_ledger_state_proto protoreflect.FileDescriptor
 
 const file_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x12ledger_state.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\fledger.proto\x1a\vqueue.proto\"l\n" +
+	"\x12ledger_state.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\rjournal.proto\x1a\fledger.proto\x1a\vqueue.proto\"l\n" +
 	"\n" +
 	"LedgerSlot\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
@@ -1399,7 +1416,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12&\n" +
 	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xa4\x0e\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xed\x0e\n" +
 	"\rLedgerCommand\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
@@ -1410,7 +1427,8 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\fadvance_time\x18\x06 \x01(\v2#.burst.v1.LedgerCommand.AdvanceTimeH\x00R\vadvanceTime\x12H\n" +
 	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x125\n" +
 	"\x05retry\x18\f \x01(\v2\x1d.burst.v1.LedgerCommand.RetryH\x00R\x05retry\x12D\n" +
-	"\rmark_replayed\x18\b \x01(\v2\x1d.burst.v1.MarkReplayedRequestH\x00R\fmarkReplayed\x1a\xd7\x01\n" +
+	"\rmark_replayed\x18\b \x01(\v2\x1d.burst.v1.MarkReplayedRequestH\x00R\fmarkReplayed\x12G\n" +
+	"\x0eappend_journal\x18\x14 \x01(\v2\x1e.burst.v1.AppendJournalRequestH\x00R\rappendJournal\x1a\xd7\x01\n" +
 	"\x06Accept\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.burst.v1.LedgerRecordR\x06record\x12\x14\n" +
 	"\x05event\x18\x02 \x01(\fR\x05event\x12'\n" +
@@ -1495,10 +1513,11 @@ var file_ledger_state_proto_goTypes = []any{
 	(*TokenHolding)(nil),              // 19: burst.v1.TokenHolding
 	(*SetFunctionRequest)(nil),        // 20: burst.v1.SetFunctionRequest
 	(*MarkReplayedRequest)(nil),       // 21: burst.v1.MarkReplayedRequest
-	(CallerKind)(0),                   // 22: burst.v1.CallerKind
-	(*RunID)(nil),                     // 23: burst.v1.RunID
-	(*Result)(nil),                    // 24: burst.v1.Result
-	(*AcquireTokensRequest)(nil),      // 25: burst.v1.AcquireTokensRequest
+	(*AppendJournalRequest)(nil),      // 22: burst.v1.AppendJournalRequest
+	(CallerKind)(0),                   // 23: burst.v1.CallerKind
+	(*RunID)(nil),                     // 24: burst.v1.RunID
+	(*Result)(nil),                    // 25: burst.v1.Result
+	(*AcquireTokensRequest)(nil),      // 26: burst.v1.AcquireTokensRequest
 }
 var file_ledger_state_proto_depIdxs = []int32{
 	15, // 0: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
@@ -1518,21 +1537,22 @@ var file_ledger_state_proto_depIdxs = []int32{
 	12, // 14: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
 	11, // 15: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
 	21, // 16: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
-	2,  // 17: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	22, // 18: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	23, // 19: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	1,  // 20: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	17, // 21: burst.v1.LedgerCommand.Move.awaited_calls:type_name -> burst.v1.AwaitedCall
-	23, // 22: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	24, // 23: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	23, // 24: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
-	25, // 25: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	19, // 26: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	22, // 17: burst.v1.LedgerCommand.append_journal:type_name -> burst.v1.AppendJournalRequest
+	2,  // 18: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	23, // 19: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	24, // 20: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	1,  // 21: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	17, // 22: burst.v1.LedgerCommand.Move.awaited_calls:type_name -> burst.v1.AwaitedCall
+	24, // 23: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	25, // 24: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	24, // 25: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
+	26, // 26: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	19, // 27: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ledger_state_proto_init() }
@@ -1541,6 +1561,7 @@ func file_ledger_state_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_journal_proto_init()
 	file_ledger_proto_init()
 	file_queue_proto_init()
 	file_ledger_state_proto_msgTypes[5].OneofWrappers = []any{
@@ -1553,6 +1574,7 @@ func file_ledger_state_proto_init() {
 		(*LedgerCommand_SplitResult_)(nil),
 		(*LedgerCommand_Retry_)(nil),
 		(*LedgerCommand_MarkReplayed)(nil),
+		(*LedgerCommand_AppendJournal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -237,12 +237,14 @@ def handler(event, context):
 	require.Error(t, err, "no try may follow the success")
 }
 
-func TestSecondUseOfAnExpiredIDMakesItsCallsUnderNewIDs(t *testing.T) {
+func TestSecondUseOfAnExpiredIDRunsItsCallsAgainUnderTheSameRequestIDs(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Hosts: 1, NodeFlags: []string{"--result-retention", "2s"}})
 	var chargeIDs sync.Map
+	var chargeCount atomic.Int64
 	witness := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/payment" {
 			chargeIDs.Store(r.URL.RawQuery, nil)
+			chargeCount.Add(1)
 		}
 	}))
 	t.Cleanup(witness.Close)
@@ -255,7 +257,8 @@ func TestSecondUseOfAnExpiredIDMakesItsCallsUnderNewIDs(t *testing.T) {
 		for range chargeIDs.Range {
 			count++
 		}
-		require.GreaterOrEqual(t, count, expectedCount) // A repeated submit may arrive after the expiry too.
+		require.Equal(t, 1, count)
+		require.GreaterOrEqual(t, int(chargeCount.Load()), expectedCount) // A repeated submit may arrive after the expiry too.
 	}
 	startCheckout(t, cluster, witness)
 	waitForCharges(1)

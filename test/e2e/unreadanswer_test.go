@@ -34,9 +34,9 @@ func invokePaymentCaller(t *testing.T, source, event string) string {
 	return string(cluster.invoke(t, "shop", "order", event).Body)
 }
 
-func TestRetryOfAnSDKWithoutAnInvocationIDJoinsItsCall(t *testing.T) {
+func TestRetryOfAnSDKWithoutAnInvocationIDKeepsItsRequestID(t *testing.T) {
 	result := invokePaymentCaller(t, oldSDKSource, "[false, true, true, false, false, true]")
-	require.JSONEq(t, `["-01--2", "-01--2", "-01--2"]`, result, "each digit is the index in a request ID")
+	require.JSONEq(t, `["-00--0", "-00--0", "-01--2"]`, result, "each digit is the index in a request ID")
 }
 
 const lateReaderSource = `
@@ -45,11 +45,11 @@ import json, os, urllib.request
 def handler(event, context):
     url = os.environ["AWS_ENDPOINT_URL_LAMBDA"] + "/2015-03-31/functions/payment/invocations"
     responses = [urllib.request.urlopen(urllib.request.Request(url, b"6000000", {"User-Agent": "aws-sdk-nodejs/2.1693.0"})) for _ in range(2)]
-    return [json.load(response)[-1] for response in responses]
+    return [json.load(response)[-1] + response.headers["X-Amzn-Requestid"][-1] for response in responses]
 `
 
 func TestLargeAnswerCanBeReadAfterTheNextIdenticalCall(t *testing.T) {
-	require.JSONEq(t, `["0", "1"]`, invokePaymentCaller(t, lateReaderSource, "{}"))
+	require.JSONEq(t, `["00", "01"]`, invokePaymentCaller(t, lateReaderSource, "{}"), "the indexes in the request ID and the invocation ID")
 }
 
 const statusReaderSource = `
@@ -59,7 +59,7 @@ def handler(event, context):
     url = os.environ["AWS_ENDPOINT_URL_LAMBDA"] + "/2015-03-31/functions/payment/invocations"
     for _ in range(3):
         urllib.request.urlopen(url, b"1000000").close()
-    return json.load(urllib.request.urlopen(url, b"1000000"))[-1]
+    return urllib.request.urlopen(url, b"1000000").headers["X-Amzn-Requestid"][-1]
 `
 
 func TestIdenticalCallsThatReadOnlyTheStatusAllRun(t *testing.T) {

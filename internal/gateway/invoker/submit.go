@@ -40,9 +40,8 @@ type Request struct {
 	Event         *Event
 	ClientContext string
 	CallerKind    wire.CallerKind
-	// RootArrivalUnixNs and CallContext are those of wire.LedgerRecord.
-	RootArrivalUnixNs int64
-	CallContext       *wire.CallContext
+	// CallContext is that of wire.LedgerRecord.
+	CallContext *wire.CallContext
 	// Wait is how long to wait for the result after acceptance.
 	Wait time.Duration
 }
@@ -156,7 +155,7 @@ func (s *submission) sendTry(deadline time.Time) *wire.InvocationState {
 	request := &wire.SubmitRequest{
 		Shard: s.shard, Function: s.Function, InvocationId: s.ID, RequestHash: event.hash, ArrivalUnixNs: event.arrivalUnixNs,
 		Wait: s.Wait > 0, CallerKind: s.CallerKind, IsIdNew: s.IsIDGenerated && s.term == 0, IsLookupOnly: event.IsShed(),
-		IsAsync: s.IsAsync, CallDepth: s.CallDepth, RootArrivalUnixNs: s.RootArrivalUnixNs, CallContext: s.CallContext,
+		IsAsync: s.IsAsync, CallDepth: s.CallDepth, CallContext: s.CallContext,
 		ClientContext: event.trace.extendClientContext(s.ClientContext), TraceId: event.trace.amazonTraceID,
 	}
 	setTimeout := func(remaining time.Duration) {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -58,6 +59,10 @@ func newError(kind errorKind, format string, arguments ...any) *lambdaError {
 }
 
 func (e *lambdaError) Error() string { return e.kind.name + ": " + e.message }
+
+func newUnfinishedError(id string) error {
+	return newError(kindService, "invocation %q has not finished after %v; a retry with the same ID waits for it again", id, api.MaxWait)
+}
 
 // checkAccepted returns the error for a state that describes no accepted invocation.
 func checkAccepted(request *invokeRequest, state *wire.InvocationState) error {

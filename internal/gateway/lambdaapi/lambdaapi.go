@@ -26,8 +26,9 @@ import (
 )
 
 const (
-	headerRequestID = "X-Amzn-Requestid"
-	maxLogTailBytes = 4 << 10
+	headerRequestID     = "X-Amzn-Requestid"
+	headerExecutionName = "X-Amz-Durable-Execution-Name"
+	maxLogTailBytes     = 4 << 10
 	// emptyEvent stands for a payload of no bytes.
 	emptyEvent = "{}"
 )
@@ -169,7 +170,7 @@ func (h *handler) writeOutcome(ctx context.Context, w http.ResponseWriter, reque
 	}
 	result := state.Result
 	if result == nil {
-		return newError(kindService, "invocation %q has not finished after %v; a retry with the same ID waits for it again", request.id, api.MaxWait)
+		return newUnfinishedError(request.id)
 	}
 	header := http.Header{"X-Amz-Executed-Version": {latestQualifier}}
 	if result.FunctionError != "" {

@@ -2,11 +2,15 @@ package lambdaapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"io"
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
@@ -17,11 +21,13 @@ import (
 // and the host chooses its invocation ID.
 type NestedCall struct {
 	Function string
-	// ID is the caller's own name for the call if IsNamed is set. Otherwise it is equal in an SDK's tries of one call.
-	ID                         string
-	IsNamed, IsAsync, IsDryRun bool
-	Payload                    []byte
-	IsLegacySDK                bool
+	// Name is the caller's own name for the call, or empty.
+	Name string
+	// RequestID is equal in an SDK's retries of one call if HasSDKID is set, and otherwise unique.
+	RequestID                   string
+	HasSDKID, IsAsync, IsDryRun bool
+	Payload                     []byte
+	PayloadHash                 [sha256.Size]byte
 
 	request *invokeRequest
 	source  *http.Request
@@ -29,7 +35,7 @@ type NestedCall struct {
 
 // ReadNestedCall checks a request that Route has passed on, by an invocation that may call allowedFunctions, and that
 // callerDepth invocations have led to.
-func ReadNestedCall(w http.ResponseWriter, r *http.Request, allowedFunctions []string, callerDepth uint32, rootArrivalUnixNs int64) (*NestedCall, error) {
+func ReadNestedCall(w http.ResponseWriter, r *http.Request, allowedFunctions []string, callerDepth uint32) (*NestedCall, error) {
 	request, err := parseRequest(r)
 	switch {
 	case err != nil:
@@ -47,17 +53,18 @@ func ReadNestedCall(w http.ResponseWriter, r *http.Request, allowedFunctions []s
 	} else if len(payload) == 0 {
 		payload = []byte(emptyEvent)
 	}
-	request.callDepth, request.rootArrivalUnixNs = callerDepth+1, rootArrivalUnixNs
+	request.callDepth = callerDepth + 1
+	sdkID := getSDKInvocationID(r.Header)
 	return &NestedCall{
-		Function: request.function, ID: request.id, IsNamed: request.isNamed, Payload: payload, request: request, source: r,
-		IsAsync: request.invocationType == typeEvent, IsDryRun: request.invocationType == typeDryRun, IsLegacySDK: isLegacySDK(r),
+		Function: request.function, Name: r.Header.Get(headerExecutionName), RequestID: cmp.Or(sdkID, uuid.NewString()), HasSDKID: sdkID != "",
+		IsAsync: request.invocationType == typeEvent, IsDryRun: request.invocationType == typeDryRun,
+		Payload: payload, PayloadHash: sha256.Sum256(payload), request: request, source: r,
 	}, validatePayload(payload)
 }
 
-// Submit makes one try under id, and writes only headers. A state other than an acceptance or a result comes with an error.
+// Submit sends the call under id, and writes nothing. It returns the result, the acceptance of an asynchronous call, or a rejection.
 func (c *NestedCall) Submit(ctx context.Context, w http.ResponseWriter, via *invoker.Invoker, id string, callContext *wire.CallContext) (*wire.InvocationState, error) {
 	c.request.id = id
-	w.Header().Set(headerRequestID, id)
 	try := c.source.WithContext(ctx)
 	try.Body, try.ContentLength = io.NopCloser(bytes.NewReader(c.Payload)), int64(len(c.Payload))
 	event, err := via.ReadEvent(w, try, invoker.EventOptions{Account: c.Function})
@@ -68,14 +75,27 @@ func (c *NestedCall) Submit(ctx context.Context, w http.ResponseWriter, via *inv
 	submission := c.request.buildSubmission(event)
 	submission.CallContext = callContext
 	outcome, err := via.Submit(ctx, submission)
-	if err != nil {
-		return nil, err
+	if err != nil || IsRejection(outcome.InvocationState) {
+		return outcome.InvocationState, err
+	} else if err = checkAccepted(c.request, outcome.InvocationState); err == nil && !c.IsAsync && outcome.Result == nil {
+		err = newUnfinishedError(id)
 	}
-	return outcome.InvocationState, checkAccepted(c.request, outcome.InvocationState)
+	return outcome.InvocationState, err
 }
 
-// WriteAnswer sends the acceptance or the saved result that Submit has returned. After an error, w is untouched.
-func (c *NestedCall) WriteAnswer(ctx context.Context, w http.ResponseWriter, via *invoker.Invoker, state *wire.InvocationState) error {
+// IsRejection reports whether state ends a call that has no invocation.
+func IsRejection(state *wire.InvocationState) bool {
+	return state.Status == wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION || state.Status == wire.InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH
+}
+
+// WriteAnswer sends a state that Submit has returned for id, in this run or an earlier one. After an error, only headers are set.
+func (c *NestedCall) WriteAnswer(ctx context.Context, w http.ResponseWriter, via *invoker.Invoker, id string, state *wire.InvocationState) error {
+	c.request.id = id
+	w.Header().Set(headerRequestID, id)
+	if IsRejection(state) {
+		writeError(w, checkAccepted(c.request, state))
+		return nil
+	}
 	if result := state.Result; !c.IsAsync && result.GetFunctionError() != "" {
 		// Some saved results are errors of the API, which another try would only get again.
 		if saved := translateFunctionError(result); saved != nil {
@@ -90,6 +110,11 @@ func (c *NestedCall) WriteAnswer(ctx context.Context, w http.ResponseWriter, via
 func (c *NestedCall) RejectParallelCall() error {
 	return newError(kindInvalidParameter, "the call of %s has not run, because it has the same Payload as a parallel call and a rerun could not tell "+
 		"their results apart; put an index in each Payload, or give each call its own DurableExecutionName", c.Function)
+}
+
+// RejectCall returns the error for a call that exceeds a limit.
+func (c *NestedCall) RejectCall(cause error) error {
+	return newError(kindInvalidParameter, "the call of %s has not run, because %v", c.Function, cause)
 }
 
 // GetRetryAfter reports whether another try may succeed after err, and when.

@@ -39,19 +39,18 @@ type invokeRequest struct {
 	function string
 	id       string
 	// isNamed is set if the caller chose id.
-	isNamed           bool
-	invocationType    string
-	includeLogTail    bool
-	clientContext     string
-	payloadHash       [sha256.Size]byte
-	callDepth         uint32
-	rootArrivalUnixNs int64
+	isNamed        bool
+	invocationType string
+	includeLogTail bool
+	clientContext  string
+	payloadHash    [sha256.Size]byte
+	callDepth      uint32
 }
 
 func (request *invokeRequest) buildSubmission(event *invoker.Event) invoker.Request {
 	submission := invoker.Request{
 		Function: request.function, ID: request.id, Event: event, ClientContext: request.clientContext, IsAsync: request.invocationType == typeEvent,
-		CallDepth: request.callDepth, RootArrivalUnixNs: request.rootArrivalUnixNs,
+		CallDepth: request.callDepth,
 	}
 	if request.invocationType == typeRequestResponse {
 		submission.Wait = api.MaxWait
@@ -104,7 +103,7 @@ func parseFunction(reference, qualifier string) (string, error) {
 }
 
 func parseInvocationID(header http.Header) (id string, isNamed bool, err error) {
-	if name := header.Get("X-Amz-Durable-Execution-Name"); name != "" {
+	if name := header.Get(headerExecutionName); name != "" {
 		if !executionNamePattern.MatchString(name) {
 			return "", false, newError(kindInvalidParameter, "DurableExecutionName %.80q must be 1 to 64 letters, digits, hyphens or underscores", name)
 		}

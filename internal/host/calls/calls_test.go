@@ -2,6 +2,7 @@ package calls
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"maps"
 	"net/http"
@@ -26,8 +27,9 @@ const calleeTime = time.Second
 // fakeCluster is a shard and a host. Its callee returns its invocation ID after calleeTime and startDelay.
 type fakeCluster struct {
 	invoker.ShardRouter
-	server       *Server
-	lostRunCount uint32
+	server   *Server
+	journals fakeJournals
+	runCount uint32
 	// callContext is nil in a chain of calls that an earlier release has begun.
 	callContext *wire.CallContext
 
@@ -41,6 +43,7 @@ type fakeCluster struct {
 	// silentFunction gets no answers.
 	silentFunction string
 	acceptedAt     map[string]time.Time
+	nonces         map[string]uint64
 	// resultDelay is the time from the end of the callee's handler until its result is saved.
 	resultDelay time.Duration
 }
@@ -75,10 +78,10 @@ func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCa
 		replies <- f.refusal
 		return func() {}
 	default:
-		f.acceptedAt[id] = time.Now()
+		f.acceptedAt[id], f.nonces[id] = time.Now(), call.Submit.CallContext.GetNonce()
 	}
 	result := &wire.InvocationState{
-		Status: wire.InvocationStatus_INVOCATION_STATUS_COMPLETED, Result: &wire.Result{Body: []byte(id), HandlerTimeNs: int64(calleeTime)},
+		Status: wire.InvocationStatus_INVOCATION_STATUS_COMPLETED, Result: &wire.Result{Body: []byte(id), HandlerTimeNs: int64(calleeTime)}, CallNonce: f.nonces[id],
 	}
 	remaining := f.startDelay + calleeTime + f.resultDelay - time.Since(f.acceptedAt[id])
 	if remaining <= 0 {
@@ -109,25 +112,29 @@ func (f *fakeCluster) getHandlerTime(ctx context.Context, _ string, request *wir
 }
 
 func (f *fakeCluster) startRun(t *testing.T, retryCount uint32, callIDs []string) Caller {
+	f.runCount++
 	run := f.server.NewCaller(&wire.ReleaseRequest{
-		Attempt: retryCount + 1 + f.lostRunCount, CallContext: f.callContext,
+		Attempt: f.runCount, CallContext: f.callContext,
 		Run: &wire.RunID{Function: "shop", InvocationId: "order-1"}, ArrivalUnixNs: 1_700_000_000_000_000_000, RetryCount: retryCount, CallIds: callIDs,
 		Version: &wire.Version{Config: &wire.FunctionConfig{AllowInvoke: []string{"payment"}, TimeoutMs: 3000}},
 	})
-	t.Cleanup(func() { run.Close() })
+	t.Cleanup(run.Close)
+	_, err := run.LoadJournal(t.Context())
+	require.NoError(t, err)
 	return run
 }
 
-// runWithCluster runs test for a chain of calls of an earlier release, and for one of this release.
+// runWithCluster runs test for chains of calls that cluster versions 4, 5 and 6 have begun.
 func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
 	runWithCallContext(t, nil, test)
+	runWithCallContext(t, &wire.CallContext{ChainId: &wire.ChainID{}}, test)
 	runWithCallContext(t, &wire.CallContext{}, test)
 }
 
 func runWithCallContext(t *testing.T, callContext *wire.CallContext, test func(*testing.T, *fakeCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fakeCluster{acceptedAt: map[string]time.Time{}, callContext: callContext}
-		f.server = &Server{invoker: invoker.New(invoker.Config{Router: f, Ledger: f}), getHandlerTime: f.getHandlerTime, connect: func() {}}
+		f := &fakeCluster{acceptedAt: map[string]time.Time{}, nonces: map[string]uint64{}, callContext: callContext}
+		f.server = &Server{invoker: invoker.New(invoker.Config{Router: f, Ledger: f}), journals: &f.journals, getHandlerTime: f.getHandlerTime, connect: func() {}}
 		test(t, f)
 	})
 }
@@ -148,6 +155,7 @@ func sendCall(ctx context.Context, run Caller, invocationType string) *httptest.
 	defer cancel()
 	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/2015-03-31/functions/payment/invocations", strings.NewReader(`{"order":1}`))
 	request.Header.Set("X-Amz-Invocation-Type", invocationType)
+	request.Header.Set("Amz-Sdk-Invocation-Id", rand.Text())
 	response := httptest.NewRecorder()
 	run.ServeHTTP(closingRecorder{response, cancel}, request)
 	return response
@@ -172,12 +180,17 @@ func buildRefusal() *wire.InvocationState {
 // storedIDPrefix is what the releases of cluster version 3 derive for the call of invoke.
 const storedIDPrefix = "call-f4f3bbffa0e2eb269c0b8c73e2c33bf4-"
 
-// currentIDPrefix is what releases derive since cluster version 5.
-const currentIDPrefix = "call-edb7b124f9173fef25741b3c3e44c442-"
+// These are what cluster version 5 derives, and later ones.
+const (
+	periodIDPrefix  = "call-edb7b124f9173fef25741b3c3e44c442-"
+	currentIDPrefix = "call-a98a6b867116154d84fa12c761e54448-"
+)
 
 func (f *fakeCluster) getIDPrefix() string {
 	if f.callContext == nil {
 		return storedIDPrefix
+	} else if f.callContext.ChainId != nil {
+		return periodIDPrefix
 	}
 	return currentIDPrefix
 }
@@ -247,24 +260,22 @@ func TestRetryKeepsTheIDOfAnExpiredCall(t *testing.T) {
 		first := f.startRun(t, 0, nil)
 		expectedID := invoke(t.Context(), first)
 		f.update(func() { clear(f.acceptedAt) })
-		require.Equal(t, expectedID, invoke(t.Context(), f.startRun(t, 1, first.Close())))
+		require.Equal(t, expectedID, invoke(t.Context(), f.startRun(t, 1, nil)))
 	})
 }
 
 func TestRetryKeepsTheIDOfAnExpiredCallOfALostRun(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
 		expectedID := invoke(t.Context(), f.startRun(t, 0, nil))
-		f.lostRunCount++
-		callIDs := f.startRun(t, 0, nil).Close() // It fails before the call.
+		f.startRun(t, 0, nil).Close() // It fails before the call.
 		f.update(func() { clear(f.acceptedAt) })
-		require.Equal(t, expectedID, invoke(t.Context(), f.startRun(t, 1, callIDs)))
+		require.Equal(t, expectedID, invoke(t.Context(), f.startRun(t, 1, nil)))
 	})
 }
 
 func TestRerunOfARetryKeepsTheIDsOfItsRound(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
 		expectedID := invoke(t.Context(), f.startRun(t, 1, nil))
-		f.lostRunCount++
 		require.Equal(t, expectedID, invoke(t.Context(), f.startRun(t, 1, nil)))
 	})
 }
@@ -275,7 +286,7 @@ func TestEndOfARunEndsItsCalls(t *testing.T) {
 		run := f.startRun(t, 0, nil)
 		go invoke(t.Context(), run)
 		synctest.Wait()
-		require.Empty(t, run.Close(), "the call was never accepted")
+		run.Close()
 		f.update(func() { f.refusal = nil })
 		time.Sleep(time.Minute)
 		require.Empty(t, f.listAcceptedIDs())
@@ -304,7 +315,7 @@ func TestRepeatOfAFailedCalleeKeepsTheIDsOfItsCalls(t *testing.T) {
 	runWithFailingCluster(t, func(t *testing.T, f *failingCluster) {
 		first := f.startRun(t, 0, nil)
 		failedID := f.invokeFailingCallee(t, first)
-		for _, orderID := range []string{failedID, invoke(t.Context(), f.startRun(t, 1, first.Close()))} {
+		for _, orderID := range []string{failedID, invoke(t.Context(), f.startRun(t, 1, nil))} {
 			run := f.server.NewCaller(&wire.ReleaseRequest{
 				Run: &wire.RunID{Function: "order", InvocationId: orderID}, CallDepth: 1, RootArrivalUnixNs: 1, CallContext: f.callContexts[orderID],
 				Version: &wire.Version{Config: &wire.FunctionConfig{AllowInvoke: []string{"payment"}}},
@@ -317,7 +328,7 @@ func TestRepeatOfAFailedCalleeKeepsTheIDsOfItsCalls(t *testing.T) {
 	require.Equal(t, chargeIDs[0], chargeIDs[1])
 }
 
-// A retry after a restore has a new arrival time, and a use of an expired ID has a new chain ID too.
+// A retry after a restore has a new arrival time. Only the records of earlier releases have a chain ID.
 func TestSecondAcceptanceKeepsTheIDsOfItsCallsOnlyInTheSameChain(t *testing.T) {
 	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
 		findCallID := func(id, eventHash string, arrivalUnixNs int64) string {
@@ -337,17 +348,4 @@ func TestSecondAcceptanceKeepsTheIDsOfItsCallsOnlyInTheSameChain(t *testing.T) {
 			require.NotEqual(t, expectedID, findCallID("order-1", "a", 20))
 		}
 	})
-}
-
-func TestRunHasCalledAfterAnAnsweredOrAbandonedCall(t *testing.T) {
-	for _, timeout := range []time.Duration{calleeTime / 2, 2 * calleeTime} {
-		runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
-			run := f.startRun(t, 0, nil)
-			require.False(t, run.HasCalled())
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			defer cancel()
-			invoke(ctx, run)
-			require.True(t, run.HasCalled())
-		})
-	}
 }

@@ -77,15 +77,15 @@ func (f *failingCluster) retryAfterUnseenSuccess(t *testing.T, firstID string) s
 	ctx, cancel := context.WithTimeout(t.Context(), calleeTime/2)
 	defer cancel()
 	require.NotEqual(t, firstID, invoke(ctx, first))
-	callIDs := first.Close()
+	first.Close()
 	time.Sleep(calleeTime) // The callee succeeds after its caller has failed.
 	require.Equal(t, []string{firstID}, f.listAcceptedIDs())
 	f.expireResults()
 
-	second := f.startRun(t, 1, callIDs)
+	second := f.startRun(t, 1, nil)
 	require.Equal(t, firstID, f.invokeFailingCallee(t, second))
 	f.expireResults()
-	return f.getRequestID(invoke(t.Context(), f.startRun(t, 2, second.Close())))
+	return f.getRequestID(invoke(t.Context(), f.startRun(t, 2, nil)))
 }
 
 func TestCallWithAnUnseenSuccessKeepsItsIDAfterItsRepeatFails(t *testing.T) {

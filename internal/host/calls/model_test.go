@@ -67,7 +67,7 @@ func (m *treeModel) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCall
 		m.now++
 		result := m.runRound(open.path, &wire.ReleaseRequest{
 			Run: &wire.RunID{Function: submit.Function, InvocationId: id}, ArrivalUnixNs: m.now,
-			CallDepth: submit.CallDepth, RootArrivalUnixNs: submit.RootArrivalUnixNs, CallContext: submit.CallContext,
+			CallDepth: submit.CallDepth, CallContext: submit.CallContext,
 		})
 		m.results[id] = &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_COMPLETED, Result: result, CallerRound: submit.CallContext.GetCallerRound()}
 		m.submitRounds[id], m.openCall = open.round, open
@@ -95,22 +95,24 @@ func (m *treeModel) runRound(path string, release *wire.ReleaseRequest) *wire.Re
 		release.Attempt++
 		m.history = append(m.history, fmt.Sprintf("%s runs as %s, attempt %d", path, release.Run.InvocationId, release.Attempt))
 		run := m.server.NewCaller(release)
+		_, err := run.LoadJournal(m.t.Context())
+		require.NoError(m.t, err)
 		hasSucceeded := m.runHandler(run, path, release, answerIDs) && !m.drawFault(path+" fails", 3)
-		switch callIDs := run.Close(); {
+		switch divergence := finishRun(m.t, run, nil); {
 		case m.drawFault(path+" is lost", 5):
 		case hasSucceeded:
+			m.check(divergence == nil, "%s has diverged", path)
 			return &wire.Result{Body: []byte(path)}
 		default:
-			return &wire.Result{Body: []byte("{}"), FunctionError: "Error", CallIds: callIDs}
+			return &wire.Result{Body: []byte("{}"), FunctionError: "Error"}
 		}
 	}
 }
 
-// runHandler makes its calls in any order. answerIDs has the invocations that have answered the round's earlier runs.
+// runHandler makes its calls in an order that the seed fixes. answerIDs has the invocations that have answered the round's earlier runs.
 func (m *treeModel) runHandler(run Caller, path string, release *wire.ReleaseRequest, answerIDs map[string]string) (hasSucceeded bool) {
 	payloads, successCounts, answerCounts := m.payloads[release.CallDepth], map[string]int{}, map[string]int{}
-	for _, index := range m.random.Perm(len(payloads)) {
-		payload := payloads[index]
+	for _, payload := range payloads {
 		call := modelCall{path: fmt.Sprintf("%s/%s.%d", path, payload, successCounts[payload]), round: fmt.Sprint(release.ArrivalUnixNs, release.RetryCount)}
 		for {
 			response := m.sendCall(run, payload, call)
@@ -125,8 +127,8 @@ func (m *treeModel) runHandler(run Caller, path string, release *wire.ReleaseReq
 				m.check(response.Body.String() == call.path, "%s got the result %s", call.path, response.Body)
 				break
 			}
-			m.check(m.submitRounds[id] == call.round, "%s got the failure %s of an earlier round", call.path, id)
-			if m.random.IntN(2) == 0 {
+			if (answerCounts[payload]+len(path))%2 == 0 { // Otherwise the next try records this failure.
+				m.check(m.submitRounds[id] == call.round, "%s got the failure %s of an earlier round", call.path, id)
 				return false
 			}
 		}
@@ -143,6 +145,7 @@ func (m *treeModel) sendCall(run Caller, payload string, call modelCall) *httpte
 		for id := range m.results {
 			if mask>>((id[len("call-")]+id[len(id)-1])%32)&1 == 1 {
 				delete(m.results, id)
+				delete(m.journals.entries, id)
 			}
 		}
 	}
@@ -156,7 +159,9 @@ func (m *treeModel) sendCall(run Caller, payload string, call modelCall) *httpte
 	}
 	m.openCall = call
 	response := httptest.NewRecorder()
-	run.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodPost, "/2015-03-31/functions/callee/invocations", strings.NewReader(payload)))
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/2015-03-31/functions/callee/invocations", strings.NewReader(payload))
+	request.Header.Set("Amz-Sdk-Invocation-Id", fmt.Sprint(m.random.Uint64()))
+	run.ServeHTTP(response, request)
 	if call.abandon != nil {
 		synctest.Wait() // for the measurement of the abandoned call, which reads m.results
 		return nil
@@ -178,10 +183,10 @@ func TestEachCallOfATreeHasOneRequestID(t *testing.T) {
 					m.payloads[depth] = append(m.payloads[depth], fmt.Sprint(random.IntN(2)))
 				}
 			}
-			m.server = &Server{invoker: invoker.New(invoker.Config{Router: m, Ledger: m}), connect: func() {}}
+			m.server = &Server{invoker: invoker.New(invoker.Config{Router: m, Ledger: m}), journals: &m.journals, connect: func() {}}
 			root := &wire.ReleaseRequest{Run: &wire.RunID{Function: "shop", InvocationId: "order-1"}, ArrivalUnixNs: 1, CallContext: &wire.CallContext{}}
 			for result := m.runRound("", root); result.FunctionError != ""; result = m.runRound("", root) {
-				root.RetryCount, root.CallIds = root.RetryCount+1, result.CallIds
+				root.RetryCount++
 				m.check(root.RetryCount < 100, "the retries make no progress")
 			}
 		}

@@ -2,15 +2,13 @@ package calls
 
 import (
 	"context"
-	"crypto/sha256"
-	"maps"
 	"sync"
 )
 
-// fingerprint is the hash of a caller's invocation, a callee, an invocation type and a payload.
-type fingerprint [sha256.Size]byte
+// requestHash is the value of wire.JournalCall.RequestHash.
+type requestHash [16]byte
 
-// series numbers the calls of one run that have the same fingerprint. Calls that differ are in different series,
+// series numbers the calls of one run that have the same requestHash. Calls that differ are in different series,
 // so their order does not matter. Identical ones have different results, so their order must not be a race.
 //
 // Invariants:
@@ -19,24 +17,11 @@ type fingerprint [sha256.Size]byte
 //   - At most one call of the series is unanswered, so the IDs that the shards know have no gaps.
 //   - The tries of an answered call keep its index.
 type series struct {
-	fingerprint fingerprint
-
 	mu sync.Mutex
 	// indexes has the index of each answered call, by the ID that its SDK sends with every try.
 	indexes map[string]int
 	// open is the unanswered call, or nil.
 	open *openCall
-	// steps has an entry for each index that has been submitted, unless plan is used.
-	steps []step
-	// deliveries has the keys of indexes whose clients sent no ID and may not have read their answers.
-	deliveries map[string]*delivery
-
-	// claimMu serializes claimUnreadAnswer.
-	claimMu sync.Mutex
-
-	// earlierMu guards plan, which is nil until the earlier rounds have been read.
-	earlierMu sync.Mutex
-	plan      *idPlan
 }
 
 type openCall struct {
@@ -55,33 +40,7 @@ type try struct {
 	call *openCall
 }
 
-func newSeries(key fingerprint) *series {
-	return &series{fingerprint: key, indexes: map[string]int{}, deliveries: map[string]*delivery{}}
-}
-
-func (s *series) findIndex(callID string) (index int, isAnswered bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	index, isAnswered = s.indexes[callID]
-	return index, isAnswered
-}
-
-func (s *series) copyDeliveries() map[string]*delivery {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return maps.Clone(s.deliveries)
-}
-
-// setDelivery deletes the entry if d is nil.
-func (s *series) setDelivery(callID string, d *delivery) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if d == nil {
-		delete(s.deliveries, callID)
-	} else {
-		s.deliveries[callID] = d
-	}
-}
+func newSeries() *series { return &series{indexes: map[string]int{}} }
 
 // beginTry waits while another call is unanswered, because its client may have given up without the host having
 // noticed yet. If that call is answered, the two were parallel, which only mayBeParallel allows. The try is nil if

@@ -26,10 +26,15 @@ func (w *answerWriter) Write(part []byte) (int, error) {
 	w.once.Do(w.onFirstWrite)
 	w.settleTransfer()
 	byteCount, err := w.ResponseWriter.Write(part)
-	if err == nil { // Like an acceptance, a part involves no callee. No function's name has a slash.
-		w.transfer = w.caller.stalls.beginWait(w.key.function+"/part", w.key.id, true)
+	if err == nil {
+		w.beginTransfer()
 	}
 	return byteCount, err
+}
+
+func (w *answerWriter) beginTransfer() {
+	// Like an acceptance, a part involves no callee. No function's name has a slash.
+	w.transfer = w.caller.stalls.beginWait(w.key.function+"/part", w.key.id, true)
 }
 
 func (w *answerWriter) settleTransfer() {

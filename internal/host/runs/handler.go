@@ -32,7 +32,7 @@ func (r handlerResult) getFailure() string { return cmp.Or(r.FunctionError, r.ht
 
 // invokeHandler returns an error if the invocation must run again. A provisional failure has a result too.
 func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Claim[S], caller calls.Caller, onOutput func([]byte)) (handlerResult, error) {
-	sandbox, err := t.waitForSandbox(ctx, r, slot)
+	sandbox, err := t.waitForCallerSandbox(ctx, r, slot, caller)
 	if err != nil {
 		return handlerResult{}, err
 	}
@@ -66,6 +66,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		var cancel context.CancelCauseFunc
 		ctx, cancel = context.WithCancelCause(ctx)
 		defer cancel(nil)
+		invocation.BeforeNetworkWrite = caller.BeforeNetworkWrite
 		invocation.CallLoss = func() time.Duration {
 			loss := caller.GetLoss()
 			if abandonedLoss.Store(int64(loss.Abandoned)); loss.IsBlocked(time.Since(restoredAt), timeout) {
@@ -93,6 +94,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		Attempt: request.Attempt - request.RetryCount - request.ExemptAttemptCount,
 	}
 	if caller != nil {
+		failure.HasWrittenAfterLastCall = caller.HasWrittenAfterLastCall()
 		if failure.Calls.Abandoned = time.Duration(abandonedLoss.Load()); !failure.IsTimeout {
 			failure.Calls = caller.MeasureFinalLoss()
 		}

@@ -1,6 +1,7 @@
 package runs_test
 
 import (
+	"context"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/runclock"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/urlresponse"
@@ -18,17 +20,23 @@ type fakeCaller struct {
 	http.Handler
 	loss runclock.CallLoss
 	// openLoss is added to loss.Abandoned by the end of the handler.
-	openLoss               time.Duration
-	hasCalled, hasOpenCall bool
-	unanswered             []*wire.AwaitedCall
+	openLoss    time.Duration
+	hasOpenCall bool
+	unanswered  []*wire.AwaitedCall
 }
 
-func (c *fakeCaller) HasCalled() bool { return c.hasCalled }
+func (*fakeCaller) LoadJournal(context.Context) (bool, error) { return false, nil }
+func (*fakeCaller) BeforeNetworkWrite() error                 { return nil }
+func (*fakeCaller) HasWrittenAfterLastCall() bool             { return false }
+
+func (*fakeCaller) CheckResult(context.Context, *wire.JournalFailure) (*calls.Divergence, error) {
+	return nil, nil
+}
 
 func (c *fakeCaller) ListUnansweredCalls() []*wire.AwaitedCall { return c.unanswered }
 
 func (c *fakeCaller) HasOpenCall() bool { return c.hasOpenCall }
-func (*fakeCaller) Close() []string     { return []string{"call-1"} }
+func (*fakeCaller) Close()              {}
 
 func (c *fakeCaller) GetLoss() runclock.CallLoss { return c.loss }
 
@@ -51,7 +59,6 @@ func TestSandboxThatMayHoldCallsIsNotReused(t *testing.T) {
 				finishRuns()
 			}
 			require.Equal(t, test.isReused, f.outcomes[1].Result.Reused, "%+v", test)
-			require.Equal(t, test.functionError != "", len(f.outcomes[0].CallIds) > 0, "%+v", test)
 		})
 	}
 }

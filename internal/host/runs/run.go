@@ -61,9 +61,8 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 		caller = t.config.NewCaller(request)
 		result, err = t.invokeHandler(ctx, r, request, slot, caller, output.Append)
 	}
-	var callIDs []string
 	if caller != nil {
-		callIDs = caller.Close()
+		err = closeCaller(ctx, caller, &result, err)
 	}
 	if err != nil {
 		r.clock.Store(nil)
@@ -74,7 +73,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	// The slot stays taken during the self-test, so a host whose starts fail attracts no more work than it has slots.
 	// Each host can have its own timeouts of a restore poll before its copies work, so those must use no attempt either.
 	// Nor may a stale sandbox, which has not called the handler.
-	isHostFault := errors.Is(err, runtimeapi.ErrStaleSandbox) || err != nil && r.startedUnixNs.Load() == 0 &&
+	isHostFault := errors.Is(err, runtimeapi.ErrStaleSandbox) || errors.Is(err, errJournalUnavailable) || err != nil && r.startedUnixNs.Load() == 0 &&
 		(errors.Is(err, runtimeapi.ErrRestorePollTimeout) || t.config.SelfTest.Test(ctx, request.Version) != nil)
 	isReusable := err == nil && result.Reusable && !request.Version.GetConfig().GetNoReuse()
 	if result.BecameIdle == nil {
@@ -113,9 +112,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 		Host: t.config.Name, Attempt: request.Attempt, Reused: r.isReused,
 		StartedUnixNs: r.startedUnixNs.Load(), HostClockOffsetNs: int64(offset),
 	}
-	if outcome.Result.HttpError = result.httpError; result.FunctionError != "" {
-		outcome.CallIds = callIDs
-	}
+	outcome.Result.HttpError = result.httpError
 	outcome.Result.HandlerTimeNs = int64(r.clock.Load().getReport().Progress)
 	return outcome
 }

@@ -8,7 +8,7 @@ import (
 	"net"
 	"net/http"
 
-	"github.com/burst-runtime/burst/internal/host/connreset"
+	"github.com/burst-runtime/burst/internal/host/calls/journal"
 )
 
 const (
@@ -38,14 +38,13 @@ func startsWithCall(reader *bufio.Reader) bool {
 // Runtime API requests to that server.
 func (s *Session) serveCalls(conn net.Conn, reader *bufio.Reader) {
 	buffered, _ := reader.Peek(reader.Buffered()) // cannot fail
-	watched := &connreset.Conn{Conn: conn}
-	listener := &connListener{conn: resumedConn{watched, io.MultiReader(bytes.NewReader(buffered), conn)}, closed: make(chan struct{})}
+	listener := &connListener{conn: resumedConn{conn, io.MultiReader(bytes.NewReader(buffered), conn)}, closed: make(chan struct{})}
 	server := http.Server{Handler: http.HandlerFunc(s.serveCall), MaxHeaderBytes: maxCallHeaderBytes, ConnState: func(_ net.Conn, state http.ConnState) {
 		if state == http.StateClosed {
 			close(listener.closed)
 		}
 	}}
-	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { return connreset.NewContext(ctx, watched) }
+	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { return journal.WithHistory(ctx, &s.callHistory) }
 	server.SetKeepAlivesEnabled(false)
 	_ = server.Serve(listener) // always net.ErrClosed
 }

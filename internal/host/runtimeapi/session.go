@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/burst-runtime/burst/internal/host/calls/journal"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 )
 
@@ -28,6 +29,8 @@ const (
 
 // Session is the Runtime API server of one sandbox.
 type Session struct {
+	callHistory journal.History
+
 	log logTail
 	// entropyCallSites is nil until the process has reported them.
 	entropyCallSites atomic.Pointer[[]entropy.CallSite]

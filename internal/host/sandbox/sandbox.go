@@ -219,6 +219,7 @@ func (s *Sandbox) WaitReady(ctx context.Context) error { return s.session.WaitRe
 // result that is not Reusable, the sandbox has been killed.
 func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
 	s.forgetOwnOOMKill()
+	s.network.SetBeforeWrite(invocation.BeforeNetworkWrite)
 	wasIdle := s.thaw()
 	s.resumeMemoryChecks()
 	s.processBacklog(ctx)

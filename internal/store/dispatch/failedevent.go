@@ -24,9 +24,6 @@ func (s *server) ReadFailedEvent(ctx context.Context, request *wire.GetRequest) 
 		if event, err = l.ledger.FindFailedEvent(state, key); event != nil {
 			result := l.ledger.FindResult(state, key).GetState().GetResult()
 			event.EarliestCompletionUnixNs = max(event.ArrivalUnixNs, result.GetStartedUnixNs()+result.GetHandlerTimeNs())
-			if event.CallContext.GetRequestId() != "" {
-				event.CallContext.CallIds = result.GetCallIds()
-			}
 		}
 	}):
 		return nil, errTermEnded

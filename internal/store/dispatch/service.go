@@ -143,6 +143,7 @@ func New(config Config) (*Service, error) {
 	}
 	config.Endpoint.RegisterStream(wire.LedgerService, gatewayStreamOptions, s.serveGateway)
 	wire.RegisterLedgerServer(config.Endpoint, &server{service: s})
+	wire.RegisterJournalsServer(config.Endpoint, &journalServer{service: s})
 	return s, nil
 }
 

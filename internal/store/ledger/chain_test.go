@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -116,15 +115,6 @@ func TestUsesOfAnExpiredIDDifferInAnyOrderOfPeriods(t *testing.T) {
 		shard.advanceTime(retention * 3 / 2)
 		shard = shard.copyThroughBackup(t)
 	}
-}
-
-func TestRetryAfterARestoreKeepsItsChainIDAcrossPeriods(t *testing.T) {
-	shard := newCallerShard()
-	restored := shard.copyThroughBackup(t)
-	expected, actual := shard.findChainID(t, 1), restored.findChainID(t, 2)
-	knownfailure.Expect(t, "A retry after a restore can make its calls under new IDs", func(t require.TestingT) {
-		require.Equal(t, expected, actual)
-	})
 }
 
 func TestReplayAfterARestoreKeepsItsChainIDAcrossAnExpiry(t *testing.T) {

@@ -24,10 +24,10 @@ func (w *bucketWriter) keepFailedEvent(record *wire.LedgerRecord, tracksReplay b
 	failed := &wire.FailedEvent{Event: event, ClientContext: record.ClientContext, IsAsync: record.IsAsync, ArrivalUnixNs: record.ArrivalUnixNs}
 	if record.CallContext != nil {
 		// A replay continues the chain, so a named callee whose result has expired makes its calls under the same IDs.
-		failed.CallContext = &wire.CallContext{ChainId: record.CallContext.ChainId}
+		failed.CallContext = &wire.CallContext{ChainId: record.CallContext.ChainId, Nonce: record.CallContext.Nonce}
 		// The caller may repeat a synchronous call, so a replay is one of several tries, of which another may succeed.
 		if !record.IsAsync {
-			failed.CallContext.RequestId = record.CallContext.RequestId
+			failed.CallContext.RequestId, failed.CallContext.HandlerRequestId = record.CallContext.RequestId, record.CallContext.HandlerRequestId
 		}
 	}
 	if tracksReplay {

@@ -144,6 +144,7 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, version uint32, complete *wi
 		result.State.StartLatencyNs = max(0, started-record.ArrivalUnixNs)
 	}
 	w := &bucketWriter{state: state, bucketID: l.metadata.Buckets[len(l.metadata.Buckets)-1].Id, rootPeriod: record.CallContext.GetChainId().GetRootPeriod()}
+	w.closeJournal(record, complete.Result)
 	layout := getResultLayout(version, complete)
 	if layout.usesParts {
 		w.saveInParts(key, result)
@@ -176,9 +177,13 @@ func (l *Ledger) saveRecord(state kv.ReadWriter, key Key, record *wire.LedgerRec
 
 // DescribeRecord returns a new message that tells a caller about an unfinished invocation.
 func DescribeRecord(record *wire.LedgerRecord) *wire.InvocationState {
-	return &wire.InvocationState{
+	state := &wire.InvocationState{
 		Status:     wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED,
 		Manifest:   record.Version.GetManifest(),
 		Generation: record.Version.GetGeneration(),
 	}
+	if record.CallContext.GetRequestId() != "" {
+		state.CallNonce = record.CallContext.Nonce
+	}
+	return state
 }

@@ -5,7 +5,7 @@
 //
 //   - an invocation ID has at most one record and then at most one result, until that result expires;
 //   - an invocation's version is the function's current one at the log position of its acceptance;
-//   - only the current assignment can move or complete an invocation;
+//   - only the current assignment can move or complete an invocation, or append to its journal;
 //   - a result is kept for at least the retention time;
 //   - no grant takes the tokens of a function above its cap.
 //
@@ -46,9 +46,11 @@ type Outcome struct {
 	IsNewResult bool
 	// GrantedCount answers GrantTokens.
 	GrantedCount uint32
+	// IsAppended answers AppendJournal.
+	IsAppended bool
 }
 
-// Ledger caches everything in a shard's storage except events and results. One goroutine calls Load
+// Ledger caches everything in a shard's storage except events, journals and results. One goroutine calls Load
 // and Apply; any goroutine may call the other methods.
 type Ledger struct {
 	// mu guards the fields below, whose messages are replaced and never modified. The goroutine that
@@ -123,6 +125,8 @@ func (l *Ledger) applyCommand(state kv.ReadWriter, command *wire.LedgerCommand) 
 		return l.applyMove(state, command.Version, convertRetry(kind.Retry))
 	case *wire.LedgerCommand_GrantTokens_:
 		return Outcome{GrantedCount: l.applyGrantTokens(state, kind.GrantTokens)}
+	case *wire.LedgerCommand_AppendJournal:
+		return Outcome{IsAppended: l.applyAppendJournal(state, kind.AppendJournal)}
 	case *wire.LedgerCommand_SetFunction:
 		l.applySetFunction(state, kind.SetFunction)
 	case *wire.LedgerCommand_AdvanceTime_:

@@ -20,6 +20,7 @@ const (
 	tableAccounts  byte = 't' // function -> LedgerTokenAccount
 	tableRecords   byte = 'u' // invocation -> LedgerRecord
 	tableEvents    byte = 'e' // invocation -> event
+	tableJournals  byte = 'j' // invocation, index in 32 bits -> JournalEntry
 	tableResults   byte = 'r' // bucket ID, invocation -> LedgerResult
 	tableUsages    byte = 'b' // bucket ID, function -> the bytes of its results, in 64 bits
 )

@@ -118,21 +118,20 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 func (c *Coordinator) buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord {
 	callContext := request.CallContext
 	if callContext == nil && request.CallDepth == 0 {
-		callContext = &wire.CallContext{ChainId: &wire.ChainID{RootPeriod: request.ArrivalUnixNs / int64(c.env.GetResultRetention())}}
+		callContext = &wire.CallContext{Nonce: uint64(request.ArrivalUnixNs)}
 	}
 	return &wire.LedgerRecord{
-		Function:          request.Function,
-		InvocationId:      request.InvocationId,
-		EventHash:         caller.EventHash,
-		EventBytes:        uint32(len(request.Event)),
-		ClientContext:     request.ClientContext,
-		TraceId:           request.TraceId,
-		ArrivalUnixNs:     request.ArrivalUnixNs,
-		IsAsync:           request.IsAsync,
-		CallDepth:         request.CallDepth,
-		RootArrivalUnixNs: request.RootArrivalUnixNs,
-		CallContext:       callContext,
-		IsAnonymous:       request.CallerKind == wire.CallerKind_CALLER_KIND_ANONYMOUS_URL,
+		Function:      request.Function,
+		InvocationId:  request.InvocationId,
+		EventHash:     caller.EventHash,
+		EventBytes:    uint32(len(request.Event)),
+		ClientContext: request.ClientContext,
+		TraceId:       request.TraceId,
+		ArrivalUnixNs: request.ArrivalUnixNs,
+		IsAsync:       request.IsAsync,
+		CallDepth:     request.CallDepth,
+		CallContext:   callContext,
+		IsAnonymous:   request.CallerKind == wire.CallerKind_CALLER_KIND_ANONYMOUS_URL,
 	}
 }
 

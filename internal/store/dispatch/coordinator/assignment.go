@@ -268,7 +268,7 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 		c.metrics.reruns.WithLabelValues("async_retry").Inc()
 	case request.Result != nil:
 		c.noteResultSize(inv.key.Function, len(request.Result.Body))
-		command = c.buildComplete(inv.record, addCallIDs(inv.record, request))
+		command = c.buildComplete(inv.record, request.Result)
 	case request.IsHostFault:
 		c.noteFailure(inv, "host_fault")
 		command = c.buildMove(inv, nil, false)

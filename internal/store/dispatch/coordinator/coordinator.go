@@ -46,8 +46,6 @@ type Environment interface {
 	// GetSpaceShortage returns why the stores have no room for more results of function, or "" if they have.
 	// A nested call may use the room that is kept for accepted invocations.
 	GetSpaceShortage(function string, isNested bool) string
-	// GetResultRetention returns the positive time for which results are kept.
-	GetResultRetention() time.Duration
 	// GetAnonymousShortage returns why the unfinished requests of a public URL may not have events of this total
 	// size in the shard, or "". Each is kept if its handler fails.
 	GetAnonymousShortage(function string, eventBytes int) string

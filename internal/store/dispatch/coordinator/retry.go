@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -31,18 +29,8 @@ func (c *Coordinator) buildRetry(record *wire.LedgerRecord, report *wire.Complet
 	}
 	firstDelay := cmp.Or(time.Duration(config.AsyncRetryDelayMs)*time.Millisecond, api.DefaultAsyncRetryDelay)
 	due := c.env.Now().Add(min(firstDelay<<record.RetryCount, api.MaxAsyncRetryDelay))
-	move := &wire.LedgerCommand_Move{Run: c.buildRunID(record), Rerun: true, RetryUnixNs: due.UnixNano(), StartedUnixNs: result.StartedUnixNs, CallIds: report.CallIds}
+	move := &wire.LedgerCommand_Move{Run: c.buildRunID(record), Rerun: true, RetryUnixNs: due.UnixNano(), StartedUnixNs: result.StartedUnixNs, CallIds: record.CallIds}
 	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Move_{Move: move}}
-}
-
-// addCallIDs returns the result to save. That of a failed call has what a retry's record would have, because its caller may repeat it.
-func addCallIDs(record *wire.LedgerRecord, report *wire.CompleteRequest) *wire.Result {
-	if record.IsAsync || record.CallContext.GetRequestId() == "" || len(report.CallIds) == 0 {
-		return report.Result
-	}
-	result := proto.CloneOf(report.Result)
-	result.CallIds = report.CallIds
-	return result
 }
 
 // hasExhaustedAttempts reports whether another failure of the platform ends the invocation.

@@ -207,8 +207,6 @@ func (l *simLeader) GetSpaceShortage(function string, _ bool) string {
 	return l.world.spaceShortages[function]
 }
 
-func (*simLeader) GetResultRetention() time.Duration { return 24 * time.Hour }
-
 func (*simLeader) GetAnonymousShortage(string, int) string { return "" }
 
 func (l *simLeader) ReserveBytes(function string, eventBytes int, isNested bool) func(bool) {
