@@ -36,9 +36,10 @@ const (
 
 // fallbackModes has the applications whose mode is not full.
 var fallbackModes = map[string]string{
-	"python/asyncpg_aiohttp":            api.SnapshotEarly,
-	"python/psycopg2_global_connection": api.SnapshotEarly,
-	"nodejs/pg_client":                  api.SnapshotEarly,
+	"python/asyncpg_aiohttp":  api.SnapshotEarly,
+	"nodejs/drizzle_postgres": api.SnapshotEarly,
+	"nodejs/faker_chance":     api.SnapshotEarly,
+	"nodejs/fastify_redis":    api.SnapshotEarly,
 }
 
 // answer is what every application returns, possibly as the body of an HTTP response.
