@@ -27,6 +27,7 @@ type fakeCaller struct {
 
 func (*fakeCaller) LoadJournal(context.Context) (bool, error) { return false, nil }
 func (*fakeCaller) BeforeNetworkWrite() error                 { return nil }
+func (*fakeCaller) HasAddedEntry() bool                       { return false }
 func (*fakeCaller) HasWrittenAfterLastCall() bool             { return false }
 
 func (*fakeCaller) CheckResult(context.Context, *wire.JournalFailure) (*calls.Divergence, error) {
