@@ -11,4 +11,4 @@ earlier one whose connection is closed. `TestEventIsRepeatedOnceForAnAbandonedPo
 nothing: it closes and polls again. Unread bytes do not tell them apart, because .NET reads on one thread and cancels on another. Nor does time, because a handler
 can take microseconds. Without the repeat, correct clients save a timeout although no handler ran. With it, a client that breaks the Runtime API gets a second run
 under the same ID, as after a host's failure. Any `POST` prevents the repeat (`TestEventIsNotRepeatedAfterItsHandlerHasRun`).
-`TestEventIsNotRepeatedForAClientThatHandledItWithoutAResult` is the expected failure.
+It is therefore a limit and no bug, and the first test covers both clients.

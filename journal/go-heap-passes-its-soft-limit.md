@@ -1,6 +1,6 @@
 # A Go heap passes its soft limit while the collector waits for a CPU
 
-Open. CI found it: `TestGoCollectsBeforeItReachesTheMemoryLimit` failed once with `out of memory`, in the fresh process and before any snapshot. The program keeps 120 MB and
+Such an exit now [runs again](one-rerun-rule.md). CI found it: `TestGoCollectsBeforeItReachesTheMemoryLimit` failed once with `out of memory`, in the fresh process and before any snapshot. The program keeps 120 MB and
 allocates as fast as it can, with `--memory` 220 and so `GOMEMLIMIT=176MiB`.
 
 ## Cause

@@ -7,8 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/host/cpuwait"
+	"github.com/burst-runtime/burst/internal/host/runclock"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func TestFunctionsSeeTheirMemoryLimitAsTheMachinesMemory(t *testing.T) {
@@ -45,7 +46,8 @@ func TestGoCollectsBeforeItReachesTheMemoryLimit(t *testing.T) {
 	require.JSONEq(t, `{"byte": 1, "limit_mb": 176}`, f.boot().call("1"), "a concurrent collection needs the margin of 20%")
 }
 
-func TestGoStaysWithinTheMemoryLimitWhileItsCollectorWaitsForACPU(t *testing.T) {
+// The handler's thread always has a CPU, so the run loses no time on its clock. About one run in five exceeds its memory.
+func TestOutOfMemoryWhileGosCollectorWaitsForACPUIsProvisional(t *testing.T) {
 	t.Parallel()
 	f := golang.newFunction(t, "starved_large_heap")
 	f.spec.MemoryMB = 220
@@ -53,21 +55,18 @@ func TestGoStaysWithinTheMemoryLimitWhileItsCollectorWaitsForACPU(t *testing.T) 
 	// Threads of the lowest priority may hardly run on a busy machine.
 	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 	defer cancel()
-	var result runtimeapi.Result
-	for result.FunctionError == "" {
-		restored := restore()
-		next, err := restored.Invoke(ctx, runtimeapi.Invocation{ID: "id-1", Event: []byte("1"), Timeout: waitTimeout})
+	for hasExited := false; !hasExited; {
+		restored, meter := restore(), new(cpuwait.Meter)
+		result, err := restored.Invoke(ctx, runtimeapi.Invocation{ID: "id-1", Event: []byte("1"), Timeout: waitTimeout, CPUWait: meter})
 		if ctx.Err() != nil {
 			break
 		}
 		require.NoError(t, err)
-		result = next
+		if hasExited = result.FunctionError != ""; hasExited {
+			require.Contains(t, string(result.Body), "out of memory")
+		}
+		failure := runclock.Failure{Loss: runclock.Loss{CPU: meter.GetTotal()}, ThreadDelay: meter.GetThreadDelay(true), IsExit: true, Timeout: waitTimeout, Attempt: 1}
+		require.True(t, failure.IsProvisional(), "hasExited=%t after %s", hasExited, failure)
 		restored.Kill()
 	}
-	if result.FunctionError != "" {
-		require.Contains(t, string(result.Body), "out of memory")
-	}
-	knownfailure.ExpectIntermittent(t, "a Go heap passes --memory while the collector waits for a CPU", func(t require.TestingT) {
-		require.Empty(t, result.FunctionError, "%s", result.Body)
-	})
 }

@@ -1,8 +1,12 @@
 package e2e
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -71,6 +75,37 @@ func TestStaleSandboxUsesNoAttempt(t *testing.T) {
 	for range 10 {
 		invocation := cluster.invoke(t, "shop", "", "{}")
 		require.Equal(t, "null", string(invocation.Body))
+		require.EqualValues(t, 1, invocation.Attempt)
+	}
+}
+
+func TestPrewarmedCopyWhoseConnectionHasEndedIsReplaced(t *testing.T) {
+	const copyCount = 3
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	var openCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		openCount.Add(1)
+		defer openCount.Add(-1)
+		assert.NoError(t, http.NewResponseController(w).Flush())
+		<-r.Context().Done()
+	}))
+	t.Cleanup(server.CloseClientConnections)
+	deployment := client.Deployment{Function: "shop", Path: writeFiles(t, map[string]string{"app.mjs": `import { get } from "node:http";
+import { registerAfterRestore } from "snapshot-restore";
+registerAfterRestore(async () => {
+  const response = await new Promise((resolve) => get(process.env.SERVER_URL, resolve));
+  response.socket.on("end", () => { throw new Error("Socket closed unexpectedly"); });
+});
+export const handler = async () => "done";`})}
+	deployment.Runtime, deployment.Handler = api.RuntimeNodeJS, "app.handler"
+	deployment.Env, deployment.AllowEgress = map[string]string{"SERVER_URL": server.URL}, []string{server.Listener.Addr().String()}
+	cluster.deploy(t, deployment)
+	runCommand(t, cluster.newCommand(t, "prewarm", "shop", "--concurrency", strconv.Itoa(copyCount)))
+	require.Eventually(t, func() bool { return openCount.Load() >= copyCount }, waitTimeout, pollInterval)
+	server.CloseClientConnections()
+	for range copyCount {
+		invocation := cluster.invoke(t, "shop", "", "{}")
+		require.Equal(t, `"done"`, string(invocation.Body))
 		require.EqualValues(t, 1, invocation.Attempt)
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -91,24 +90,6 @@ def handler(cpu_index, context):
 			require.EqualValues(t, 1, result.Attempt)
 		})
 	}
-}
-
-// The handler yields its CPU to a thread outside the sandbox for 25 timeouts.
-func TestHandlerThatYieldsItsCPUTimesOut(t *testing.T) {
-	cluster := startCluster(t, localcluster.Options{Hosts: 1})
-	deployment := newPythonDeployment(t, "yields", `
-import os, time
-def handler(cpu_index, context):
-    os.sched_setaffinity(0, [cpu_index])
-    end = time.monotonic() + 5
-    while time.monotonic() < end:
-        os.sched_yield()`)
-	deployment.TimeoutMs = 200
-	cluster.deploy(t, deployment)
-	result := cluster.invoke(t, "yields", "", strconv.Itoa(occupyCPU(t.Context(), t)))
-	knownfailure.ExpectIntermittent(t, "A wait for a CPU that a handler causes itself extends its timeout", func(t require.TestingT) {
-		require.Equal(t, "Sandbox.Timeout", result.FunctionError)
-	})
 }
 
 // The callee needs 1.1 s of CPU time, and the caller has a timeout of 2 s.

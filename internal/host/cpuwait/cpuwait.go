@@ -78,10 +78,15 @@ func (m *Meter) GetTotal() time.Duration {
 }
 
 // GetThreadDelay returns the most that the threads together have waited in any interval, beyond the waits of a host that is
-// not saturated. It includes the waits of one thread while another ran, and takes no sample.
-func (m *Meter) GetThreadDelay() time.Duration {
+// not saturated. It includes the waits of one thread while another ran. With hasExited, one such interval is the life of
+// the process, because a garbage collector that has fallen behind can exhaust the memory of a later run.
+func (m *Meter) GetThreadDelay(hasExited bool) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if hasExited && m.readThreads != nil {
+		times := m.readThreads().Times
+		return max(m.maxThreadDelay, times.QueueTime-times.RunTime/routineQueueDivisor)
+	}
 	return m.maxThreadDelay
 }
 

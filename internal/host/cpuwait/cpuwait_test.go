@@ -91,3 +91,25 @@ func TestKernelWithoutSchedstatHasNoWaits(t *testing.T) {
 		}
 	})
 }
+
+func TestThreadDelayIsTheWorstIntervalBeyondRoutineWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		threads := threadstate.Sample{Times: threadstate.Times{RunTime: time.Second, QueueTime: time.Minute}}
+		var meter cpuwait.Meter
+		meter.Start(0, func() threadstate.Sample { return threads }, func() time.Duration { return 0 })
+		meter.GetTotal()
+		spin := func(secondCount int, queueTime time.Duration) {
+			for range secondCount {
+				time.Sleep(time.Second)
+				threads.Add(threadstate.Times{RunTime: time.Second, QueueTime: queueTime})
+				require.Zero(t, meter.GetTotal())
+			}
+		}
+		spin(100, 90*time.Millisecond)
+		require.Zero(t, meter.GetThreadDelay(false))
+		spin(2, 250*time.Millisecond)
+		spin(100, 0)
+		require.Equal(t, 300*time.Millisecond, meter.GetThreadDelay(false))
+		require.Equal(t, 49200*time.Millisecond, meter.GetThreadDelay(true))
+	})
+}

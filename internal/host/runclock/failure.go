@@ -48,8 +48,8 @@ type Failure struct {
 	// ThreadDelay is that of cpuwait.Meter.
 	ThreadDelay time.Duration
 	Timeout     time.Duration
-	// IsTimeout is set if the run's clock has reached Timeout.
-	IsTimeout bool
+	// IsTimeout is set if the run's clock has reached Timeout, and IsExit if the process has ended.
+	IsTimeout, IsExit bool
 	// Attempt is the number of runs that count against the limit of attempts.
 	Attempt uint32
 	// HasWrittenAfterLastCall is set if the handler may have undone a call in a way that no rerun would notice.
@@ -67,8 +67,9 @@ func (f Failure) IsProvisional() bool {
 	case f.Calls.Abandoned >= MinFaultLoss:
 		return f.Attempt <= finalAttempt
 	}
-	hasLostTime := f.Pause >= MinFaultLoss || f.Pages+f.ThreadDelay+f.Calls.Total >= minRoutineLoss ||
-		f.GetTotal() >= max(f.Timeout/deadlineLossDivisor, MinFaultLoss)
+	// A heap can grow by tens of MB while its collector waits for MinFaultLoss.
+	hasLostTime := f.Pause >= MinFaultLoss || f.IsExit && f.ThreadDelay >= MinFaultLoss ||
+		f.Pages+f.ThreadDelay+f.Calls.Total >= minRoutineLoss || f.GetTotal() >= max(f.Timeout/deadlineLossDivisor, MinFaultLoss)
 	return hasLostTime && !f.IsTimeout && f.Attempt < finalAttempt
 }
 

@@ -209,3 +209,13 @@ func TestOneThresholdSavesErrorsThatTheReleasedRuleRepaired(t *testing.T) {
 		return r.GetTotal()-r.CPU >= 50*time.Millisecond && !r.HasWrittenAfterLastCall && r.Attempt < finalAttempt
 	}, true).regressions)
 }
+
+// A hung handler that spins on sched_yield looks like one that a saturated host starves.
+func TestTimeoutAtTheLimitOfWaitsForACPURunsOnlyTwice(t *testing.T) {
+	failure := Failure{Loss: Loss{CPU: 76 * time.Second}, Timeout: time.Second, IsTimeout: true, Attempt: 1}
+	require.True(t, failure.IsProvisional())
+	failure.Attempt++
+	require.False(t, failure.IsProvisional())
+	failure.Attempt, failure.CPU = 1, failure.CPU-1
+	require.False(t, failure.IsProvisional())
+}

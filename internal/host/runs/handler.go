@@ -88,9 +88,14 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	if err != nil || !hasFailed {
 		return result, err
 	}
+	isTimeout, isExit := result.FunctionError == runtimeapi.ErrorTypeTimeout, result.FunctionError == runtimeapi.ErrorTypeExit
+	// The first sandbox starts before the release, so clock has missed the time that it lost until then.
+	if result.FailedBeforeHandler && !isTimeout && !r.hasReplacedSandbox {
+		return result, fmt.Errorf("%w: %s", runtimeapi.ErrStaleSandbox, result.FunctionError)
+	}
 
 	failure := runclock.Failure{
-		Loss: loss, ThreadDelay: clock.cpuWait.GetThreadDelay(), Timeout: timeout, IsTimeout: result.FunctionError == runtimeapi.ErrorTypeTimeout,
+		Loss: loss, ThreadDelay: clock.cpuWait.GetThreadDelay(isExit), Timeout: timeout, IsTimeout: isTimeout, IsExit: isExit,
 		Attempt: request.Attempt - request.RetryCount - request.ExemptAttemptCount,
 	}
 	if caller != nil {

@@ -28,6 +28,8 @@ type run struct {
 	shard         uint32
 	releasedAt    time.Time
 	startedUnixNs atomic.Int64
+	// hasReplacedSandbox is set after runtimeapi.ErrStaleSandbox.
+	hasReplacedSandbox bool
 	// isReleasedInDrain is set if the host was draining at releasedAt.
 	isReleasedInDrain bool
 	// clock is nil until the run has a sandbox, and after a platform error, because none of a lost attempt counts against its caller.
@@ -53,6 +55,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	// One restart of a database makes every idle sandbox stale, and reruns through the store would try them one by one.
 	if errors.Is(err, runtimeapi.ErrStaleSandbox) && slot.ReplaceSandbox() {
 		t.config.Logger.Warn("run continues in a new sandbox", "function", request.Run.Function, "invocation", request.Run.InvocationId, "error", err)
+		r.hasReplacedSandbox = true
 		r.startedUnixNs.Store(0)
 		r.clock.Store(nil)
 		if caller != nil {

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 )
 
 func TestStaleSandboxIsReplacedWithinTheRun(t *testing.T) {
@@ -14,7 +12,7 @@ func TestStaleSandboxIsReplacedWithinTheRun(t *testing.T) {
 		claim := f.pool.Claim(1, request.Version)
 		sandbox, _, err := claim.WaitRestored(t.Context())
 		require.NoError(t, err)
-		sandbox.fixture = &fixture{startErr: runtimeapi.ErrStaleSandbox}
+		sandbox.fixture = &fixture{hookError: "Runtime.AfterRestoreError"}
 		claim.Free(true)
 
 		require.Equal(t, running, f.release(request))
@@ -24,5 +22,14 @@ func TestStaleSandboxIsReplacedWithinTheRun(t *testing.T) {
 		require.False(t, f.outcomes[0].Result.Reused)
 		require.Len(t, f.invocations, 1)
 		require.Error(t, sandbox.exited.Err())
+	})
+}
+
+func TestFailureBeforeTheHandlerIsSavedIfTheNewSandboxHasItToo(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		f.hookError = "Runtime.AfterRestoreError"
+		f.release(newRequest("a"))
+		finishRuns()
+		require.Equal(t, f.hookError, f.outcomes[0].Result.GetFunctionError())
 	})
 }

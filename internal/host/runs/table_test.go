@@ -50,8 +50,8 @@ func (s *fakeSandbox) StallTime() (stall time.Duration) {
 }
 
 func (s *fakeSandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
-	if s.fixture.startErr != nil {
-		return runtimeapi.Result{}, s.fixture.startErr
+	if s.fixture.startErr != nil || s.fixture.hookError != "" {
+		return runtimeapi.Result{FunctionError: s.fixture.hookError, FailedBeforeHandler: true}, s.fixture.startErr
 	}
 	s.fixture.update(func() { s.fixture.invocations = append(s.fixture.invocations, invocation) })
 	deliveredAt := time.Now()
@@ -80,6 +80,7 @@ type fixture struct {
 	isLedgerDown  bool
 	pageStall     time.Duration
 	functionError string
+	hookError     string
 	startErr      error
 	killCause     error
 	isDraining    bool

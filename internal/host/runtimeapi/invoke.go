@@ -19,9 +19,9 @@ var (
 	errNotIdle        = errors.New("the process is not waiting for an event")
 )
 
-// ErrStaleSandbox means that a sandbox which was reused or prewarmed failed before it called the handler. One that
-// is started for its invocation never has it, so reruns end when they reach a new copy.
-var ErrStaleSandbox = errors.New("the idle sandbox failed before it called the handler")
+// ErrStaleSandbox means that a sandbox has failed before it called the handler, and that the cause may precede the run,
+// like a connection that ended while the sandbox was idle. The run continues in a new sandbox, once.
+var ErrStaleSandbox = errors.New("the sandbox failed before it called the handler")
 
 // pollWait is how long a result waits for the next poll, after which the sandbox is free for the caller's next invocation.
 const pollWait = 250 * time.Millisecond
@@ -185,13 +185,9 @@ func (s *Session) beginRun(ctx context.Context, invocation Invocation) (*run, Po
 func (s *Session) finishRun(current *run, cause error, timeout time.Duration) (Result, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	isReused := s.hasFinishedRun
-	s.run, s.hasFinishedRun = nil, true
+	s.run = nil
 	result, err := current.getResult(cause, timeout)
 	result.FailedBeforeHandler = current.isHandlerSkipped && result.FunctionError != ""
-	if result.FailedBeforeHandler && isReused {
-		return Result{}, fmt.Errorf("%w: %s", ErrStaleSandbox, result.FunctionError)
-	}
 	return result, err
 }
 

@@ -11,8 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func connectSocketClient(t *testing.T, attach func(net.Conn)) *runtimeClient {
@@ -30,6 +28,7 @@ func connectSocketClient(t *testing.T, attach func(net.Conn)) *runtimeClient {
 	return &runtimeClient{t: t, conn: ends[0], reader: bufio.NewReader(ends[0])}
 }
 
+// A client that has handled the event without posting a result sends the same bytes.
 func TestEventIsRepeatedOnceForAnAbandonedPoll(t *testing.T) {
 	session := newSession(t)
 	first := connectSocketClient(t, func(conn net.Conn) { session.Resume(Poll{Endpoint: InvocationNext, Conn: conn}) })
@@ -54,23 +53,6 @@ func TestEventIsRepeatedOnceForAnAbandonedPoll(t *testing.T) {
 	result, err := wait()
 	require.NoError(t, err)
 	require.Equal(t, "answer", string(result.Body))
-}
-
-// The host sees the same bytes as from a client whose timeout discards the event that it has read.
-func TestEventIsNotRepeatedForAClientThatHandledItWithoutAResult(t *testing.T) {
-	session := newSession(t)
-	first := connectSocketClient(t, func(conn net.Conn) { session.Resume(Poll{Endpoint: InvocationNext, Conn: conn}) })
-	startInvoke(t.Context(), session, Invocation{ID: "id", Event: []byte("event"), Timeout: testTimeout})
-	first.receive(http.StatusOK)
-	require.NoError(t, first.conn.Close())
-	second := connectSocketClient(t, session.Serve)
-	second.poll(InvocationNext)
-	reply, err := http.ReadResponse(second.reader, nil)
-	require.NoError(t, err)
-	defer reply.Body.Close()
-	knownfailure.Expect(t, "a client that posts no result and polls on a new connection gets its event again", func(t require.TestingT) {
-		require.Equal(t, http.StatusForbidden, reply.StatusCode)
-	})
 }
 
 func TestResultDoesNotWaitForALatePoll(t *testing.T) {

@@ -56,7 +56,6 @@ type Session struct {
 	// isInitializationDeferred is set if stateRestoring includes a part of initialization.
 	isInitializationDeferred bool
 
-	hasFinishedRun       bool
 	onRestorePollTimeout func() // see HandleRestorePollTimeout
 }
 

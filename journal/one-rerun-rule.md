@@ -1,0 +1,53 @@
+# One rule for provisional failures
+
+**Problem.** A handler's timers run while the platform delays it, so lost time can cause any error. Seven rules guessed when it had: from the error's text, the kernel's times of relayed bytes, the distance to the
+deadline, and verdicts on caps. Each left a gap, and [some confirmed undone orders](rerun-after-a-compensation.md).
+
+## Options
+
+The model in `host/runclock` draws 100,000 handlers with up to three timed steps (local, egress, call). They undo their calls by a call, by egress or not at all, and a fifth have an error of their own.
+One to six runs in a row each lose 5 ms to 5 s. The counts are simulated, and the faults far denser than in any cluster. A regression is an invocation that only the released rule answers rightly.
+
+| Rule | Right | Saved errors of a fault | Wrong successes | Regressions | The same, with a write after the last call | Runs of an own error |
+| --- | --- | --- | --- | --- | --- | --- |
+| Released, without a journal | 68,932 | 27,972 | 3,096 | | | 1.38 |
+| 50 ms, not counting waits for a CPU | 71,359 | 28,641 | 0 | 1,882 | 267 | 1.58 |
+| **20 ms of faults, or 100 ms of any waits** | 79,950 | 20,050 | 0 | 0 | 267 | 1.83 |
+| The same, also after such a write | 82,068 | 12,931 | 5,001 | 0 | 0 | 1.94 |
+
+The 267 are given up on purpose. A handler that writes an order after its call and one that releases its seat both send encrypted bytes and fail. The last row repeats both, and is wrong for the second.
+
+**Two thresholds.** The relay's evidence repaired pauses from 20 ms, so the threshold for pauses can be no higher. A healthy cluster has no pauses and no abandoned stalled calls, but every cold start and busy host has waits of that length for pages and a CPU.
+The 100 ms for those is a judgment, below the released 250 ms.
+
+**Waits for a CPU.** Their plain sum would repeat every long computation that fails, five times. The evidence is therefore the worst interval's queue time beyond a tenth of its CPU time. It sums the threads, because the clock's measure
+is zero while any thread runs.
+
+**Overload.** A rerun needs a slot, and new arrivals are refused first, so reruns add no concurrency. They multiply only failing invocations, by at most six, and a timeout on a saturated host by at most two.
+
+## Go's collector
+
+[A heap passes its limit](go-heap-passes-its-soft-limit.md) while the handler's thread runs and the collector's waits. Two clients invoked the program that provokes this for 30 s, on one host with 4 shared cores.
+
+| Binary | Saved `out of memory` |
+| --- | --- |
+| Released | 24 of 138 |
+| 100 ms within the run | 1 of 110 |
+| **For an exit, 20 ms within the run or the life of the process** | 0 of 101 |
+
+The one that remained was saved on its first attempt. Its cause was not traced: a reused heap can overflow before the first sample, or after a shorter wait.
+
+## Failures before the handler
+
+A prewarmed Node.js copy whose connection from an after-restore hook had ended saved that error, because only used sandboxes counted as stale. Hooks can also fail in a pause that precedes the run and its meters.
+Any first sandbox that fails before its handler is now replaced once (`TestPrewarmedCopyWhoseConnectionHasEndedIsReplaced` failed without that).
+
+## What no host can decide
+
+Take one handler that catches a timeout and raises `PaymentFailed`, and another that raises it for a declined card. After the same pause, both show the same system calls, bytes and times.
+
+- A rule that repeats the first repeats the second. So own errors run again.
+- A rule without a bound never saves the second on a host that keeps pausing, and any bound saves the first after enough pauses.
+- Every run loses some time, and a timer's margin can be arbitrarily small. A threshold of zero would run every error five times and still save the fifth. Lambda also rations the CPU while timers run, and returns that error.
+
+The default repeats in doubt, because a repeat under the same ID costs only time.
