@@ -62,7 +62,10 @@ func TestScopedTokens(t *testing.T) {
 	update.Env = append(update.Env, "BURST_TOKEN="+tokens[api.ScopeDeploy].Secret)
 	require.Contains(t, runCommand(t, update), "added   env.A")
 	runCommand(t, cluster.newCommand(t, "update", "own", "--allow-invoke", ""))
-	expect(403, tokens[api.ScopeDeploy], "POST /v1/functions/own/rollback")
+	rollback := `{"expected_version": "` + cluster.listVersionIDs(t, "own")[0] + `"}`
+	for _, gateway := range gateways {
+		urlRequest{"POST", gateway + "/v1/functions/own/rollback", rollback, newHeader("Authorization", "Bearer "+tokens[api.ScopeDeploy].Secret)}.expect(t, 403)
+	}
 
 	invokeWithSDK := func(token api.Token, function string, logType types.LogType) error {
 		_, err := lambda.New(lambda.Options{
