@@ -146,7 +146,13 @@ func (c *testCluster) checkReleasedState(t *testing.T, released build, state rel
 		d := state.current[index]
 		c.checkCurrent(t, d)
 		d.checkAnswer(t, "unfinished", unfinishedEvent, c.invoke(t, d.newRequest("unfinished", unfinishedEvent, 0)))
-		released.run(t, c.environment, "rollback", d.Function)
+		commandLine := released
+		if filepath.Base(filepath.Dir(released.binary)) == "5f5ce0b" { // Its rollback has no change ID.
+			_, err := released.execute(t.Context(), c.environment, "rollback", d.Function)
+			require.ErrorContains(t, err, "needs Burst-Change-Id")
+			commandLine = current
+		}
+		commandLine.run(t, c.environment, "rollback", d.Function)
 		c.checkCurrent(t, state.previous[index])
 		// The released command line still deploys, and new versions share chunks with old ones.
 		c.checkCurrent(t, c.deployExample(t, released, example, 3))
