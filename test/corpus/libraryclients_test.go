@@ -282,6 +282,7 @@ func TestUnlistedDrawsOfLibrariesDifferInEachSandbox(t *testing.T) {
 		"NumPy":        `import numpy; value = numpy.random.rand()`,
 		"default_rng":  `import numpy; value = numpy.random.default_rng().random()`,
 		"spawn":        `import numpy; value = numpy.random.default_rng().spawn(1)[0].random()`,
+		"jumped":       `import numpy; value = numpy.random.PCG64().jumped().random_raw()`,
 		"SeedSequence": `import numpy; value = numpy.random.SeedSequence().entropy`,
 	}, func(t *testing.T, source string) {
 		requireDifferentAnswers(t, pythonClients.newInlineFunction(t, ".py", source+"\ndef handler(event, context): return value").deployAs(barrier.Early))

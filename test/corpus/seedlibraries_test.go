@@ -72,7 +72,7 @@ unseeded, cleared = default_rng(), RandomState(1)
 cleared.seed()
 variable = [
     unseeded, cleared, default_rng(None), RandomState(os.getpid()), default_rng(int(time.time()) % 1000),
-    Generator(MT19937().jumped()), copy.deepcopy(RandomState()), pickle.loads(pickle.dumps(unseeded)),
+    copy.deepcopy(RandomState()), pickle.loads(pickle.dumps(unseeded)),
     default_rng(abs(hash("text"))), default_rng(derive_value(time.time_ns() * 3)),
 ]
 if hasattr(parent, "spawn"):

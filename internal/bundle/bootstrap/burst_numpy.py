@@ -47,7 +47,8 @@ class _GeneratorLock(_thread.RLock):  # type: ignore[misc]
                 announce_draw()
         self.acquire()
         self.depth += 1
-        _thread_state.held_lock = self
+        if self.depth == 1:  # NumPy 2 also takes the lock while read_initial_state holds it
+            _thread_state.held_lock = self
         return True
 
     def __exit__(self, *_args: object) -> None:
