@@ -61,6 +61,13 @@ def announce_draw(*_args: object) -> None:
     burst_barriers.reach_barrier("draw", "a random value", _HARMLESS_SITES)
 
 
+def record_entropy_state(state_hash: int) -> None:
+    """Precede a read of the state of a generator without a seed. An early snapshot must not follow that read."""
+    entropy_states.add(state_hash)
+    if burst_barriers.MODE == "early":
+        announce_draw()
+
+
 def _hash_state(generator: object) -> int:
     return hash(sys.modules["_random"].Random.getstate(generator))
 
@@ -108,7 +115,7 @@ def _track_random(random: ModuleType) -> None:
 
     def getstate(self: object) -> object:
         if burst_barriers.is_tracking and id(self) in _generators and _seedings[id(self)].is_from_entropy:
-            entropy_states.add(_hash_state(self))
+            record_entropy_state(_hash_state(self))
         return get_state(self)
 
     def setstate(self: object, state: object) -> None:

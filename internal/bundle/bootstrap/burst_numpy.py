@@ -17,7 +17,7 @@ from types import ModuleType, SimpleNamespace
 from typing import Any
 
 import burst_barriers
-from burst_draws import Seeding, TrackedGenerator, announce_draw, entropy_states
+from burst_draws import Seeding, TrackedGenerator, announce_draw, entropy_states, record_entropy_state
 from burst_patches import find_instances, replace_attribute, set_type_attribute, undo_steps
 
 _GENERATOR_CLASSES = ("MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64")
@@ -146,12 +146,12 @@ def _track_state(generator_class: type) -> None:
     original = vars(generator_class)["state"]
 
     def get_state(generator: Any) -> Any:
-        state, lock = original.__get__(generator), generator.lock
+        lock = generator.lock
         if burst_barriers.is_tracking and sys._getframe(1).f_code is not _hash_state.__code__:
             lock.read_initial_state()
             if lock.seeding.is_from_entropy:
-                entropy_states.add(_hash_state(generator))
-        return state
+                record_entropy_state(_hash_state(generator))
+        return original.__get__(generator)
 
     def set_state(generator: Any, state: object) -> None:
         with generator.lock:

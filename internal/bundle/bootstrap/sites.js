@@ -5,7 +5,7 @@
 "use strict";
 
 /** Their caller decides whether a draw is harmless. */
-const DRAW_HELPERS = ["uuid/", "@smithy/uuid/", /\(\)=>crypto\.@@randomUUID\(\):\(\)=>/];
+const DRAW_HELPERS = ["uuid/", "@smithy/uuid/", /\(\)=>crypto\.@@randomUUID\(\):\(\)=>/, /\{return [\w$]+\.@@getRandomValues\(Buffer\.alloc\([\w$]+\)\)\}/];
 
 /** Copies may share these draws, or pools.js replaces them in each copy. */
 const HARMLESS_DRAWS = [
@@ -33,7 +33,7 @@ const PER_REQUEST_DRAWS = [
   // The IDs of queries and transactions.
   "knex/",
   "sequelize/lib/dialects/abstract/query.js",
-  "sequelize/lib/transaction.js",
+  "sequelize/lib/dialects/abstract/query-generator/transaction.js",
   // The IDs of spans and events. Each copy replaces the trace ID of Sentry's scopes.
   "@opentelemetry/sdk-trace",
   "@sentry/",
