@@ -56,14 +56,17 @@ def _observe_call(frame: FrameType, event: str, function: Any) -> None:
         reach_barrier(*_CONNECTION)
 
 
+def _is_temporary_path(path: Any) -> bool:
+    return not isinstance(path, int) and f"{os.path.abspath(os.fsdecode(path))}/".startswith("/tmp/")
+
+
 def _observe_audit_event(event: str, args: tuple[Any, ...]) -> None:
     if burst_barriers.stop_at_barrier is None:
         return  # an audit hook cannot be removed
     if event in _AUDIT_EVENTS:
         reach_barrier(*_AUDIT_EVENTS[event])
-    elif event == "open" and not isinstance(args[0], int):
-        if f"{os.path.abspath(os.fsdecode(args[0]))}/".startswith("/tmp/"):
-            reach_barrier("file", "an open file in /tmp")
+    elif event == "open" and _is_temporary_path(args[0]):
+        reach_barrier("file", "an open file in /tmp")
 
 
 def start_observing(client: Client, wait_for_restore: Callable[[], None]) -> None:
