@@ -86,5 +86,3 @@ func TestPythonCopiesTellSeedsByTheirOrigin(t *testing.T) {
 	t.Parallel()
 	checkSeedOrigins(t, python, pythonSeedOrigins, barrier.Full)
 }
-
-const unknownSeedNote = ": renewed in every copy, because its seed is not known to be constant"

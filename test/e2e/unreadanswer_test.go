@@ -36,7 +36,7 @@ func invokePaymentCaller(t *testing.T, source, event string) string {
 
 func TestRetryOfAnSDKWithoutAnInvocationIDKeepsItsRequestID(t *testing.T) {
 	result := invokePaymentCaller(t, oldSDKSource, "[false, true, true, false, false, true]")
-	require.JSONEq(t, `["-00--0", "-00--0", "-01--2"]`, result, "each digit is the index in a request ID")
+	require.JSONEq(t, `["-00--0", "-00--0", "-00--0"]`, result, "each digit is the index in a request ID")
 }
 
 const lateReaderSource = `

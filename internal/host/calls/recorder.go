@@ -3,6 +3,7 @@ package calls
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -71,7 +72,7 @@ func (r *recorder) countEntries() (count int) {
 	return count
 }
 
-// waitForJournal returns once getDelay returns zero. The run's clock goes on, so a run that has diverged times out.
+// waitForJournal returns once getDelay returns zero. The run's clock goes on.
 func (r *recorder) waitForJournal(ctx context.Context, getDelay func(*journal.Journal) time.Duration) error {
 	for {
 		r.mu.Lock()
@@ -124,6 +125,11 @@ func (c *caller) LoadJournal(ctx context.Context) (isReplay bool, err error) {
 	return false, nil
 }
 
+// newCallTimeout bounds the wait of a run's only open call for other outputs, so that a divergence does not last the function's timeout.
+const newCallTimeout = 15 * time.Second
+
+var errCallNotRecorded = errors.New("the call did not run, because this run has not repeated the calls of the invocation's earlier run")
+
 // recordCall waits while the call is new and the run has yet to repeat other outputs.
 func (c *caller) recordCall(ctx context.Context, request *lambdaapi.NestedCall, hash requestHash, occurrence uint32) (call *journal.Call, err error) {
 	draft, err := c.draftCall(ctx, request, hash, occurrence)
@@ -132,9 +138,16 @@ func (c *caller) recordCall(ctx context.Context, request *lambdaapi.NestedCall, 
 	}
 	c.hasCalled.Store(true)
 	c.hasWrittenAfterLastCall.Store(false)
+	deadline := time.Now().Add(newCallTimeout)
 	waitErr := c.waitForJournal(ctx, func(j *journal.Journal) time.Duration {
 		if call, err = j.BeginCall(draft, journal.GetHistory(ctx), time.Now()); call == nil && err == nil {
-			return untilChanged
+			if c.openCount.Load() > 1 { // The answer to another call may lead to the missing output.
+				deadline = time.Now().Add(newCallTimeout)
+			}
+			if delay := time.Until(deadline); delay > 0 {
+				return delay
+			}
+			err = errCallNotRecorded
 		}
 		c.announceChangeLocked()
 		return 0
