@@ -147,7 +147,8 @@ func TestRepeatsOfAFailedCalleeChargeOnce(t *testing.T) {
 	require.NotEmpty(t, readHeader("order", requestIDs["/order"][0]).Get(api.HeaderFunctionError), "the first result is unchanged")
 }
 
-// order charges through payment, and fails in all four tries that checkout makes. The replay of the last one runs order.
+// order charges through payment, and fails in all three tries that checkout makes: its retry gets the recorded failure of
+// the first call, and repeats the second. The replay of the last try runs order.
 func TestReplayOfTheLastTryKeepsItsRequestIDAndItsCalls(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Hosts: 1})
 	var isOrderFixed atomic.Bool
@@ -173,8 +174,8 @@ func TestReplayOfTheLastTryKeepsItsRequestIDAndItsCalls(t *testing.T) {
 	isOrderFixed.Store(true)
 	runCommand(t, cluster.newCommand(t, "replay", "order", "--failed"))
 
-	require.NotEmpty(t, cluster.waitForInvocation(t, "order", requestID+"-r3").FunctionError)
-	require.Empty(t, cluster.waitForInvocation(t, "order", requestID+"-r4").FunctionError)
+	require.NotEmpty(t, cluster.waitForInvocation(t, "order", requestID+"-r2").FunctionError)
+	require.Empty(t, cluster.waitForInvocation(t, "order", requestID+"-r3").FunctionError)
 	require.Equal(t, []string{requestID}, slices.Compact(listRequestIDs("order")))
 	chargeIDs := listRequestIDs("payment")
 	require.LessOrEqual(t, len(chargeIDs), cluster.waitForInvocation(t, "payment", chargeIDs[0]).Attempt, "only a rerun may run payment again")

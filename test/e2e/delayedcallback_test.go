@@ -11,8 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
@@ -30,10 +32,7 @@ def call_function(function, event, timeout, headers={}):
 def handler(event, context):
     if event == "order":
         threading.Thread(target=call_function, args=("payment", "charge", None, {"X-Amz-Durable-Execution-Name": "payment-1"})).start()
-        try:
-            call_function("export", "export", report_step("order"))
-        finally:
-            report_step("end")
+        call_function("export", "export", report_step("order"))
     elif event == "charge":
         call_function("shop", "notification", report_step("charge"), {"X-Amz-Invocation-Type": "Event", "X-Amz-Durable-Execution-Name": "notification-1"})
     return event`
@@ -73,8 +72,9 @@ func TestCallbackGetsTheTokenOfASuspendedCaller(t *testing.T) {
 	require.NoError(t, cluster.Stop(t.Context(), "host-1"))
 	_, err := cluster.client.Enqueue(newContext(t), client.Request{Function: "shop", ID: "order-1", Event: []byte(`"order"`)})
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return runs.get("end") > 0 }, waitTimeout, pollInterval)
-	time.Sleep(2 * time.Second) // A callback that times out while shop's handler still runs is payment's own error.
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		require.NotZero(t, cluster.sumSeries(t, api.RoleStore, "burst_ledger_suspended_total"))
+	}, waitTimeout, pollInterval)
 	releaseCallback()
 	time.Sleep(stallTime)
 	require.Equal(t, 1, runs.get("order"))

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -111,8 +112,9 @@ func (c *caller) isForeignTry(request *lambdaapi.NestedCall, callContext *wire.C
 		return true
 	case request.IsAsync || state.Result.FunctionError == "": // An asynchronous call has retries of its own.
 		return false
-	case state.CallerRound == 0:
-		return !c.isLegacyIDOfThisRound(id)
+	case state.CallerRound == 0: // A replay has no round, and neither has a first try from before cluster version 5.
+		_, tryIndex := invoker.ParseRepeatID(id)
+		return tryIndex > 0 || !c.isLegacyIDOfThisRound(id)
 	default:
 		return state.CallerRound != callContext.CallerRound
 	}
