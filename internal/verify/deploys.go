@@ -51,6 +51,9 @@ func newDeployLoop(ctx context.Context, s *runState) (*deployLoop, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s.options.UpgradeBinary != "" {
+		deployer.Send = s.deployWithClusterBinary
+	}
 	loop := &deployLoop{runState: s, deployer: deployer, caller: newCaller(s, s.options.ClientCount)}
 	for range s.functions {
 		if err := loop.deployNext(ctx); err != nil {

@@ -55,7 +55,7 @@ func TestMain(m *testing.M) {
 		mustRun(directory, "tar", "-xf", archivePath)
 		return mustBuild(commit, filepath.Join(directory, source), directory)
 	}
-	firstRelease, secondRelease, thirdRelease, lastRelease = buildRelease("5f5ce0b"), buildRelease("2f3ee6b"), buildRelease("21284de"), buildRelease("8b4118d")
+	firstRelease, secondRelease, thirdRelease, lastRelease = buildRelease("5f5ce0b"), buildRelease("2f3ee6b"), buildRelease("21284de"), buildRelease("315b97f")
 	current = mustBuild("current", checkout, directory)
 	m.Run()
 }

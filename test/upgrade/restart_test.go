@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,7 +26,8 @@ import (
 )
 
 // verifyUpgrade runs `burst verify` with upgradeFlag, which replaces the nodes under its own load, witness and deploys,
-// and checks the history. Meanwhile old and new command lines deploy every runtime, and the earlier snapshots keep answering.
+// and checks the history. Meanwhile the cluster's own command line, and after the upgrade older ones too, deploy every runtime,
+// and the earlier snapshots keep answering.
 // Only a deploy that meets a restart of the whole cluster may fail.
 func (c *testCluster) verifyUpgrade(t *testing.T, first build, upgradeFlag, seed string, expectedFaultCount int) {
 	var deployments []deployment
@@ -45,7 +47,11 @@ func (c *testCluster) verifyUpgrade(t *testing.T, first build, upgradeFlag, seed
 	startTime, failedRound := time.Now(), -1
 	for round := 0; verified.Err() == nil || round == failedRound; {
 		index, callTime := round%len(releasedExamples), time.Since(startTime)
-		d, err := c.tryDeploy(t, []build{current, thirdRelease, current, lastRelease}[round%4], releasedExamples[index].Name, releasedExamples[index], uint64(round)+2, "--no-reuse")
+		commandLine := []build{current, thirdRelease, current, lastRelease}[round%4]
+		if !c.isUpgraded(t) {
+			commandLine = first
+		}
+		d, err := c.tryDeploy(t, commandLine, releasedExamples[index].Name, releasedExamples[index], uint64(round)+2, "--no-reuse")
 		if err != nil { // It may have taken effect, so the same function is deployed again.
 			failures = append(failures, history.Deploy{Call: callTime, Return: time.Since(startTime), Error: err.Error()})
 			require.NoError(t, verified.Err(), "a deploy failed after the upgrade: %v; verifier: %v", err, context.Cause(verified))
@@ -78,15 +84,17 @@ func (c *testCluster) verifyUpgrade(t *testing.T, first build, upgradeFlag, seed
 			requireOutage(deploy, 0)
 		}
 	}
-	description, err := c.Describe()
-	require.NoError(t, err)
-	for _, node := range description.Nodes {
-		require.Equal(t, current.binary, node.Command[0])
-	}
+	require.True(t, c.isUpgraded(t))
 	require.NoError(t, c.DropCaches(t.Context()))
 	for _, d := range deployments {
 		c.checkCurrent(t, d)
 	}
+}
+
+func (c *testCluster) isUpgraded(t *testing.T) bool {
+	description, err := c.Describe()
+	require.NoError(t, err)
+	return !slices.ContainsFunc(description.Nodes, func(node localcluster.Node) bool { return node.Command[0] != current.binary })
 }
 
 // keepUnfinished has invocations of d running at all times, until check is called. That requires the answer of each that

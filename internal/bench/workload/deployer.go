@@ -43,7 +43,9 @@ func (f Function) NewOracle() *Oracle {
 
 // Deployer deploys the examples. It is safe for concurrent use.
 type Deployer struct {
-	client           *client.Client
+	// Send deploys one package. It is the client's Deploy unless it is replaced before the first use.
+	Send func(context.Context, client.Deployment) (api.Version, error)
+
 	packageDirectory string
 	// writePackage writes an example's package at its first call.
 	writePackage map[string]func() error
@@ -55,7 +57,7 @@ func NewDeployer(client *client.Client) (*Deployer, error) {
 	if err != nil {
 		return nil, err
 	}
-	deployer := &Deployer{client: client, packageDirectory: directory, writePackage: map[string]func() error{}}
+	deployer := &Deployer{Send: client.Deploy, packageDirectory: directory, writePackage: map[string]func() error{}}
 	for _, example := range examples.All {
 		deployer.writePackage[example.Name] = sync.OnceValue(func() error { return example.WritePackage(filepath.Join(directory, example.Name)) })
 	}
@@ -91,7 +93,7 @@ func (d *Deployer) Deploy(ctx context.Context, function Function) (api.Version, 
 		spec.AllowEgress = []string{function.WitnessAddress}
 		spec.Env["WITNESS_ADDRESS"] = function.WitnessAddress
 	}
-	version, err := d.client.Deploy(ctx, client.Deployment{
+	version, err := d.Send(ctx, client.Deployment{
 		Function: function.Name, Path: filepath.Join(d.packageDirectory, function.Example.Name), DeploySpec: spec,
 	})
 	if err != nil {
