@@ -2,67 +2,21 @@ package main
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/burst-runtime/burst/client"
-	"github.com/burst-runtime/burst/internal/localcluster"
 )
-
-// getStatePath returns the path of one of this user's files.
-func getStatePath(name string) (string, error) {
-	directory, err := os.UserCacheDir()
-	return filepath.Join(directory, "burst", name), err
-}
-
-// currentClusterLink is a symbolic link to the directory of the last local cluster that started.
-const currentClusterLink = "current"
-
-func setCurrentCluster(directory string) error {
-	path, err := getStatePath(currentClusterLink)
-	if err != nil {
-		return err
-	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	return renameio.Symlink(directory, path)
-}
-
-// openLocalCluster opens the current cluster if directory is empty.
-func openLocalCluster(directory string) (*localcluster.Cluster, error) {
-	if directory == "" {
-		path, err := getStatePath(currentClusterLink)
-		if err != nil {
-			return nil, err
-		}
-		if directory, err = os.Readlink(path); err != nil {
-			return nil, errors.New("no local cluster is known; start one with `burst cluster up`")
-		}
-	}
-	return localcluster.Open(directory)
-}
 
 // findCluster returns the gateways and token from the environment, or else the local cluster's.
 func findCluster() (client.Config, error) {
 	if endpoints := os.Getenv("BURST_ENDPOINT"); endpoints != "" {
 		return client.Config{Endpoints: strings.Split(endpoints, ","), Token: os.Getenv("BURST_TOKEN")}, nil
 	}
-	cluster, err := openLocalCluster("")
-	if err == nil && cluster.IsStopped() {
-		err = fmt.Errorf("the local cluster is stopped; start it with `burst cluster up --dir %s`", cluster.Directory())
-	}
-	if err != nil {
-		return client.Config{}, fmt.Errorf("BURST_ENDPOINT is not set, and %w", err)
-	}
-	return cluster.ClientConfig(), nil
+	return findLocalCluster()
 }
 
 func connect() (*client.Client, error) {

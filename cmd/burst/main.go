@@ -6,21 +6,14 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime"
 	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
-
-	"github.com/burst-runtime/burst/examples"
 )
 
-// The main goroutine stays on the main thread, which alone carries the parent-death signal through
-// the exec with which a host enters its mount namespace.
-func init() { runtime.LockOSThread() }
-
 func main() {
-	examples.ServeIfBootstrap()
+	serveIfExample()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
@@ -47,16 +40,17 @@ or else use the local cluster that "burst cluster up" started last.`,
 
 	addGroup(root, "Functions", newDeployCommand(), newUpdateCommand(), newInvokeCommand(), newInvocationsCommand(), newResultCommand(), newLogsCommand(), newEventCommand(), newReplayCommand(),
 		newFunctionsCommand(), newVersionsCommand(), newRollbackCommand(), newDeleteCommand(), newPrewarmCommand())
-	addGroup(root, "Clusters", newClusterCommand(), newNodeCommand(), newStatusCommand(), newDrainCommand(), newForgetCommand(), newAcceptLossCommand(),
-		newBackupCommand(), newRestoreCommand(), newTokenCommand(), newCertCommand(), newDoctorCommand())
-	addGroup(root, "Measuring", newDemoCommand(), newBenchCommand(), newVerifyCommand())
-	root.AddCommand(newReportExitCommand())
+	addGroup(root, "Clusters", newStatusCommand(), newDrainCommand(), newForgetCommand(), newAcceptLossCommand(),
+		newBackupCommand(), newTokenCommand(), newCertCommand())
+	addNodeCommands(root)
 	addArgumentChecks(root)
 	return root
 }
 
 func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
-	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	if !root.ContainsGroup(title) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	}
 	for _, command := range commands {
 		command.GroupID = title
 		root.AddCommand(command)

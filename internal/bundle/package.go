@@ -32,10 +32,15 @@ func isMetadata(base string) bool {
 	return base == ".git" || base == "__MACOSX" || base == ".DS_Store" || base == "Thumbs.db" || strings.HasPrefix(base, "._")
 }
 
+// isLocal is filepath.IsLocal with Linux's rules on every platform.
+func isLocal(name string) bool {
+	return name != "" && !path.IsAbs(name) && !strings.HasPrefix(path.Clean(name)+"/", "../")
+}
+
 func checkName(name string) error {
 	isComponentTooLong := func(component string) bool { return len(component) > maxNameBytes }
 	switch {
-	case !filepath.IsLocal(name) || strings.ContainsRune(name, 0):
+	case !isLocal(name) || strings.ContainsRune(name, 0):
 		return newInvalidError("entry %q does not name a path inside the package", name)
 	case len(name) > maxPathBytes || slices.ContainsFunc(strings.Split(name, "/"), isComponentTooLong):
 		return newInvalidError("entry %.200q is too long: a path may have %d bytes and each of its names %d", name, maxPathBytes, maxNameBytes)
@@ -65,11 +70,12 @@ func readDirectory(ctx context.Context, givenPath string) (tree, error) {
 			return skipEntry(item)
 		}
 		name, _ := filepath.Rel(directory, filePath) // filePath is under directory
+		name = filepath.ToSlash(name)
 		file, err := describeFile(filePath, item)
 		if err != nil || file.kind == 0 {
 			return err
 		}
-		file.target = makeTargetRelative(name, file.target, directory, absolutePath)
+		file.target = filepath.ToSlash(makeTargetRelative(name, file.target, directory, absolutePath))
 		if err := errors.Join(checkName(name), quota.charge(name, uint64(file.size))); err != nil {
 			return err
 		}
@@ -108,7 +114,7 @@ func describeFile(filePath string, item fs.DirEntry) (entry, error) {
 // makeTargetRelative rewrites an absolute target that is inside the package,
 // whose own absolute path has the given spellings.
 func makeTargetRelative(name, target string, packagePaths ...string) string {
-	if !path.IsAbs(target) {
+	if !filepath.IsAbs(target) {
 		return target
 	}
 	for _, packagePath := range packagePaths {

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 
-	"github.com/google/renameio/v2"
+	"github.com/google/renameio/v2/maybe"
 )
 
-// SyncDirectory makes the entries of the directory at path durable.
+// SyncDirectory makes the entries of the directory at path durable. Windows has no such operation.
 func SyncDirectory(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
 	directory, err := os.Open(path)
 	if err != nil {
 		return err
@@ -20,7 +24,18 @@ func SyncDirectory(path string) error {
 
 // WriteFile replaces the file at path atomically, and returns when its content and its name are durable.
 func WriteFile(path string, content []byte, mode os.FileMode) error {
-	if err := renameio.WriteFile(path, content, mode); err != nil {
+	if err := maybe.WriteFile(path, content, mode); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// ReplaceWithFile closes file and renames it to path, and returns when its content and its name are durable.
+func ReplaceWithFile(path string, file *os.File) error {
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
 	return SyncDirectory(filepath.Dir(path))
