@@ -48,7 +48,7 @@ The exit status is not zero if a promise was violated. A missed goal is only rep
 		run.addFlags(profileCommand.Flags())
 		command.AddCommand(profileCommand)
 	}
-	command.AddCommand(newBenchMergeCommand())
+	command.AddCommand(newBenchCheckoutCommand(), newBenchMergeCommand())
 	return command
 }
 

@@ -69,7 +69,11 @@ func (t *loadTarget) startTemporary(ctx context.Context) (err error) {
 	if t.options.Directory, err = os.MkdirTemp("", "burst-cluster-"); err != nil {
 		return err
 	}
-	printNotice("Starting %d hosts with %d slots each in %s", t.options.Hosts, t.options.Slots, t.options.Directory)
+	if t.options.Slots == 0 {
+		printNotice("Starting %d hosts in %s", t.options.Hosts, t.options.Directory)
+	} else {
+		printNotice("Starting %d hosts with %d slots each in %s", t.options.Hosts, t.options.Slots, t.options.Directory)
+	}
 	if t.options.Hosts*t.options.Slots > maxCgroupCount {
 		printNotice("Over %d slots share this machine, so the hosts run with --cgroups=false unless a --node-flag overrides it", maxCgroupCount)
 		t.options.NodeFlags = append([]string{"--cgroups=false"}, t.options.NodeFlags...)

@@ -70,7 +70,8 @@ func GetAvailableMemory() uint64 {
 	return *memory.MemAvailableBytes
 }
 
-func describeHardware() string {
+// DescribeHardware names the processors that this process may use, and the kernel.
+func DescribeHardware() string {
 	var names unix.Utsname
 	_ = unix.Uname(&names)
 	return fmt.Sprintf("%d cores of %s, Linux %s", runtime.NumCPU(), cpuid.CPU.BrandName, unix.ByteSliceToString(names.Release[:]))

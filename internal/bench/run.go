@@ -154,7 +154,7 @@ func recordLoad(ctx context.Context, options Options, g *generator, observe func
 	recording := report.Recording{
 		Settings: options.Settings, StartUnixNs: options.StartAt.UnixNano(), Samples: g.samples,
 		Generator: report.Generator{
-			Part: options.Part, PartCount: options.PartCount, Hardware: describeHardware(),
+			Part: options.Part, PartCount: options.PartCount, Hardware: DescribeHardware(),
 			CPUSeconds: processCPUAfter - processCPUBefore, ClockErrorMs: report.ToMilliseconds(clockError),
 		},
 	}

@@ -1,0 +1,64 @@
+package checkout
+
+import (
+	"os"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/localcluster"
+)
+
+const (
+	roleRedis     = "redis"
+	roleGenerator = "generator and provider"
+	// roleExited is for the sandboxes that ended, and roleSandbox precedes the process name of the others.
+	roleExited, roleSandbox = "exited sandboxes", "host's children: "
+
+	clockTick = 10 * time.Millisecond
+)
+
+// cpuTimes holds the CPU time of each role.
+type cpuTimes map[string]time.Duration
+
+// readProcessCPU uses the clock of clock_getcpuclockid(3). The ticks of /proc would lose about 10 ms of each sandbox.
+func readProcessCPU(pid int) time.Duration {
+	const schedulerClock = 2
+	var cpuTime unix.Timespec
+	_ = unix.ClockGettime(int32(^pid<<3|schedulerClock), &cpuTime) // a process that was reaped counts in its parent
+	return time.Duration(cpuTime.Nano())
+}
+
+func (t cpuTimes) addServers(processes processSet) {
+	t[roleGenerator] += readProcessCPU(os.Getpid())
+	for role, commands := range processes {
+		for _, command := range commands {
+			t[role] += readProcessCPU(command.Process.Pid)
+		}
+	}
+}
+
+// addNode adds a running node and the processes below it.
+func (t cpuTimes) addNode(node localcluster.Node) {
+	if !node.IsRunning() {
+		return
+	}
+	t[strings.Join(node.Roles, "+")] += readProcessCPU(node.PID)
+	if !node.HasRole(api.RoleHost) {
+		return
+	}
+	for _, pid := range append(node.ListDescendants(), node.PID) {
+		process, _ := procfs.NewProc(pid)
+		stat, err := process.Stat()
+		if err != nil {
+			continue // it has been reaped
+		}
+		t[roleExited] += time.Duration(stat.CUTime+stat.CSTime) * clockTick
+		if pid != node.PID {
+			t[roleSandbox+stat.Comm] += readProcessCPU(pid)
+		}
+	}
+}
