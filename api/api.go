@@ -78,6 +78,14 @@ func ValidateNodeName(name string) error {
 	return nil
 }
 
+// ValidateZoneName checks the name of a zone, which is part of the names of its cells. It may be empty.
+func ValidateZoneName(name string) error {
+	if len(name) > MaxNodeNameBytes || strings.ContainsFunc(name, func(r rune) bool { return r <= ' ' || r > '~' || r == '/' }) {
+		return fmt.Errorf("zone %.80q must be at most %d visible ASCII characters without /", name, MaxNodeNameBytes)
+	}
+	return nil
+}
+
 // ValidateInvocationID checks that an ID can be sent in a header and in a URL path. Lambda's runtime
 // clients put it into a URL without escaping it.
 func ValidateInvocationID(id string) error {

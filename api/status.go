@@ -33,6 +33,12 @@ type Status struct {
 	Findings []Finding `json:"findings,omitempty"`
 	// FullyReplicated is true when the cluster can lose another node.
 	FullyReplicated bool `json:"fully_replicated"`
+	// ZoneTolerant is true when the cluster can lose any one zone and keep its data and every role. Otherwise ZoneProblem says why
+	// not, if any node has a zone.
+	ZoneTolerant bool   `json:"zone_tolerant"`
+	ZoneProblem  string `json:"zone_problem,omitempty"`
+	// Zones lists the zones of Nodes, by name.
+	Zones []Zone `json:"zones,omitempty"`
 	// Problems says which stores, shards and schedulers did not answer or need an operator, with the errors.
 	Problems []string `json:"problems,omitempty"`
 	Nodes    []Node   `json:"nodes"`
@@ -55,11 +61,21 @@ type Status struct {
 	OldestUnfinishedMs int64  `json:"oldest_unfinished_ms"`
 }
 
+// Zone describes the hosts of one zone that take work.
+type Zone struct {
+	Name      string `json:"name"`
+	Slots     int    `json:"slots"`
+	BusyCount int    `json:"busy_count"`
+	// SpareSlots is what the other zones would have left if they ran all of the cluster's busy sandboxes. It is negative if they lack slots for that.
+	SpareSlots int `json:"spare_slots"`
+}
+
 // Node describes a gateway, scheduler, store or host.
 type Node struct {
 	Name    string   `json:"name"`
 	Roles   []string `json:"roles"`
 	Address string   `json:"address"`
+	Zone    string   `json:"zone,omitempty"`
 	// URL is the base of /metrics and /healthz. It is empty for a store that did not answer.
 	URL      string `json:"url,omitempty"`
 	Draining bool   `json:"draining,omitempty"`

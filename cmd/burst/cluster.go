@@ -20,33 +20,53 @@ func newClusterCommand() *cobra.Command {
 	command.PersistentFlags().StringVar(&directory, "dir", "", "directory of the cluster (default: the one started last)")
 	command.AddCommand(newClusterUpCommand(&directory))
 
-	addAction := func(use, short string, act func(*localcluster.Cluster, context.Context, string) error) {
-		command.AddCommand(&cobra.Command{
+	addAction := func(use, short string, act func(*localcluster.Cluster, context.Context, []string) error) *cobra.Command {
+		action := &cobra.Command{
 			Use: use, Short: short,
 			RunE: func(command *cobra.Command, arguments []string) error {
 				cluster, err := openLocalCluster(directory)
 				if err != nil {
 					return err
 				}
-				return act(cluster, command.Context(), strings.Join(arguments, ""))
+				return act(cluster, command.Context(), arguments)
 			},
-		})
+		}
+		command.AddCommand(action)
+		return action
 	}
-	addAction("down", "Stop every node and keep the data", func(cluster *localcluster.Cluster, _ context.Context, _ string) error {
+	addAction("down", "Stop every node and keep the data", func(cluster *localcluster.Cluster, _ context.Context, _ []string) error {
 		return cluster.Down()
 	})
-	addAction("drop-caches", "Discard every host's chunks and idle sandboxes", func(cluster *localcluster.Cluster, ctx context.Context, _ string) error {
+	addAction("drop-caches", "Discard every host's chunks and idle sandboxes", func(cluster *localcluster.Cluster, ctx context.Context, _ []string) error {
 		return cluster.DropCaches(ctx)
 	})
-	addAction("kill NODE", "Send SIGKILL to a node and its sandboxes", (*localcluster.Cluster).Kill)
-	addAction("stop NODE", "Send SIGTERM to a node and wait for its exit", (*localcluster.Cluster).Stop)
-	addAction("pause NODE", "Stop a node and its sandboxes", (*localcluster.Cluster).Pause)
-	addAction("resume NODE", "Continue a paused node", (*localcluster.Cluster).Resume)
-	addAction("restart NODE", "Start a node again under its name and URLs", (*localcluster.Cluster).Restart)
-	addAction("wipe NODE", "Empty a stopped node's data directory", (*localcluster.Cluster).Wipe)
-	addAction("corrupt NODE", "Change bytes in every chunk on a stopped node's disk", (*localcluster.Cluster).Corrupt)
-	addAction("isolate NODE", "Silently drop a node's traffic with all other nodes", (*localcluster.Cluster).Isolate)
-	addAction("heal NODE", "End a node's isolation", (*localcluster.Cluster).Heal)
+	addNodeAction := func(name, short string, act func(*localcluster.Cluster, context.Context, string) error) {
+		var zone string
+		action := addAction(name+" NODE", short, func(cluster *localcluster.Cluster, ctx context.Context, arguments []string) error {
+			if len(arguments) == 0 {
+				return cluster.ApplyToZone(ctx, zone, act)
+			}
+			return act(cluster, ctx, arguments[0])
+		})
+		action.Flags().StringVar(&zone, "zone", "", "apply to every node of this zone, in place of NODE")
+		action.Args = func(command *cobra.Command, arguments []string) error {
+			if !command.Flags().Changed("zone") {
+				return checkArguments(command, arguments)
+			} else if len(arguments) > 0 {
+				return fmt.Errorf("unexpected argument %q: --zone replaces NODE", arguments[0])
+			}
+			return nil
+		}
+	}
+	addNodeAction("kill", "Send SIGKILL to a node and its sandboxes", (*localcluster.Cluster).Kill)
+	addNodeAction("stop", "Send SIGTERM to a node and wait for its exit", (*localcluster.Cluster).Stop)
+	addNodeAction("pause", "Stop a node and its sandboxes", (*localcluster.Cluster).Pause)
+	addNodeAction("resume", "Continue a paused node", (*localcluster.Cluster).Resume)
+	addNodeAction("restart", "Start a node again under its name and URLs", (*localcluster.Cluster).Restart)
+	addNodeAction("wipe", "Empty a stopped node's data directory", (*localcluster.Cluster).Wipe)
+	addNodeAction("corrupt", "Change bytes in every chunk on a stopped node's disk", (*localcluster.Cluster).Corrupt)
+	addNodeAction("isolate", "Silently drop a node's traffic with all other nodes", (*localcluster.Cluster).Isolate)
+	addNodeAction("heal", "End a node's isolation", (*localcluster.Cluster).Heal)
 	return command
 }
 
@@ -87,6 +107,7 @@ func addLayoutFlags(flags *pflag.FlagSet, options *localcluster.Options, cluster
 	flags.IntVar(&options.Gateways, "gateways", localcluster.DefaultGateways, "gateways of the "+clusterName)
 	flags.IntVar(&options.Schedulers, "schedulers", localcluster.DefaultSchedulers, "schedulers of the "+clusterName)
 	flags.IntVar(&options.Stores, "stores", localcluster.DefaultStores, "stores of the "+clusterName+": 1, or at least 3")
+	flags.IntVar(&options.Zones, "zones", 0, "zones of the "+clusterName+", named zone-1 and up, over which each role is spread")
 	flags.BoolVar(&options.CombineRoles, "combine-roles", false, "make each store of the "+clusterName+" a scheduler and a gateway too, in one process named core-N")
 }
 

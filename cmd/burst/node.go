@@ -54,6 +54,7 @@ func newNodeFlags(config *node.Config, logLevel *slog.Level) *pflag.FlagSet {
 	flags.StringSliceVar(&config.Roles, "roles", nil, "any of gateway, scheduler, store and host")
 	flags.StringSliceVar(&config.Stores, "stores", nil, "store nodes as NAME=HOST:PORT; the same list on every initial store")
 	flags.StringVar(&config.Name, "name", hostname, "unique name of the node")
+	flags.StringVar(&config.Zone, "zone", "", "the node's failure domain, such as an availability zone; give every node one, from at least three")
 	flags.StringVar(&config.ListenAddress, "listen", ":7400", "address for other nodes")
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", ":7480", "address for the API, /metrics and /healthz")
 	flags.StringVar(&config.AdvertiseHost, "advertise", "", "host name or IP address at which others reach the node (default: the listen address, else --name)")
@@ -87,7 +88,7 @@ func newNodeFlags(config *node.Config, logLevel *slog.Level) *pflag.FlagSet {
 	flags.Int64Var(&config.StoreAheadMbit, "store-ahead-mbit", swarm.DefaultStoreAheadMbit, "host: rate at which it fetches versions that have no traffic")
 	flags.IntVar(&config.ChunkSize, "chunk-size", host.DefaultChunkSize, "host: bytes per chunk in the versions that it builds")
 	flags.BoolVar(&config.DisableFill, "no-background-fill", false, "host: fetch no version whole, and leave its chunks to faults")
-	flags.StringVar(&config.Cell, "cell", "", "host: rack or zone label (default: assigned)")
+	flags.StringVar(&config.Cell, "cell", "", "host: label, such as a rack, of its cell within its zone (default: assigned)")
 	flags.BoolVar(&config.UseCgroups, "cgroups", true, "host: enforce memory limits with cgroups")
 	flags.StringVar(&config.InstanceID, "instance-id", "", "host: unique ID of this start, for a supervisor that runs \"burst report-exit\" (default: random)")
 	return flags

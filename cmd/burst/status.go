@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -23,7 +24,7 @@ func newStatusCommand() *cobra.Command {
 }
 
 func writeStatus(w io.Writer, status api.Status) {
-	fmt.Fprintln(w, "NODE\tROLES\tADDRESS\tCELL\tBUSY/IDLE/SLOTS\t")
+	fmt.Fprintln(w, "NODE\tROLES\tADDRESS\tZONE/CELL\tBUSY/IDLE/SLOTS\t")
 	for _, node := range slices.Concat(status.Nodes, status.AbsentNodes) {
 		var slots string
 		if node.HasSession || node.BusyCount+node.IdleCount > 0 {
@@ -31,19 +32,35 @@ func writeStatus(w io.Writer, status api.Status) {
 		} else if node.Slots > 0 {
 			slots = fmt.Sprintf("?/?/%d", node.Slots)
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, strings.Join(node.Roles, ","), node.Address, node.Cell, slots, formatNodeState(node))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, strings.Join(node.Roles, ","), node.Address, cmp.Or(node.Cell, node.Zone), slots, formatNodeState(node))
 	}
 	fmt.Fprintf(w, "\nState: %s\n", status.State)
 	for _, finding := range status.Findings {
 		fmt.Fprintf(w, "  %s: %s\n", finding.Severity, finding.Text)
 	}
 	fmt.Fprintf(w, "Fully replicated: %t\n", status.FullyReplicated)
+	writeZones(w, status)
 	fmt.Fprintf(w, "Cluster version: %d\n", status.ClusterVersion)
 	fmt.Fprintf(w, "Unfinished invocations: %s\n", formatBacklog(status))
 	for _, description := range status.Problems {
 		if !slices.ContainsFunc(status.Findings, func(finding api.Finding) bool { return finding.Text == description }) {
 			fmt.Fprintf(w, "Problem: %s\n", description)
 		}
+	}
+}
+
+func writeZones(w io.Writer, status api.Status) {
+	if status.ZoneTolerant {
+		fmt.Fprintln(w, "Zone tolerant: true")
+	} else if len(status.Zones) > 0 {
+		fmt.Fprintf(w, "Zone tolerant: false (%s)\n", status.ZoneProblem)
+	}
+	for _, zone := range status.Zones {
+		outcome := fmt.Sprintf("have %d spare slots", zone.SpareSlots)
+		if zone.SpareSlots < 0 {
+			outcome = fmt.Sprintf("lack %d slots", -zone.SpareSlots)
+		}
+		fmt.Fprintf(w, "  %s: %d of %d slots busy; without it the others %s\n", zone.Name, zone.BusyCount, zone.Slots, outcome)
 	}
 }
 

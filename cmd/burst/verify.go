@@ -18,11 +18,12 @@ import (
 
 // verifyRun holds the flags of burst verify.
 type verifyRun struct {
-	options      verify.Options
-	target       loadTarget
-	historyPath  string
-	ignoreTiming bool
-	upgrades     bool
+	options       verify.Options
+	target        loadTarget
+	historyPath   string
+	ignoreTiming  bool
+	upgrades      bool
+	hasFaultCount bool
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -43,9 +44,7 @@ outside. With --dir, the local cluster that runs there is used. Otherwise a temp
 			if run.options.FaultKinds, err = verify.SelectFaultKinds(run.options.FaultKinds); err != nil {
 				return err
 			}
-			if !command.Flags().Changed("faults") {
-				run.options.FaultCount = len(run.options.FaultKinds)
-			}
+			run.hasFaultCount = command.Flags().Changed("faults")
 			return run.execute(command.Context())
 		},
 	}
@@ -91,6 +90,12 @@ func (r *verifyRun) execute(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, r.target.close(ctx)) }()
 	if options.Cluster = r.target.cluster; options.Cluster != nil && options.WitnessAddress == "" {
 		options.WitnessAddress = "127.0.0.1:0"
+	}
+	if options.FaultKinds, err = verify.RemoveUnfitFaultKinds(options.FaultKinds, options.Cluster); err != nil {
+		return err
+	}
+	if !r.hasFaultCount {
+		options.FaultCount = len(options.FaultKinds)
 	}
 	printNotice("Verifying with --seed %d", options.Seed)
 	record, err := verify.Run(ctx, options)

@@ -76,7 +76,7 @@ func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error)
 	}
 	for _, store := range stores {
 		node := s.addNode(store.Name)
-		node.Roles, node.Address = append(node.Roles, api.RoleStore), cmp.Or(node.Address, store.Address)
+		node.Roles, node.Address, node.Zone = append(node.Roles, api.RoleStore), cmp.Or(node.Address, store.Address), store.Zone
 	}
 	s.status.ShardCount, s.status.ClusterVersion = s.Router.ShardCount(), clusterversion.Latest
 
@@ -166,7 +166,7 @@ func (s *statusCollector) addNode(name string) *api.Node {
 
 func describeMember(node *api.Node, member *wire.Member) {
 	node.Roles = append(node.Roles, roleNames[member.Role])
-	node.Address, node.URL, node.Draining = member.Address, member.HttpUrl, member.Draining
+	node.Address, node.URL, node.Zone, node.Draining = member.Address, member.HttpUrl, member.Zone, member.Draining
 	node.Cell, node.Slots = cmp.Or(member.Cell, node.Cell), max(member.Slots, node.Slots)
 }
 
@@ -204,6 +204,10 @@ func (s *statusCollector) addReplication() {
 		if node := s.nodes[store.Entry.GetName()]; node != nil {
 			node.Draining = node.Draining || store.Entry.State == wire.StoreState_STORE_STATE_DRAINING
 			node.SupportedVersion = clusterversion.Latest
+			// The view must be of the placement for the zones that the status shows.
+			if slices.Contains(node.Roles, api.RoleStore) && node.Zone != store.Entry.Zone {
+				s.observation.AreGroupsReplicated = false
+			}
 		}
 	}
 	// A single store has nothing to wait for.
@@ -243,7 +247,7 @@ func (s *statusCollector) addAbsentNodes() {
 		if index := slices.IndexFunc(s.status.AbsentNodes, func(node api.Node) bool { return node.Name == store.Name }); index >= 0 {
 			s.status.AbsentNodes[index].Roles = append(s.status.AbsentNodes[index].Roles, api.RoleStore)
 		} else {
-			s.status.AbsentNodes = append(s.status.AbsentNodes, api.Node{Name: store.Name, Roles: []string{api.RoleStore}, Address: store.Address, Down: true})
+			s.status.AbsentNodes = append(s.status.AbsentNodes, api.Node{Name: store.Name, Roles: []string{api.RoleStore}, Address: store.Address, Zone: store.Zone, Down: true})
 		}
 	}
 	slices.SortFunc(s.status.AbsentNodes, func(a, b api.Node) int { return compareNames(a.Name, b.Name) })

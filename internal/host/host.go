@@ -72,9 +72,9 @@ type Config struct {
 	// ChunkSize applies to the versions that this host builds. A larger size moves more bytes per fault,
 	// but needs fewer requests for sequential reads and fills; see journal/fault-path.md.
 	ChunkSize int
-	// Cell is a rack or zone label. If it is empty, the catalog assigns a cell.
-	Cell    string
-	HTTPURL string
+	// Cell is a label, such as a rack, within Zone. If it is empty, the catalog assigns a cell.
+	Cell, Zone string
+	HTTPURL    string
 	// InstanceID identifies this process in membership.ReportExit.
 	InstanceID string
 	// CPUFeatures is what the host advertises. Zero means what its CPU has.
@@ -137,7 +137,7 @@ func New(config Config) (*Host, error) {
 		Endpoint: config.Endpoint, Router: config.Router, Members: config.Members, OnChange: h.handleLease, Logger: config.Logger,
 		InstanceID: config.InstanceID,
 		Member: &wire.Member{
-			Role: wire.Role_ROLE_HOST, Cell: config.Cell, Slots: uint32(config.Slots),
+			Role: wire.Role_ROLE_HOST, Cell: config.Cell, Zone: config.Zone, Slots: uint32(config.Slots),
 			CpuFeatures: uint64(config.CPUFeatures), CanHideCpuFeatures: checkpoint.CanMaskCPU(), HttpUrl: config.HTTPURL,
 		},
 	})

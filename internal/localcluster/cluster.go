@@ -39,6 +39,7 @@ type Description struct {
 type Node struct {
 	Name       string   `json:"name"`
 	Roles      []string `json:"roles"`
+	Zone       string   `json:"zone,omitempty"`
 	PID        int      `json:"pid"`
 	MetricsURL string   `json:"metrics_url"`
 	// URL is set for gateways.

@@ -49,6 +49,8 @@ type Options struct {
 	Binary string
 
 	Hosts, Gateways, Schedulers, Stores int
+	// Zones gives the nodes of each role the zones zone-1 to zone-N in turn. Zero gives them none.
+	Zones int
 	// CombineRoles makes each store a scheduler and a gateway too, in one process named core-N.
 	// Gateways and Schedulers are then ignored.
 	CombineRoles bool
@@ -93,6 +95,9 @@ func (c *Cluster) planNodes(options Options) (Description, error) {
 	if options.Stores == 2 {
 		return Description{}, errors.New("store count 2 must be 1, or at least 3: a quorum of two stores cannot lose either")
 	}
+	if options.Zones < 0 {
+		return Description{}, fmt.Errorf("zone count %d must not be negative", options.Zones)
+	}
 	description := Description{FormatVersion: descriptionVersion, Token: rand.Text(), InvokeToken: rand.Text()}
 	// A loopback address of its own keeps a stopped node's ports free from other clusters.
 	ip := netip.AddrFrom4([4]byte{127, byte(100 + mathrand.N(150)), byte(mathrand.N(256)), byte(1 + mathrand.N(254))})
@@ -121,6 +126,10 @@ func (c *Cluster) planNodes(options Options) (Description, error) {
 				"--listen", address, "--http-listen", node.HTTPAddress,
 				"--data-dir", c.DataDirectory(node.Name), "--cert-dir", c.certificateDirectory(node.Name),
 				"--allow-fault-injection",
+			}
+			if options.Zones > 0 {
+				node.Zone = fmt.Sprint("zone-", 1+index%options.Zones)
+				node.Command = append(node.Command, "--zone", node.Zone)
 			}
 			if node.HasRole(api.RoleStore) {
 				stores = append(stores, node.Name+"="+address)

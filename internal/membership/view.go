@@ -19,9 +19,9 @@ import (
 // schedulersPerCell counts the active scheduler and the standby.
 const schedulersPerCell = 2
 
-// Cell is a stable group of hosts.
+// Cell is a stable group of hosts in one zone.
 type Cell struct {
-	Name string
+	Name, Zone string
 	// Hosts is sorted by name.
 	Hosts []*wire.Member
 }
@@ -79,7 +79,7 @@ func groupByCell(hosts []*wire.Member) []Cell {
 	}
 	cells := make([]Cell, 0, len(byCell))
 	for _, name := range slices.Sorted(maps.Keys(byCell)) {
-		cells = append(cells, Cell{Name: name, Hosts: byCell[name]})
+		cells = append(cells, Cell{Name: name, Zone: byCell[name][0].Zone, Hosts: byCell[name]})
 	}
 	return cells
 }
@@ -95,6 +95,14 @@ func (v *View) Gateways() []*wire.Member { return v.byRole[wire.Role_ROLE_GATEWA
 
 // Cells returns the cells that have a host.
 func (v *View) Cells() []Cell { return v.cells }
+
+// GetCellZone returns the zone of a cell, or "" if it has no zone or no host.
+func (v *View) GetCellZone(name string) string {
+	if index, found := slices.BinarySearchFunc(v.cells, name, func(cell Cell, name string) int { return cmp.Compare(cell.Name, name) }); found {
+		return v.cells[index].Zone
+	}
+	return ""
+}
 
 // Member returns the member with a name, or nil. For a node with several roles it prefers the host.
 func (v *View) Member(name string) *wire.Member {
@@ -118,22 +126,28 @@ func (v *View) IsEpochEnded(epoch uint64) bool {
 	return epoch <= v.lastEpoch && v.byEpoch[epoch] == nil
 }
 
-// SchedulersFor returns the active scheduler of a cell, then its standby. Rendezvous hashing orders
-// them, so the standby becomes active when the active one leaves. Draining schedulers come last.
+// SchedulersFor returns the active scheduler of a cell, then its standby, by rendezvous hashing. If there is a choice, the active one is
+// in the cell's zone, the standby is in another zone than the active one, and neither is draining.
 func (v *View) SchedulersFor(cell string) []*wire.Member { return v.ListRelays(cell) }
 
 // ListRelays is SchedulersFor without the schedulers at endAddresses, which cannot bypass a link that ends in their node.
 func (v *View) ListRelays(cell string, endAddresses ...string) []*wire.Member {
+	candidates := slices.DeleteFunc(slices.Clone(v.Schedulers()), func(scheduler *wire.Member) bool { return slices.Contains(endAddresses, scheduler.Address) })
+	cellZone := v.GetCellZone(cell)
+	var selected []*wire.Member
 	rank := func(scheduler *wire.Member) uint64 {
-		hash := xxhash.Sum64String(cell+"\x00"+scheduler.Name) >> 1
+		hash := xxhash.Sum64String(cell+"\x00"+scheduler.Name) >> 2
+		if len(selected) == 0 && cellZone != "" && scheduler.Zone != cellZone || len(selected) > 0 && scheduler.Zone != "" && scheduler.Zone == selected[0].Zone {
+			hash |= 1 << 62
+		}
 		if scheduler.Draining {
 			hash |= 1 << 63
 		}
 		return hash
 	}
-	ranked := slices.SortedFunc(slices.Values(v.Schedulers()), func(a, b *wire.Member) int {
-		return cmp.Compare(rank(a), rank(b))
-	})
-	ranked = slices.DeleteFunc(ranked, func(scheduler *wire.Member) bool { return slices.Contains(endAddresses, scheduler.Address) })
-	return ranked[:min(len(ranked), schedulersPerCell)]
+	for len(selected) < schedulersPerCell && len(candidates) > 0 {
+		best := slices.MinFunc(candidates, func(a, b *wire.Member) int { return cmp.Compare(rank(a), rank(b)) })
+		selected, candidates = append(selected, best), slices.DeleteFunc(candidates, func(scheduler *wire.Member) bool { return scheduler == best })
+	}
+	return selected
 }

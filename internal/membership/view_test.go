@@ -20,7 +20,7 @@ func TestDeltaLeavesThePreviousViewUnchanged(t *testing.T) {
 	after := before.apply(&wire.ViewUpdate{LastEpoch: 4, Members: []*wire.Member{restarted}, EndedEpochs: []uint64{1, 3}})
 
 	require.Equal(t, []*wire.Member{a, b}, before.Hosts())
-	require.Equal(t, []Cell{{"cell-0", []*wire.Member{b}}, {"cell-1", []*wire.Member{restarted}}}, after.Cells())
+	require.Equal(t, []Cell{{Name: "cell-0", Hosts: []*wire.Member{b}}, {Name: "cell-1", Hosts: []*wire.Member{restarted}}}, after.Cells())
 	require.Same(t, restarted, after.Member("a"))
 	require.Nil(t, after.Member("c"))
 	require.True(t, after.IsEpochEnded(1))

@@ -19,6 +19,8 @@ import (
 type Config struct {
 	Name  string
 	Roles []string
+	// Zone is the node's failure domain, or empty.
+	Zone string
 	// Stores holds NAME=HOST:PORT entries.
 	Stores               []string
 	ListenAddress        string
@@ -77,6 +79,9 @@ func (c Config) validate() error {
 	}
 	if err := errors.Join(api.ValidateNodeName(c.Name), api.ValidateNodeName(c.Cell)); err != nil {
 		return fmt.Errorf("--name or --cell: %w", err)
+	}
+	if err := api.ValidateZoneName(c.Zone); err != nil {
+		return fmt.Errorf("--zone: %w", err)
 	}
 	switch {
 	case len(c.Roles) == 0:

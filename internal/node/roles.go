@@ -72,7 +72,7 @@ func (n *node) addStore() error {
 	}
 	var originService *origin.Service
 	replicationNode, err = replication.New(replication.Config{
-		Endpoint: n.endpoint, DataDirectory: n.config.DataDirectory, Stores: n.stores, ShardCount: n.config.ShardCount,
+		Endpoint: n.endpoint, DataDirectory: n.config.DataDirectory, Zone: n.config.Zone, Stores: n.stores, ShardCount: n.config.ShardCount,
 		FailureTimeout: n.config.FailureTimeout, TrustDisk: n.config.TrustDisk, Logger: n.logger, Metrics: n.metrics,
 		Bootstrap: replication.BootstrapMode(n.config.Bootstrap), BootstrapDelay: bootstrapDelay, ListFoundingCommands: n.listFoundingCommands,
 		ResultRetention:  cmp.Or(n.config.ResultRetention, dispatch.DefaultResultRetention),
@@ -139,7 +139,7 @@ func (n *node) addHost() error {
 	service, err := host.New(host.Config{
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Clock: n.clock, DataDirectory: n.config.DataDirectory,
 		Slots: n.config.Slots, CacheBytes: n.config.CacheBytes, StoreAheadMbit: n.config.StoreAheadMbit, ChunkSize: n.config.ChunkSize,
-		DisableFill: n.config.DisableFill, OwnsProcess: len(n.config.Roles) == 1, Cell: n.config.Cell,
+		DisableFill: n.config.DisableFill, OwnsProcess: len(n.config.Roles) == 1, Cell: n.config.Cell, Zone: n.config.Zone,
 		HTTPURL: n.httpURL, InstanceID: n.config.InstanceID, UseCgroups: n.config.UseCgroups, Logger: n.logger, Metrics: n.metrics,
 	})
 	if err != nil {
@@ -155,7 +155,7 @@ func (n *node) addHost() error {
 // addLease makes a role a member of the cluster. The host role keeps its own lease.
 func (n *node) addLease(role wire.Role) *membership.Lease {
 	lease := membership.NewLease(membership.LeaseConfig{
-		Endpoint: n.endpoint, Router: n.router, Member: &wire.Member{Role: role, HttpUrl: n.httpURL}, Logger: n.logger,
+		Endpoint: n.endpoint, Router: n.router, Member: &wire.Member{Role: role, Zone: n.config.Zone, HttpUrl: n.httpURL}, Logger: n.logger,
 	})
 	n.tasks = append(n.tasks, lease.Run)
 	n.readinessChecks = append(n.readinessChecks, func() error {

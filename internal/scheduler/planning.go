@@ -131,7 +131,7 @@ func (p *planning) applyView(view *membership.View) {
 	for _, cell := range view.Cells() {
 		schedulers := view.SchedulersFor(cell.Name)
 		isActive := len(schedulers) > 0 && schedulers[0].Name == s.config.Endpoint.Name()
-		fleet = append(fleet, placement.CellSize{Name: cell.Name, HostCount: len(cell.Hosts), IsActive: isActive})
+		fleet = append(fleet, placement.CellSize{Name: cell.Name, Zone: cell.Zone, HostCount: len(cell.Hosts), IsActive: isActive})
 	}
 	var peers []string
 	for _, peer := range view.Schedulers() {

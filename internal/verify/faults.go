@@ -50,6 +50,7 @@ func ListFaultKinds() []string {
 	appendKinds(api.RoleStore, history.ActionStop, history.ActionCleanRollback, actionRollbackUngrown, actionDropResults, actionDropResultsAndWipe)
 	appendKinds(api.RoleStore, listFileActions()...)
 	appendKinds(history.RoleAdmin, listChangeActions()...)
+	appendKinds(history.RoleZone, history.ActionKill, history.ActionIsolate, history.ActionWipe, history.ActionRollback)
 	return kinds
 }
 
@@ -99,6 +100,9 @@ func planFaults(seed uint64, faultCount int, kinds []string, nodes []localcluste
 					node = candidates[0]
 				}
 				fault.Node, fault.NodeRoles, fault.NodeURL = node.Name, node.Roles, node.URL
+			}
+			if zones := localcluster.ListZones(nodes); fault.Role == history.RoleZone && len(zones) > 0 { // Each kind visits the zones in turn.
+				fault.Node = zones[(index+len(plan)/len(kinds))%len(zones)]
 			}
 			plan = append(plan, fault)
 		}
@@ -153,6 +157,8 @@ func (s *runState) injectFault(ctx context.Context, fault *plannedFault) error {
 	switch {
 	case fault.Role == history.RoleAdmin:
 		return s.injectChangeFault(ctx, fault)
+	case fault.Role == history.RoleZone:
+		return runSteps(ctx, []string{fault.Node}, s.listZoneSteps(fault)...)
 	case fault.Action == actionRollbackUngrown:
 		return s.injectUngrownRollback(ctx, fault)
 	case fault.Action == actionDropResults || fault.Action == actionDropResultsAndWipe:

@@ -3,7 +3,6 @@ package verify
 import (
 	"time"
 
-	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/store/dispatch"
 	"github.com/burst-runtime/burst/internal/verify/history"
 )
@@ -24,7 +23,7 @@ type interruptionLimiter struct {
 
 // countInterruptions returns how often a fault can end the runs of one invocation.
 func countInterruptions(fault history.Fault) int {
-	if fault.Role != api.RoleHost && fault.Role != history.RoleAll {
+	if !fault.HitsHosts() {
 		return 0
 	}
 	switch fault.Action {

@@ -478,8 +478,10 @@ type Member struct {
 	Draining bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The host can build a snapshot for CPUs with fewer features than its own.
 	CanHideCpuFeatures bool `protobuf:"varint,10,opt,name=can_hide_cpu_features,json=canHideCpuFeatures,proto3" json:"can_hide_cpu_features,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The failure domain, or empty. Cluster version 6.
+	Zone          string `protobuf:"bytes,11,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -582,6 +584,13 @@ func (x *Member) GetCanHideCpuFeatures() bool {
 	return false
 }
 
+func (x *Member) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 // Store is one store node.
 type Store struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -589,6 +598,7 @@ type Store struct {
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// In a list of members, the value in StoreDirectory.rejoin_versions.
 	RejoinVersion uint64 `protobuf:"varint,3,opt,name=rejoin_version,json=rejoinVersion,proto3" json:"rejoin_version,omitempty"`
+	Zone          string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,6 +652,13 @@ func (x *Store) GetRejoinVersion() uint64 {
 		return x.RejoinVersion
 	}
 	return 0
+}
+
+func (x *Store) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // RunID identifies one assignment of an invocation to a host.
@@ -1064,7 +1081,7 @@ const file_common_proto_rawDesc = "" +
 	"\x15required_cpu_features\x18\t \x01(\x06R\x13requiredCpuFeatures\x12&\n" +
 	"\x0fcreated_unix_ms\x18\n" +
 	" \x01(\x03R\rcreatedUnixMs\x12#\n" +
-	"\rsnapshot_mode\x18\v \x01(\tR\fsnapshotMode\"\xa7\x02\n" +
+	"\rsnapshot_mode\x18\v \x01(\tR\fsnapshotMode\"\xbb\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x0e.burst.v1.RoleR\x04role\x12\x18\n" +
@@ -1076,11 +1093,13 @@ const file_common_proto_rawDesc = "" +
 	"\bhttp_url\x18\b \x01(\tR\ahttpUrl\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x121\n" +
 	"\x15can_hide_cpu_features\x18\n" +
-	" \x01(\bR\x12canHideCpuFeatures\"\\\n" +
+	" \x01(\bR\x12canHideCpuFeatures\x12\x12\n" +
+	"\x04zone\x18\v \x01(\tR\x04zone\"p\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
-	"\x0erejoin_version\x18\x03 \x01(\x04R\rrejoinVersion\"~\n" +
+	"\x0erejoin_version\x18\x03 \x01(\x04R\rrejoinVersion\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"~\n" +
 	"\x05RunID\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +

@@ -253,8 +253,10 @@ type StoreDirectory struct {
 	LastFoundingTerm uint64 `protobuf:"varint,11,opt,name=last_founding_term,json=lastFoundingTerm,proto3" json:"last_founding_term,omitempty"`
 	// Only at version zero: the empty store agrees to found a cluster.
 	OfferedFounderId uint64 `protobuf:"fixed64,12,opt,name=offered_founder_id,json=offeredFounderId,proto3" json:"offered_founder_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only at version zero: the zone of the empty store.
+	OfferedZone   string `protobuf:"bytes,20,opt,name=offered_zone,json=offeredZone,proto3" json:"offered_zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreDirectory) Reset() {
@@ -362,6 +364,13 @@ func (x *StoreDirectory) GetOfferedFounderId() uint64 {
 		return x.OfferedFounderId
 	}
 	return 0
+}
+
+func (x *StoreDirectory) GetOfferedZone() string {
+	if x != nil {
+		return x.OfferedZone
+	}
+	return ""
 }
 
 type GroupFounding struct {
@@ -626,7 +635,9 @@ type StoreEntry struct {
 	// The joining_id with which a removed store stays removed.
 	JoiningId uint64 `protobuf:"fixed64,5,opt,name=joining_id,json=joiningId,proto3" json:"joining_id,omitempty"`
 	// The store is dead or removed, and the members have since been found to have every chunk of every version.
-	IsEvacuated   bool `protobuf:"varint,6,opt,name=is_evacuated,json=isEvacuated,proto3" json:"is_evacuated,omitempty"`
+	IsEvacuated bool `protobuf:"varint,6,opt,name=is_evacuated,json=isEvacuated,proto3" json:"is_evacuated,omitempty"`
+	// The failure domain that the store last named, or empty. Cluster version 6.
+	Zone          string `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +712,13 @@ func (x *StoreEntry) GetIsEvacuated() bool {
 		return x.IsEvacuated
 	}
 	return false
+}
+
+func (x *StoreEntry) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type GroupPlacement struct {
@@ -2536,7 +2554,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15ConnectionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb7\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xda\a\n" +
 	"\x0eStoreDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\bidentity\x18\x02 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12.\n" +
@@ -2551,7 +2569,8 @@ const file_replication_proto_rawDesc = "" +
 	"\tfoundings\x18\n" +
 	" \x03(\v2'.burst.v1.StoreDirectory.FoundingsEntryR\tfoundings\x12,\n" +
 	"\x12last_founding_term\x18\v \x01(\x04R\x10lastFoundingTerm\x12,\n" +
-	"\x12offered_founder_id\x18\f \x01(\x06R\x10offeredFounderId\x1aW\n" +
+	"\x12offered_founder_id\x18\f \x01(\x06R\x10offeredFounderId\x12!\n" +
+	"\foffered_zone\x18\x14 \x01(\tR\vofferedZone\x1aW\n" +
 	"\x0fPlacementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.burst.v1.GroupPlacementR\x05value:\x028\x01\x1aS\n" +
@@ -2583,7 +2602,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x0esole_start_ids\x18\x05 \x03(\x06R\fsoleStartIds\x12*\n" +
 	"\x11restored_disk_ids\x18\x06 \x03(\x06R\x0frestoredDiskIds\x12\x1f\n" +
 	"\vfounder_ids\x18\a \x03(\x06R\n" +
-	"founderIds\"\xc1\x01\n" +
+	"founderIds\"\xd5\x01\n" +
 	"\n" +
 	"StoreEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2592,7 +2611,8 @@ const file_replication_proto_rawDesc = "" +
 	"\ais_lost\x18\x04 \x01(\bR\x06isLost\x12\x1d\n" +
 	"\n" +
 	"joining_id\x18\x05 \x01(\x06R\tjoiningId\x12!\n" +
-	"\fis_evacuated\x18\x06 \x01(\bR\visEvacuated\"-\n" +
+	"\fis_evacuated\x18\x06 \x01(\bR\visEvacuated\x12\x12\n" +
+	"\x04zone\x18\x14 \x01(\tR\x04zone\"-\n" +
 	"\x0eGroupPlacement\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\"V\n" +
 	"\n" +

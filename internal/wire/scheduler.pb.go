@@ -811,6 +811,8 @@ type CellSummary struct {
 	StartCount uint32 `protobuf:"varint,5,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
 	// The cell grants no spare credits, and stores return those that they have.
 	IsNearlyFull bool `protobuf:"varint,6,opt,name=is_nearly_full,json=isNearlyFull,proto3" json:"is_nearly_full,omitempty"`
+	// No host that takes work has answered in time, so stores prefer any other cell.
+	IsSilent bool `protobuf:"varint,31,opt,name=is_silent,json=isSilent,proto3" json:"is_silent,omitempty"`
 	// The distinct CPU feature sets of the hosts.
 	CpuFeatures []uint64 `protobuf:"fixed64,9,rep,packed,name=cpu_features,json=cpuFeatures,proto3" json:"cpu_features,omitempty"`
 	// Changes since the previous summary of this stream, by the first eight bytes of the manifest hash.
@@ -889,6 +891,13 @@ func (x *CellSummary) GetStartCount() uint32 {
 func (x *CellSummary) GetIsNearlyFull() bool {
 	if x != nil {
 		return x.IsNearlyFull
+	}
+	return false
+}
+
+func (x *CellSummary) GetIsSilent() bool {
+	if x != nil {
+		return x.IsSilent
 	}
 	return false
 }
@@ -1774,7 +1783,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\areturns\x18\x02 \x03(\v2\x16.burst.v1.CreditReturnR\areturns\"r\n" +
 	"\fPlacerUpdate\x12-\n" +
 	"\x06grants\x18\x01 \x03(\v2\x15.burst.v1.CreditGrantR\x06grants\x123\n" +
-	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"\xfa\x03\n" +
+	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"\x97\x04\n" +
 	"\vCellSummary\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1d\n" +
 	"\n" +
@@ -1784,7 +1793,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"free_slots\x18\x04 \x01(\rR\tfreeSlots\x12\x1f\n" +
 	"\vstart_count\x18\x05 \x01(\rR\n" +
 	"startCount\x12$\n" +
-	"\x0eis_nearly_full\x18\x06 \x01(\bR\fisNearlyFull\x12!\n" +
+	"\x0eis_nearly_full\x18\x06 \x01(\bR\fisNearlyFull\x12\x1b\n" +
+	"\tis_silent\x18\x1f \x01(\bR\bisSilent\x12!\n" +
 	"\fcpu_features\x18\t \x03(\x06R\vcpuFeatures\x129\n" +
 	"\x06warmth\x18\n" +
 	" \x03(\v2!.burst.v1.CellSummary.WarmthEntryR\x06warmth\x12O\n" +

@@ -110,8 +110,8 @@ func (a *auditor) run(ctx context.Context) {
 
 func (a *auditor) runPass(ctx context.Context) *wire.OriginAudit {
 	backend, stores := a.service.backend, a.service.config.Router.Stores()
-	if generation := backend.getGeneration(); generation != a.generation || !slices.Equal(listNames(stores), a.stores) {
-		a.generation, a.stores, a.digest, a.versions = generation, listNames(stores), nil, nil
+	if generation := backend.getGeneration(); generation != a.generation || !slices.Equal(wire.ListMemberKeys(stores), a.stores) {
+		a.generation, a.stores, a.digest, a.versions = generation, wire.ListMemberKeys(stores), nil, nil
 	}
 	result := &wire.OriginAudit{Stores: a.stores}
 	if len(stores) == 0 || a.updateVersions(ctx) != nil {

@@ -66,7 +66,7 @@ func (r *repairer) getStatus() *wire.OriginReplicationStatus {
 	// The scrub changes the generation, so it must be seen to have ended before the generation is read.
 	status := &wire.OriginReplicationStatus{Scrubbed: r.disk.replica.isScrubbed(), Location: diskLocation, SynchronizedGenerations: map[string]uint64{}}
 	status.Generation = r.disk.replica.generation.Load()
-	stores := listNames(r.disk.config.Router.Stores())
+	stores := wire.ListMemberKeys(r.disk.config.Router.Stores())
 	r.peersMu.Lock()
 	defer r.peersMu.Unlock()
 	for name, peer := range r.peers {
@@ -124,7 +124,7 @@ func (r *repairer) checkStore(ctx context.Context, store *wire.Store, peer *peer
 	stores := r.disk.config.Router.Stores()
 	r.peersMu.Lock()
 	hashes, checkedCount := slices.Clone(peer.unchecked), len(peer.unchecked)
-	peer.isChecked = peer.isChecked && peer.generation == status.Generation && slices.Equal(peer.stores, listNames(stores))
+	peer.isChecked = peer.isChecked && peer.generation == status.Generation && slices.Equal(peer.stores, wire.ListMemberKeys(stores))
 	needsFullCheck := !peer.isChecked
 	r.peersMu.Unlock()
 	if needsFullCheck {
@@ -144,7 +144,7 @@ func (r *repairer) checkStore(ctx context.Context, store *wire.Store, peer *peer
 	}
 	r.peersMu.Lock()
 	defer r.peersMu.Unlock()
-	*peer = peerState{isChecked: true, generation: status.Generation, stores: listNames(stores), unchecked: slices.Clone(peer.unchecked[checkedCount:])}
+	*peer = peerState{isChecked: true, generation: status.Generation, stores: wire.ListMemberKeys(stores), unchecked: slices.Clone(peer.unchecked[checkedCount:])}
 	return nil
 }
 

@@ -91,7 +91,7 @@ func checkReplication(ctx context.Context, endpoint *transport.Endpoint, stores 
 		return newControlClient(endpoint, store).AuditChunks(ctx, &wire.Empty{})
 	})
 	for _, audit := range audits {
-		replication.IsReplicated = replication.IsReplicated && audit.GetIsComplete() && slices.Equal(audit.GetStores(), listNames(stores))
+		replication.IsReplicated = replication.IsReplicated && audit.GetIsComplete() && slices.Equal(audit.GetStores(), wire.ListMemberKeys(stores))
 		replication.Problems = appendDistinct(replication.Problems, audit.GetProblem())
 		replication.Warnings = appendDistinct(replication.Warnings, audit.GetWarning())
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // computeScore returns the rendezvous score of a name's hash for a key; the highest score ranks
@@ -38,13 +39,24 @@ func hashNames[T any](items []T, getName func(T) string) []uint64 {
 }
 
 // RankStores returns stores in rendezvous order for a chunk. The first one owns the chunk's read
-// budget, and the first three keep its replicas.
-func RankStores[Store interface{ GetName() string }](stores []Store, hash chunk.Hash) []Store {
+// budget, and the first three keep its replicas. If zones are in effect, those are the best stores of three zones.
+func RankStores(stores []*wire.Store, hash chunk.Hash) []*wire.Store {
 	// The stripe comes from the first bytes of the hash, so that every stripe spans all stores.
 	key := binary.LittleEndian.Uint64(hash[8:])
-	ranked := make([]Store, len(stores))
-	for rank, index := range rankByScore(hashNames(stores, Store.GetName), key) {
+	ranked := make([]*wire.Store, len(stores))
+	for rank, index := range rankByScore(hashNames(stores, (*wire.Store).GetName), key) {
 		ranked[rank] = stores[index]
+	}
+	if !wire.AreZonesInEffect(stores) {
+		return ranked
+	}
+	for rank := 1; rank < wire.MinZoneCount; rank++ {
+		index := rank + slices.IndexFunc(ranked[rank:], func(store *wire.Store) bool {
+			return store.Zone == "" || !slices.ContainsFunc(ranked[:rank], func(better *wire.Store) bool { return better.Zone == store.Zone })
+		})
+		promoted := ranked[index]
+		copy(ranked[rank+1:], ranked[rank:index])
+		ranked[rank] = promoted
 	}
 	return ranked
 }

@@ -13,6 +13,8 @@ var (
 	reachableDesc        = prometheus.NewDesc("burst_cluster_reachable", "0 if this gateway reaches no other gateway, scheduler or store.", nil, nil)
 	leaderlessGroupsDesc = prometheus.NewDesc("burst_cluster_leaderless_groups", "Shards, and the catalog, without a leader that this gateway reaches.", nil, nil)
 	replicatedDesc       = prometheus.NewDesc("burst_cluster_replicated", "0 while a group or a chunk lacks a replica in a cluster of several stores.", nil, nil)
+	zoneTolerantDesc     = prometheus.NewDesc("burst_cluster_zone_tolerant", "1 if any one zone can be lost. Absent if no node has a zone.", nil, nil)
+	zoneSpareSlotsDesc   = prometheus.NewDesc("burst_cluster_zone_spare_slots", "Slots that the other zones would have left without this one.", []string{"zone"}, nil)
 	unavailableNodesDesc = prometheus.NewDesc("burst_cluster_unavailable_nodes", "Nodes that are down, cut off or faulty, and were not drained.", []string{"role"}, nil)
 )
 
@@ -29,7 +31,7 @@ func newGauge(desc *prometheus.Desc, value int, labels ...string) prometheus.Met
 // SetUnreachable removes every series that describes the cluster.
 func (g *Gauges) SetUnreachable() { g.metrics.Store(&[]prometheus.Metric{newGauge(reachableDesc, 0)}) }
 
-// SetStatus takes the arguments of AssessStatus.
+// SetStatus takes the result of AssessStatus, and its observation.
 func (g *Gauges) SetStatus(status api.Status, observation Observation) {
 	nodeCounts, unavailableCounts := map[string]int{}, map[string]int{}
 	for _, node := range slices.Concat(status.Nodes, status.AbsentNodes) {
@@ -51,12 +53,20 @@ func (g *Gauges) SetStatus(status api.Status, observation Observation) {
 	for _, role := range []string{api.RoleGateway, api.RoleScheduler, api.RoleStore, api.RoleHost} {
 		metrics = append(metrics, newGauge(unavailableNodesDesc, unavailableCounts[role], role))
 	}
+	for _, zone := range status.Zones {
+		metrics = append(metrics, newGauge(zoneSpareSlotsDesc, zone.SpareSlots, zone.Name))
+	}
+	if status.ZoneTolerant {
+		metrics = append(metrics, newGauge(zoneTolerantDesc, 1))
+	} else if len(status.Zones) > 0 {
+		metrics = append(metrics, newGauge(zoneTolerantDesc, 0))
+	}
 	g.metrics.Store(&metrics)
 }
 
 // Describe implements prometheus.Collector.
 func (g *Gauges) Describe(descs chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{reachableDesc, leaderlessGroupsDesc, replicatedDesc, unavailableNodesDesc} {
+	for _, desc := range []*prometheus.Desc{reachableDesc, leaderlessGroupsDesc, replicatedDesc, zoneTolerantDesc, zoneSpareSlotsDesc, unavailableNodesDesc} {
 		descs <- desc
 	}
 }

@@ -70,7 +70,7 @@ type assessment struct {
 	Observation
 }
 
-// AssessStatus returns status with its State, Findings and FullyReplicated set.
+// AssessStatus returns status with its State, Findings, FullyReplicated and the fields about zones set.
 func AssessStatus(status api.Status, observation Observation) api.Status {
 	a := &assessment{status, observation}
 	a.checkStores()
@@ -80,6 +80,7 @@ func AssessStatus(status api.Status, observation Observation) api.Status {
 	a.checkFunctions()
 	a.checkNodes()
 	a.checkRedundancy()
+	a.checkZones()
 	slices.SortStableFunc(a.Findings, func(x, y api.Finding) int { return CompareStates(x.Severity, y.Severity) })
 	if a.State = api.StateHealthy; len(a.Findings) > 0 {
 		a.State = a.Findings[0].Severity

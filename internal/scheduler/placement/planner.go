@@ -77,8 +77,8 @@ type function struct {
 	costs         costs
 	functionDemand
 
-	// homeHosts keep a copy whatever else needs the space. They are nil unless this planner is active for homeCell.
-	homeCell  string
+	// homeHosts keep a copy whatever else needs the space. Each is nil unless the hosts of its cell report to this planner.
+	homeCells [homeCopyCount]string
 	homeHosts [homeCopyCount]*Host
 	// awaitsHomeCopies is set if homeHosts have changed since the version's deploy, which a host's new session also does.
 	// A deploy alone loses no copy, and leaves the cluster fully replicated.
@@ -87,8 +87,8 @@ type function struct {
 
 // CellSize describes one cell of the fleet.
 type CellSize struct {
-	Name      string
-	HostCount int
+	Name, Zone string
+	HostCount  int
 	// IsActive is set if this planner commands the cell's hosts.
 	IsActive bool
 }
@@ -114,7 +114,7 @@ func (p *Planner) GetCell(name string) *Cell {
 // SetFleet takes in the cells of the member view.
 func (p *Planner) SetFleet(fleet []CellSize) {
 	areHomesStale := !slices.EqualFunc(p.fleet, fleet, func(a, b CellSize) bool {
-		return a.Name == b.Name && getHomeWeight(a.HostCount) == getHomeWeight(b.HostCount)
+		return a.Name == b.Name && a.Zone == b.Zone && getHomeWeight(a.HostCount) == getHomeWeight(b.HostCount)
 	})
 	p.fleet, p.fleetHostCount = fleet, 0
 	for _, size := range fleet {
@@ -123,7 +123,7 @@ func (p *Planner) SetFleet(fleet []CellSize) {
 	}
 	if areHomesStale {
 		for _, f := range p.deployed {
-			p.assignHomeCell(f)
+			p.assignHomeCells(f)
 		}
 	}
 }
@@ -151,7 +151,7 @@ func (p *Planner) updateFunction(f *function, state *wire.FunctionState) {
 	previous := f.version
 	f.version, f.history = state.GetVersion(), state.GetHistory()
 	delete(p.byKey, KeyOf(previous.GetManifest()))
-	if f.homeCell = ""; f.version == nil {
+	if f.homeCells = [homeCopyCount]string{}; f.version == nil {
 		p.deployed = slices.DeleteFunc(p.deployed, func(other *function) bool { return other == f })
 		p.demand.track(f) // which forgets it in the end
 	} else {
@@ -159,7 +159,7 @@ func (p *Planner) updateFunction(f *function, state *wire.FunctionState) {
 			p.deployed = append(p.deployed, f)
 		}
 		p.byKey[KeyOf(f.version.Manifest)] = f
-		p.assignHomeCell(f)
+		p.assignHomeCells(f)
 		if p.hasFunctions && KeyOf(previous.GetManifest()) != KeyOf(f.version.Manifest) {
 			f.awaitsHomeCopies = false
 		}

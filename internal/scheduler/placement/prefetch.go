@@ -96,7 +96,7 @@ func (p *Planner) Preseed(descriptor *wire.Version, done func(), now time.Time) 
 	f := p.getFunction(descriptor.Function)
 	p.demand.track(f)
 	p.setNextVersion(f, descriptor, now)
-	homeCell := p.findHomeCell(f)
+	homeCell := p.findHomeCells(f)[0]
 	for _, c := range p.cells {
 		set, current := c.sets[f], c.findVersion(f.version)
 		isAwaited := func(h *Host) bool { return set.findReplica(h) != nil && set.quota > 0 }

@@ -38,7 +38,7 @@ type storagePlan struct {
 	isReset, isStale bool
 }
 
-// FindHomeCell returns the index of the cell that keeps a function's home copies, by rendezvous hashing
+// FindHomeCell returns the index of the cell that keeps a function's first home copy, by rendezvous hashing
 // weighted by host count. Successive versions share a cell, as they share chunks.
 func FindHomeCell(function string, cellCount int, describeCell func(index int) (name string, hostCount int)) (homeIndex int) {
 	functionHash, bestScore := xxhash.Sum64String(function), 0.0
@@ -64,18 +64,34 @@ func hashToFraction(a, b uint64) float64 {
 	return (float64((x^x>>31)>>12) + 0.5) / (1 << 52)
 }
 
-func (p *Planner) findHomeCell(f *function) string {
+// findHomeCells returns the cell of each home copy. The second is the best cell of another zone, or else the first again.
+func (p *Planner) findHomeCells(f *function) (names [homeCopyCount]string) {
 	if len(p.fleet) == 0 {
-		return ""
+		return names
 	}
-	return p.fleet[FindHomeCell(f.name, len(p.fleet), func(index int) (string, int) { return p.fleet[index].Name, p.fleet[index].HostCount })].Name
+	first := p.fleet[FindHomeCell(f.name, len(p.fleet), func(index int) (string, int) { return p.fleet[index].Name, p.fleet[index].HostCount })]
+	if !slices.ContainsFunc(p.fleet, func(cell CellSize) bool { return cell.Zone != first.Zone }) {
+		return [...]string{first.Name, first.Name}
+	}
+	second := p.fleet[FindHomeCell(f.name, len(p.fleet), func(index int) (string, int) {
+		return p.fleet[index].Name, p.fleet[index].HostCount * countIf(p.fleet[index].Zone != first.Zone)
+	})]
+	return [...]string{first.Name, second.Name}
 }
 
-func (p *Planner) assignHomeCell(f *function) {
-	if name := p.findHomeCell(f); name != f.homeCell {
-		f.homeCell = name
-		f.setHomeHosts(p.GetCell(name).findHomeHosts(f, f.version))
+func (p *Planner) assignHomeCells(f *function) {
+	if names := p.findHomeCells(f); names != f.homeCells {
+		f.homeCells = names
+		p.assignHomeHosts(f)
 	}
+}
+
+func (p *Planner) assignHomeHosts(f *function) {
+	hosts := p.GetCell(f.homeCells[0]).findHomeHosts(f, f.version)
+	if f.homeCells[1] != f.homeCells[0] {
+		hosts[1] = p.GetCell(f.homeCells[1]).findHomeHosts(f, f.version)[0]
+	}
+	f.setHomeHosts(hosts)
 }
 
 // planHomes follows a change of the cell's hosts, and returns its work.
@@ -85,8 +101,8 @@ func (c *Cell) planHomes() (work int) {
 	}
 	c.areHomesStale = false
 	for _, f := range c.planner.deployed {
-		if f.homeCell == c.name {
-			f.setHomeHosts(c.findHomeHosts(f, f.version))
+		if slices.Contains(f.homeCells[:], c.name) {
+			c.planner.assignHomeHosts(f)
 			work += len(c.hosts)
 		}
 	}

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,6 +34,24 @@ func TestFunctionThatHasSurgedComesFirstAndEveryVersionKeepsItsHomeCopies(t *tes
 	}
 	for _, h := range f.hosts {
 		require.Len(t, h.plan, 15)
+	}
+}
+
+func TestHomeCopiesAreInTwoZones(t *testing.T) {
+	f := newFixture(6, 4, 0)
+	versions, fleet, zones := f.deploy(50), slices.Clone(f.fleet), map[string]string{}
+	for index := range fleet {
+		fleet[index].Zone = fmt.Sprint("zone-", index/2)
+		zones[fleet[index].Name] = fleet[index].Zone
+	}
+	for _, cells := range [][]CellSize{fleet, fleet[2:]} { // The second has lost a zone.
+		f.SetFleet(cells)
+		f.advance(0)
+		for _, version := range versions {
+			hosts := f.listHosts(version, stored)
+			require.Len(t, hosts, homeCopyCount)
+			require.NotEqual(t, zones[hosts[0].cell.name], zones[hosts[1].cell.name])
+		}
 	}
 }
 

@@ -43,6 +43,8 @@ type Cell struct {
 	// announcedAt has the functions for which announceRestores is in effect.
 	announcedAt map[string]time.Time
 
+	// isSilent is CellSummary.IsSilent.
+	isSilent bool
 	// isChanged is set while the last summary is out of date.
 	isChanged    bool
 	summarizedAt time.Time

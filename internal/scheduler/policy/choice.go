@@ -18,7 +18,7 @@ const (
 // cellEstimate is what a store believes about one cell: one scheduler's last summary, corrected by the
 // store's own requests since. It has no hosts while that scheduler's stream is down.
 type cellEstimate struct {
-	name          string
+	name, zone    string
 	scheduler     *SchedulerLink
 	summary       *wire.CellSummary
 	warmth        map[placement.VersionKey]wire.Warmth
@@ -87,8 +87,13 @@ func (f *Fleet) chooseCell(p *pool, mayBeFull bool, now time.Time) *cellEstimate
 			if !f.config.IgnoreCache {
 				next.warmth = min(cell.warmth[placement.KeyOf(version.Manifest)], maxWarmth)
 			}
-			f.candidates, warmest = append(f.candidates, next), max(warmest, next.warmth)
+			f.candidates = append(f.candidates, next)
 		}
+	}
+	f.preferCandidates(func(cell *cellEstimate) bool { return !cell.summary.IsSilent })
+	f.preferZonesWithinShare(p, now)
+	for _, c := range f.candidates {
+		warmest = max(warmest, c.warmth)
 	}
 	if len(f.candidates) == 0 {
 		for _, cell := range routes {

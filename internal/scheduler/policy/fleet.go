@@ -108,7 +108,8 @@ func (f *Fleet) SetView(view *membership.View, now time.Time) map[string]*Schedu
 	for _, cell := range view.Cells() {
 		var estimates []*cellEstimate
 		for _, member := range view.SchedulersFor(cell.Name) {
-			estimates = append(estimates, f.schedulers[member.Address].getCell(cell.Name))
+			estimate := f.schedulers[member.Address].getCell(cell.Name)
+			estimate.zone, estimates = cell.Zone, append(estimates, estimate)
 		}
 		f.choices = append(f.choices, estimates)
 	}
@@ -187,7 +188,7 @@ func (f *Fleet) ApplyUpdate(link *SchedulerLink, update *wire.PlacerUpdate, now 
 	var filledCells []*cellEstimate
 	for _, summary := range update.Summaries {
 		cell := link.getCell(summary.Cell)
-		if summary.IsNearlyFull && !cell.summary.GetIsNearlyFull() {
+		if summary.IsNearlyFull && !cell.summary.GetIsNearlyFull() || summary.IsSilent && !cell.summary.GetIsSilent() {
 			filledCells = append(filledCells, cell)
 		}
 		areRoutesStale = areRoutesStale || summary.HostCount != cell.summary.GetHostCount()
@@ -199,7 +200,7 @@ func (f *Fleet) ApplyUpdate(link *SchedulerLink, update *wire.PlacerUpdate, now 
 	for _, answer := range update.Grants {
 		f.applyGrant(link, answer, now)
 	}
-	// Spare credits in a cell that fills up would be slots that other stores lack.
+	// Spare credits in a cell that fills up would be slots that other stores lack, and those of a silent cell would start nothing.
 	for _, cell := range filledCells {
 		for _, p := range f.pools {
 			f.returnPooled(p, func(pooled pooledCredit) bool { return pooled.Cell == cell.name })

@@ -44,6 +44,7 @@ type pool struct {
 
 	arrivals, restores decay.Sum
 	refillTime         time.Duration
+	zones              []zoneUsage
 
 	// requestCount counts the unanswered requests of the round, which is for the first askedCount waiters.
 	requestCount, askedCount int
@@ -173,6 +174,7 @@ func (f *Fleet) startRound(p *pool, now time.Time) {
 		message, batchNeeded := requests[index].message, min(neededCount, cellBatchCount)
 		batchSpare := min(spareCount, cellBatchCount-batchNeeded)
 		message.NeededCount, message.SpareCount = message.NeededCount+uint32(batchNeeded), message.SpareCount+uint32(batchSpare)
+		p.getZoneUsage(cell.zone).requests.Add(float64(batchNeeded+batchSpare), zoneWindow, now)
 		neededCount, spareCount, cell.requestedCount = neededCount-batchNeeded, spareCount-batchSpare, cell.requestedCount+batchNeeded+batchSpare
 	}
 	if neededCount > 0 {

@@ -27,6 +27,7 @@ func (c *Cell) getSurplusSlots() int {
 
 // TakeSummary returns a summary with the warmth that changed since the previous one, or nil if none is due.
 func (c *Cell) TakeSummary(now time.Time) *wire.CellSummary {
+	c.checkSilence(now)
 	warmth := c.placement.TakeWarmthChanges()
 	if warmth == nil && !c.placement.HasCappedCountChanged && (!c.isChanged || c.getSurplusSlots() > 0 && now.Sub(c.summarizedAt) < relaxedSummaryInterval) {
 		return nil
@@ -43,7 +44,7 @@ func (c *Cell) GetCompleteSummary() *wire.CellSummary {
 func (c *Cell) summarize(warmth map[placement.VersionKey]wire.Warmth, sandboxCounts map[string]uint32) *wire.CellSummary {
 	summary := &wire.CellSummary{
 		Cell: c.name, HostCount: uint32(len(c.hosts)), Slots: uint32(c.total.slots), FreeSlots: uint32(c.total.freeSlots),
-		IsNearlyFull: c.getSurplusSlots() <= 0, Warmth: warmth, SandboxCounts: sandboxCounts,
+		IsNearlyFull: c.getSurplusSlots() <= 0, IsSilent: c.isSilent, Warmth: warmth, SandboxCounts: sandboxCounts,
 	}
 	for _, h := range c.hosts {
 		summary.StartCount += uint32(h.CountRestores())

@@ -7,5 +7,5 @@ import (
 )
 
 func TestLoggedCellSizeOfZeroFindsACell(t *testing.T) {
-	require.Equal(t, "cell-0", newState().findOpenCell(0))
+	require.Equal(t, "cell-0", newState().findOpenCell("", 0))
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -15,6 +16,8 @@ import (
 
 // maxDeltaRevisions is how far behind a watcher may be and still get a delta.
 const maxDeltaRevisions = 8192
+
+const assignedCellPrefix = "cell-"
 
 func (s *state) register(store kv.ReadWriter, command *wire.CatalogCommand_Register, isExclusive bool) outcome {
 	request := command.Request
@@ -31,10 +34,12 @@ func (s *state) register(store kv.ReadWriter, command *wire.CatalogCommand_Regis
 
 	node := s.nodes.copyRow(member.Name)
 	if member.Role == wire.Role_ROLE_HOST && member.Cell == "" {
-		if node.Cell == "" {
-			node.Cell = s.findOpenCell(int(command.CellSize))
+		if !strings.HasPrefix(node.Cell, qualifyCell(member.Zone, assignedCellPrefix)) {
+			node.Cell = s.findOpenCell(member.Zone, int(command.CellSize))
 		}
 		member.Cell = node.Cell
+	} else if member.Role == wire.Role_ROLE_HOST {
+		member.Cell = qualifyCell(member.Zone, member.Cell)
 	}
 	s.nodes.set(store, member.Name, node)
 	s.counters.LastEpoch++
@@ -64,15 +69,23 @@ func newNameInUseError(holder *wire.Member) error {
 	return status.Errorf(codes.AlreadyExists, "the name %q belongs to the process at %s until it exits or its lease expires", holder.Name, holder.Address)
 }
 
-// findOpenCell returns the first numbered cell with fewer than cellSize live hosts. Counting only live
+// qualifyCell returns the name of a cell in a zone. Equal labels in different zones are different cells.
+func qualifyCell(zone, label string) string {
+	if zone == "" {
+		return label
+	}
+	return zone + "/" + label
+}
+
+// findOpenCell returns the first numbered cell of a zone with fewer than cellSize live hosts. Counting only live
 // hosts lets a fleet whose names keep changing refill its cells. An earlier release logged a multiple of 2^32 as zero.
-func (s *state) findOpenCell(cellSize int) string {
+func (s *state) findOpenCell(zone string, cellSize int) string {
 	hostCounts := make(map[string]int)
 	for _, row := range s.members.rows {
 		hostCounts[row.Member.Cell]++
 	}
 	for index := 0; ; index++ {
-		if cell := fmt.Sprintf("cell-%d", index); hostCounts[cell] < max(cellSize, 1) {
+		if cell := qualifyCell(zone, fmt.Sprint(assignedCellPrefix, index)); hostCounts[cell] < max(cellSize, 1) {
 			return cell
 		}
 	}

@@ -30,6 +30,22 @@ func TestCellsFillInOrderAndAreStableByName(t *testing.T) {
 	require.Len(t, f.members.View().Hosts(), 4)
 }
 
+func TestCellLiesInOneZone(t *testing.T) {
+	f := startFixture(t, longLease)
+	startHost := func(name, zone, cell string) *testMember {
+		return f.startMember(name, &wire.Member{Role: wire.Role_ROLE_HOST, Zone: zone, Cell: cell})
+	}
+	require.Equal(t, "east/cell-0", startHost("a", "east", "").lease.State().Cell)
+	require.Equal(t, "east/rack-7", startHost("b", "east", "rack-7").lease.State().Cell)
+	require.Equal(t, "west/rack-7", startHost("c", "west", "rack-7").lease.State().Cell)
+	for _, move := range [][2]string{{"", "cell-0"}, {"west", "west/cell-0"}, {"east", "east/cell-0"}, {"", "cell-0"}} {
+		host := startHost("d", move[0], "")
+		require.Equal(t, move[1], host.lease.State().Cell)
+		host.stop()
+		require.NoError(t, membership.ReportExit(t.Context(), f.router, host.instanceID))
+	}
+}
+
 func TestSecondProcessWaitsUntilItsNameIsFree(t *testing.T) {
 	for _, role := range []wire.Role{wire.Role_ROLE_HOST, wire.Role_ROLE_SCHEDULER, wire.Role_ROLE_GATEWAY} {
 		t.Run(role.String(), func(t *testing.T) {

@@ -43,6 +43,8 @@ var (
 type Config struct {
 	Endpoint      *transport.Endpoint
 	DataDirectory string
+	// Zone is this store's failure domain, or empty.
+	Zone string
 	// Stores are the initial stores of a new cluster, this store among them, and the same on each of them.
 	// A store that joins a running cluster lists any current stores. A sole store admits only the stores listed here.
 	Stores []*wire.Store

@@ -311,7 +311,7 @@ func makeFirstDirectory(stores []*wire.Store, shardCount uint32, backupID uint64
 	var entries []*wire.StoreEntry
 	for _, store := range stores {
 		identity.InitialStores = append(identity.InitialStores, store.Name+"="+store.Address)
-		entries = append(entries, &wire.StoreEntry{Name: store.Name, Address: store.Address, State: wire.StoreState_STORE_STATE_ACTIVE})
+		entries = append(entries, &wire.StoreEntry{Name: store.Name, Address: store.Address, Zone: store.Zone, State: wire.StoreState_STORE_STATE_ACTIVE})
 	}
 	slices.Sort(identity.InitialStores)
 	if backupID == 0 || len(stores) == 1 {

@@ -73,9 +73,12 @@ func (s *peerService) admit(hello *wire.PeerHello) (*engine, error) {
 	return nil, err
 }
 
+func (e *engine) describeSelf() *wire.Store {
+	return &wire.Store{Name: e.config.Endpoint.Name(), Address: e.config.Endpoint.Address(), Zone: e.config.Zone}
+}
+
 func (e *engine) makeHello(receiverName string) *wire.PeerHello {
-	sender := &wire.Store{Name: e.config.Endpoint.Name(), Address: e.config.Endpoint.Address()}
-	return &wire.PeerHello{Sender: sender, ReceiverName: receiverName, Directory: e.published.Load(), RunId: e.runID, ResultRetentionNs: int64(e.config.ResultRetention)}
+	return &wire.PeerHello{Sender: e.describeSelf(), ReceiverName: receiverName, Directory: e.published.Load(), RunId: e.runID, ResultRetentionNs: int64(e.config.ResultRetention)}
 }
 
 // serveStream runs one side of a stream. The side that has dialed has sent its hello, and the other answers it.

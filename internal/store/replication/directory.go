@@ -59,7 +59,7 @@ func listActiveIDs(directory *wire.StoreDirectory) []uint64 {
 func listMembers(directory *wire.StoreDirectory) (members []*wire.Store) {
 	for _, entry := range directory.Entries {
 		if isMember(entry) {
-			members = append(members, &wire.Store{Name: entry.Name, Address: entry.Address, RejoinVersion: directory.RejoinVersions[entry.Name]})
+			members = append(members, &wire.Store{Name: entry.Name, Address: entry.Address, Zone: entry.Zone, RejoinVersion: directory.RejoinVersions[entry.Name]})
 		}
 	}
 	return members
@@ -78,7 +78,7 @@ func makeNextDirectory(directory *wire.StoreDirectory, entries ...*wire.StoreEnt
 	}
 	slices.SortStableFunc(next.Entries, func(a, b *wire.StoreEntry) int { return strings.Compare(a.Name, b.Name) })
 	next.Entries = slices.CompactFunc(next.Entries, func(a, b *wire.StoreEntry) bool { return a.Name == b.Name })
-	next.Placements = planPlacements(directory.Placements, directory.Identity.ShardCount, listActiveIDs(next))
+	next.Placements = planPlacements(directory.Placements, directory.Identity.ShardCount, listActiveIDs(next), getStoreZones(next))
 	return next
 }
 
@@ -170,7 +170,7 @@ func (e *engine) reconcileDirectory() {
 		l.group.Submit(mustMarshal(next))
 		return
 	}
-	changed := e.reviewStore(e.config.Endpoint.Name(), e.config.Endpoint.Address(), e.joiningID, e.report)
+	changed := e.reviewStore(e.describeSelf(), e.joiningID, e.report)
 	for _, id := range slices.Sorted(maps.Keys(e.peers)) {
 		p := e.peers[id]
 		if changed != nil {
@@ -180,7 +180,7 @@ func (e *engine) reconcileDirectory() {
 			continue
 		}
 		if p.isLive() && p.report != nil {
-			changed = e.reviewStore(p.name, p.address, p.heartbeat.GetJoiningId(), p.report)
+			changed = e.reviewStore(p.describe(), p.heartbeat.GetJoiningId(), p.report)
 		} else {
 			changed = e.reviewSilentStore(p)
 		}
@@ -196,19 +196,19 @@ func (e *engine) reconcileDirectory() {
 
 // needsMoreReplicas reports whether a group has the fewer replicas that an earlier release gave it.
 func (e *engine) needsMoreReplicas(groupID uint32) bool {
-	expectedCount := min(getReplicaCount(groupID), len(listActiveIDs(e.directory)))
+	expectedCount := getStoreZones(e.directory).getGroupSize(groupID, listActiveIDs(e.directory))
 	return len(e.directory.Placements[groupID].GetStoreIds()) < expectedCount
 }
 
 // reviewStore returns the entry that a live store should have, or nil if it has it.
-func (e *engine) reviewStore(name, address string, joiningID uint64, report *wire.StoreReport) *wire.StoreEntry {
-	entry := findEntry(e.directory, getStoreID(name))
-	next := &wire.StoreEntry{Name: name, Address: address, State: wire.StoreState_STORE_STATE_ACTIVE}
+func (e *engine) reviewStore(store *wire.Store, joiningID uint64, report *wire.StoreReport) *wire.StoreEntry {
+	entry := findEntry(e.directory, getStoreID(store.Name))
+	next := &wire.StoreEntry{Name: store.Name, Address: store.Address, Zone: store.Zone, State: wire.StoreState_STORE_STATE_ACTIVE}
 	switch entry.GetState() {
 	case wire.StoreState_STORE_STATE_DRAINING:
 		next.State = wire.StoreState_STORE_STATE_DRAINING
 		// A stalled disk cannot delete its replicas.
-		if len(report.Replicas) == 0 || !e.isHealthy(getStoreID(name)) && e.isFullyReplicated() {
+		if len(report.Replicas) == 0 || !e.isHealthy(getStoreID(store.Name)) && e.isFullyReplicated() {
 			next.State = wire.StoreState_STORE_STATE_REMOVED
 		}
 		// A disk that was emptied during the drain of a running store does not undo the drain.
@@ -238,7 +238,7 @@ func (e *engine) reviewSilentStore(p *peer) *wire.StoreEntry {
 	if !isMember(entry) || p.isLive() {
 		return nil
 	}
-	next := &wire.StoreEntry{Name: entry.Name, Address: entry.Address}
+	next := &wire.StoreEntry{Name: entry.Name, Address: entry.Address, Zone: entry.Zone}
 	liveIDs := slices.DeleteFunc(listActiveIDs(e.directory), func(id uint64) bool { return !e.isHealthy(id) })
 	hearingIDs := slices.DeleteFunc(slices.Clone(liveIDs), func(id uint64) bool { return !slices.Contains(e.getReport(id).GetLiveStoreIds(), p.id) })
 	switch {
@@ -247,7 +247,7 @@ func (e *engine) reviewSilentStore(p *peer) *wire.StoreEntry {
 			return nil
 		}
 		next.State = wire.StoreState_STORE_STATE_REMOVED
-	case p.getSilentTicks() >= int(e.config.DeadStoreTimeout/tickInterval) && len(liveIDs) >= replicaCount && 2*len(hearingIDs) < len(liveIDs):
+	case p.getSilentTicks() >= int(e.config.DeadStoreTimeout/tickInterval) && canHoldGroups(e.directory, liveIDs) && 2*len(hearingIDs) < len(liveIDs):
 		next.State = wire.StoreState_STORE_STATE_DEAD
 	default:
 		return nil
@@ -275,7 +275,7 @@ func (e *engine) submitRemoval(name string, changeID uint64, isLost bool) (*Prop
 		// The store was replaced after the catalog had accepted its drain. The catalog repeats the request.
 		return nil, status.Errorf(codes.FailedPrecondition, "store %q has been replaced, and its disk may be needed until the cluster is fully replicated", name)
 	}
-	next := &wire.StoreEntry{Name: name, Address: entry.Address, State: wire.StoreState_STORE_STATE_DRAINING, IsLost: isLost || entry.IsLost, JoiningId: entry.JoiningId}
+	next := &wire.StoreEntry{Name: name, Address: entry.Address, Zone: entry.Zone, State: wire.StoreState_STORE_STATE_DRAINING, IsLost: isLost || entry.IsLost, JoiningId: entry.JoiningId}
 	if !isMember(entry) {
 		next.State, next.IsEvacuated = wire.StoreState_STORE_STATE_REMOVED, entry.IsEvacuated
 	}

@@ -53,7 +53,7 @@ func (d *discovery) updateOffer() bool {
 	n, answer := d.node, &wire.StoreDirectory{}
 	hasWaited := n.config.Bootstrap != BootstrapAuto || time.Duration(d.roundCount)*discoveryInterval > n.config.BootstrapDelay
 	if hasWaited && n.getBootstrapRefusal() == nil && !hasDamagedDatabase(n.config) {
-		answer.OfferedFounderId = n.founderID
+		answer.OfferedFounderId, answer.OfferedZone = n.founderID, n.config.Zone
 	}
 	n.directory.Store(answer)
 	return answer.OfferedFounderId != 0
@@ -61,16 +61,21 @@ func (d *discovery) updateOffer() bool {
 
 // foundCluster returns the first directory, or nil unless every listed store among targets has offered its founder ID.
 func (d *discovery) foundCluster(targets []*wire.Store, answers []*wire.StoreDirectory) *wire.StoreDirectory {
-	founderIDs := []uint64{d.node.founderID}
+	config := d.node.config
+	founderIDs, zones := []uint64{d.node.founderID}, map[string]string{config.Endpoint.Name(): config.Zone}
 	for i, target := range targets {
 		if d.isListed(target) {
-			founderIDs = append(founderIDs, answers[i].GetOfferedFounderId())
+			founderIDs, zones[target.Name] = append(founderIDs, answers[i].GetOfferedFounderId()), answers[i].GetOfferedZone()
 		}
 	}
 	if slices.Contains(founderIDs, 0) {
 		return nil
 	}
-	directory := makeFirstDirectory(d.node.config.Stores, uint32(d.node.config.ShardCount), 0)
+	var stores []*wire.Store
+	for _, store := range config.Stores {
+		stores = append(stores, &wire.Store{Name: store.Name, Address: store.Address, Zone: zones[store.Name]})
+	}
+	directory := makeFirstDirectory(stores, uint32(config.ShardCount), 0)
 	directory.Identity.FounderIds = founderIDs
 	return directory
 }

@@ -49,7 +49,7 @@ func (e *engine) logPendingAdmission() {
 		return
 	}
 	soleName := e.directory.Entries[0].Name
-	warning := describeAdmission(&wire.Store{Name: e.config.Endpoint.Name(), Address: e.config.Endpoint.Address()}, soleName)
+	warning := describeAdmission(e.describeSelf(), soleName)
 	if slices.Contains(e.getReport(getStoreID(soleName)).GetWarnings(), warning) {
 		e.config.Logger.Warn(warning)
 	}

@@ -28,6 +28,8 @@ type peer struct {
 	id      uint64
 	name    string
 	address string
+	// zone is that of the last connection.
+	zone string
 	// link is the one connection whose frames count, or nil. Frames of an earlier process must not follow a poll.
 	link *peerLink
 	// dialOtherAddresses is set until a dial has lasted for otherAddressTicks, which dialTicks counts.
@@ -85,7 +87,9 @@ func (e *engine) connectPeer(name, address string) *peer {
 	return p
 }
 
-func (p *peer) describe() *wire.Store { return &wire.Store{Name: p.name, Address: p.address} }
+func (p *peer) describe() *wire.Store {
+	return &wire.Store{Name: p.name, Address: p.address, Zone: p.zone}
+}
 
 func (p *peer) startDialing() {
 	if e, address := p.engine, p.address; p.cancelDial == nil {
@@ -216,7 +220,7 @@ func (e *engine) attachLink(link *peerLink) {
 		p.heartbeat, p.report = nil, nil
 		p.resetDetector()
 	}
-	p.link, p.healthyTicks, p.failedProbeCount = link, 0, 0
+	p.link, p.zone, p.healthyTicks, p.failedProbeCount = link, link.hello.Sender.Zone, 0, 0
 	p.resultRetention = new(time.Duration(link.hello.ResultRetentionNs))
 	e.updateResultRetention()
 	p.stopDialing()

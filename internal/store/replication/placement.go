@@ -33,17 +33,17 @@ func listGroupIDs(shardCount uint32) []uint32 {
 	return append(ids, router.CatalogGroup, router.DirectoryGroup)
 }
 
-// planPlacements spreads replicas and leaders evenly over storeIDs, and moves few of those in previous.
+// planPlacements spreads replicas and leaders as evenly over storeIDs as zones allows, and moves few of those in previous.
 // It is deterministic.
-func planPlacements(previous map[uint32]*wire.GroupPlacement, shardCount uint32, storeIDs []uint64) map[uint32]*wire.GroupPlacement {
+func planPlacements(previous map[uint32]*wire.GroupPlacement, shardCount uint32, storeIDs []uint64, zones storeZones) map[uint32]*wire.GroupPlacement {
 	groupIDs := listGroupIDs(shardCount)
 	groups, sizes := make([][]uint64, len(groupIDs)), make([]int, len(groupIDs))
 	for i, groupID := range groupIDs {
 		old := previous[groupID].GetStoreIds()
-		groups[i] = subtract(old, subtract(old, storeIDs))
-		sizes[i] = min(getReplicaCount(groupID), len(storeIDs))
+		sizes[i] = zones.getGroupSize(groupID, storeIDs)
+		groups[i] = zones.selectReplicas(subtract(old, subtract(old, storeIDs)), sizes[i])
 	}
-	balanceReplicas(groups, sizes, storeIDs)
+	balanceReplicas(groups, sizes, storeIDs, zones)
 	// Shards carry the load, so the other two groups must not distort their balance.
 	leaderCounts := map[uint64]int{}
 	balanceLeaders(groups[:shardCount], leaderCounts)
@@ -60,30 +60,41 @@ func compareBy(counts map[uint64]int) func(a, b uint64) int {
 	return func(a, b uint64) int { return cmp.Compare(counts[a], counts[b]) }
 }
 
-// balanceReplicas fills every group to its size, then moves replicas until the stores' counts differ by at most one.
-func balanceReplicas(groups [][]uint64, sizes []int, storeIDs []uint64) {
+// balanceReplicas fills every group to its size, then moves replicas until no move that zones allows improves the balance.
+// Without zones, the stores' counts then differ by at most one.
+func balanceReplicas(groups [][]uint64, sizes []int, storeIDs []uint64, zones storeZones) {
 	counts := map[uint64]int{}
 	for _, id := range slices.Concat(groups...) {
 		counts[id]++
 	}
 	for i := range groups {
 		for len(groups[i]) < sizes[i] {
-			id := slices.MinFunc(subtract(storeIDs, groups[i]), compareBy(counts))
+			candidates := slices.DeleteFunc(slices.Clone(storeIDs), func(id uint64) bool { return !zones.canJoin(groups[i], id, sizes[i]) })
+			id := slices.MinFunc(candidates, compareBy(counts))
 			groups[i] = append(groups[i], id)
 			counts[id]++
 		}
 	}
-	for i := 0; ; i++ {
-		source, target := slices.MaxFunc(storeIDs, compareBy(counts)), slices.MinFunc(storeIDs, compareBy(counts))
-		if counts[source]-counts[target] <= 1 {
-			return
+	nextIndex := 0
+	moveReplica := func(source, target uint64) bool {
+		for range groups {
+			group := groups[nextIndex%len(groups)]
+			nextIndex++
+			if index := slices.Index(group, source); index >= 0 && zones.canJoin(subtract(group, []uint64{source}), target, len(group)) {
+				group[index] = target
+				counts[source]--
+				counts[target]++
+				return true
+			}
 		}
-		group := groups[i%len(groups)]
-		if index := slices.Index(group, source); index >= 0 && !slices.Contains(group, target) {
-			group[index] = target
-			counts[source]--
-			counts[target]++
-		}
+		return false
+	}
+	for isChanged := true; isChanged; {
+		sources := slices.SortedStableFunc(slices.Values(storeIDs), func(a, b uint64) int { return cmp.Compare(counts[b], counts[a]) })
+		targets := slices.SortedStableFunc(slices.Values(storeIDs), compareBy(counts))
+		isChanged = slices.ContainsFunc(sources, func(source uint64) bool {
+			return slices.ContainsFunc(targets, func(target uint64) bool { return counts[source]-counts[target] > 1 && moveReplica(source, target) })
+		})
 	}
 }
 

@@ -17,7 +17,7 @@ func TestPlacementStaysBalancedAndStable(t *testing.T) {
 		var placements map[uint32]*wire.GroupPlacement
 		for range 4 {
 			storeIDs := rapid.SliceOfNDistinct(rapid.Uint64Range(1, 12), 1, 9, rapid.ID).Draw(t, "storeIDs")
-			placements = planPlacements(placements, shardCount, storeIDs)
+			placements = planPlacements(placements, shardCount, storeIDs, nil)
 			counts := map[uint64]int{}
 			for _, id := range storeIDs {
 				counts[id] = 0
@@ -35,13 +35,13 @@ func TestPlacementStaysBalancedAndStable(t *testing.T) {
 			require.Len(t, counts, len(storeIDs))
 			sortedCounts := slices.Sorted(maps.Values(counts))
 			require.LessOrEqual(t, sortedCounts[len(sortedCounts)-1]-sortedCounts[0], 1)
-			require.Equal(t, placements, planPlacements(placements, shardCount, storeIDs))
+			require.Equal(t, placements, planPlacements(placements, shardCount, storeIDs, nil))
 		}
 	})
 }
 
 func TestShardsOfAFailedStoreGoToBothSurvivors(t *testing.T) {
-	placements := planPlacements(nil, 12, []uint64{1, 2, 3})
+	placements := planPlacements(nil, 12, []uint64{1, 2, 3}, nil)
 	counts := map[[2]uint64]int{}
 	for shard := range uint32(12) {
 		counts[[2]uint64(placements[shard+1].StoreIds)]++

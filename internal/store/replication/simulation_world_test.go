@@ -22,9 +22,9 @@ import (
 )
 
 const (
-	// simulatedStoreCount is the number of stores of a new world, to which addStore may add one.
+	// simulatedStoreCount is the number of stores of a new world, to which addStore may add.
 	simulatedStoreCount    = 6
-	maxSimulatedStoreCount = simulatedStoreCount + 1
+	maxSimulatedStoreCount = 9
 	simulatedShardCount    = 2
 	// simulatedDeadTicks is the DeadStoreTimeout of simulated stores.
 	simulatedDeadTicks = 400
@@ -46,6 +46,8 @@ type world struct {
 	isDialBlocked [maxSimulatedStoreCount][maxSimulatedStoreCount]bool
 	// hasProbes makes the stores probe each other.
 	hasProbes bool
+	// zones holds the value of --zone of each store.
+	zones [maxSimulatedStoreCount]string
 	// isOriginComplete is Config.IsOriginComplete.
 	isOriginComplete func(context.Context, []*wire.Store) bool
 }
@@ -138,7 +140,7 @@ func (w *world) start(s *simulatedStore) {
 		return attribute
 	}
 	config, err := completeConfig(Config{
-		Endpoint: s.endpoint, DataDirectory: "/data", FileSystem: s.disk, Stores: s.listedStores, ShardCount: simulatedShardCount,
+		Endpoint: s.endpoint, DataDirectory: "/data", Zone: w.zones[s.index], FileSystem: s.disk, Stores: s.listedStores, ShardCount: simulatedShardCount,
 		MaxLogBytes: 1 << 10, DeadStoreTimeout: simulatedDeadTicks * tickInterval, IsOriginComplete: w.isOriginComplete,
 		ListFoundingCommands: func(context.Context, uint32) ([][]byte, error) { return foundingKeys, nil },
 		NewStateMachine:      func(groupID uint32) StateMachine { return setMachine{&s.groups[groupID]} },

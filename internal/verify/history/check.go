@@ -30,7 +30,7 @@ const (
 	RuleNotLost      Rule = "1: every accepted invocation has a result"
 	RuleRefusedIdle  Rule = "1: a refused invocation never runs"
 	RuleRecovers     Rule = "1: the cluster recovers from each fault"
-	RuleServes       Rule = "1: invocations finish while a node is cut off in one direction or has a full disk"
+	RuleServes       Rule = "1: invocations finish while a node is cut off in one direction or has a full disk, or a zone is down"
 	RuleLinearizable Rule = "2: each ID has one record and one result"
 	RuleFenced       Rule = "2: a superseded run never completes"
 	RuleSuspended    Rule = "2: a superseded run has no egress"
@@ -343,7 +343,7 @@ func (c *checker) checkRerunCause(s *subject) error {
 	if len(s.Runs) > 0 {
 		rerunAt = min(rerunAt, s.Runs[len(s.Runs)-1].getFirstReport())
 	}
-	if c.hasFault(s.firstEffectiveCall, rerunAt, func(fault Fault) bool { return fault.Role == api.RoleHost || fault.Role == RoleAll }) {
+	if c.hasFault(s.firstEffectiveCall, rerunAt, Fault.HitsHosts) {
 		return nil
 	}
 	return fmt.Errorf("attempt %d on %s, and no host failed between %s and %s: %+v", s.result.Attempt, s.result.Host, s.firstEffectiveCall, rerunAt, s.Runs)

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/bench/report"
 	"github.com/burst-runtime/burst/internal/bench/workload"
 )
@@ -101,6 +102,8 @@ type Deploy struct {
 const (
 	// RoleAll is the role of a fault that hits every node.
 	RoleAll = "all"
+	// RoleZone is the role of a fault that hits every node of the zone that Fault.Node names.
+	RoleZone = "zone"
 	// RoleAdmin is the role of a fault that hits an administrative request, and no node.
 	RoleAdmin = "admin"
 )
@@ -171,6 +174,11 @@ func (f Fault) Describe() string {
 		description += " (" + f.Damage + ")"
 	}
 	return description
+}
+
+// HitsHosts reports whether the fault can interrupt runs.
+func (f Fault) HitsHosts() bool {
+	return f.Role == api.RoleHost || f.Role == RoleAll || f.Role == RoleZone
 }
 
 func (f Fault) hasRole(role string) bool { return f.Role == role || slices.Contains(f.NodeRoles, role) }

@@ -1,0 +1,22 @@
+//go:build slow
+
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/verify/history"
+)
+
+func TestPromisesHoldWhileZonesAreLost(t *testing.T) {
+	for _, layout := range []string{"--stores 6 --combine-roles", "--stores 9"} {
+		t.Run(layout, func(t *testing.T) {
+			actual := decodeJSON[history.Summary](t, runOnTemporaryCluster(t, "verify --zones 3 --fault-kinds zone:* "+layout+
+				" --hosts 3 --slots 16 --seed 1 --clients 8 --rate 30 --state-mb 2 --deploy-interval 10s --duration 0 --ignore-timing --json"))
+			require.Equal(t, 4, actual.FaultCount)
+			require.Contains(t, actual.Verdicts, history.Verdict{Rule: history.RuleServes})
+		})
+	}
+}
