@@ -174,7 +174,7 @@ func (f *Fleet) startRound(p *pool, now time.Time) {
 		message, batchNeeded := requests[index].message, min(neededCount, cellBatchCount)
 		batchSpare := min(spareCount, cellBatchCount-batchNeeded)
 		message.NeededCount, message.SpareCount = message.NeededCount+uint32(batchNeeded), message.SpareCount+uint32(batchSpare)
-		p.getZoneUsage(cell.zone).requests.Add(float64(batchNeeded+batchSpare), zoneWindow, now)
+		p.getZoneUsage(cell.zone).requests.Add(float64(batchNeeded), zoneWindow, now)
 		neededCount, spareCount, cell.requestedCount = neededCount-batchNeeded, spareCount-batchSpare, cell.requestedCount+batchNeeded+batchSpare
 	}
 	if neededCount > 0 {
@@ -203,6 +203,8 @@ func (f *Fleet) applyAnswer(r *request, answer *wire.CreditGrant, now time.Time)
 	for _, granted := range answer.Credits {
 		p.credits = append(p.credits, pooledCredit{granted, now})
 	}
+	// Spare credits count only now, because a cell in which the version is cold grants none.
+	p.getZoneUsage(r.cell.zone).requests.Add(float64(max(0, len(answer.Credits)-int(r.message.NeededCount))), zoneWindow, now)
 	f.Counters.Awaited += uint64(f.serveWaiters(p, now))
 	if r.isAbandoned || r.cell.summary.GetIsNearlyFull() || p.latest.Accepted {
 		f.returnPooled(p, func(pooled pooledCredit) bool { return pooled.Cell == r.cell.name })
