@@ -31,9 +31,10 @@ def payment(event, context):
     urllib.request.urlopen(f"{os.environ['WITNESS_URL']}/{event}?{context.aws_request_id}")
 `
 
-// Before the upgrade, the second try of one order succeeds, and all three tries of the other fail.
+// Before the upgrade, the second try of one order succeeds, and all three tries of the other fail. Each try has its own
+// request ID, which is so only before cluster version 5.
 func TestReplayOfAReleasesNestedCallsChargesEachOrderOnce(t *testing.T) {
-	runForReleases(t, checkNestedCallsAreReplayedOnce, thirdRelease, lastRelease)
+	runForReleases(t, checkNestedCallsAreReplayedOnce, thirdRelease)
 }
 
 func checkNestedCallsAreReplayedOnce(t *testing.T, released build) {
