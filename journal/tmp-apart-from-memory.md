@@ -24,3 +24,16 @@ would walk through the FUSE root, which the host must not do, so shared memory c
 - A sandbox that has created a file can exceed `--memory` for some milliseconds, never by more than 512 MiB.
 - Every `open` with `O_CREAT` waits for the host. If it names a FIFO and a signal handler interrupts it, it is restarted as with `SA_RESTART`.
 - The host's samples already included tmpfs pages. Until a function is measured, each run is now admitted with 512 MiB more.
+
+## Each creation cost a millisecond
+
+An independent tester (a model) created 60,000 files, which took 1 s before this change and saved `Sandbox.Timeout` after 30 s with it. Each notification woke the listener's thread
+and a goroutine on other CPUs, and the answer woke the caller on a third. A filter cannot be relaxed after the first file, so the round trip had to become cheap:
+later creations are answered in the listener's own loop, and `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP` (Linux 6.6) keeps both wake-ups on the caller's CPU. The two were measured together.
+
+| Python, on 4 cores of a busy Xeon virtual machine | ms for 5,000 files |
+| --- | --- |
+| A plain process | 65 to 104 |
+| `315b97f`, without notifications | 93 to 119 |
+| Before | 822 to 3,513 |
+| After | 144 to 176 |

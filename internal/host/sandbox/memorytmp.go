@@ -17,12 +17,13 @@ const (
 	maxGrowthBytesPerMs = 4 << 20
 )
 
-// prepareFileCreation precedes every call that may create a regular file.
+// prepareFileCreation precedes the first call that may create a regular file.
 func (s *Sandbox) prepareFileCreation(call *seccomp.Notification) {
 	if err := s.makeRoomForTemporaryFiles(); err != nil {
 		s.fail(fmt.Errorf("make room for /tmp: %w", err))
 		return
 	}
+	s.hasTemporaryRoom.Store(true)
 	call.Continue()
 }
 

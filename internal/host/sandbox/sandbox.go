@@ -44,6 +44,8 @@ type Sandbox struct {
 	killTargets killTargets
 	hasResumed  atomic.Bool
 	wasStopped  atomic.Bool // by a SIGSTOP from outside
+	// hasTemporaryRoom is set once prepareFileCreation has succeeded.
+	hasTemporaryRoom atomic.Bool
 
 	// reapProcess sets these before waitAndRelease reads them.
 	isReaped, mayBeOwnKill bool

@@ -46,7 +46,9 @@ func (m *Manager) handleNotification(call *seccomp.Notification) {
 			complete = s.completeSetAffinity
 		}
 	case unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_CREAT:
-		complete = s.prepareFileCreation
+		if !s.hasTemporaryRoom.Load() {
+			complete = s.prepareFileCreation
+		}
 	case unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_SIGNALFD, unix.SYS_SIGNALFD4:
 		if s.image != nil {
 			s.supervisor.WatchSignalCall(call)

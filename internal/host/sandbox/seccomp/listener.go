@@ -59,6 +59,8 @@ func Serve(listener *os.File, handle func(*Notification)) {
 	defer listener.Close()
 	raw, _ := listener.SyscallConn() // fails only for a nil file
 	fd := listener.Fd()
+	// The caller sleeps until the answer, so both wake-ups stay on its CPU. Before Linux 6.6 only that gain is lost.
+	_, _, _ = unix.Syscall(unix.SYS_IOCTL, fd, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	for waitForNotification(fd) {
 		var message notificationMessage
 		switch ioctl(fd, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&message)) {
