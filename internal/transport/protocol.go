@@ -24,7 +24,7 @@ const (
 
 // ErrProtocolMismatch is the cause of a failed handshake with a node of another release.
 var ErrProtocolMismatch = errors.New("the other node does not speak version " + protocolVersion +
-	" of the protocol between nodes; stop all nodes and start them with one release, as CHANGELOG.md describes")
+	" of the protocol between nodes; stop all nodes and start them with one release, as docs/upgrading.md describes")
 
 // newTLSConfig returns a configuration that accepts only protocols, and logs refusals. A node of another
 // release negotiates "h2", which every release offers so that the handshake gets as far as this check.
