@@ -77,6 +77,19 @@ func TestSlowSchedulerDelaysStartsButNotDecisions(t *testing.T) {
 	require.Equal(t, maxUnplacedCount+10, w.placeCount, "a late placement is used, not repeated")
 }
 
+// At its cap, a function's next invocation waits at the scheduler until a host has reported an idle sandbox.
+func TestRefusalOfAnotherFunctionCausesNoRefusalWithinACap(t *testing.T) {
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 1}, 1, 2*decisionLimit)
+	w.deployVersion(buildVersion("other", 1, 0))
+	w.advanceTime(decisionLimit)
+	require.Equal(t, statusCounts{statusAccepted: 1}, w.submitAndDecide(1, smallEvent))
+	other := w.sendRequest(ledger.Key{Function: "other", InvocationID: "refused"}, smallEvent, true)
+	w.advanceTime(4 * decisionLimit)
+	require.Equal(t, statusRefused, other.getLastReply().GetStatus())
+	w.schedulerDelay = decisionLimit
+	require.Equal(t, statusCounts{statusAccepted: 1}, w.submitAndDecide(1, smallEvent))
+}
+
 func TestLargeEventsAreBoundedAndLeaveRoomForSmallOnes(t *testing.T) {
 	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 4, slotCount: 100}, 0, time.Second)
 	w.schedulerDelay = 100 * time.Millisecond

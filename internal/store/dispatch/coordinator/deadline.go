@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// maxUnplacedCount bounds the invocations that are accepted before their scheduler has answered.
-	// None is accepted within fullFleetInterval of a scheduler's refusal.
+	// Only those with a token are accepted within fullFleetInterval of a scheduler's refusal.
 	maxUnplacedCount  = 256
 	fullFleetInterval = time.Second
 )
@@ -23,7 +23,8 @@ func (c *Coordinator) expireAdmission(inv *invocation) {
 	case inv.isAtStage(stageToken):
 		c.refuseForTokens(inv, c.queues[inv.key.Function], 0)
 	case !inv.isAtStage(stagePlacement):
-	case inv.isNested || !inv.admission.isOffer && c.unplacedCount < maxUnplacedCount && c.env.Now().Sub(c.lastFullTime) >= fullFleetInterval:
+	case inv.isNested || !inv.admission.isOffer && c.unplacedCount < maxUnplacedCount && (inv.hasToken || !c.wasFleetFull()):
+		// The holder of a token may be waiting for a sandbox of its own function, whatever another was refused.
 		inv.placement.done = nil
 		c.acceptInvocation(inv, nil)
 	default:
@@ -31,6 +32,8 @@ func (c *Coordinator) expireAdmission(inv *invocation) {
 		c.refuseInvocation(inv, causeScheduler, nil)
 	}
 }
+
+func (c *Coordinator) wasFleetFull() bool { return c.env.Now().Sub(c.lastFullTime) < fullFleetInterval }
 
 func (c *Coordinator) setUnplaced(inv *invocation, isUnplaced bool) {
 	if inv.isUnplaced {
