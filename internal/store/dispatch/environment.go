@@ -9,6 +9,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/store/dispatch/bytebudget"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -61,10 +62,15 @@ func (l *leader) ReserveBytes(function string, eventBytes int, isNested bool) fu
 	if reservation == nil {
 		return nil
 	}
+	return l.holdReservation(reservation)
+}
+
+// holdReservation returns the function that releases reservation. The end of the term does so too.
+func (l *leader) holdReservation(reservation *bytebudget.Reservation) func(isCommitted bool) {
 	l.reservations[reservation] = struct{}{}
 	return func(isCommitted bool) {
 		delete(l.reservations, reservation)
-		s.budget.Release(reservation, isCommitted)
+		l.service.budget.Release(reservation, isCommitted)
 	}
 }
 

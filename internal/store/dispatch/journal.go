@@ -25,7 +25,14 @@ func (s *journalServer) AppendJournal(ctx context.Context, request *wire.AppendJ
 		return nil, err
 	}
 	command := &wire.LedgerCommand{Kind: &wire.LedgerCommand_AppendJournal{AppendJournal: request}}
-	outcome, err := askLeader(ctx, l, func(reply func(ledger.Outcome)) { l.Propose(command, reply) })
+	byteCount := proto.Size(request)
+	outcome, err := askLeader(ctx, l, func(reply func(ledger.Outcome)) {
+		releaseBytes := l.holdReservation(s.service.budget.Charge(request.Run.GetFunction(), byteCount))
+		l.Propose(command, func(outcome ledger.Outcome) {
+			releaseBytes(true)
+			reply(outcome)
+		})
+	})
 	if err == nil && !outcome.IsAppended {
 		err = status.Errorf(codes.FailedPrecondition, "assignment %d of invocation %q is superseded, or its journal does not continue at index %d",
 			request.Run.Assignment, request.Run.InvocationId, request.FirstIndex)

@@ -93,13 +93,23 @@ func (b *Budget) GetMaxLargeBytes() int {
 // admits any size. A nested call has twice the limit and no share, because its caller already holds a slot.
 func (b *Budget) Reserve(now time.Time, function string, payloadBytes int, isNested bool) *Reservation {
 	b.adjustLimit(now)
-	p, limitBytes := &b.small, b.GetLimit()
-	if payloadBytes > wire.SmallPayloadBytes {
-		p, limitBytes = &b.large, min(limitBytes, b.GetMaxLargeBytes())
-	}
+	p, limitBytes := b.selectPool(payloadBytes)
 	if p.functionByteCounts[function] >= shareFactor*(limitBytes-p.byteCount) && (!isNested || p.byteCount >= 2*limitBytes) {
 		return nil
 	}
+	return b.Charge(function, payloadBytes)
+}
+
+func (b *Budget) selectPool(payloadBytes int) (_ *pool, limitBytes int) {
+	if payloadBytes > wire.SmallPayloadBytes {
+		return &b.large, min(b.GetLimit(), b.GetMaxLargeBytes())
+	}
+	return &b.small, b.GetLimit()
+}
+
+// Charge is Reserve for a payload of accepted work that has already arrived. It always fits, and takes the room of arrivals.
+func (b *Budget) Charge(function string, payloadBytes int) *Reservation {
+	p, _ := b.selectPool(payloadBytes)
 	r := &Reservation{pool: p, function: function, byteCount: payloadBytes + overheadBytes}
 	p.byteCount += r.byteCount
 	p.functionByteCounts[function] += r.byteCount

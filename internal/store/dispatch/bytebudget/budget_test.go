@@ -122,3 +122,16 @@ func TestLargePayloadsRefuseNoSmallOrNestedOnes(t *testing.T) {
 	b.Release(largest, true)
 	require.NotNil(t, b.Reserve(now, "other", 1<<20, false))
 }
+
+func TestChargesAlwaysFitAndRefuseArrivals(t *testing.T) {
+	budget, now := New(0, 1), time.Unix(1e9, 0)
+	var charges []*Reservation
+	for range 3 * maxLimitBytes / overheadBytes {
+		charges = append(charges, budget.Charge("shop", 0))
+	}
+	require.Nil(t, budget.Reserve(now, "shop", 0, false))
+	for _, charge := range charges {
+		budget.Release(charge, true)
+	}
+	require.NotNil(t, budget.Reserve(now, "shop", 0, false))
+}
