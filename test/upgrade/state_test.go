@@ -176,13 +176,18 @@ func checkDirectoryAndBackup(t *testing.T, released build) {
 		current.startCluster(t, c.Directory()).checkReleasedState(t, released, state)
 	})
 	t.Run("backup", func(t *testing.T) {
-		for _, node := range c.ListNodes() {
-			require.NoError(t, c.Wipe(t.Context(), node.Name))
-			if node.HasRole(api.RoleStore) {
-				stores := node.Command[slices.Index(node.Command, "--stores")+1]
-				current.run(t, nil, "restore", backupPath, "--name", node.Name, "--data-dir", c.DataDirectory(node.Name), "--stores", stores)
-			}
-		}
+		c.restoreBackup(t, backupPath)
 		current.startCluster(t, c.Directory()).checkReleasedState(t, released, state)
 	})
+}
+
+// restoreBackup replaces the data of every node of a stopped cluster.
+func (c *testCluster) restoreBackup(t *testing.T, backupPath string) {
+	for _, node := range c.ListNodes() {
+		require.NoError(t, c.Wipe(t.Context(), node.Name))
+		if node.HasRole(api.RoleStore) {
+			stores := node.Command[slices.Index(node.Command, "--stores")+1]
+			current.run(t, nil, "restore", backupPath, "--name", node.Name, "--data-dir", c.DataDirectory(node.Name), "--stores", stores)
+		}
+	}
 }
