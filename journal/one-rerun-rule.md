@@ -8,14 +8,22 @@ deadline, and verdicts on caps. Each left a gap, and [some confirmed undone orde
 The model in `host/runclock` draws 100,000 handlers with up to three timed steps (local, egress, call). They undo their calls by a call, by egress or not at all, and a fifth have an error of their own.
 One to six runs in a row each lose 5 ms to 5 s. The counts are simulated, and the faults far denser than in any cluster. A regression is an invocation that only the released rule answers rightly.
 
-| Rule | Right | Saved errors of a fault | Wrong successes | Regressions | The same, with a write after the last call | Runs of an own error |
+| Rule | Right | Saved errors of a fault | Wrong successes of callers | Of other handlers | Regressions | Runs of an own error |
 | --- | --- | --- | --- | --- | --- | --- |
-| Released, without a journal | 68,932 | 27,972 | 3,096 | | | 1.38 |
-| 50 ms, not counting waits for a CPU | 71,359 | 28,641 | 0 | 1,882 | 267 | 1.58 |
-| **20 ms of faults, or 100 ms of any waits** | 79,950 | 20,050 | 0 | 0 | 267 | 1.83 |
-| The same, also after such a write | 82,068 | 12,931 | 5,001 | 0 | 0 | 1.94 |
+| Released, without a journal | 67,960 | 27,972 | 3,096 | 972 | | 1.38 |
+| 50 ms, not counting waits for a CPU | 70,264 | 28,641 | 0 | 1,095 | 2,006 | 1.58 |
+| 20 ms of faults or 100 ms of any waits, whatever the run has written | 80,262 | 14,239 | 3,960 | 1,539 | 0 | 1.92 |
+| The same, but never after a write that follows the last call | 78,411 | 20,050 | 0 | 1,539 | 267 | 1.83 |
+| That, and 1 s of waits for a run with writes and without calls | 75,128 | 23,732 | 0 | 1,140 | 965 | 1.74 |
+| **The same thresholds, for the loss after the last write** | 77,535 | 22,370 | 0 | 95 | 0 | 1.76 |
 
-The 267 are given up on purpose. A handler that writes an order after its call and one that releases its seat both send encrypted bytes and fail. The last row repeats both, and is wrong for the second.
+**Writes.** The fourth rule was built first. It saved the timeout of an order's last query after a pause, and the model had no handler that undoes a step without calls. A tester (a model) wrote one: hold, a 503 from the provider, release,
+raise. Every cold start made that error provisional, and the rerun confirmed without a seat. The fifth rule still did so on busy cores, where gaps of 20 ms are routine.
+
+The order of events decides both. A write that reacts to lost time comes after it, and an error that follows an undo comes soon after its write. So only the loss after the last write counts. Pauses and page waits are read at each write.
+Waits for a CPU are too dear to read there, so they count only if 250 ms have passed since the write, and only without calls, as in the released rule. That causes the 95.
+
+A client that closes its TLS connection at a timeout writes an alert, which the relay does not count. The model has no error reports, and no reset of an HTTP/2 stream. Both are encrypted writes after the loss, like a release, so those errors are saved.
 
 **Two thresholds.** The relay's evidence repaired pauses from 20 ms, so the threshold for pauses can be no higher. A healthy cluster has no pauses and no abandoned stalled calls, but every cold start and busy host has waits of that length for pages and a CPU.
 The 100 ms for those is a judgment, below the released 250 ms.

@@ -1,9 +1,17 @@
 # The wait of a diverged run
 
-With the journal, a rerun's new call waits until the run has repeated every recorded output. At first only the function's timeout ended that wait.
-`burst verify` found the cost in four of five runs: a retried order with a timestamp in its payload and a timeout of five minutes had no result after four.
+A rerun's new call waits until the run has repeated every recorded output. No host can tell whether another thread will still make those.
 
-A run's only open call is now rejected after 15 s. The handler sees what its SDK's own timeout would show it, and the call never runs, so no result can contradict the journal.
-The price is a divergence in a run whose other thread needs over 15 s to reach a recorded call. The value was not measured. Several new calls at once still wait for the timeout.
+| Option | What happened |
+| --- | --- |
+| Only the function's timeout ends the wait | Safe, and slow. In four of five runs of `burst verify`, a retried order with a timestamp in its payload and a timeout of five minutes had no result after four. |
+| Reject a run's only open call after 15 s | **Wrong.** A tester (a model) showed the handler's `catch` block releasing a paid seat over the network, for an error that the platform had invented. Two new calls at once still waited for the timeout, and a thread that slept for 20 s in every run diverged. |
+| **End the run when the next recorded output is overdue** | Chosen. |
 
-On 315b97f, the same workload confirmed 4 of 20 orders without a seat and charged one twice, without any fault.
+Each output records the age of its run. A replay gets answers at once, so it needs no longer than that, apart from its cold sandbox and slower servers. A run with a waiting call or write times out when its own clock
+reaches twice that age plus 10 s. The clock leaves out waits for pages and a CPU, so a saturated host causes no divergence. The 10 s are a judgment: five times the slowest first invocation that the checkout's functions showed.
+
+The handler sees no error. If its own timeout closes the waiting call, its writes wait too. A timer that leaves the call open is not seen: holding every write beside a waiting call would
+deadlock a deterministic handler whose other branch needs a query before its recorded call.
+
+On 315b97f, the workload of `burst verify` confirmed 4 of 20 orders without a seat and charged one twice, without any fault.

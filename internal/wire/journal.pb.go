@@ -219,7 +219,9 @@ type JournalEntry struct {
 	// For write, answer and next_try: the index of the call's entry.
 	CallIndex uint32 `protobuf:"varint,10,opt,name=call_index,json=callIndex,proto3" json:"call_index,omitempty"`
 	// For an output: the age of the run's oldest unanswered call.
-	WaitMs        uint32 `protobuf:"varint,11,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,11,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// For an output: the time since the start of its run.
+	ElapsedMs     uint32 `protobuf:"varint,12,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,13 @@ func (x *JournalEntry) GetCallIndex() uint32 {
 func (x *JournalEntry) GetWaitMs() uint32 {
 	if x != nil {
 		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *JournalEntry) GetElapsedMs() uint32 {
+	if x != nil {
+		return x.ElapsedMs
 	}
 	return 0
 }
@@ -455,6 +464,8 @@ type JournalWrite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	HasCallFailed bool                   `protobuf:"varint,1,opt,name=has_call_failed,json=hasCallFailed,proto3" json:"has_call_failed,omitempty"`
 	CallAgeMs     uint32                 `protobuf:"varint,2,opt,name=call_age_ms,json=callAgeMs,proto3" json:"call_age_ms,omitempty"`
+	// The handler had neither got an answer nor closed its request, so the write may be concurrent work.
+	IsCallOpen    bool `protobuf:"varint,3,opt,name=is_call_open,json=isCallOpen,proto3" json:"is_call_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +512,13 @@ func (x *JournalWrite) GetCallAgeMs() uint32 {
 		return x.CallAgeMs
 	}
 	return 0
+}
+
+func (x *JournalWrite) GetIsCallOpen() bool {
+	if x != nil {
+		return x.IsCallOpen
+	}
+	return false
 }
 
 type JournalAnswer struct {
@@ -586,8 +604,10 @@ type JournalHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first 32 bits of each JournalCall.request_hash.
 	RequestHashes []uint32 `protobuf:"fixed32,1,rep,packed,name=request_hashes,json=requestHashes,proto3" json:"request_hashes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Those among request_hashes that another call of the same function had followed in their run.
+	FollowedRequestHashes []uint32 `protobuf:"fixed32,2,rep,packed,name=followed_request_hashes,json=followedRequestHashes,proto3" json:"followed_request_hashes,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *JournalHistory) Reset() {
@@ -627,12 +647,21 @@ func (x *JournalHistory) GetRequestHashes() []uint32 {
 	return nil
 }
 
+func (x *JournalHistory) GetFollowedRequestHashes() []uint32 {
+	if x != nil {
+		return x.FollowedRequestHashes
+	}
+	return nil
+}
+
 // JournalFailure is the result of a failed run that has repeated every output.
 type JournalFailure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FunctionError string                 `protobuf:"bytes,1,opt,name=function_error,json=functionError,proto3" json:"function_error,omitempty"`
 	HttpError     string                 `protobuf:"bytes,2,opt,name=http_error,json=httpError,proto3" json:"http_error,omitempty"`
 	Body          []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	// As CompleteRequest.is_final.
+	IsFinal       bool `protobuf:"varint,4,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +717,13 @@ func (x *JournalFailure) GetBody() []byte {
 	return nil
 }
 
+func (x *JournalFailure) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
 var File_journal_proto protoreflect.FileDescriptor
 
 const file_journal_proto_rawDesc = "" +
@@ -705,7 +741,7 @@ const file_journal_proto_rawDesc = "" +
 	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\";\n" +
 	"\aJournal\x120\n" +
-	"\aentries\x18\x01 \x03(\v2\x16.burst.v1.JournalEntryR\aentries\"\xf8\x02\n" +
+	"\aentries\x18\x01 \x03(\v2\x16.burst.v1.JournalEntryR\aentries\"\x97\x03\n" +
 	"\fJournalEntry\x12+\n" +
 	"\x04call\x18\x01 \x01(\v2\x15.burst.v1.JournalCallH\x00R\x04call\x12.\n" +
 	"\x05write\x18\x02 \x01(\v2\x16.burst.v1.JournalWriteH\x00R\x05write\x121\n" +
@@ -716,7 +752,9 @@ const file_journal_proto_rawDesc = "" +
 	"\n" +
 	"call_index\x18\n" +
 	" \x01(\rR\tcallIndex\x12\x17\n" +
-	"\await_ms\x18\v \x01(\rR\x06waitMsB\x06\n" +
+	"\await_ms\x18\v \x01(\rR\x06waitMs\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\f \x01(\rR\telapsedMsB\x06\n" +
 	"\x04kind\"\xab\x01\n" +
 	"\vJournalCall\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12!\n" +
@@ -726,23 +764,27 @@ const file_journal_proto_rawDesc = "" +
 	"occurrence\x12 \n" +
 	"\ffirst_try_id\x18\x04 \x01(\tR\n" +
 	"firstTryId\x12\x1b\n" +
-	"\ttry_index\x18\x05 \x01(\rR\btryIndex\"V\n" +
+	"\ttry_index\x18\x05 \x01(\rR\btryIndex\"x\n" +
 	"\fJournalWrite\x12&\n" +
 	"\x0fhas_call_failed\x18\x01 \x01(\bR\rhasCallFailed\x12\x1e\n" +
-	"\vcall_age_ms\x18\x02 \x01(\rR\tcallAgeMs\"\xa6\x01\n" +
+	"\vcall_age_ms\x18\x02 \x01(\rR\tcallAgeMs\x12 \n" +
+	"\fis_call_open\x18\x03 \x01(\bR\n" +
+	"isCallOpen\"\xa6\x01\n" +
 	"\rJournalAnswer\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12%\n" +
 	"\x0efunction_error\x18\x03 \x01(\tR\rfunctionError\x12\x12\n" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12&\n" +
-	"\x0fis_body_omitted\x18\x05 \x01(\bR\risBodyOmitted\"7\n" +
+	"\x0fis_body_omitted\x18\x05 \x01(\bR\risBodyOmitted\"o\n" +
 	"\x0eJournalHistory\x12%\n" +
-	"\x0erequest_hashes\x18\x01 \x03(\aR\rrequestHashes\"j\n" +
+	"\x0erequest_hashes\x18\x01 \x03(\aR\rrequestHashes\x126\n" +
+	"\x17followed_request_hashes\x18\x02 \x03(\aR\x15followedRequestHashes\"\x85\x01\n" +
 	"\x0eJournalFailure\x12%\n" +
 	"\x0efunction_error\x18\x01 \x01(\tR\rfunctionError\x12\x1d\n" +
 	"\n" +
 	"http_error\x18\x02 \x01(\tR\thttpError\x12\x12\n" +
-	"\x04body\x18\x03 \x01(\fR\x04body2\x8c\x01\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\x12\x19\n" +
+	"\bis_final\x18\x04 \x01(\bR\aisFinal2\x8c\x01\n" +
 	"\bJournals\x12@\n" +
 	"\rAppendJournal\x12\x1e.burst.v1.AppendJournalRequest\x1a\x0f.burst.v1.Empty\x12>\n" +
 	"\vReadJournal\x12\x1c.burst.v1.ReadJournalRequest\x1a\x11.burst.v1.JournalB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"

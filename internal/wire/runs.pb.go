@@ -573,6 +573,8 @@ type CompleteRequest struct {
 	ReservationId uint64 `protobuf:"fixed64,20,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
 	// Set with platform_error: the invocation is suspended until these calls are answered.
 	AwaitedCalls []*AwaitedCall `protobuf:"bytes,60,rep,name=awaited_calls,json=awaitedCalls,proto3" json:"awaited_calls,omitempty"`
+	// Set with a function error that is not retried, because the handler may have undone a call after a failed network request.
+	IsFinal bool `protobuf:"varint,61,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	// Set with platform_error if the host has held this report until an outage of the origin ended, or until its drain began.
 	// Also set if the run timed out on pages while chunks arrived. The run does not count against the limit of attempts.
 	HasWaitedForOrigin bool `protobuf:"varint,22,opt,name=has_waited_for_origin,json=hasWaitedForOrigin,proto3" json:"has_waited_for_origin,omitempty"`
@@ -673,6 +675,13 @@ func (x *CompleteRequest) GetAwaitedCalls() []*AwaitedCall {
 	return nil
 }
 
+func (x *CompleteRequest) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
 func (x *CompleteRequest) GetHasWaitedForOrigin() bool {
 	if x != nil {
 		return x.HasWaitedForOrigin
@@ -735,7 +744,7 @@ const file_runs_proto_rawDesc = "" +
 	"\x0fReleaseResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.burst.v1.ReleaseStatusR\x06status\x12&\n" +
 	"\x0fstarted_unix_ns\x18\x02 \x01(\x03R\rstartedUnixNs\x12\x17\n" +
-	"\acall_id\x18\x03 \x01(\x04R\x06callId\"\x9e\x03\n" +
+	"\acall_id\x18\x03 \x01(\x04R\x06callId\"\xb9\x03\n" +
 	"\x0fCompleteRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x1d\n" +
 	"\n" +
@@ -746,7 +755,8 @@ const file_runs_proto_rawDesc = "" +
 	"\x02id\x18\x06 \x01(\x04R\x02id\x12.\n" +
 	"\x13withheld_body_bytes\x18\a \x01(\rR\x11withheldBodyBytes\x12%\n" +
 	"\x0ereservation_id\x18\x14 \x01(\x06R\rreservationId\x12:\n" +
-	"\rawaited_calls\x18< \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x121\n" +
+	"\rawaited_calls\x18< \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x12\x19\n" +
+	"\bis_final\x18= \x01(\bR\aisFinal\x121\n" +
 	"\x15has_waited_for_origin\x18\x16 \x01(\bR\x12hasWaitedForOrigin*\xc8\x01\n" +
 	"\rReleaseStatus\x12\x1e\n" +
 	"\x1aRELEASE_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +

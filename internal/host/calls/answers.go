@@ -52,7 +52,7 @@ func (c *caller) waitForAnswer(ctx context.Context, w http.ResponseWriter, reque
 			isForeign = err == nil && c.isForeignTry(request, callContext, id, state)
 		}
 		if err == nil {
-			err = c.waitForJournal(ctx, func(j *journal.Journal) time.Duration { return j.GetAnswerDelay(call, time.Now()) })
+			err = c.withholdAnswer(ctx, call)
 		}
 		if err != nil || !isForeign {
 			break

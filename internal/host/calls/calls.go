@@ -85,12 +85,14 @@ type Caller interface {
 	http.Handler
 	// LoadJournal precedes the handler, which must start from the snapshot if isReplay is set.
 	LoadJournal(ctx context.Context) (isReplay bool, err error)
+	// StartClock follows LoadJournal and precedes the handler. getProgress reads the run's clock, and expire makes the run time out.
+	StartClock(getProgress func() time.Duration, expire func())
 	// BeforeNetworkWrite returns nil once bytes of the sandbox may leave the host.
 	BeforeNetworkWrite() error
-	// HasWrittenAfterLastCall is false if the run has made no call.
+	// These three are those of journal.Journal.
+	HasCalled() bool
 	HasWrittenAfterLastCall() bool
-	// HasAddedEntry reports whether the run has got further than the earlier ones.
-	HasAddedEntry() bool
+	MayHaveCompensated() bool
 	// GetLoss returns how long the calls have waited for the platform.
 	GetLoss() runclock.CallLoss
 	// MeasureFinalLoss is GetLoss once the handler has ended. It asks about the unanswered calls, which may take reportTimeout.
@@ -118,6 +120,9 @@ type caller struct {
 	config       *wire.FunctionConfig
 	depth        uint32
 	payloadBytes *semaphore.Weighted
+	// getProgress and expire are the arguments of StartClock.
+	getProgress func() time.Duration
+	expire      func()
 	// getMux builds the routes at the first call, off the start path.
 	getMux    func() *http.ServeMux
 	openCount atomic.Int32

@@ -121,6 +121,7 @@ func (f *fakeCluster) startRun(t *testing.T, retryCount uint32, callIDs []string
 	t.Cleanup(run.Close)
 	_, err := run.LoadJournal(t.Context())
 	require.NoError(t, err)
+	run.StartClock(func() time.Duration { return 0 }, func() {})
 	return run
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -97,6 +98,7 @@ func (m *treeModel) runRound(path string, release *wire.ReleaseRequest) *wire.Re
 		run := m.server.NewCaller(release)
 		_, err := run.LoadJournal(m.t.Context())
 		require.NoError(m.t, err)
+		run.StartClock(func() time.Duration { return 0 }, func() {})
 		hasSucceeded := m.runHandler(run, path, release, answerIDs) && !m.drawFault(path+" fails", 3)
 		switch divergence := finishRun(m.t, run, nil); {
 		case m.drawFault(path+" is lost", 5):

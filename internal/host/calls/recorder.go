@@ -3,7 +3,6 @@ package calls
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -42,15 +41,21 @@ type recorder struct {
 	appendErr error
 	// loadedCount is above committedCount while the entries are those of an earlier try.
 	loadedCount, committedCount int
-	// waitCount numbers the waits for commits.
-	waitCount                                    atomic.Uint64
-	hasCalled, hasWrittenAfterLastCall, isClosed atomic.Bool
+	// waitCount numbers the waits of beginJournalWait.
+	waitCount            atomic.Uint64
+	hasWritten, isClosed atomic.Bool
 }
 
 func (r *recorder) readJournal(read func(*journal.Journal)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	read(r.journal)
+}
+
+func (r *recorder) checkJournal(check func(*journal.Journal) bool) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return check(r.journal)
 }
 
 func (r *recorder) updateJournal(update func(*journal.Journal)) {
@@ -125,10 +130,23 @@ func (c *caller) LoadJournal(ctx context.Context) (isReplay bool, err error) {
 	return false, nil
 }
 
-// newCallTimeout bounds the wait of a run's only open call for other outputs, so that a divergence does not last the function's timeout.
-const newCallTimeout = 15 * time.Second
+func (c *caller) StartClock(getProgress func() time.Duration, expire func()) {
+	c.getProgress, c.expire, c.journal.StartedAt = getProgress, expire, time.Now()
+}
 
-var errCallNotRecorded = errors.New("the call did not run, because this run has not repeated the calls of the invocation's earlier run")
+// waitForReplay returns once mayProceed, which is true unless the run has yet to repeat outputs. The handler never sees
+// this wait fail, because it could react by undoing a recorded call.
+func (c *caller) waitForReplay(ctx context.Context, mayProceed func(*journal.Journal) bool) error {
+	return c.waitForJournal(ctx, func(j *journal.Journal) time.Duration {
+		if mayProceed(j) {
+			return 0
+		} else if remainingTime := j.GetReplayTimeout() - c.getProgress(); remainingTime > 0 {
+			return max(remainingTime, minRetryDelay)
+		}
+		c.expire()
+		return untilChanged
+	})
+}
 
 // recordCall waits while the call is new and the run has yet to repeat other outputs.
 func (c *caller) recordCall(ctx context.Context, request *lambdaapi.NestedCall, hash requestHash, occurrence uint32) (call *journal.Call, err error) {
@@ -136,24 +154,17 @@ func (c *caller) recordCall(ctx context.Context, request *lambdaapi.NestedCall, 
 	if err != nil {
 		return nil, err
 	}
-	c.hasCalled.Store(true)
-	c.hasWrittenAfterLastCall.Store(false)
-	deadline := time.Now().Add(newCallTimeout)
-	waitErr := c.waitForJournal(ctx, func(j *journal.Journal) time.Duration {
+	waitErr := c.waitForReplay(ctx, func(j *journal.Journal) bool {
 		if call, err = j.BeginCall(draft, journal.GetHistory(ctx), time.Now()); call == nil && err == nil {
-			if c.openCount.Load() > 1 { // The answer to another call may lead to the missing output.
-				deadline = time.Now().Add(newCallTimeout)
-			}
-			if delay := time.Until(deadline); delay > 0 {
-				return delay
-			}
-			err = errCallNotRecorded
+			return false
 		}
 		c.announceChangeLocked()
-		return 0
+		return true
 	})
 	if err != nil {
 		return nil, request.RejectCall(err)
+	} else if call == nil { // The handler's own timeout has ended the wait.
+		c.updateJournal((*journal.Journal).HoldWrites)
 	}
 	return call, waitErr
 }
@@ -165,7 +176,7 @@ func (c *caller) commitJournal(ctx context.Context, entryCount int) error {
 	if appended == nil {
 		return err
 	}
-	wait := c.stalls.beginWait(c.function+"/journal/"+strconv.FormatUint(c.waitCount.Add(1), 10), c.run.InvocationId, true)
+	wait := c.beginJournalWait()
 	defer func() { c.endWait(wait, ctx.Err() != nil) }()
 	for ; appended != nil; appended, err = c.startAppend(entryCount) {
 		select {
@@ -175,6 +186,26 @@ func (c *caller) commitJournal(ctx context.Context, entryCount int) error {
 		}
 	}
 	wait.settle(nil)
+	return err
+}
+
+func (c *caller) beginJournalWait() *wait {
+	return c.stalls.beginWait(c.function+"/journal/"+strconv.FormatUint(c.waitCount.Add(1), 10), c.run.InvocationId, true)
+}
+
+// withholdAnswer stops the run's clock only for a probe, which a handler without any timer can meet.
+func (c *caller) withholdAnswer(ctx context.Context, call *journal.Call) error {
+	var probe *wait
+	err := c.waitForJournal(ctx, func(j *journal.Journal) time.Duration {
+		delay := j.GetProbeDelay(call, time.Now())
+		if delay > 0 && probe == nil {
+			probe = c.beginJournalWait()
+		}
+		return max(delay, j.GetAnswerDelay(call, time.Now()))
+	})
+	if probe != nil {
+		probe.settle(nil)
+	}
 	return err
 }
 
@@ -212,21 +243,13 @@ func (c *caller) startAppend(entryCount int) (appended <-chan struct{}, err erro
 }
 
 func (c *caller) BeforeNetworkWrite() error {
-	if !c.hasCalled.Load() {
-		return nil
-	}
-	c.hasWrittenAfterLastCall.Store(true)
 	var entryCount int
 	c.updateJournal(func(j *journal.Journal) { entryCount = j.BeginWrite(time.Now()) })
-	err := c.waitForJournal(c.ctx, func(j *journal.Journal) time.Duration {
-		if j.MayWrite() {
-			return 0
-		}
-		return untilChanged
-	})
+	err := c.waitForReplay(c.ctx, (*journal.Journal).MayWrite)
 	if err != nil {
 		return err
 	}
+	c.hasWritten.Store(true)
 	// The relay can read a write after the handler has returned, and its result may then commit first.
 	if err = c.commitJournal(context.Background(), entryCount); c.isClosed.Load() {
 		return nil
@@ -234,19 +257,20 @@ func (c *caller) BeforeNetworkWrite() error {
 	return err
 }
 
-func (c *caller) HasWrittenAfterLastCall() bool { return c.hasWrittenAfterLastCall.Load() }
+func (c *caller) HasCalled() bool { return c.checkJournal((*journal.Journal).HasCalled) }
 
-func (c *caller) HasAddedEntry() (hasAdded bool) {
-	c.readJournal(func(j *journal.Journal) {
-		hasAdded = c.committedCount > c.loadedCount && j.ListEntries()[c.loadedCount].GetFailure() == nil
-	})
-	return hasAdded
+func (c *caller) HasWrittenAfterLastCall() bool {
+	return c.checkJournal((*journal.Journal).HasWrittenAfterLastCall)
+}
+
+func (c *caller) MayHaveCompensated() bool {
+	return c.checkJournal((*journal.Journal).MayHaveCompensated)
 }
 
 func (c *caller) CheckResult(ctx context.Context, failure *wire.JournalFailure) (divergence *Divergence, err error) {
 	c.updateJournal(func(j *journal.Journal) {
 		if j.HasDiverged() {
-			divergence = describeDivergence(j, failure)
+			divergence = describeDivergence(j, failure, c.hasWritten.Load())
 		} else if failure != nil && len(failure.Body) <= wire.SmallPayloadBytes {
 			j.RecordFailure(failure)
 		}
@@ -268,9 +292,11 @@ type Divergence struct {
 
 // errorObject is a function error in Lambda's format.
 type errorObject struct {
-	Type    string       `json:"errorType"`
-	Message string       `json:"errorMessage"`
-	Calls   []listedCall `json:"calls,omitempty"`
+	Type    string `json:"errorType"`
+	Message string `json:"errorMessage"`
+	// EarlierError is the body of an earlier run's failure.
+	EarlierError string       `json:"earlier_error,omitempty"`
+	Calls        []listedCall `json:"calls,omitempty"`
 }
 
 type listedCall struct {
@@ -279,8 +305,8 @@ type listedCall struct {
 	IsRepeated bool   `json:"repeated"`
 }
 
-// describeDivergence takes the run's own failure, or nil.
-func describeDivergence(j *journal.Journal, failure *wire.JournalFailure) *Divergence {
+// describeDivergence takes the run's own failure, or nil. An earlier failure no longer describes the invocation if hasWritten is set.
+func describeDivergence(j *journal.Journal, failure *wire.JournalFailure, hasWritten bool) *Divergence {
 	omitted, isWrite := j.GetFirstOmission()
 	omission := fmt.Sprintf("call %s of function %s", invoker.FormatRepeatID(omitted.FirstTryID, omitted.TryIndex), omitted.Function)
 	if isWrite {
@@ -291,10 +317,11 @@ func describeDivergence(j *journal.Journal, failure *wire.JournalFailure) *Diver
 	if failure != nil {
 		message += "; this run ended with " + failure.FunctionError + failure.HttpError
 	}
-	if earlier := j.GetEarlierFailure(); earlier != nil {
+	earlier := j.GetEarlierFailure()
+	if earlier != nil && !hasWritten {
 		return &Divergence{earlier, message}
 	}
-	object := errorObject{Type: ErrorTypeReplayDiverged, Message: message}
+	object := errorObject{Type: ErrorTypeReplayDiverged, Message: message, EarlierError: string(earlier.GetBody())}
 	for _, call := range calls[:min(len(calls), maxListedCallCount)] {
 		object.Calls = append(object.Calls, listedCall{call.Function, invoker.FormatRepeatID(call.FirstTryID, call.TryIndex), j.IsRepeated(call)})
 	}

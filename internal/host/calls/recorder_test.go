@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
@@ -86,6 +87,83 @@ func TestRerunDoesNotConfirmWhatAnEarlierRunHasUndone(t *testing.T) {
 	})
 }
 
+func TestRunWithNewCallsExpiresOnceARecordedCallIsOverdue(t *testing.T) {
+	const recordedTime, lostTime, expectedTimeout = time.Minute, time.Hour, 130 * time.Second
+	for _, repeatsCall := range []bool{false, true} {
+		runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+			first := f.startRun(t, 0, nil)
+			time.Sleep(recordedTime)
+			recordedID := sendPayload(t, first, "recorded", time.Hour)
+
+			run, startedAt := f.startRun(t, 0, nil), time.Now()
+			expiry, expire := context.WithCancel(t.Context())
+			defer expire()
+			run.StartClock(func() time.Duration { return max(0, time.Since(startedAt)-lostTime) }, expire)
+			var group sync.WaitGroup
+			for _, payload := range []string{"new", "also new"} {
+				group.Go(func() { assert.Equal(t, repeatsCall, sendPayload(t, run, payload, 2*lostTime) != "") })
+			}
+			time.Sleep(lostTime + expectedTimeout - time.Second)
+			require.NoError(t, expiry.Err())
+			if repeatsCall {
+				require.Equal(t, recordedID, sendPayload(t, run, "recorded", time.Hour))
+			}
+			time.Sleep(2 * time.Second)
+			require.Equal(t, repeatsCall, expiry.Err() == nil)
+			group.Wait()
+			require.Equal(t, repeatsCall, finishRun(t, run, nil) == nil)
+		})
+	}
+}
+
+func TestWriteAfterAnAbandonedNewCallIsHeld(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		require.NotEmpty(t, sendPayload(t, f.startRun(t, 0, nil), "pay at 10:00", time.Hour))
+		run := f.startRun(t, 0, nil)
+		require.NoError(t, run.BeforeNetworkWrite())
+		require.Empty(t, sendPayload(t, run, "pay at 10:01", time.Second))
+		time.AfterFunc(time.Hour, run.Close)
+		require.Error(t, run.BeforeNetworkWrite())
+	})
+}
+
+func TestProbeOfAConcurrentWriteStopsTheClockAndDoesNotDiverge(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		first := f.startRun(t, 0, nil)
+		time.AfterFunc(calleeTime/2, func() { assert.NoError(t, first.BeforeNetworkWrite()) })
+		id := sendPayload(t, first, "pay", time.Hour)
+		run := f.startRun(t, 0, nil)
+		require.Equal(t, id, sendPayload(t, run, "pay", time.Hour))
+		require.Greater(t, run.GetLoss().Total, calleeTime/2)
+		require.NoError(t, run.BeforeNetworkWrite())
+		require.Nil(t, finishRun(t, run, nil))
+	})
+}
+
+// The first run holds a seat, fails to charge over the network, and releases the seat.
+func TestRunAfterACompensationEitherWritesNothingOrReportsItsDivergence(t *testing.T) {
+	for _, isFinal := range []bool{false, true} {
+		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+			first := f.startRun(t, 0, nil)
+			sendPayload(t, first, "hold", time.Hour)
+			require.NoError(t, first.BeforeNetworkWrite())
+			require.False(t, first.MayHaveCompensated())
+			sendPayload(t, first, "release", time.Hour)
+			require.True(t, first.MayHaveCompensated())
+			failure := &wire.JournalFailure{FunctionError: "PaymentFailed", Body: []byte("status 503"), IsFinal: isFinal}
+			require.Nil(t, finishRun(t, first, failure))
+
+			run := f.startRun(t, 1, nil)
+			sendPayload(t, run, "hold", time.Hour)
+			time.AfterFunc(time.Hour, run.Close)
+			require.Equal(t, isFinal, run.BeforeNetworkWrite() != nil)
+			saved := finishRun(t, run, nil).Failure
+			require.Equal(t, isFinal, saved == failure)
+			require.Contains(t, string(saved.Body), "status 503")
+		})
+	}
+}
+
 func TestRerunKnowsTheFailuresOfALostRun(t *testing.T) {
 	for _, failureCount := range []int{1, 2, 1100} {
 		runWithFailingCluster(t, func(t *testing.T, f *failingCluster) {
@@ -96,13 +174,14 @@ func TestRerunKnowsTheFailuresOfALostRun(t *testing.T) {
 			}
 			expectedIDs = append(expectedIDs, invoke(t.Context(), first))
 			f.update(func() { clear(f.failedIDs) })
+			appendCount := f.journals.appendCount
 			for retryCount := range uint32(2) {
 				run := f.startRun(t, retryCount, nil)
 				for _, expectedID := range expectedIDs {
 					require.Equal(t, expectedID, invoke(t.Context(), run))
 				}
-				require.False(t, run.HasAddedEntry())
 			}
+			require.Equal(t, appendCount, f.journals.appendCount)
 			require.Equal(t, expectedIDs[failureCount:], f.listAcceptedIDs())
 		})
 	}
@@ -117,7 +196,6 @@ func TestRetryRepeatsAFailedCallUnlessAWriteHasFollowed(t *testing.T) {
 				require.NoError(t, first.BeforeNetworkWrite())
 			}
 			require.Equal(t, hasWritten, first.HasWrittenAfterLastCall())
-			require.True(t, first.HasAddedEntry())
 			failure := &wire.JournalFailure{FunctionError: "Declined"}
 			require.Nil(t, finishRun(t, first, failure))
 			require.Same(t, failure, finishRun(t, f.startRun(t, 1, nil), nil).Failure, "a run without calls")

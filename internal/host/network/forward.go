@@ -205,7 +205,7 @@ func copyStream(destination, source *relaySocket, waitToSend func() error) error
 		if readErr != nil && !errors.Is(readErr, io.EOF) {
 			return errors.Join(errSourceFailed, readErr)
 		}
-		if byteCount > 0 && destination.beforeWrite != nil {
+		if byteCount > 0 && destination.beforeWrite != nil && !isTLSAlert(buffer[:byteCount]) {
 			if err := destination.beforeWrite(); err != nil {
 				return errWriteRefused
 			}

@@ -16,6 +16,8 @@ const (
 	// other waits, which every cold start and every busy host has.
 	MinFaultLoss   = 20 * time.Millisecond
 	minRoutineLoss = 100 * time.Millisecond
+	// minLossAfterWrite replaces minRoutineLoss after a network write, where a rerun can confirm what that write has undone.
+	minLossAfterWrite = 250 * time.Millisecond
 	// A handler can watch its deadline, which no loss moves. One deadlineLossDivisor-th of its timeout is enough to fail it.
 	deadlineLossDivisor = 10
 	// finalAttempt is below the limit of attempts, so that a host that keeps losing time does not turn a function's own
@@ -46,31 +48,50 @@ func (l CallLoss) IsBlocked(elapsed, timeout time.Duration) bool {
 type Failure struct {
 	Loss
 	// ThreadDelay is that of cpuwait.Meter.
-	ThreadDelay time.Duration
-	Timeout     time.Duration
+	ThreadDelay      time.Duration
+	Timeout, Elapsed time.Duration
 	// IsTimeout is set if the run's clock has reached Timeout, and IsExit if the process has ended.
 	IsTimeout, IsExit bool
 	// Attempt is the number of runs that count against the limit of attempts.
 	Attempt uint32
-	// HasWrittenAfterLastCall is set if the handler may have undone a call in a way that no rerun would notice.
-	HasWrittenAfterLastCall bool
+	// AfterLastWrite is nil unless the run has written to the network, and made no call since.
+	AfterLastWrite *Interval
+	// HasCalled and MayHaveCompensated are those of journal.Journal.
+	HasCalled, MayHaveCompensated bool
 }
+
+// Interval is the last part of a run, with the losses that a host can read at each write without a system call.
+type Interval struct{ Elapsed, Pause, Pages time.Duration }
 
 // IsProvisional reports whether the invocation runs again. A handler's own timers run on during lost time, so that time
 // can cause any error.
 func (f Failure) IsProvisional() bool {
-	switch {
+	switch after := f.AfterLastWrite; {
 	case f.IsTimeout && (f.Pages >= MaxPageLoss || f.CPU >= cpuwait.GetMaxExtension(f.Timeout) && f.Attempt <= 1):
 		return true // Lost time has counted. A handler that spins on sched_yield reaches the second limit in every run.
-	case f.HasWrittenAfterLastCall:
+	case f.MayHaveCompensated:
 		return false
-	case f.Calls.Abandoned >= MinFaultLoss:
+	case f.Calls.Abandoned >= MinFaultLoss && (after == nil || after.Elapsed >= minLossAfterWrite):
 		return f.Attempt <= finalAttempt
+	default:
+		return !f.IsTimeout && f.Attempt < finalAttempt && f.hasLostTime()
 	}
-	// A heap can grow by tens of MB while its collector waits for MinFaultLoss.
-	hasLostTime := f.Pause >= MinFaultLoss || f.IsExit && f.ThreadDelay >= MinFaultLoss ||
-		f.Pages+f.ThreadDelay+f.Calls.Total >= minRoutineLoss || f.GetTotal() >= max(f.Timeout/deadlineLossDivisor, MinFaultLoss)
-	return hasLostTime && !f.IsTimeout && f.Attempt < finalAttempt
+}
+
+// hasLostTime leaves out a loss before the last write, because that write may be the handler's reaction to it.
+func (f Failure) hasLostTime() bool {
+	mayBeLate := f.GetTotal() >= max(f.Timeout/deadlineLossDivisor, MinFaultLoss)
+	switch after := f.AfterLastWrite; {
+	case f.IsExit && f.ThreadDelay >= MinFaultLoss: // A heap can grow by tens of MB while its collector waits for that long.
+		return true
+	case after == nil:
+		return f.Pause >= MinFaultLoss || f.Pages+f.ThreadDelay+f.Calls.Total >= minRoutineLoss || mayBeLate
+	case after.Pause >= MinFaultLoss || after.Pages >= minLossAfterWrite:
+		return true
+	default: // These losses may have preceded the write, so they repeat no run that could have undone a call.
+		return !f.HasCalled && after.Elapsed >= minLossAfterWrite &&
+			(after.Pages+f.ThreadDelay >= minLossAfterWrite || mayBeLate && f.GetTotal() >= f.Timeout-f.Elapsed)
+	}
 }
 
 func (f Failure) String() string {

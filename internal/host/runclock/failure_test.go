@@ -28,7 +28,7 @@ type timedStep struct {
 
 type modelHandler struct {
 	steps []timedStep
-	// After a step's timeout, the handler undoes its earlier calls with undo, unless that is opLocal, and cleans up.
+	// After a step's timeout, the handler undoes its earlier steps with undo, unless that is opLocal, and cleans up.
 	undo                         operation
 	cleanupTime                  time.Duration
 	mentionsTimeout, hasOwnError bool
@@ -37,8 +37,7 @@ type modelHandler struct {
 // modelRun adds what rejected rules observe, and what no host can.
 type modelRun struct {
 	Failure
-	elapsed                                            time.Duration
-	hasFailed, hasCalled, mentionsTimeout              bool
+	hasFailed, mentionsTimeout                         bool
 	hasClosedDelayedConnection                         bool
 	hasClosedStalledCall, hasOpenStalledCall           bool
 	hasUndoneWithCall, hasUndoneWithEgress, hasExpired bool
@@ -66,11 +65,11 @@ func (h modelHandler) runOnce(random *rand.Rand, attempt uint32, lostTime time.D
 	r := modelRun{Failure: Failure{Timeout: 10 * time.Second, Attempt: attempt}, hasFailed: h.hasOwnError}
 	faultIndex, cause := random.IntN(len(h.steps)), random.IntN(4)
 	for index, s := range h.steps {
-		r.elapsed += s.duration
-		if r.recordOperation(s.operation); index != faultIndex {
+		r.recordOperation(s.operation)
+		if r.Elapsed += s.duration; index != faultIndex {
 			continue
 		}
-		r.elapsed, r.hasExpired = r.elapsed+lostTime, s.duration+lostTime > s.timeout
+		r.Elapsed, r.hasExpired = r.Elapsed+lostTime, s.duration+lostTime > s.timeout
 		switch {
 		case cause == 0:
 			r.Pages = lostTime
@@ -88,20 +87,28 @@ func (h modelHandler) runOnce(random *rand.Rand, attempt uint32, lostTime time.D
 			r.Calls.Total = max(lostTime-CallOverhead, 0)
 		}
 		if r.hasExpired {
-			r.hasFailed, r.mentionsTimeout, r.elapsed = true, h.mentionsTimeout, r.elapsed+h.cleanupTime
-			if r.hasCalled {
+			r.hasFailed, r.mentionsTimeout = true, h.mentionsTimeout
+			if r.HasCalled || r.AfterLastWrite != nil && index > 0 && h.undo == opEgress {
 				r.hasUndoneWithCall, r.hasUndoneWithEgress = h.undo == opCall, h.undo == opEgress
 				r.recordOperation(h.undo)
 			}
+			r.Elapsed += h.cleanupTime
 			break
 		}
+	}
+	if before := r.AfterLastWrite; before != nil {
+		r.AfterLastWrite = &Interval{r.Elapsed - before.Elapsed, r.Pause - before.Pause, r.Pages - before.Pages}
 	}
 	return r
 }
 
+// recordOperation leaves the totals before the last write in AfterLastWrite.
 func (r *modelRun) recordOperation(op operation) {
-	r.hasCalled = r.hasCalled || op == opCall
-	r.HasWrittenAfterLastCall = r.hasCalled && (op == opEgress || op == opLocal && r.HasWrittenAfterLastCall)
+	if op == opCall {
+		r.HasCalled, r.AfterLastWrite = true, nil
+	} else if op == opEgress {
+		r.AfterLastWrite = &Interval{r.Elapsed, r.Pause, r.Pages}
+	}
 }
 
 func (r *modelRun) abandonCall(lostTime, waitTime time.Duration) {
@@ -117,12 +124,12 @@ func (r *modelRun) abandonCall(lostTime, waitTime time.Duration) {
 // isRerunByReleasedRule is the table of the release with cluster version 5.
 func isRerunByReleasedRule(r modelRun) bool {
 	const longWait = 250 * time.Millisecond
-	if r.Attempt > 1 || r.hasCalled {
+	if r.Attempt > 1 || r.HasCalled {
 		r.CPU = 0
 	}
 	stall := r.Pause + r.Pages + r.Calls.Total
-	isLate := stall+r.CPU >= r.Timeout/10 && stall+min(r.CPU, r.Timeout/10) >= r.Timeout-r.elapsed
-	hasWaited := !r.hasCalled && (r.Pages >= time.Second || r.Pages+r.CPU >= longWait && r.mentionsTimeout)
+	isLate := stall+r.CPU >= r.Timeout/10 && stall+min(r.CPU, r.Timeout/10) >= r.Timeout-r.Elapsed
+	hasWaited := !r.HasCalled && (r.Pages >= time.Second || r.Pages+r.CPU >= longWait && r.mentionsTimeout)
 	return r.hasClosedStalledCall || r.Attempt < finalAttempt && (isLate || hasWaited || r.Pause >= longWait ||
 		r.hasClosedDelayedConnection && r.Pause >= 20*time.Millisecond || r.hasOpenStalledCall && r.Calls.Total >= longWait)
 }
@@ -135,13 +142,15 @@ const (
 	outcomeSavedError
 	// outcomeWrong is a success that rests on a call that an earlier run has undone.
 	outcomeWrong
+	// outcomeWrongWithoutCalls is the same for a network request, in a run that no journal covers.
+	outcomeWrongWithoutCalls
 )
 
 // runInvocation draws a handler and the faults of its first runs from seed, so every rule meets the same ones.
 func runInvocation(seed uint64, isRerun func(modelRun) bool, hasJournal bool) (_ outcome, last modelRun) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	h, faultCount := drawHandler(random), uint32(1+random.IntN(2)*random.IntN(6))
-	var hasDiverged, hasUndone bool
+	var hasDiverged, hasUndone, hasUndoneRequest bool
 	for attempt := uint32(1); ; attempt++ {
 		lostTime := drawLogUniform(random, 5*time.Millisecond, 5*time.Second)
 		if attempt > faultCount {
@@ -149,12 +158,15 @@ func runInvocation(seed uint64, isRerun func(modelRun) bool, hasJournal bool) (_
 		}
 		switch last = h.runOnce(random, attempt, lostTime); {
 		case last.hasFailed && isRerun(last) && attempt <= finalAttempt:
-			hasDiverged = hasDiverged || hasJournal && last.hasUndoneWithCall
-			hasUndone = hasUndone || last.hasUndoneWithCall || last.hasUndoneWithEgress
+			hasDiverged = hasDiverged || hasJournal && (last.hasUndoneWithCall || last.hasUndoneWithEgress && last.Calls.Abandoned > 0)
+			hasUndone = hasUndone || last.HasCalled && (last.hasUndoneWithCall || last.hasUndoneWithEgress)
+			hasUndoneRequest = hasUndoneRequest || last.hasUndoneWithEgress
 		case last.hasExpired || hasDiverged:
 			return outcomeSavedError, last
 		case hasUndone && !last.hasFailed:
 			return outcomeWrong, last
+		case hasUndoneRequest && !last.hasFailed:
+			return outcomeWrongWithoutCalls, last
 		default:
 			return outcomeRight, last
 		}
@@ -162,11 +174,10 @@ func runInvocation(seed uint64, isRerun func(modelRun) bool, hasJournal bool) (_
 }
 
 type ruleCounts struct {
-	outcomes [outcomeWrong + 1]int
-	// regressions are the invocations that only the released rule has answered rightly, except for ambiguousRegressions,
-	// whose last run wrote to the network after its last call.
-	regressions, ambiguousRegressions int
-	ownErrors, ownErrorRuns           int
+	outcomes [outcomeWrongWithoutCalls + 1]int
+	// regressions are the invocations that only the released rule has answered rightly.
+	regressions             int
+	ownErrors, ownErrorRuns int
 }
 
 func countOutcomes(t *testing.T, name string, isRerun func(modelRun) bool, hasJournal bool) (counts ruleCounts) {
@@ -177,8 +188,6 @@ func countOutcomes(t *testing.T, name string, isRerun func(modelRun) bool, hasJo
 		case result == outcomeRight && last.hasFailed:
 			counts.ownErrors, counts.ownErrorRuns = counts.ownErrors+1, counts.ownErrorRuns+int(last.Attempt)
 		case result == outcomeRight || released != outcomeRight || drawHandler(rand.New(rand.NewPCG(seed, 0))).hasOwnError:
-		case last.HasWrittenAfterLastCall:
-			counts.ambiguousRegressions++
 		default:
 			counts.regressions++
 		}
@@ -187,7 +196,7 @@ func countOutcomes(t *testing.T, name string, isRerun func(modelRun) bool, hasJo
 	return counts
 }
 
-func TestRerunIsNeverWrongAndCoversTheReleasedRule(t *testing.T) {
+func TestRerunConfirmsNoUndoneCallAndCoversTheReleasedRule(t *testing.T) {
 	t.Parallel()
 	counts := countOutcomes(t, "chosen", func(r modelRun) bool { return r.IsProvisional() }, true)
 	require.Zero(t, counts.outcomes[outcomeWrong])
@@ -198,15 +207,27 @@ func TestRerunIsNeverWrongAndCoversTheReleasedRule(t *testing.T) {
 func TestRerunAfterANetworkWriteCanBeWrong(t *testing.T) {
 	t.Parallel()
 	require.Positive(t, countOutcomes(t, "no exception for writes", func(r modelRun) bool {
-		r.HasWrittenAfterLastCall = false
+		r.AfterLastWrite = nil
 		return r.IsProvisional()
 	}, true).outcomes[outcomeWrong])
+}
+
+func TestOtherRulesForWritesAreWorse(t *testing.T) {
+	t.Parallel()
+	chosen := countOutcomes(t, "chosen", func(r modelRun) bool { return r.IsProvisional() }, true)
+	other := countOutcomes(t, "any write after a call is final, and others are ignored", func(r modelRun) bool {
+		isFinal := r.HasCalled && r.AfterLastWrite != nil
+		r.AfterLastWrite = nil
+		return !isFinal && r.IsProvisional()
+	}, true)
+	require.Greater(t, other.outcomes[outcomeWrongWithoutCalls], chosen.outcomes[outcomeWrongWithoutCalls])
+	require.Greater(t, other.regressions, chosen.regressions)
 }
 
 func TestOneThresholdSavesErrorsThatTheReleasedRuleRepaired(t *testing.T) {
 	t.Parallel()
 	require.Positive(t, countOutcomes(t, "50 ms without waits for a CPU", func(r modelRun) bool {
-		return r.GetTotal()-r.CPU >= 50*time.Millisecond && !r.HasWrittenAfterLastCall && r.Attempt < finalAttempt
+		return r.GetTotal()-r.CPU >= 50*time.Millisecond && (!r.HasCalled || r.AfterLastWrite == nil) && r.Attempt < finalAttempt
 	}, true).regressions)
 }
 

@@ -25,7 +25,9 @@ type handlerResult struct {
 	httpError string
 	// hasSandboxFailed is set if a fault ended the run before the handler had a result, for example a signal.
 	hasSandboxFailed bool
-	pageStall        time.Duration
+	// isFinal is wire.CompleteRequest.IsFinal.
+	isFinal   bool
+	pageStall time.Duration
 }
 
 func (r handlerResult) getFailure() string { return cmp.Or(r.FunctionError, r.httpError) }
@@ -60,13 +62,22 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 			t.observeStage("restored_to_handler", deliveredAt.Sub(restoredAt))
 		},
 	}
+	invocation.BeforeNetworkWrite = func() error {
+		if clock.recordWrite(); caller == nil {
+			return nil
+		}
+		return caller.BeforeNetworkWrite()
+	}
 	// abandonedLoss is from before a timeout, which abandons the open calls too.
 	var abandonedLoss atomic.Int64
 	if caller != nil {
 		var cancel context.CancelCauseFunc
 		ctx, cancel = context.WithCancelCause(ctx)
 		defer cancel(nil)
-		invocation.BeforeNetworkWrite = caller.BeforeNetworkWrite
+		expiry, expire := context.WithCancel(context.Background())
+		defer expire()
+		caller.StartClock(func() time.Duration { return clock.getReport().Progress }, expire)
+		invocation.Expiry = expiry
 		invocation.CallLoss = func() time.Duration {
 			loss := caller.GetLoss()
 			if abandonedLoss.Store(int64(loss.Abandoned)); loss.IsBlocked(time.Since(restoredAt), timeout) {
@@ -79,6 +90,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	if result.Result, err = sandbox.Invoke(ctx, invocation); err == nil && result.FunctionError == "" {
 		result.httpError = urlresponse.DescribeFailure(request.Run.InvocationId, result.Body, func() []byte { return request.Event })
 	}
+	afterLastWrite := clock.measureSinceLastWrite()
 	loss, hasFailed := clock.stop(), result.getFailure() != ""
 	result.hasSandboxFailed, result.pageStall = err != nil && !errors.Is(err, ErrBlocked), loss.Pages
 	// The SDK may still hold calls, which it would send under the identity of the sandbox's next invocation.
@@ -96,10 +108,13 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 
 	failure := runclock.Failure{
 		Loss: loss, ThreadDelay: clock.cpuWait.GetThreadDelay(isExit), Timeout: timeout, IsTimeout: isTimeout, IsExit: isExit,
-		Attempt: request.Attempt - request.RetryCount - request.ExemptAttemptCount,
+		Attempt: request.Attempt - request.RetryCount - request.ExemptAttemptCount, Elapsed: time.Since(restoredAt), AfterLastWrite: afterLastWrite,
 	}
 	if caller != nil {
-		failure.HasWrittenAfterLastCall = caller.HasWrittenAfterLastCall()
+		result.isFinal = !isTimeout && !isExit && caller.MayHaveCompensated()
+		if failure.MayHaveCompensated, failure.HasCalled = result.isFinal, caller.HasCalled(); failure.HasCalled && !caller.HasWrittenAfterLastCall() {
+			failure.AfterLastWrite = nil
+		}
 		if failure.Calls.Abandoned = time.Duration(abandonedLoss.Load()); !failure.IsTimeout {
 			failure.Calls = caller.MeasureFinalLoss()
 		}

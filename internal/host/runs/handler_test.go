@@ -18,6 +18,7 @@ type failingRun struct {
 	functionError                           string
 	timeout, pause, pageStall, threadDelay  time.Duration
 	caller                                  *fakeCaller
+	writesBeforeLoss, writesAfterLoss       bool
 	attempt, retryCount, exemptAttemptCount uint32
 }
 
@@ -30,6 +31,9 @@ func (r failingRun) getOutcome(t *testing.T) (outcome *wire.CompleteRequest) {
 		request.Attempt, request.RetryCount, request.ExemptAttemptCount = max(r.attempt, 1), r.retryCount, r.exemptAttemptCount
 		request.Version.Config.TimeoutMs = uint32(cmp.Or(r.timeout, time.Hour).Milliseconds())
 		f.release(request)
+		if r.writesBeforeLoss {
+			require.NoError(t, f.invocations[0].BeforeNetworkWrite())
+		}
 		f.update(func() {
 			f.pageStall = r.pageStall
 			meter, threads := f.invocations[0].CPUWait, threadstate.Sample{Times: threadstate.Times{RunTime: time.Second}}
@@ -41,6 +45,9 @@ func (r failingRun) getOutcome(t *testing.T) (outcome *wire.CompleteRequest) {
 		})
 		time.Sleep(r.pause)
 		f.Tick()
+		if r.writesAfterLoss {
+			require.NoError(t, f.invocations[0].BeforeNetworkWrite())
+		}
 		go f.Run(t.Context())
 		finishRuns()
 		outcome = f.outcomes[0]
@@ -88,6 +95,27 @@ func TestOwnErrorAfterRoutineWaitsIsSavedAtOnce(t *testing.T) {
 	run := failingRun{pause: 19 * time.Millisecond, pageStall: wait, threadDelay: wait, caller: &fakeCaller{loss: runclock.CallLoss{Total: wait}}}
 	for _, run.functionError = range []string{"CardDeclined", "TimeoutError"} {
 		require.True(t, run.isSaved(t), run.functionError)
+	}
+}
+
+// A write after the loss may have released a seat, and a rerun would confirm it.
+func TestOnlyALossAfterTheLastWriteRepeatsARun(t *testing.T) {
+	t.Parallel()
+	for _, run := range []failingRun{{pause: 20 * time.Millisecond}, {pageStall: 250 * time.Millisecond}} {
+		run.functionError, run.writesBeforeLoss = "PaymentFailed", true
+		for _, run.caller = range []*fakeCaller{nil, {hasWritten: true}} {
+			for _, run.writesAfterLoss = range []bool{false, true} {
+				require.Equal(t, run.writesAfterLoss, run.isSaved(t), "%+v", run)
+			}
+		}
+	}
+}
+
+func TestOnlyARaisedErrorAfterACompensationIsFinal(t *testing.T) {
+	t.Parallel()
+	for functionError, isFinal := range map[string]bool{"PaymentFailed": true, runtimeapi.ErrorTypeExit: false, runtimeapi.ErrorTypeTimeout: false} {
+		outcome := failingRun{functionError: functionError, pause: time.Second, caller: &fakeCaller{hasCompensated: true}}.getOutcome(t)
+		require.Equal(t, isFinal, outcome.IsFinal && outcome.Result != nil, functionError)
 	}
 }
 

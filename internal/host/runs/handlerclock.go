@@ -19,6 +19,8 @@ type handlerClock struct {
 	cpuWait cpuwait.Meter
 	// caller is nil if the function may make no calls.
 	caller calls.Caller
+	// beforeLastWrite is nil until the run has written to the network.
+	beforeLastWrite atomic.Pointer[runclock.Interval]
 	// finalReport is nil until the handler has ended.
 	finalReport atomic.Pointer[runclock.Report]
 }
@@ -34,6 +36,18 @@ func (c *handlerClock) getLoss() runclock.Loss {
 		loss.Calls = c.caller.GetLoss()
 	}
 	return loss
+}
+
+func (c *handlerClock) recordWrite() {
+	c.beforeLastWrite.Store(&runclock.Interval{Elapsed: time.Since(c.startedAt), Pause: c.getSuspension(), Pages: c.getPageStall()})
+}
+
+func (c *handlerClock) measureSinceLastWrite() *runclock.Interval {
+	before := c.beforeLastWrite.Load()
+	if before == nil {
+		return nil
+	}
+	return &runclock.Interval{Elapsed: time.Since(c.startedAt) - before.Elapsed, Pause: c.getSuspension() - before.Pause, Pages: c.getPageStall() - before.Pages}
 }
 
 // stop keeps the time that the platform takes to judge and save the result out of the run's progress.

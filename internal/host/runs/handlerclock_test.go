@@ -20,15 +20,17 @@ type fakeCaller struct {
 	http.Handler
 	loss runclock.CallLoss
 	// openLoss is added to loss.Abandoned by the end of the handler.
-	openLoss    time.Duration
-	hasOpenCall bool
-	unanswered  []*wire.AwaitedCall
+	openLoss                                time.Duration
+	hasOpenCall, hasCompensated, hasWritten bool
+	unanswered                              []*wire.AwaitedCall
 }
 
 func (*fakeCaller) LoadJournal(context.Context) (bool, error) { return false, nil }
 func (*fakeCaller) BeforeNetworkWrite() error                 { return nil }
-func (*fakeCaller) HasAddedEntry() bool                       { return false }
-func (*fakeCaller) HasWrittenAfterLastCall() bool             { return false }
+func (*fakeCaller) StartClock(func() time.Duration, func())   {}
+func (*fakeCaller) HasCalled() bool                           { return true }
+func (c *fakeCaller) MayHaveCompensated() bool                { return c.hasCompensated }
+func (c *fakeCaller) HasWrittenAfterLastCall() bool           { return c.hasWritten }
 
 func (*fakeCaller) CheckResult(context.Context, *wire.JournalFailure) (*calls.Divergence, error) {
 	return nil, nil

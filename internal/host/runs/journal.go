@@ -35,7 +35,7 @@ func closeCaller(ctx context.Context, caller calls.Caller, result *handlerResult
 	caller.Close()
 	var failure *wire.JournalFailure
 	if result.getFailure() != "" {
-		failure = &wire.JournalFailure{FunctionError: result.FunctionError, HttpError: result.httpError, Body: result.Body}
+		failure = &wire.JournalFailure{FunctionError: result.FunctionError, HttpError: result.httpError, Body: result.Body, IsFinal: result.isFinal}
 	} else if runErr != nil {
 		return runErr
 	}

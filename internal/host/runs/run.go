@@ -115,7 +115,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 		Host: t.config.Name, Attempt: request.Attempt, Reused: r.isReused,
 		StartedUnixNs: r.startedUnixNs.Load(), HostClockOffsetNs: int64(offset),
 	}
-	outcome.Result.HttpError = result.httpError
+	outcome.Result.HttpError, outcome.IsFinal = result.httpError, result.isFinal
 	outcome.Result.HandlerTimeNs = int64(r.clock.Load().getReport().Progress)
 	return outcome
 }

@@ -1,6 +1,7 @@
 package runtimeapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,8 +70,10 @@ func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, er
 	// Ending the session closes the connection, which also interrupts a blocked write.
 	stopTimeout := startTimeout(invocation.Timeout, invocation.StallTime, invocation.CallLoss, func() { s.end(errHandlerTimeout) })
 	stopCancel := context.AfterFunc(ctx, func() { s.Fail(context.Cause(ctx)) })
+	stopExpiry := context.AfterFunc(cmp.Or(invocation.Expiry, context.Background()), func() { s.end(errHandlerTimeout) })
 	finish := func() {
 		stopTimeout()
+		stopExpiry()
 		stopCancel()
 		s.log.detach()
 	}

@@ -15,6 +15,7 @@
 package runtimeapi
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"strconv"
@@ -72,6 +73,8 @@ type Invocation struct {
 	StallTime func() time.Duration
 	// CallLoss, if set, is like StallTime for the waits of calls, during which the sandbox can run. It may decrease.
 	CallLoss func() time.Duration
+	// Expiry, if set, makes the invocation time out as soon as it ends.
+	Expiry context.Context
 	// CPUWait, if set, is the unstarted meter with which a sandbox adds its wait for a CPU to StallTime.
 	CPUWait *cpuwait.Meter
 

@@ -2,12 +2,19 @@ package journal
 
 import (
 	"slices"
+	"time"
 
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // HasDiverged reports whether the run, if it ended now, would have omitted a recorded output.
 func (j *Journal) HasDiverged() bool { return len(j.unrepeated) > 0 }
+
+// GetReplayTimeout requires HasDiverged. It returns the reading of the run's clock at which a run with a waiting output is
+// ended, because it is taken never to make the next recorded one. See journal/wait-of-a-diverged-run.md.
+func (j *Journal) GetReplayTimeout() time.Duration {
+	return 2*time.Duration(j.entries[j.unrepeated[0]].ElapsedMs)*time.Millisecond + replayMargin
+}
 
 // RecordFailure keeps the failure of a run that has ended, in case a later run diverges.
 func (j *Journal) RecordFailure(failure *wire.JournalFailure) {

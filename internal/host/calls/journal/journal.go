@@ -8,6 +8,9 @@
 //   - A new call waits until the run has repeated every recorded output, unless it fills a cache (history.go).
 //   - A run that has not repeated every recorded output has diverged, and its result is not saved.
 //
+// A write beside an open call is tentative: a run that gets the time to repeat it, and does not, shows that it was
+// concurrent work.
+//
 // Answers after the last output are never recorded, because nothing depends on them. A retry can therefore repeat
 // the calls that failed last.
 package journal
@@ -32,6 +35,8 @@ const (
 	outputAgeFactor = 3
 	// An answer is withheld for twice the time that the recorded run took for the missing output, plus withholdingMargin.
 	withholdingMargin = time.Second
+	// replayMargin covers what a fresh sandbox does and the recorded, warm one did not, such as imports and handshakes.
+	replayMargin = 10 * time.Second
 )
 
 // ErrFull is the error of a call beyond MaxCallCount.
@@ -73,6 +78,9 @@ func (c *Call) HasFailed() bool {
 
 // Journal is the state of one run. It is not safe for concurrent use.
 type Journal struct {
+	// StartedAt is when the run's handler has got its sandbox.
+	StartedAt time.Time
+
 	entries []*wire.JournalEntry
 	// pendingAnswers become entries with the next output.
 	pendingAnswers []*wire.JournalEntry
@@ -83,16 +91,20 @@ type Journal struct {
 	unrepeated []int
 	// unsettled holds this run's calls that are unanswered, or that have failed without a write since.
 	unsettled []*Call
-	// overtakenCount is zero until the run gets an answer before an output that had preceded it. Then writes wait
-	// for the outputs among the first overtakenCount entries.
+	// overtakenCount is zero until the run departs from the record, for example by an answer before an output that had
+	// preceded it. Then writes wait for the outputs among the first overtakenCount entries.
 	overtakenCount int
+	// lastCalls holds this run's latest call of each function.
+	lastCalls map[string]*wire.JournalCall
+	// These two describe this run, from its first call on.
+	hasWrittenAfterLastCall, hasWrittenBetweenCalls bool
 	// writeEntryCount is the number of entries up to the last write that this run has added.
 	writeEntryCount int
 }
 
 // New returns the state of a run that follows entries.
 func New(entries []*wire.JournalEntry) *Journal {
-	j := &Journal{calls: map[callKey]*Call{}, callsByIndex: map[uint32]*Call{}}
+	j := &Journal{calls: map[callKey]*Call{}, callsByIndex: map[uint32]*Call{}, lastCalls: map[string]*wire.JournalCall{}}
 	for index, entry := range entries {
 		j.addEntry(entry)
 		j.bodyBytes += len(entry.GetAnswer().GetBody()) + len(entry.GetFailure().GetBody())
@@ -103,6 +115,9 @@ func New(entries []*wire.JournalEntry) *Journal {
 			call := j.callsByIndex[entry.CallIndex]
 			call.unrepeatedWrites = append(call.unrepeatedWrites, index)
 		}
+	}
+	if j.GetEarlierFailure().GetIsFinal() {
+		j.HoldWrites()
 	}
 	return j
 }
@@ -129,7 +144,7 @@ func (j *Journal) addOutput(entry *wire.JournalEntry, now time.Time) {
 	for _, answer := range j.pendingAnswers {
 		j.addEntry(answer)
 	}
-	j.pendingAnswers = nil
+	j.pendingAnswers, entry.ElapsedMs = nil, uint32(now.Sub(j.StartedAt).Milliseconds())
 	if oldest := slices.IndexFunc(j.unsettled, func(call *Call) bool { return !call.isAnswered }); oldest >= 0 {
 		entry.WaitMs = uint32(now.Sub(j.unsettled[oldest].startedAt).Milliseconds())
 	}
@@ -180,7 +195,9 @@ func (j *Journal) BeginCall(draft *wire.JournalCall, history *History, now time.
 	if call.startedAt.IsZero() {
 		call.startedAt, call.outputAge, j.unsettled = now, minTimeout, append(j.unsettled, call)
 		j.markRepeated(call.index)
-		history.addCall(draft)
+		history.addCall(draft, j.lastCalls[draft.Function])
+		j.lastCalls[draft.Function] = draft
+		j.hasWrittenBetweenCalls, j.hasWrittenAfterLastCall = j.hasWrittenBetweenCalls || j.hasWrittenAfterLastCall, false
 	}
 	return call, nil
 }
@@ -192,12 +209,28 @@ func (j *Journal) AbandonCall(call *Call) {
 	}
 }
 
-// findAwaitedOutput returns the last unrepeated output that was recorded while call was unanswered.
+// findAwaitedOutput returns the last unrepeated output that was recorded while call was unanswered, and is not tentative.
 func (j *Journal) findAwaitedOutput(call *Call) (index int, isFound bool) {
-	if position, _ := slices.BinarySearch(j.unrepeated, call.answerIndex); position > 0 {
-		index = j.unrepeated[position-1]
+	position, _ := slices.BinarySearch(j.unrepeated, call.answerIndex)
+	for _, index = range slices.Backward(j.unrepeated[:position]) {
+		if !j.isTentative(index) {
+			return index, index > call.index && !call.isAnswered
+		}
 	}
-	return index, index > call.index && !call.isAnswered
+	return 0, false
+}
+
+func (j *Journal) isTentative(index int) bool { return j.entries[index].GetWrite().GetIsCallOpen() }
+
+// GetProbeDelay returns how long the answer of call is withheld to find out whether a timer has caused its tentative
+// writes. Such a timer is no longer than the age that the recorded run had then.
+func (j *Journal) GetProbeDelay(call *Call, now time.Time) (delay time.Duration) {
+	for _, index := range call.unrepeatedWrites {
+		if j.isTentative(index) {
+			delay = max(delay, time.Duration(j.entries[index].ElapsedMs)*time.Millisecond+withholdingMargin-now.Sub(call.startedAt))
+		}
+	}
+	return delay
 }
 
 // GetAnswerDelay returns how long the answer of call is withheld, unless further outputs are repeated. An earlier run may
@@ -218,11 +251,17 @@ func (j *Journal) SkipTry(call *Call, tryIndex int) {
 	}
 }
 
-// RecordAnswer must precede the first byte that the handler gets. It takes over answer.
+// RecordAnswer must follow both delays, and precede the first byte that the handler gets. It takes over answer.
 func (j *Journal) RecordAnswer(call *Call, answer *wire.JournalAnswer) {
 	if call.isAnswered {
 		return
 	}
+	call.unrepeatedWrites = slices.DeleteFunc(call.unrepeatedWrites, func(index int) bool {
+		if j.isTentative(index) {
+			j.markRepeated(index)
+		}
+		return j.isTentative(index)
+	})
 	if index, isFound := j.findAwaitedOutput(call); isFound {
 		j.overtakenCount = max(j.overtakenCount, index+1)
 	}
@@ -241,13 +280,14 @@ func (j *Journal) RecordAnswer(call *Call, answer *wire.JournalAnswer) {
 
 // BeginWrite notes a network write. It may leave once MayWrite is true and the first entryCount entries have committed.
 func (j *Journal) BeginWrite(now time.Time) (entryCount int) {
+	j.hasWrittenAfterLastCall = j.HasCalled()
 	for _, call := range j.unsettled {
 		age := now.Sub(call.startedAt)
 		if !j.repeatWrite(call, age) {
 			if age < call.outputAge {
 				continue
 			}
-			write := &wire.JournalWrite{HasCallFailed: call.isAnswered, CallAgeMs: uint32(age.Milliseconds())}
+			write := &wire.JournalWrite{HasCallFailed: call.isAnswered, CallAgeMs: uint32(age.Milliseconds()), IsCallOpen: !call.isAnswered && !call.isAbandoned}
 			j.addOutput(&wire.JournalEntry{Kind: &wire.JournalEntry_Write{Write: write}, CallIndex: uint32(call.index)}, now)
 			j.writeEntryCount = len(j.entries)
 		}
@@ -259,17 +299,39 @@ func (j *Journal) BeginWrite(now time.Time) (entryCount int) {
 
 // repeatWrite compares the ages, because a timer expires at a similar one in every run.
 func (j *Journal) repeatWrite(call *Call, age time.Duration) (isRepeated bool) {
-	if len(call.unrepeatedWrites) == 0 {
+	position := slices.IndexFunc(call.unrepeatedWrites, func(index int) bool {
+		recorded := j.entries[index].GetWrite()
+		return recorded.HasCallFailed == call.isAnswered && (call.isAnswered || 2*age >= time.Duration(recorded.CallAgeMs)*time.Millisecond)
+	})
+	if position < 0 {
 		return false
 	}
-	recorded := j.entries[call.unrepeatedWrites[0]].GetWrite()
-	if recorded.HasCallFailed != call.isAnswered || !call.isAnswered && 2*age < time.Duration(recorded.CallAgeMs)*time.Millisecond {
-		return false
+	// After the handler has closed its request, no answer ends the call's tentative writes.
+	end := position + 1
+	for call.isAbandoned && end < len(call.unrepeatedWrites) && j.isTentative(call.unrepeatedWrites[end-1]) {
+		end++
 	}
-	j.markRepeated(call.unrepeatedWrites[0])
-	call.unrepeatedWrites = call.unrepeatedWrites[1:]
+	for _, index := range call.unrepeatedWrites[position:end] {
+		j.markRepeated(index)
+	}
+	call.unrepeatedWrites = slices.Delete(call.unrepeatedWrites, position, end)
 	return true
 }
 
 // MayWrite is false while a write could act on an answer that an earlier run had given up on.
 func (j *Journal) MayWrite() bool { return !j.HasDiverged() || j.unrepeated[0] >= j.overtakenCount }
+
+// HoldWrites makes the run's writes wait until it has repeated every output.
+func (j *Journal) HoldWrites() { j.overtakenCount = len(j.entries) }
+
+// HasCalled reports whether this run has made a call.
+func (j *Journal) HasCalled() bool { return len(j.lastCalls) > 0 }
+
+// HasWrittenAfterLastCall reports whether this run may have undone a call over the network.
+func (j *Journal) HasWrittenAfterLastCall() bool { return j.hasWrittenAfterLastCall }
+
+// MayHaveCompensated reports whether this run has made a call, a write, and then only calls that succeeded. If it fails
+// then, a network request has probably failed, and the last calls have undone the first. Another run would repeat that request.
+func (j *Journal) MayHaveCompensated() bool {
+	return j.hasWrittenBetweenCalls && !j.hasWrittenAfterLastCall && len(j.unsettled) == 0
+}

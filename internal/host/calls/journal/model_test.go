@@ -111,6 +111,38 @@ var modelHandlers = []modelHandler{
 		r.hasCache = r.hasCache || r.call("prices read concert")
 		return r.call("seats hold "+r.order) && chargeAndMail(r, "payment charge "+r.order)
 	}},
+	{"cached call of a function that is called again", failed, func(r *run) bool {
+		r.hasCache = r.hasCache || r.call("seats read map")
+		return r.call("seats hold "+r.order) && chargeAndMail(r, "payment charge "+r.order)
+	}},
+	{"queries of random length beside a call", failed, func(r *run) bool {
+		r.failingOperation = "" // A write after a failure is never tentative.
+		return r.runWithTimeout(time.Hour, func() bool { return r.call("payment charge " + r.order) }, func() bool {
+			for range 3 {
+				r.sendBytes()
+				r.sleep(tick * time.Duration(r.random.IntN(2)*8))
+			}
+			return true
+		}) && r.sendRequest("mailer mail "+r.order)
+	}},
+	{"background write of a warm sandbox", failed, func(r *run) bool {
+		r.failingOperation = ""
+		if r.counter++; r.counter > 1 {
+			r.startThread(r, func() {
+				r.sleep(tick * time.Duration(r.random.IntN(12)))
+				r.sendBytes()
+			})
+		}
+		return r.call("payment charge "+r.order) && r.sendRequest("mailer mail "+r.order)
+	}},
+	{"one timer for a slow step and a call, release by egress", diverged, func(r *run) bool {
+		return r.runWithTimeout(4*handlerTimer, func() bool {
+			if len(r.entries) == 0 {
+				r.sleep(4*handlerTimer - 6*tick)
+			}
+			return r.call("payment charge " + r.order)
+		}) || !r.sendRequest("returns release seat-12")
+	}},
 	{"call that only a warm sandbox makes", diverged, func(r *run) bool {
 		if r.counter++; r.counter > 1 {
 			r.call("tokens refresh")
@@ -180,10 +212,11 @@ func TestEveryOtherRuleIsWrongOrDivergesMore(t *testing.T) {
 			_, isFound := j.findAwaitedOutput(call)
 			return isFound
 		}},
-		"answers never wait":       {isWithheld: func(*Journal, *Call) bool { return false }},
-		"writes are no outputs":    {ignoresWrites: true},
-		"early writes are outputs": {recordsEarlyWrites: true},
-		"writes are never held":    {holdsNoWrite: true},
+		"answers never wait":              {isWithheld: func(*Journal, *Call) bool { return false }},
+		"writes are no outputs":           {ignoresWrites: true},
+		"early writes are outputs":        {recordsEarlyWrites: true},
+		"tentative writes are not probed": {hasNoProbe: true},
+		"writes are never held":           {holdsNoWrite: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

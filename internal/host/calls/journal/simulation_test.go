@@ -26,9 +26,9 @@ type rules struct {
 	// admitsCall lets a new call pass during a replay.
 	admitsCall func(j *Journal, draft *wire.JournalCall) bool
 	// isWithheld replaces Journal.GetAnswerDelay.
-	isWithheld                                      func(j *Journal, call *Call) bool
-	hasNoJournal, hasNoHistory, skipsCachedCalls    bool
-	ignoresWrites, recordsEarlyWrites, holdsNoWrite bool
+	isWithheld                                                  func(j *Journal, call *Call) bool
+	hasNoJournal, hasNoHistory, skipsCachedCalls                bool
+	ignoresWrites, recordsEarlyWrites, holdsNoWrite, hasNoProbe bool
 }
 
 type sandbox struct {
@@ -166,10 +166,13 @@ func (r *run) callWithTimeout(request string, timeout time.Duration) (hasSucceed
 	}
 	var call *Call
 	if !waitInTime(func() bool { call = r.beginCall(draft); return call != nil }) {
+		r.journal.HoldWrites()
 		return false
 	}
 	isDeliverable := func() bool {
-		if r.isWithheld != nil {
+		if !r.hasNoProbe && r.journal.GetProbeDelay(call, r.now) > 0 {
+			return false
+		} else if r.isWithheld != nil {
 			return !r.isWithheld(r.journal, call)
 		}
 		return r.journal.GetAnswerDelay(call, r.now) == 0
@@ -250,7 +253,7 @@ func (w *world) executeRun(handler func(*run) bool, box *sandbox, killTime time.
 		w.entries = nil
 	}
 	r := &run{world: w, sandbox: box, journal: New(w.entries)}
-	if w.skipsCachedCalls {
+	if r.journal.StartedAt = w.now; w.skipsCachedCalls {
 		r.journal.unrepeated = slices.DeleteFunc(r.journal.unrepeated, func(index int) bool {
 			call := w.entries[index].GetCall()
 			return call != nil && slices.Contains(w.entries[0].GetHistory().GetRequestHashes(), shortenHash(call))

@@ -20,7 +20,7 @@ import (
 // operator can end the retries of accepted invocations. After its deletion they are the record's own.
 func (c *Coordinator) buildRetry(record *wire.LedgerRecord, report *wire.CompleteRequest) *wire.LedgerCommand {
 	result := report.Result
-	if !record.IsAsync || result.GetFunctionError() == "" {
+	if !record.IsAsync || result.GetFunctionError() == "" || report.IsFinal {
 		return nil
 	}
 	config := cmp.Or(c.config.Ledger.GetVersion(record.Function), record.Version).GetConfig()

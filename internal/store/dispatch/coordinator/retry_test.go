@@ -81,6 +81,14 @@ func TestEventOfADeletedFunctionKeepsItsRetries(t *testing.T) {
 	require.Nil(t, c.buildRetry(record, report))
 }
 
+func TestFinalFailureIsNotRetried(t *testing.T) {
+	c := &Coordinator{config: Config{Ledger: new(ledger.Ledger)}, env: fixedTimeEnvironment{}}
+	record := &wire.LedgerRecord{Function: testFunction, Version: buildVersion(testFunction, 1, 0), IsAsync: true}
+	for _, isFinal := range []bool{false, true} {
+		require.Equal(t, isFinal, c.buildRetry(record, &wire.CompleteRequest{Result: &wire.Result{FunctionError: simHandlerError}, IsFinal: isFinal}) == nil)
+	}
+}
+
 type fixedTimeEnvironment struct{ Environment }
 
 func (fixedTimeEnvironment) Now() time.Time { return time.Unix(0, 0) }
