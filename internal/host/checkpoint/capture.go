@@ -23,9 +23,8 @@ const coarseClockLag = 10 * time.Millisecond
 
 // Target is a process to capture.
 type Target struct {
-	// SeedConstants and HasBootstrap are as in an entropy.StoppedProcess.
-	SeedConstants *entropy.Constants
-	HasBootstrap  bool
+	// HasBootstrap is as in an entropy.StoppedProcess.
+	HasBootstrap bool
 	// GeneratorStates is memory that the process has asked each copy to fill with random bytes.
 	GeneratorStates []entropy.Span
 	// Reference has the Process.Fingerprints of the first initialization. It is nil unless this is the second.

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/barrier"
-	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 )
 
@@ -99,8 +98,6 @@ type Process struct {
 
 	Files          []File
 	TemporaryFiles []TemporaryFile `json:",omitempty"`
-	// EntropyCallSites drew values that no copy renews. They are not stored.
-	EntropyCallSites []entropy.CallSite `json:"-"`
 	// Report has what the capture has found that copies cannot share. It is not stored.
 	Report barrier.Report `json:"-"`
 	// Fingerprints describe seeded generators, which only a second initialization can judge. They are not stored.

@@ -85,12 +85,8 @@ func (s *Session) routeInitialization(path string, body []byte) []byte {
 			encoded, _ := json.Marshal(s.snapshotOptions.Reference) // strings always encode
 			return formatReply(http.StatusOK, encoded)
 		})
-	case "/init/entropy":
-		return s.acceptEntropyCallSites(body)
 	case "/init/generators":
 		return s.acceptGeneratorStates(body)
-	case "/init/seeds":
-		return s.selectUnknownSeeds(body)
 	}
 	return replyNotFound
 }

@@ -31,11 +31,8 @@ const (
 type Session struct {
 	callHistory journal.History
 
-	log logTail
-	// entropyCallSites is nil until the process has reported them.
-	entropyCallSites atomic.Pointer[[]entropy.CallSite]
-	generatorStates  atomic.Pointer[[]entropy.Span]
-	seedConstants    atomic.Pointer[entropy.Constants]
+	log             logTail
+	generatorStates atomic.Pointer[[]entropy.Span]
 	// largeRequest is held by a requestReader.
 	largeRequest sync.Mutex
 

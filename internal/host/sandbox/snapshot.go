@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/host/barrier"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
-	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
@@ -45,8 +43,6 @@ type SnapshotInfo struct {
 	Output []byte
 	// ClosedConnections has the HOST:PORT of each connection that a copy finds closed.
 	ClosedConnections []string
-	// EntropyCallSites drew values that are the same in every copy.
-	EntropyCallSites []entropy.CallSite
 	// HandlerGates are as in a checkpoint.Process.
 	HandlerGates []uint64
 }
@@ -80,17 +76,9 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (Sn
 
 	info := SnapshotInfo{
 		Mode: spec.Mode, RequiredCPUFeatures: saved.metadata.CPUFeatures, Output: saved.output, HandlerGates: saved.process.HandlerGates,
-		EntropyCallSites: saved.process.EntropyCallSites,
 	}
 	report := saved.findings.Report
 	report.Add(saved.process.Report)
-	for _, site := range info.EntropyCallSites {
-		if site.State == "" {
-			report.Notes = append(report.Notes, site.Location)
-		} else {
-			report.Barriers = append(report.Barriers, barrier.Barrier{Kind: barrier.Draw, Location: site.Location, Description: site.State})
-		}
-	}
 	info.Notes = report.Notes
 	for _, found := range report.Barriers {
 		if found.IsAccepted(spec.AcceptedSites) {
@@ -122,8 +110,6 @@ func (m *Manager) saveInitialization(ctx context.Context, directory string, spec
 	}
 	defer func() { s.Kill(); <-s.done }()
 	s.session.SetSnapshotOptions(options)
-	target.SeedConstants = entropy.NewConstants(filepath.Join(directory, RootDirectory, bundle.TaskRoot), spec.Env)
-	s.session.SetSeedConstants(target.SeedConstants)
 	logInfo, statErr := s.process.Log.Stat()
 	prepareErr := s.process.WaitPrepared()
 	limits, limitsErr := checkpoint.ReadLimits(s.process.PID)
@@ -141,7 +127,7 @@ func (m *Manager) saveInitialization(ctx context.Context, directory string, spec
 		findings := s.session.GetFindings()
 		target.PID, target.LogInode, target.InitialLimits = s.process.PID, logInfo.Sys().(*syscall.Stat_t).Ino, limits
 		target.RuntimeAPIClient, target.RuntimeAPIServer = poll.Conn.RemoteAddr().(*net.TCPAddr), poll.Conn.LocalAddr().(*net.TCPAddr)
-		target.HasBootstrap = spec.Runtime != bundle.RuntimeProvided || findings.HasReport || s.session.HasReportedEntropy()
+		target.HasBootstrap = spec.Runtime != bundle.RuntimeProvided || findings.HasReport
 		target.HasDotnetClient, target.GeneratorStates = poll.IsFromDotnetClient, s.session.GetGeneratorStates()
 		target.IsEarly, target.HasSentDatagrams = findings.StopPoint != nil, s.network.HasSentDatagrams
 		saved.metadata = metadata{
@@ -159,7 +145,6 @@ func (m *Manager) saveInitialization(ctx context.Context, directory string, spec
 		return nil, err
 	}
 	saved.findings, saved.output = s.session.GetFindings(), s.session.TakeInitOutput() // a thread may have reported until it was stopped
-	saved.process.EntropyCallSites = slices.Concat(s.session.EntropyCallSites(), saved.process.EntropyCallSites)
 	return saved, nil
 }
 
