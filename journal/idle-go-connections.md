@@ -29,3 +29,15 @@ A renamed field, a wrapped connection or another driver ends the walk, and the c
 
 This relies on the clients' defaults: a `ShouldPing` that never pings, or go-redis with TLS and no retries, fails as it would
 after a server's idle timeout. `TestOnlyIdleConnectionsOfGoPoolsKeepAFullSnapshot` has ten idle cases with 20 copies each, and eight barriers.
+
+## Session state
+
+The first version closed a pool's connections whatever they had been sent. After `SET search_path` through `database/sql` with one
+connection, or go-redis's `SELECT`, every copy read another schema or database. The host cannot ask the server, as the bootstraps do,
+so it reads the statements: a seccomp stop at `write`, and the last debug register at `crypto/tls.(*Conn).Write`, both only in a program
+that links such a client. One that leaves state makes every pooled connection of that protocol a barrier, unless it is sent below the
+client's handshake or `AfterConnect`, which a new connection repeats.
+
+State that no statement shows remains: a stored function that calls `set_config`, `lastval`, or HTTP authentication that is bound to
+a connection (NTLM). These pools choose any connection for a request and replace one at any time, and servers close idle ones, so
+such a function fails on Lambda without a fault too. A client that repeats its authentication at a 401 works in a copy.

@@ -44,3 +44,13 @@ the Node.js hook suspended nothing, because its own query matched the pattern fo
 ## Not done
 
 Faker for JavaScript and Chance keep their state in closures and are not renewed. MySQL, MongoDB, pg8000 and asyncio clients have no hook.
+
+## Later finds
+
+- A state that `getstate` or `get_state` has read from a generator without a seed was shared if the function kept it. Reference counts
+  cannot follow it into a pickle, so the read itself is a draw. That includes copying such a generator.
+- `lastval()` failed in a copy after an `INSERT` of initialization. The server lists no such state, so the probe calls it in a `DO` block.
+- redis-py's pipelines bypass `execute_command`, so commands are now read where a connection sends them. A node-redis client without a
+  handshake made a raw `SELECT` look like one; a handshake's commands must now follow from the client's options.
+- An early snapshot follows a clock read that native code makes, as in `functools.partial(datetime.now)` or `Intl`. It is shared like any
+  clock read before a full snapshot. A signed request is not affected, because its libraries read the clock from Python or JavaScript.

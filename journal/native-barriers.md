@@ -48,11 +48,38 @@ comes from the interpreter's frames.
 
 `x = now()` is a timestamp or a seed, depending on what a handler later does, and both programs have the same initialization.
 The same holds for the process ID, and for a function of either that is equal in two runs, such as the date: no finite number of
-runs tells it from a constant. Java's `Random` and `ThreadLocalRandom` are such functions of `nanoTime`. Only `exec` is safe for all
+runs tells it from a constant. Only `exec` is safe for all
 of them, and would cost every function with a log line its snapshot.
 
-## Open
+### A clock seed with few values
 
-OpenSSL, SQLite and .NET's `Random` draw one seed, and serve both their library and the function from it. Their state is renewed,
-but a value that the function took is shared. Java's `SecureRandom` likewise buffers a few bytes after TLS has drawn. Seeing those needs breakpoints
-in libraries that are loaded late, or in managed code.
+`seed(int(time()) % 7)` has the same seed in both initializations once in seven, and is then kept. 315b97f renewed it if its bytecode
+analysis saw the clock in the expression. That is no loss of a guarantee:
+
+- In those two runs the program does exactly what `log(time()); seed(3)` does, whose seed must be kept. More runs only shrink the odds,
+  and for `time() >> 30` they do not even do that.
+- Among any eight fresh processes, on Lambda too, two have the same sequence, and so do all that start in one second, as in a surge. No
+  program can rely on different values.
+- The kept sequence is that of a fresh process. The renewed one was that of none.
+
+Taking every small seed for a variable one would break `seed(42)`, and making it a barrier would cost every such function its snapshot.
+
+## Generators that a library shares with the function
+
+OpenSSL, SQLite, .NET and Java draw one seed and serve both their own code and the function from it. The state was renewed, but a key that
+the function had taken was in every copy. All four debug registers are in use, so each needed another way to see every draw:
+
+| Generator | What shows a draw | Harmless if |
+| --- | --- | --- |
+| OpenSSL | The `getpid` by which it detects a fork | The caller of `libcrypto` is `libssl` or `libpq`, or a bootstrap reports it |
+| SQLite | It reseeds while its first word is 0, so the host clears that at each read of the seed. That also renews it in a copy. | No frame is the `random` or `randomblob` of its table of functions |
+| Java's `SecureRandom` | The host expires the buffer that TLS has filled, which lasts 100 ms | The caller is TLS |
+| Java's `Random`, `ThreadLocalRandom` | The JDK's counters give the number of generators, and each first state | Each is found in its first state |
+| .NET's `Random` | Each seed is a read of 32 bytes | The thread pool owns as many generators as there were seeds |
+
+Callers come from `.eh_frame`, through Delve's parser. A search of the stack was rejected, since a stale address in `libssl` would pass
+for TLS. Sleeping 100 ms at each draw of Java's TLS would have expired connection timeouts.
+
+The first rule for .NET compared each state with its seed, to keep unused generators. It matched none: the runtime XORs the
+device's bytes with `lrand48`. So an unused `new Random()` is a barrier too. So is any use of Java's `SplittableRandom` or newer
+algorithms, whose seeders do not tell how many values they have given.

@@ -22,7 +22,8 @@ would walk through the FUSE root, which the host must not do, so shared memory c
 ## Costs
 
 - A sandbox that has created a file can exceed `--memory` for some milliseconds, never by more than 512 MiB.
-- Every `open` with `O_CREAT` waits for the host. If it names a FIFO and a signal handler interrupts it, it is restarted as with `SA_RESTART`.
+- Every `open` with `O_CREAT` waits for the host. A signal must not interrupt that wait, but must interrupt the open of a FIFO. The tracer
+  tells them apart by a lookup with `RESOLVE_CACHED`, which cannot wait for the FUSE root.
 - The host's samples already included tmpfs pages. Until a function is measured, each run is now admitted with 512 MiB more.
 
 ## Each creation cost a millisecond

@@ -114,7 +114,7 @@ def query(): return session.post(URL, files={"a": "b"}).text`,
 def query(): return client.post(URL, files={"a": b"b"}).text`,
 	"boto3": `import boto3; client = boto3.client("s3")
 def query(): return client.get_object(Bucket="bucket", Key="key")["Body"].read().decode()`,
-	"redis-py": `import redis; client = redis.from_url(REDIS); client.set("key", "ok")
+	"redis-py": `import redis; client = redis.from_url(REDIS); client.pipeline().set("key", "ok").execute()
 def query(): return client.get("key").decode()`,
 	"redis-py blocking pool": `import redis; client = redis.Redis(connection_pool=redis.BlockingConnectionPool.from_url(REDIS))
 def query(): return client.echo("ok").decode()`,
@@ -193,26 +193,37 @@ func buildBundle(t *testing.T, source, option string) string {
 func TestSessionStateIsCreatedInEachSandbox(t *testing.T) {
 	t.Parallel()
 	started := startServers(t)
+	started.execute("create table workers (id serial)")
 	pythonSources := map[string]string{
 		"psycopg2 write": `import psycopg2; cursor = psycopg2.connect(POSTGRES).cursor(); cursor.execute("select txid_current()")
 def query(): cursor.execute("select 'ok' where txid_current_if_assigned() is not null"); return cursor.fetchone()[0]`,
+		"psycopg2 setting in a parameter": `import psycopg2; connection = psycopg2.connect(POSTGRES); connection.autocommit = True; cursor = connection.cursor()
+cursor.execute("set %s = %s", (psycopg2.extensions.AsIs("app.tenant"), "ok"))
+def query(): cursor.execute("show app.tenant"); return cursor.fetchone()[0]`,
 		"redis-py subscription": `import redis; client = redis.from_url(REDIS); subscriber = client.pubsub(); subscriber.subscribe("python"); subscriber.get_message(timeout=60)
 def query(): client.publish("python", "ok"); return subscriber.get_message(timeout=60)["data"].decode()`,
+		"redis-py SELECT in a pipeline": `import redis; client = redis.from_url(REDIS); client.pipeline().select(3).set("selected", "ok").execute()
+def query(): return client.get("selected").decode()`,
 		"redis-py SELECT": `import redis; client = redis.from_url(REDIS); client.select(2); client.set("selected", "ok")
 def query(): return client.get("selected").decode()`,
 	}
 	nodeSources := map[string]string{
 		"ioredis subscription": `const client = new (require("ioredis"))(REDIS), subscriber = client.duplicate(); await subscriber.subscribe("node");
 const query = async () => (await Promise.all([require("node:events").once(subscriber, "message"), client.publish("node", "ok")]))[0][1];`,
+		"node-redis SELECT without a handshake": `const client = await require("redis").createClient({ url: REDIS.slice(0, -2), RESP: 2, disableClientInfo: true }).connect();
+await client.sendCommand(["SELECT", "4"]); await client.set("selected", "ok");
+const query = () => client.get("selected");`,
 		"node-redis SETNAME": `const client = await require("redis").createClient({ url: REDIS }).connect(); await client.clientSetName("ok");
 const query = () => client.clientGetName();`,
 	}
 	for name, statements := range map[string][2]string{
-		"temporary table": {"create temp table seats as select 'ok' as value", "select value from seats"},
-		"custom setting":  {"set app.tenant = 'ok'", "select current_setting('app.tenant') as value"},
-		"LISTEN":          {"listen ok", "select pg_listening_channels() as value"},
-		"advisory lock":   {"select pg_advisory_lock_shared(1)", "select 'ok' as value from pg_locks where pid = pg_backend_pid() and locktype = 'advisory'"},
-		"transaction":     {"begin isolation level repeatable read", "select 'ok' as value where current_setting('transaction_isolation') = 'repeatable read'"},
+		"temporary table":         {"create temp table seats as select 'ok' as value", "select value from seats"},
+		"custom setting":          {"set app.tenant = 'ok'", "select current_setting('app.tenant') as value"},
+		"lastval":                 {"insert into workers default values", "select 'ok' as value where lastval() > 0"},
+		"setting after a comment": {"set /* tenant */ app.tenant = 'ok'", "select current_setting('app.tenant') as value"},
+		"LISTEN":                  {"listen ok", "select pg_listening_channels() as value"},
+		"advisory lock":           {"select pg_advisory_lock_shared(1)", "select 'ok' as value from pg_locks where pid = pg_backend_pid() and locktype = 'advisory'"},
+		"transaction":             {"begin isolation level repeatable read", "select 'ok' as value where current_setting('transaction_isolation') = 'repeatable read'"},
 	} {
 		pythonSources["psycopg "+name] = fmt.Sprintf(`import psycopg; connection = psycopg.connect(POSTGRES, autocommit=True); connection.execute(%q)
 def query(): return connection.execute(%q).fetchone()[0]`, statements[0], statements[1])
@@ -283,6 +294,8 @@ func TestUnlistedDrawsOfLibrariesDifferInEachSandbox(t *testing.T) {
 		"default_rng":  `import numpy; value = numpy.random.default_rng().random()`,
 		"spawn":        `import numpy; value = numpy.random.default_rng().spawn(1)[0].random()`,
 		"jumped":       `import numpy; value = numpy.random.PCG64().jumped().random_raw()`,
+		"getstate":     `import random; value = random.getstate()[1][1]`,
+		"get_state":    `import numpy; value = int(numpy.random.get_state()[1][1])`,
 		"SeedSequence": `import numpy; value = numpy.random.SeedSequence().entropy`,
 	}, func(t *testing.T, source string) {
 		requireDifferentAnswers(t, pythonClients.newInlineFunction(t, ".py", source+"\ndef handler(event, context): return value").deployAs(barrier.Early))

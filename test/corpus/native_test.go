@@ -103,6 +103,7 @@ func TestGoSandboxesDrawAsFreshProcessesDo(t *testing.T) {
 		{handler: "late_draws", cause: `unix\.Getrandom.* a random value main\.newLateDraws`},
 		{handler: "many_equal_seeds", cause: "share a variable seed"},
 		{handler: "many_sources", cause: "over 25000 generators"},
+		{handler: "clock_chacha8", cause: "NewChaCha8.*cannot renew"},
 		{handler: "unused_pcg", cause: "NewPCG.*cannot renew"},
 		{handler: "used_pcg", cause: "NewPCG: values of a generator"},
 		{handler: "used_pcg", acceptedSites: []string{"NewPCG"}},
@@ -136,11 +137,16 @@ func newCtypesFunction(t *testing.T, initialization, answer string) *function {
 
 func TestNativeCodeDrawsAsInAFreshProcess(t *testing.T) {
 	t.Parallel()
+	const openDatabase = "database = sqlite3.connect('/tmp/db'); database.execute('create table t (id default (randomblob(16)))')"
 	const fromBuffer, fromKey, byExtension, byDevice = "buffer.raw.hex()", "key.hex()", `\(libffi\.so`, "a read of /dev/urandom"
 	for name, program := range map[string]struct{ initialization, answer, cause string }{
 		"constant srand":   {"libc.srand(sum(range(9999))); draw()", "draw()", ""},
 		"variable srand":   {"for _ in range(2000): libc.srand(7)\nlibc.srand(time.time_ns())", "draw()", ""},
-		"SQLite":           {"query = lambda: sqlite3.connect(':memory:').execute('select random(), hex(randomblob(128))').fetchone()\nquery()", "query()", ""},
+		"SQLite journal":   {openDatabase, "database.execute('select random(), hex(randomblob(128))').fetchone()", ""},
+		"SQLite random":    {"key = sqlite3.connect(':memory:').execute('select random()').fetchone()", "key", "random.. or randomblob.. of SQLite"},
+		"SQLite default":   {openDatabase + "; database.execute('insert into t default values')", "database.execute('select hex(id) from t').fetchone()", "of SQLite"},
+		"OpenSSL for TLS":  {"import ssl; ssl.create_default_context()", "ssl.RAND_bytes(16).hex()", ""},
+		"OpenSSL":          {"import ssl, _ssl; ssl.create_default_context(); ctypes.CDLL(_ssl.__file__).RAND_bytes(buffer, 32)", fromBuffer, "OpenSSL's generator " + byExtension},
 		"quiet subprocess": {"key = subprocess.check_output('echo 1 | cat', shell=True)", fromKey, ""},
 		"rand":             {"libc.srand(time.time_ns()); key = draw()", "key", "srand: values of a generator"},
 		"small drawn seed": {"libc.getrandom(buffer, 1, 0); libc.srand(buffer.raw[0] % 2)", "draw() > 0", byExtension},
@@ -174,4 +180,21 @@ func TestSeedThatTwoInitializationsShareIsKept(t *testing.T) {
 	t.Parallel()
 	restore := newCtypesFunction(t, "libc.srand(int(time.time()) >> 30)", "draw()").deployAs(barrier.Full).restore
 	require.Equal(t, restore().call("0"), restore().call("0"))
+}
+
+func TestSignalInterruptsTheOpenOfANamedPipe(t *testing.T) {
+	t.Parallel()
+	f := python.newInlineFunction(t, ".py", `
+import os, signal
+def interrupt(*_): raise TimeoutError
+def handler(event, context):
+    os.chdir("/tmp"); os.mkfifo(event); signal.signal(signal.SIGALRM, interrupt)
+    try:
+        signal.setitimer(signal.ITIMER_REAL, 0.05)
+        open(event, "w")
+    except TimeoutError: return "interrupted"`)
+	sandbox := f.deployAs(barrier.Full).restore()
+	for _, path := range []string{`"/tmp/absolute"`, `"relative"`} {
+		require.Equal(t, `"interrupted"`, sandbox.call(path))
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/bundle"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func newGoSuite(module string, buildFlags ...string) *suite {
@@ -37,16 +36,21 @@ func TestGoLibrariesDrawAsInAFreshProcess(t *testing.T) {
 
 func TestJavaSandboxesDrawAsFreshProcessesDo(t *testing.T) {
 	checkNativePrograms(t, java, []nativeProgram{
-		{handler: "constant_seeds"},
+		{handler: "constant_seeds", acceptedSites: []string{"SplittableRandom"}},
 		{handler: "derived_seed"},
 		{handler: "equal_seeds"},
-		{handler: "subclass"},
-		{handler: "algorithms"},
+		{handler: "subclass", acceptedSites: []string{"Random"}},
+		{handler: "algorithms", acceptedSites: []string{"jdk.random"}},
 		{handler: "tls_context"},
+		{handler: "unused_randoms"},
+		{handler: "used_random", cause: "java.util.Random: a random value"},
+		{handler: "used_thread_local", cause: "ThreadLocalRandom: a random value"},
+		{handler: "used_splittable", cause: "SplittableRandom"},
+		{handler: "key_after_tls", cause: "SecureRandom in Main"},
 		{handler: "instance_id", cause: "UUID.randomUUID"},
 		{handler: "key", cause: "SecureRandom in Main"},
 		{handler: "random", cause: "Math.random"},
-		{handler: "random", acceptedSites: []string{"Main", "UUID", "Math.random"}},
+		{handler: "random", acceptedSites: []string{"Main", "UUID", "Math.random", "java.util", "ThreadLocalRandom"}},
 		{handler: "gaussian", cause: "nextGaussian"},
 		{handler: "many_equal_seeds", cause: "share a variable seed"},
 		{handler: "many_generators", cause: "over 25000 generators"},
@@ -65,12 +69,16 @@ func TestDotnetSandboxesDrawAsFreshProcessesDo(t *testing.T) {
 	checkNativePrograms(t, dotnet, []nativeProgram{
 		{handler: "constant_seeds"},
 		{handler: "small_equal_seeds"},
-		{handler: "clock_seed"},
+		{handler: "clock_seed", acceptedSites: []string{"System.Random"}},
 		{handler: "equal_seeds"},
 		{handler: "trace_ids", acceptedSites: []string{"libSystem"}},
 		{handler: "subclass_without_thread_pool"},
 		{handler: "instance_id", cause: "libSystem.Native"},
-		{handler: "random", acceptedSites: []string{"libSystem"}},
+		{handler: "shared_value", cause: "System.Random: a generator that may have given"},
+		{handler: "collected_generator", cause: "System.Random: a generator that may have given"},
+		{handler: "key", cause: "OpenSSL's generator .libSystem.Security"},
+		{handler: "unused_generator", acceptedSites: []string{"System.Random"}},
+		{handler: "random", acceptedSites: []string{"libSystem", "System.Random"}},
 		{handler: "unused_subclass", cause: "while another seed did not"},
 		{handler: "unused_subclass", acceptedSites: []string{"System.Random"}},
 		{handler: "many_equal_seeds", cause: "share a variable seed"},
@@ -107,21 +115,6 @@ func TestResolverOfEachNodeVersionIsNoBarrier(t *testing.T) {
 		deployWithCause(t, nodeVersion.newInlineFunction(t, ".js", source), "")
 		source += `const fs = require("node:fs"); fs.readSync(fs.openSync("/dev/urandom"), Buffer.alloc(256));`
 		deployWithCause(t, nodeVersion.newInlineFunction(t, ".js", source), "a read of /dev/urandom")
-	}
-}
-
-func TestValueFromALibrarysRenewedGeneratorIsABarrier(t *testing.T) {
-	t.Parallel()
-	for name, f := range map[string]*function{
-		"Random.Shared": dotnet.newFunction(t, "shared_value"),
-		"OpenSSL":       dotnet.newFunction(t, "key"),
-		"SQLite":        newCtypesFunction(t, "key = sqlite3.connect(':memory:').execute('select random()').fetchone()", "key"),
-	} {
-		restore := f.deploy().restore
-		first, second := restore().call("0"), restore().call("0")
-		t.Run(name, func(t *testing.T) {
-			knownfailure.Expect(t, "copies share a value from the generator of OpenSSL, SQLite or .NET", func(t require.TestingT) { require.NotEqual(t, first, second) })
-		})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"testing"
 	"time"
 
@@ -167,4 +168,26 @@ def handler(compares_with_stored, context):
 	f := python.newInlineFunction(t, ".py", source)
 	f.spec.Mode = barrier.Exec
 	assert.Equal(t, "true", f.deploy().restore().call("true"))
+}
+
+func TestCopyAuthenticatesItsNewConnection(t *testing.T) {
+	t.Parallel()
+	var authenticated sync.Map // by the client's address, as with NTLM
+	f := python.newInlineFunction(t, ".py", `
+import http.client, os
+connection = http.client.HTTPConnection(os.environ["URL"].removeprefix("http://"))
+def send(headers):
+    connection.request("GET", "/", headers=headers)
+    response = connection.getresponse()
+    response.read()
+    return response.status
+def handler(event, context): return [send({}), send({"Authorization": "NTLM"}), send({})]
+handler(None, None)`).withServer(func(w http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("Authorization") != "" {
+			authenticated.Store(request.RemoteAddr, true)
+		} else if _, isKnown := authenticated.Load(request.RemoteAddr); !isKnown {
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+	})
+	require.JSONEq(t, "[401, 200, 200]", f.deployAs(barrier.Full).restore().call("0"))
 }

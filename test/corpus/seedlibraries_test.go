@@ -82,8 +82,9 @@ if hasattr(parent, "spawn"):
 
 func TestCopiesTellNumpySeedsByTheirOrigin(t *testing.T) {
 	t.Parallel()
-	checkSeedOrigins(t, pythonLibraries, numpySeedOrigins, barrier.Full)
-	checkSeedOrigins(t, newPythonVersionSuite(t, "3.12", "numpy"), numpySeedOrigins, barrier.Full) // NumPy 2
+	const copyingLine = "main.py:22" // it reads the states of generators without a seed
+	checkSeedOrigins(t, pythonLibraries, numpySeedOrigins, barrier.Full, copyingLine)
+	checkSeedOrigins(t, newPythonVersionSuite(t, "3.12", "numpy"), numpySeedOrigins, barrier.Full, copyingLine) // NumPy 2
 }
 
 func TestCopiesTellSeedsByTheirOriginInEachPythonVersion(t *testing.T) {

@@ -65,11 +65,12 @@ variable = [
 `
 
 // checkSeedOrigins runs source, which fills the lists constant and variable with generators.
-func checkSeedOrigins(t *testing.T, language *suite, source string, expected barrier.Mode) {
+func checkSeedOrigins(t *testing.T, language *suite, source string, expected barrier.Mode, acceptedSites ...string) {
 	f := language.newInlineFunction(t, ".py", source+`
 def handler(event, context):
     return {"Constant": [each.random() for each in constant], "Variable": [each.random() for each in variable]}`).
 		withFile("settings.py", "SEED = 20_240_131").withFile("settings.json", `{"seed": 87654321, "name_seed": "some text"}`).withVariable("VALUE", "1122334455")
+	f.spec.AcceptedSites = acceptedSites
 	type draws struct{ Constant, Variable []float64 }
 	fresh, restore := decodeJSON[draws](t, f.boot().call("0")), f.deployAs(expected).restore
 	first, second := decodeJSON[draws](t, restore().call("0")), decodeJSON[draws](t, restore().call("0"))

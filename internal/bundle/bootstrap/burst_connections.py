@@ -8,6 +8,7 @@ from __future__ import annotations
 import contextlib
 import re
 import sys
+import weakref
 from collections.abc import Callable
 from types import ModuleType
 from typing import Any
@@ -15,12 +16,12 @@ from typing import Any
 import burst_barriers
 from burst_patches import find_library_objects, observe_calls
 
-# These Redis commands change the state of the connection that the pool happens to choose.
-_REDIS_SESSION_COMMAND = re.compile(
-    r"(AUTH|HELLO|MULTI|READONLY|SELECT|[PS]?SUBSCRIBE|WATCH|CLIENT (NO-\w+|REPLY|SETNAME|TRACKING))\b", re.IGNORECASE
-)
+_REDIS_COMMAND = re.compile(rb"\*\d+\r\n\$\d+\r\n(?:client\r\n\$\d+\r\n)?([\w-]+)\r\n", re.IGNORECASE)
+_REDIS_SESSION_COMMAND = re.compile(rb"auth|hello|no-\w+|readonly|reply|select|setname|[ps]?subscribe|tracking")
 
-_stateful_redis_pools: list[object] = []
+# The connections of redis-py that have session state, and those in a transaction.
+_stateful_connections: weakref.WeakSet[Any] = weakref.WeakSet()
+_transactions: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
 def _record_socket(connection: Any, *_args: object) -> None:
@@ -33,10 +34,28 @@ def _track_sockets(socket: ModuleType) -> None:
         observe_calls(socket.socket, name, _record_socket)
 
 
-def _record_redis_command(client: Any, *args: object) -> None:
-    words = [word[:32].decode("latin-1") if isinstance(word, bytes) else str(word)[:32] for word in args[:2]]
-    if _REDIS_SESSION_COMMAND.match(" ".join(words)) and client.connection_pool not in _stateful_redis_pools:
-        _stateful_redis_pools.append(client.connection_pool)
+def _record_redis_write(connection: Any, chunks: Any = (), *_args: object) -> None:
+    """Every command passes through here. A new connection repeats those of the handshake."""
+    text = b"".join(chunks) if isinstance(chunks, (list, tuple)) else b""
+    for command in map(bytes.lower, _REDIS_COMMAND.findall(text)):
+        if command in (b"multi", b"watch"):
+            _transactions.add(connection)
+        elif command in (b"discard", b"exec", b"unwatch"):
+            _transactions.discard(connection)
+        elif _REDIS_SESSION_COMMAND.fullmatch(command) and not any(
+            frame.f_code.co_name in ("connect", "connect_check_health") and "/redis/" in frame.f_code.co_filename
+            for frame in burst_barriers.iterate_frames()
+        ):
+            _stateful_connections.add(connection)
+
+
+def _track_redis(module: ModuleType) -> None:
+    observe_calls(getattr(module, "AbstractConnection", module.Connection), "send_packed_command", _record_redis_write)
+
+
+def _close_redis_connection(connection: Any) -> None:
+    if connection and connection not in _stateful_connections and connection not in _transactions:
+        connection.disconnect()
 
 
 def _close_urllib3_pool(pool: Any) -> None:
@@ -61,17 +80,16 @@ def _close_httpcore_pool(pool: Any) -> None:
 
 
 def _close_redis_pool(pool: Any) -> None:
-    if pool not in _stateful_redis_pools:
-        is_blocking = hasattr(pool, "pool")
-        with pool.pool.mutex if is_blocking else pool._lock:
-            for connection in filter(None, pool.pool.queue if is_blocking else pool._available_connections):
-                connection.disconnect()
+    is_blocking = hasattr(pool, "pool")
+    with pool.pool.mutex if is_blocking else pool._lock:
+        for connection in pool.pool.queue if is_blocking else pool._available_connections:
+            _close_redis_connection(connection)
 
 
 def _close_redis_client(client: Any) -> None:
     """Only a client with single_connection_client has its own connection."""
-    if client.connection and client.connection_pool not in _stateful_redis_pools and len(sys._current_frames()) == 1:
-        client.connection.disconnect()
+    if len(sys._current_frames()) == 1:
+        _close_redis_connection(client.connection)
 
 
 _CLOSERS: tuple[tuple[str, str, Callable[[Any], None]], ...] = (
@@ -84,7 +102,7 @@ _CLOSERS: tuple[tuple[str, str, Callable[[Any], None]], ...] = (
 
 TRACKERS: dict[str, Callable[[ModuleType], None]] = {
     "socket": _track_sockets,
-    "redis.client": lambda module: observe_calls(module.Redis, "execute_command", _record_redis_command),
+    "redis.connection": _track_redis,
 }
 
 

@@ -62,10 +62,9 @@ def announce_draw(*_args: object) -> None:
 
 
 def record_entropy_state(state_hash: int) -> None:
-    """Precede a read of the state of a generator without a seed. An early snapshot must not follow that read."""
+    """Precede a read of the state of a generator without a seed. That state is a random value."""
     entropy_states.add(state_hash)
-    if burst_barriers.MODE == "early":
-        announce_draw()
+    announce_draw()
 
 
 def _hash_state(generator: object) -> int:

@@ -17,6 +17,8 @@ HARMLESS_DRAWS = (
     "bson/objectid.py:ObjectId",
     "bson/objectid.py:_random_bytes",
     # Names that need only be unique within the process.
+    "billiard/process.py:__init__",
+    "joblib/parallel.py",
     "opentelemetry/context/__init__.py:create_key",
     "redis/connection.py:__init__",
     "rich/style.py",

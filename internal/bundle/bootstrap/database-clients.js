@@ -12,7 +12,7 @@ const POSTGRES_HIDDEN_STATE = new RegExp(postgresRules.hidden_state_pattern.join
 const POSTGRES_SETUP_QUERY = postgresRules.setup_query.join("");
 const POSTGRES_TOKEN = new RegExp(postgresRules.token_pattern.join(""));
 const POSTGRES_STARTUP = /^\0\0[^]{6}user\0/;
-const REDIS_COMMAND = /\*\d+\r\n\$\d+\r\n(client\r\n\$\d+\r\n)?([\w-]+)\r\n/gi;
+const REDIS_COMMAND = /\*\d+\r\n\$\d+\r\n(client\r\n\$\d+\r\n)?([\w-]+)\r\n(?:\$\d+\r\n([^\r]*))?/gi;
 const REDIS_SESSION_COMMAND = /^(monitor|no-evict|no-touch|reply|[ps]?subscribe|tracking)$/;
 // A client sends these before any long reply if they come from its options, and then repeats them when it reconnects.
 const REDIS_HANDSHAKE_COMMAND = /^(auth|hello|readonly|select|setname)$/;
@@ -28,9 +28,12 @@ const pendingPings = new Map(); // by their argument
 let pingCount = 0;
 
 function recordRedisWrite(socket, record, text) {
-  for (const [, , name] of text.matchAll(REDIS_COMMAND)) {
+  for (const [, , name, argument] of text.matchAll(REDIS_COMMAND)) {
     const command = name.toLowerCase();
     record.hasState ||= REDIS_SESSION_COMMAND.test(command) || (REDIS_HANDSHAKE_COMMAND.test(command) && socket.bytesRead > MAX_HANDSHAKE_REPLY_BYTES);
+    if (REDIS_HANDSHAKE_COMMAND.test(command)) {
+      (record.handshake ??= {})[command] = argument ?? "";
+    }
     record.isInTransaction = /^(multi|watch)$/.test(command) || (record.isInTransaction && !/^(discard|exec)$/.test(command));
   }
   for (const [argument, probe] of pendingPings) {
@@ -58,6 +61,18 @@ function recordWrite(socket, chunks) {
 function isStateless(socket, protocol) {
   const record = traffic.get(socket);
   return record?.protocol === protocol && !record.hasState && !record.isInTransaction;
+}
+
+/** A client without a handshake gets no long reply, so each command must also follow from the options of the client. */
+function isRedisStateless(socket, options) {
+  const { auth, readonly, select = "0", setname } = traffic.get(socket)?.handshake ?? {};
+  return (
+    isStateless(socket, "redis") &&
+    select === String(options.database ?? options.db ?? 0) &&
+    (setname === undefined || setname === (options.connectionName ?? options.name)) &&
+    (auth === undefined || Boolean(options.password ?? options.credentialsProvider)) &&
+    (readonly === undefined || Boolean(options.readonly ?? options.readOnly))
+  );
 }
 
 /** Removes the listeners of eventNames, and returns the function that adds them again. */
@@ -132,7 +147,7 @@ function describePostgres(client) {
   probes.set(client, (probe = {}));
   client.connection.prependOnceListener("readyForQuery", ({ status }) => Object.assign(probe, { status, writeCount: traffic.get(socket).writeCount }));
   const query = { text: POSTGRES_SETUP_QUERY, rowMode: "array", types: { getTypeParser: () => String } };
-  client.query(query, (_error, result) => (probe.setupSQL = result?.rows[0]?.[0]));
+  client.query(query, (_error, result) => (probe.setupSQL = result?.at(-1).rows[0]?.[0]));
   return { socket, isBusy: true };
 }
 
@@ -161,7 +176,7 @@ function describeIORedis(client) {
     return undefined;
   }
   const isBusy = client.status !== "ready" || client.commandQueue.length > 0;
-  return { socket, isBusy, suspend: !isBusy && isStateless(socket, "redis") ? () => suspendIORedis(client) : undefined };
+  return { socket, isBusy, suspend: !isBusy && isRedisStateless(socket, client.options) ? () => suspendIORedis(client) : undefined };
 }
 
 /** The client's fields are private, so a copy reconnects it at its start. */
@@ -191,7 +206,7 @@ function describeNodeRedis(client) {
     );
   }
   const { socket, hasReply } = probe;
-  return { socket, isBusy: !hasReply, suspend: hasReply && isStateless(socket, "redis") ? () => suspendNodeRedis(client) : undefined };
+  return { socket, isBusy: !hasReply, suspend: hasReply && isRedisStateless(socket, client.options ?? {}) ? () => suspendNodeRedis(client) : undefined };
 }
 
 /**

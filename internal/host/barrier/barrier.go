@@ -118,8 +118,6 @@ type Socket struct {
 type Report struct {
 	Barriers []Barrier `json:"barriers"`
 	Sockets  []Socket  `json:"sockets"`
-	// Notes are lines about random values for the deploy's output.
-	Notes []string `json:"notes"`
 	// HasAfterRestoreHooks is set if the function has registered one of its own.
 	HasAfterRestoreHooks bool `json:"has_after_restore_hooks"`
 }
@@ -128,6 +126,5 @@ type Report struct {
 func (r *Report) Add(other Report) {
 	r.Barriers = append(r.Barriers, other.Barriers...)
 	r.Sockets = append(r.Sockets, other.Sockets...)
-	r.Notes = append(r.Notes, other.Notes...)
 	r.HasAfterRestoreHooks = r.HasAfterRestoreHooks || other.HasAfterRestoreHooks
 }

@@ -65,6 +65,10 @@ func (c *capture) reportGoConnections() error {
 	reconnects := map[uint64]bool{}
 	var checkDelay time.Duration
 	err := c.visitIdleGoConnections(func(_ *openFile, idle goconnections.Idle) {
+		if site := c.mask.Entropy.SessionSites[idle.Protocol]; site != "" { // any connection of the pool may have that state
+			c.mask.Entropy.ConnectSites[idle.Descriptor] = site
+			return
+		}
 		reconnects[idle.Descriptor], checkDelay = !idle.HasReader, max(checkDelay, idle.CheckDelay)
 	})
 	for descriptor, location := range c.mask.Entropy.ConnectSites {

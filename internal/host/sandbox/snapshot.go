@@ -79,7 +79,6 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (Sn
 	}
 	report := saved.findings.Report
 	report.Add(saved.process.Report)
-	info.Notes = report.Notes
 	for _, found := range report.Barriers {
 		if found.IsAccepted(spec.AcceptedSites) {
 			info.Notes = append(info.Notes, found.String()+" (accepted)")

@@ -257,3 +257,8 @@ func newFalsePCGs() handler {
 		return []any{totals, sources[0].Uint64(), sources[1].Uint64(), adjacentTables[0] == spilledWords[1][0]}
 	}
 }
+
+func newClockChaCha8() handler {
+	generator := randv2.NewChaCha8([32]byte([]byte(fmt.Sprintf("%032d", time.Now().UnixNano()))))
+	return func(int) any { return generator.Uint64() }
+}

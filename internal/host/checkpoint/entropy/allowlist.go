@@ -18,6 +18,8 @@ var harmlessGoFunction = regexp.MustCompile(`^(` + strings.Join([]string{
 	`github\.com/aws/aws-sdk-go/(internal/sdkrand|aws/client)\.`,
 	`github\.com/(redis/go-redis|go-redis/redis)[./]`,
 	`mime/multipart\.`,
+	// The reserved version that a QUIC server offers. Gin links this package.
+	`github\.com/quic-go/quic-go/internal/protocol\.init`,
 	// The shape of a skip list, and the sampling of reads.
 	`github\.com/cockroachdb/pebble[./]`,
 	// The bases of a primality test are a function of the number.
@@ -32,8 +34,9 @@ type harmlessNativeDraw struct {
 	// loadedFile is the name of another file that the process must have mapped.
 	loadedFile string
 	// byteCount is the length of each draw, and maxCount the number of draws. 0 matches any.
-	byteCount uint64
-	maxCount  int
+	byteCount     uint64
+	maxCount      int
+	isOpenSSLSeed bool
 }
 
 var (
@@ -42,11 +45,9 @@ var (
 )
 
 var harmlessNativeDraws = []harmlessNativeDraw{
-	// OpenSSL reseeds when the process ID changes. libpq and TLS draw through it.
-	{file: regexp.MustCompile(`^libcrypto[-.]`)},
-	{file: anyFile, text: "OpenSSL", byteCount: 48},
-	// findSQLiteGenerators renews the generator with this seed.
-	{file: anyFile, text: "SQLite format 3", byteCount: 44},
+	// The seeds of OpenSSL, whose draws recordProcessIDRead judges.
+	{file: openSSLFile, isOpenSSLSeed: true},
+	{file: anyFile, text: "OpenSSL", byteCount: 48, isOpenSSLSeed: true},
 	// libpq loads these. GnuTLS probes the system call, and Kerberos keeps no generator.
 	{file: regexp.MustCompile(`^libgnutls[-.]`), byteCount: 1},
 	{file: regexp.MustCompile(`^lib(k5crypto|krb5)[-.]`)},
@@ -63,7 +64,7 @@ var harmlessNativeDraws = []harmlessNativeDraw{
 	{file: dotnetNative, byteCount: 8, maxCount: 1},
 	// Activity, which HttpClient initializes, keeps two GUIDs for its obsolete hierarchical IDs.
 	{file: dotnetNative, loadedFile: "System.Diagnostics.DiagnosticSource.dll", byteCount: 16, maxCount: 2},
-	// The virtual machine's own identifiers, and the seeds of generators that findXoshiroStates renews.
+	// The virtual machine's own identifiers, and the seeds of generators that xoshiroCount counts.
 	{file: regexp.MustCompile(`^libcoreclr\.so`)},
 	{file: dotnetNative, byteCount: xoshiroStateBytes},
 }

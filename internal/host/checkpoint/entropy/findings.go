@@ -9,7 +9,11 @@ import (
 )
 
 // Descriptions of barriers.
-const randomValue, variableValues = "a random value", "values of a generator whose seed differs between processes"
+const (
+	randomValue    = "a random value"
+	possibleValue  = "a generator that may have given a random value"
+	variableValues = "values of a generator whose seed differs between processes"
+)
 
 // Findings is what a process has done with entropy.
 type Findings struct {

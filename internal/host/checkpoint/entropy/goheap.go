@@ -113,7 +113,8 @@ func (o *goObserver) findPCGs(process StoppedProcess) (generators []seededGenera
 		return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool { return mapping.Perms.Write && contains(mapping, address) })
 	}
 	values = slices.DeleteFunc(values, func(value interfaceValue) bool {
-		return !isWritable(value.data) || o.program.isMethodTable(process.Memory, value.data)
+		return !isWritable(value.data) || o.program.isMethodTable(process.Memory, value.data) ||
+			slices.Contains(o.harmlessPCGs, [2]uint64{readWord(process.Memory, value.data), readWord(process.Memory, value.data+8)})
 	})
 	for address, references := range o.findPackageReferences(process, values) {
 		generator := describeStates(process, "math/rand/v2.NewPCG", []Span{{address, pcgStateBytes}})[0]

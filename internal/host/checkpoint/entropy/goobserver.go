@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const seedBreakpoint, seedBytes = 0, 8
+const seedBreakpoint, tlsWriteBreakpoint, seedBytes = 0, 3, 8
 
 // goFunctions has the function of each breakpoint. crypto/rand needs none, because it makes a system call.
 var goFunctions = []string{seedBreakpoint: "math/rand.(*rngSource).Seed", "math/rand.globalRand", "math/rand/v2.(*runtimeSource).Uint64"}
@@ -29,8 +29,12 @@ type goObserver struct {
 	variables []variable
 	// drawnSeeds has each draw of seedBytes by its low 63 bits.
 	drawnSeeds map[uint64]*draw
+	// harmlessPCGs has the states that harmless draws would give a PCG.
+	harmlessPCGs [][2]uint64
 	// isHarmlessFunction caches the matches of harmlessGoFunction.
 	isHarmlessFunction map[string]bool
+	// sessionSites is nil unless the program links a database client. See Tracker.SessionSites.
+	sessionSites map[Protocol]string
 	// cgo gets the draws of C code.
 	cgo *libcObserver
 }
@@ -50,13 +54,18 @@ func newGoObserver(pid int, program *GoProgram) *goObserver {
 	for index, name := range goFunctions {
 		o.breakpoints[index] = program.FindFunction(name).Address
 	}
+	if program.linksDatabaseClient() {
+		o.sessionSites, o.breakpoints[tlsWriteBreakpoint] = map[Protocol]string{}, program.FindFunction("crypto/tls.(*Conn).Write").Address
+	}
 	return o
 }
 
 func (o *goObserver) getBreakpoints() breakpoints { return o.breakpoints }
 
 func (o *goObserver) handleHit(memory io.ReaderAt, index int, registers unix.PtraceRegs) {
-	if stack := o.program.readStack(memory, registers); index == seedBreakpoint {
+	if index == tlsWriteBreakpoint {
+		o.recordWrite(memory, Span{registers.Rbx, registers.Rcx}, registers)
+	} else if stack := o.program.readStack(memory, registers); index == seedBreakpoint {
 		o.recordSeed(registers.Rax, int64(registers.Rbx), stack)
 	} else if recorded := o.recordDraw(memory, stack); recorded != nil {
 		recorded.isNumber = true
@@ -91,6 +100,10 @@ func (o *goObserver) recordSyscallDraw(memory io.ReaderAt, buffer Span, register
 	recorded, isBufio := o.recordDraw(memory, stack), slices.ContainsFunc(stack.callers, isBufioReader)
 	switch {
 	case recorded == nil:
+		if buffer.Length == pcgStateBytes && len(o.harmlessPCGs) < maxCallSiteCount {
+			content := readBytes(memory, buffer.Address, pcgStateBytes)
+			o.harmlessPCGs = append(o.harmlessPCGs, [2]uint64{binary.BigEndian.Uint64(content), binary.BigEndian.Uint64(content[8:])})
+		}
 	case buffer.Length == seedBytes:
 		content := readBytes(memory, buffer.Address, seedBytes)
 		o.drawnSeeds[binary.LittleEndian.Uint64(content)&math.MaxInt64] = recorded
@@ -98,6 +111,10 @@ func (o *goObserver) recordSyscallDraw(memory io.ReaderAt, buffer Span, register
 	case buffer.Length <= maxPoolBytes && len(o.pools) < maxCallSiteCount && (isBufio || slices.ContainsFunc(stack.callers, isUUIDPool)):
 		o.pools[buffer.Address] = pool{readBytes(memory, buffer.Address, int(buffer.Length)), isBufio}
 	}
+}
+
+func (o *goObserver) recordProcessIDRead(memory io.ReaderAt, registers unix.PtraceRegs) {
+	o.cgo.recordProcessIDRead(memory, registers)
 }
 
 func (o *goObserver) finish(process StoppedProcess, findings *Findings) {
@@ -130,6 +147,7 @@ func (o *goObserver) finish(process StoppedProcess, findings *Findings) {
 		findings.addBarrier(wholeProcess, "draws that were not recorded, after the first "+strconv.Itoa(maxValueCount))
 	}
 	o.cgo.reportDraws(false, findings)
+	o.cgo.resetSQLiteGenerators(process)
 	o.renewGenerators(process, findings, describeSite)
 }
 
@@ -149,7 +167,7 @@ func (o *goObserver) renewGenerators(process StoppedProcess, findings *Findings,
 			findings.addBarrier(describeSite(seeded.site), variableValues)
 		}
 	}
-	findings.compareSeeds(process.Reference, append(compared, o.findPCGs(process)...))
+	findings.compareSeeds(process.Reference, slices.Concat(compared, o.findPCGs(process), findChaCha8s(process)))
 	renewedSources := map[uint64]bool{}
 	for _, span := range findings.Renewed {
 		renewedSources[span.Address-ringOffset] = span.Length == 8*ringLength

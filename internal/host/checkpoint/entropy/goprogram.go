@@ -125,6 +125,8 @@ type goStack struct {
 	frames []frame
 	// callers has the names of the functions below the first one of the main module.
 	callers []string
+	// allCallers has the names of all functions.
+	allCallers []string
 	// outerIndex is that of the first frame of the main module after frames[0], or 0.
 	outerIndex int
 }
@@ -147,6 +149,7 @@ func (p *GoProgram) readStack(memory io.ReaderAt, registers unix.PtraceRegs) (st
 		if function == nil {
 			break
 		}
+		stack.allCallers = append(stack.allCallers, function.Name)
 		name := function.PackageName()
 		isInMainModule := name == "main" || strings.HasPrefix(name+"/", p.mainModule+"/") && name != ""
 		if hasReachedMainModule = hasReachedMainModule || isInMainModule; !hasReachedMainModule {

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -51,18 +52,34 @@ func (o *libcObserver) recordJavaDraw(registers unix.PtraceRegs) bool {
 	}
 	site := nativeSite{location: "java.security.SecureRandom"}
 	for _, className := range o.vm.listCallers(registers.Rbp) {
-		if harmlessJavaClass.MatchString(className) {
+		if harmlessJavaClass.MatchString(className) && o.expireJavaBuffer() {
 			return true
-		} else if !jdkClass.MatchString(className) && len(o.unlistedSites) < maxCallSiteCount {
+		} else if !jdkClass.MatchString(className) {
 			className, _, _ = strings.Cut(className, "$$Lambda")
 			site.location = strings.ToValidUTF8("SecureRandom in "+strings.ReplaceAll(className, "/", "."), "?")
 			break
 		}
 	}
-	if !slices.Contains(o.unlistedSites, site) {
-		o.unlistedSites = append(o.unlistedSites, site)
-	}
+	o.addSite(site)
 	return true
+}
+
+// expireJavaBuffer makes the next draw read the device again. NativePRNG would serve it unobserved from the rest of this read,
+// for 100 ms after the time in its field lastRead. It returns false if a collection may have moved the object meanwhile.
+func (o *libcObserver) expireJavaBuffer() bool {
+	const owner, reader = "sun/security/provider/NativePRNG", "sun/security/provider/NativePRNG$RandomIO"
+	if o.vm.classes[reader] == 0 {
+		o.vm.listClasses()
+	}
+	instances := o.vm.listStaticReferences(owner, reader)
+	for _, instance := range instances {
+		for address := instance + arrayDataOffset; address < instance+min(o.vm.getInstanceBytes(reader), maxObjectBytes); address += 8 {
+			if isClockReading(int64(readWord(o.vm.memory, address)), time.Now().Add(-time.Hour)) {
+				_, _ = tracee.Memory(o.pid).WriteAt(make([]byte, 8), int64(address)) // it was just read
+			}
+		}
+	}
+	return len(instances) > 0 && slices.Equal(instances, o.vm.listStaticReferences(owner, reader))
 }
 
 // findJavaGenerators renews the JDK's generators that always have a variable seed, and returns the others.

@@ -10,7 +10,9 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
+	dwarf "github.com/go-delve/delve/pkg/dwarf/frame"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
@@ -29,6 +31,7 @@ var libcFunctions = map[string]int{
 type libcObserver struct {
 	pid         int
 	breakpoints breakpoints
+	startedAt   time.Time
 	hasEntered  bool
 	// observedCode has the functions with a breakpoint.
 	observedCode    []Span
@@ -44,13 +47,22 @@ type libcObserver struct {
 	resolverCode map[uintptr][]Span
 	// xoshiroTable is the method table of .NET's unseeded generators, once one has been created.
 	xoshiroTable uint64
+	// xoshiroCount is the number of them.
+	xoshiroCount int
+	// openSSLCode has the executable mappings in which OpenSSL has seeded itself.
+	openSSLCode []*procfs.ProcMap
+	// sqliteFunctions has the result of findSQLiteRandomFunctions, by the address of the generator.
+	sqliteFunctions map[uint64][]uint64
+	unwinder        unwinder
+	unwindingCount  int
 	// vm is nil until a Java virtual machine reads a random device.
 	vm *hotSpot
 }
 
 func newLibcObserver(pid int, entryPoint uint64) *libcObserver {
 	return &libcObserver{
-		pid: pid, breakpoints: breakpoints{entryPoint}, sites: map[nativeCall]nativeSite{}, allowedCounts: map[int]int{}, resolverCode: map[uintptr][]Span{},
+		pid: pid, startedAt: time.Now(), breakpoints: breakpoints{entryPoint}, sites: map[nativeCall]nativeSite{}, allowedCounts: map[int]int{}, resolverCode: map[uintptr][]Span{},
+		sqliteFunctions: map[uint64][]uint64{}, unwinder: unwinder{pid: pid, tables: map[Span]dwarf.FrameDescriptionEntries{}},
 	}
 }
 
@@ -83,13 +95,20 @@ func (o *libcObserver) isRuntimeDraw(address uint64, registers unix.PtraceRegs) 
 func (o *libcObserver) recordSyscallDraw(memory io.ReaderAt, buffer Span, registers unix.PtraceRegs) {
 	readsDevice := registers.Orig_rax != unix.SYS_GETRANDOM
 	isObserved := slices.ContainsFunc(o.observedCode, func(code Span) bool { return code.contains(registers.Rip) })
-	if !readsDevice && (isObserved || o.isRuntimeDraw(registers.Rip, registers)) || readsDevice && o.recordJavaDraw(registers) {
+	if !readsDevice && (isObserved || o.isRuntimeDraw(registers.Rip, registers)) ||
+		readsDevice && (o.recordSQLiteDraw(memory, buffer, registers) || o.recordJavaDraw(registers)) {
 		return
 	}
 	if buffer.Length == xoshiroStateBytes && o.xoshiroTable == 0 {
 		o.xoshiroTable = findXoshiroTable(memory, registers)
 	}
-	o.recordCall(memory, nativeCall{o.findCaller(memory, registers), buffer.Length, readsDevice}, registers)
+	caller := o.findCaller(memory, registers)
+	if buffer.Length == xoshiroStateBytes {
+		if mapping := o.unwinder.findCode(caller); mapping != nil && dotnetNative.MatchString(path.Base(mapping.Pathname)) {
+			o.xoshiroCount++
+		}
+	}
+	o.recordCall(memory, nativeCall{caller, buffer.Length, readsDevice}, registers)
 }
 
 // findFunctions runs at the program's entry point, when the dynamic linker has loaded its libraries.
@@ -111,6 +130,7 @@ func (o *libcObserver) findFunctions() {
 
 func (o *libcObserver) finish(process StoppedProcess, findings *Findings) {
 	o.reportDraws(process.HasBootstrap, findings)
+	o.resetSQLiteGenerators(process)
 	mappings := listMappings(o.pid)
 	hasCode := func(matches func(file string) bool) bool {
 		return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool { return mapping.Perms.Execute && matches(mapping.Pathname) })
@@ -131,9 +151,13 @@ func (o *libcObserver) finish(process StoppedProcess, findings *Findings) {
 	}
 	if vm := openHotSpot(process.Memory, o.pid, mappings); vm != nil {
 		seeded = append(seeded, findJavaGenerators(process, vm, mappings, findings)...)
+		reportJavaDraws(vm, mappings, o.startedAt, findings)
 	}
 	if hasCode(func(file string) bool { return path.Base(file) == dotnetRuntimeFile }) {
-		findings.Renewed = append(findings.Renewed, findXoshiroStates(process, mappings, o.xoshiroTable)...)
+		states := findXoshiroStates(process, mappings, o.xoshiroTable)
+		if findings.Renewed = append(findings.Renewed, states...); o.xoshiroCount > countThreadPoolGenerators(process, mappings, states) {
+			findings.addBarrier("System.Random", possibleValue)
+		}
 		seeded = append(seeded, describeStates(process, "System.Random", findSubtractiveStates(process, mappings, o.xoshiroTable))...)
 	}
 	findings.compareSeeds(process.Reference, seeded)

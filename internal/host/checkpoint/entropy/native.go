@@ -52,8 +52,29 @@ func (o *libcObserver) recordCall(memory io.ReaderAt, call nativeCall, registers
 		}
 	}
 	if !slices.Contains(o.unlistedSites, site) && (site.isInterpreter || !o.isCalledByResolver(memory, registers)) {
+		o.addSite(site)
+	}
+}
+
+func (o *libcObserver) addSite(site nativeSite) {
+	if len(o.unlistedSites) >= maxCallSiteCount {
+		site = nativeSite{location: wholeProcess}
+	}
+	if !slices.Contains(o.unlistedSites, site) {
 		o.unlistedSites = append(o.unlistedSites, site)
 	}
+}
+
+// recordUnwinding counts one stack trace. Reaching the limit is a barrier.
+func (o *libcObserver) recordUnwinding() (isOverLimit bool) {
+	if o.unwindingCount++; o.unwindingCount > maxHitCount {
+		o.addSite(nativeSite{location: wholeProcess})
+	}
+	return o.unwindingCount > maxHitCount
+}
+
+func formatNativeLocation(function, fileName string) string {
+	return strings.ToValidUTF8(fmt.Sprintf("%.*s (%s)", maxNameBytes, function, fileName), "?")
 }
 
 func (o *libcObserver) describeCall(call nativeCall) nativeSite {
@@ -71,6 +92,9 @@ func (o *libcObserver) describeCall(call nativeCall) nativeSite {
 			slices.ContainsFunc(mappings, func(loaded *procfs.ProcMap) bool { return strings.HasSuffix(loaded.Pathname, entry.loadedFile) }) &&
 			(entry.text == "" || containsText(o.pid, mapping, entry.text))
 	})
+	if site.allowlistIndex >= 0 && harmlessNativeDraws[site.allowlistIndex].isOpenSSLSeed {
+		o.openSSLCode = append(o.openSSLCode, mapping)
+	}
 	function := deviceLocation
 	if IsRubyInterpreter(fileName) && !call.readsDevice {
 		function = "rand, Random or SecureRandom"
@@ -81,7 +105,7 @@ func (o *libcObserver) describeCall(call nativeCall) nativeSite {
 			function = functions[index].Name
 		}
 	}
-	site.location = strings.ToValidUTF8(fmt.Sprintf("%.*s (%s)", maxNameBytes, function, fileName), "?")
+	site.location = formatNativeLocation(function, fileName)
 	return site
 }
 

@@ -30,8 +30,7 @@ func readSymbols(pid int, mapping *procfs.ProcMap, symbolType elf.SymType) (symb
 	}) {
 		return nil
 	}
-	segment := file.Progs[slices.IndexFunc(file.Progs, func(segment *elf.Prog) bool { return segment.Flags&elf.PF_X != 0 })]
-	loadBias := uint64(mapping.StartAddr) - uint64(mapping.Offset) + segment.Off - segment.Vaddr
+	loadBias := getLoadBias(file, mapping)
 	static, _ := file.Symbols() // may be absent
 	for _, symbol := range slices.Concat(static, readDynamicSymbols(file)) {
 		if elf.ST_TYPE(symbol.Info) == symbolType && symbol.Section != elf.SHN_UNDEF {
@@ -40,6 +39,12 @@ func readSymbols(pid int, mapping *procfs.ProcMap, symbolType elf.SymType) (symb
 		}
 	}
 	return symbols
+}
+
+// getLoadBias panics if file has no executable segment.
+func getLoadBias(file *elf.File, mapping *procfs.ProcMap) uint64 {
+	segment := file.Progs[slices.IndexFunc(file.Progs, func(segment *elf.Prog) bool { return segment.Flags&elf.PF_X != 0 })]
+	return uint64(mapping.StartAddr) - uint64(mapping.Offset) + segment.Off - segment.Vaddr
 }
 
 // readDynamicSymbols uses only segments, because a bundle drops the sections of the machine's libraries.

@@ -28,7 +28,7 @@ const (
 type Injector func(thread *tracee.Thread, number int, args ...uint64) (result uint64, _ error)
 
 func buildDrawFilter() []bpf.Instruction {
-	return seccomp.BuildTraceFilter(seccomp.AnyArgument, unix.SYS_GETRANDOM, unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_CONNECT)
+	return seccomp.BuildTraceFilter(seccomp.AnyArgument, unix.SYS_GETRANDOM, unix.SYS_GETPID, unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_CONNECT)
 }
 
 func buildDescriptorFilter(descriptor uint64) []bpf.Instruction {
@@ -76,6 +76,14 @@ func (t *Tracker) HandleSyscallEntry(thread *tracee.Thread, inject Injector) err
 	case unix.SYS_CONNECT:
 		if t.GoProgram != nil && !t.isSubprocess(thread) && len(t.ConnectSites) < maxValueCount {
 			t.ConnectSites[registers.Rdi] = t.GoProgram.describeCallSite(t.GoProgram.readStack(memory, registers).getSite())
+		}
+	case unix.SYS_WRITE:
+		if goObserver, isGo := t.observer.(*goObserver); isGo && t.SessionSites != nil && !t.isSubprocess(thread) {
+			goObserver.recordWrite(memory, Span{registers.Rsi, registers.Rdx}, registers)
+		}
+	case unix.SYS_GETPID:
+		if !t.isSubprocess(thread) {
+			t.observer.recordProcessIDRead(memory, registers)
 		}
 	case unix.SYS_OPEN:
 		err = t.observeOpen(thread, inject, registers.Rdi)

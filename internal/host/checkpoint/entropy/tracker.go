@@ -16,6 +16,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/procfile"
+	"github.com/burst-runtime/burst/internal/host/sandbox/seccomp"
 )
 
 const (
@@ -60,6 +61,7 @@ type observer interface {
 	handleHit(memory io.ReaderAt, index int, registers unix.PtraceRegs)
 	// recordSyscallDraw gets a completed getrandom, or a read of a random device, that has filled buffer.
 	recordSyscallDraw(memory io.ReaderAt, buffer Span, registers unix.PtraceRegs)
+	recordProcessIDRead(memory io.ReaderAt, registers unix.PtraceRegs)
 	finish(process StoppedProcess, findings *Findings)
 }
 
@@ -69,6 +71,8 @@ type Tracker struct {
 	GoProgram *GoProgram
 	// ConnectSites has the call site of a Go program's last connect on each descriptor.
 	ConnectSites map[uint64]string
+	// SessionSites has the call site at which a Go program has first given a connection session state.
+	SessionSites map[Protocol]string
 	// FilterCount is the number of seccomp filters that the tracker has installed in the process.
 	FilterCount uint64
 
@@ -98,7 +102,12 @@ func (t *Tracker) Reset(thread *tracee.Thread, inject Injector) error {
 	entryPoint := procfile.GetAuxValue(auxVector, procfile.AuxEntryPoint)
 	t.observer, t.hitCounts = newLibcObserver(thread.ID, entryPoint), [tracee.BreakpointCount]int{}
 	if t.GoProgram = openGoProgram(procfile.Path(thread.ID, "exe"), entryPoint); t.GoProgram != nil {
-		t.observer = newGoObserver(thread.ID, t.GoProgram)
+		goObserver := newGoObserver(thread.ID, t.GoProgram)
+		if t.observer, t.SessionSites = goObserver, goObserver.sessionSites; t.SessionSites != nil {
+			if err := t.installFilter(thread, inject, seccomp.BuildTraceFilter(seccomp.AnyArgument, unix.SYS_WRITE)); err != nil {
+				return err
+			}
+		}
 	}
 	return t.SetBreakpoints(thread)
 }
@@ -148,7 +157,6 @@ func (t *Tracker) Finish(process StoppedProcess) Findings {
 		findings.Renewed = findings.Renewed[:maxGeneratorCount]
 		findings.addBarrier(wholeProcess, fmt.Sprintf("over %d generators without a constant seed, unreachable ones included", maxGeneratorCount))
 	}
-	findings.Renewed = append(findings.Renewed, findSQLiteGenerators(process, t.pid)...)
 	if slices.Max(t.hitCounts[:]) >= maxHitCount {
 		findings.addBarrier(wholeProcess, fmt.Sprintf("draws or seeds that were not observed, after the first %d", maxHitCount))
 	}

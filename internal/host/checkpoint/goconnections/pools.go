@@ -19,6 +19,8 @@ const maxCandidateCount = 1 << 16
 // Idle is a connection that its client replaces without an error once it is closed.
 type Idle struct {
 	Descriptor uint64
+	// Protocol is empty for HTTP.
+	Protocol entropy.Protocol
 	// HasReader is set if a goroutine discards the connection at its end of file. A request before that may fail.
 	HasReader bool
 	// CheckDelay is the time for which the client may still use the connection without checking it.
@@ -157,9 +159,9 @@ func listSQL(database value) (connections []Idle) {
 		case free.selectField("db").getWord() != database.address:
 			return nil
 		case driver.hasTarget("stdlib.Conn") && driver.selectField("lastResetSessionTime").exists():
-			connections = append(connections, describeConnection(driver.selectField("conn.pgConn.conn"), Idle{CheckDelay: pgxPingDelay})...)
+			connections = append(connections, describeConnection(driver.selectField("conn.pgConn.conn"), Idle{Protocol: entropy.Postgres, CheckDelay: pgxPingDelay})...)
 		case driver.hasTarget("pq.conn"):
-			connections = append(connections, describeConnection(driver.selectField("c"), Idle{})...)
+			connections = append(connections, describeConnection(driver.selectField("c"), Idle{Protocol: entropy.Postgres})...)
 		}
 	}
 	return connections
@@ -170,7 +172,7 @@ func listPgxpool(pool value) (connections []Idle) {
 		if resource.selectField("pool").getWord() != pool.address {
 			return nil
 		}
-		connections = append(connections, describeConnection(resource.selectField("value.conn.pgConn.conn"), Idle{CheckDelay: pgxPingDelay})...)
+		connections = append(connections, describeConnection(resource.selectField("value.conn.pgConn.conn"), Idle{Protocol: entropy.Postgres, CheckDelay: pgxPingDelay})...)
 	}
 	return connections
 }
@@ -188,7 +190,7 @@ func listRedis(pool value) (connections []Idle) {
 		if !pool.selectField("cfg").exists() || isTLS(connection) && len(idleConnections) > maxTLSCount { // version 8 has no cfg, and no check
 			return nil
 		}
-		connections = append(connections, describeConnection(connection, Idle{})...)
+		connections = append(connections, describeConnection(connection, Idle{Protocol: entropy.Redis})...)
 	}
 	return connections
 }

@@ -53,7 +53,7 @@ func (t *Thread) DeliverSignal(signal syscall.Signal) error {
 func (t *Thread) restartCall(registers unix.PtraceRegs, signal syscall.Signal, stoppedAt time.Time) error {
 	result, isInterrupted := int64(registers.Rax), int64(registers.Rax) == -int64(unix.EINTR)
 	switch {
-	case result == restartIfFlagged && seccomp.MayNotify(&registers):
+	case result == restartIfFlagged && seccomp.MayNotify(&registers) && !t.isOpeningFIFO(registers):
 		result = restartAlways
 	case isInterrupted && isRestartedAfterEINTR(registers.Orig_rax):
 		t.shortenEpollTimeout(&registers, stoppedAt)

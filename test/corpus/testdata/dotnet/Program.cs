@@ -31,6 +31,8 @@ Func<int, object> handler = Environment.GetEnvironmentVariable("_HANDLER") switc
     "request_id" => _ => id,
     "instance_id" => KeepValue(Guid.NewGuid()),
     "shared_value" => KeepValue(Random.Shared.NextInt64()),
+    "collected_generator" => KeepAfterCollection(new Random().NextInt64()),
+    "unused_generator" => DrawAfterInitialization(new Random()),
     "key" => KeepValue(RandomNumberGenerator.GetHexString(32)),
     "timers" => NewTimers(),
     var name => throw new ArgumentException($"unknown _HANDLER {name}"),
@@ -90,6 +92,14 @@ static void ServeWithoutThreadPool(Random generator)
 }
 
 static Func<int, object> KeepValue(object value) => _ => value;
+
+static Func<int, object> KeepAfterCollection(object value)
+{
+    GC.Collect(2, GCCollectionMode.Forced, blocking: true, compacting: true);
+    return _ => value;
+}
+
+static Func<int, object> DrawAfterInitialization(Random generator) => step => step == 9 ? 0 : generator.NextInt64();
 
 static Func<int, object> NewEqualSeeds()
 {

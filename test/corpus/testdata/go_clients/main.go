@@ -26,7 +26,7 @@ import (
 // concurrency exceeds the attempts that any of the clients makes.
 const concurrency = 8
 
-const slowQuery = "select 'reply' from pg_sleep(0.02)"
+const slowQuery, setSearchPath = "select 'reply' from pg_sleep(0.02)", "set search_path = reply"
 
 // request returns the server's reply.
 type request = func() (string, error)
@@ -68,6 +68,34 @@ var clients = map[string]func() request{
 		return loadConcurrently(func() (string, error) {
 			return readBody(must(client.GetObject(ctx, &s3.GetObjectInput{Bucket: new("bucket"), Key: new("key")})).Body)
 		})
+	},
+
+	"pgxpool_hook": func() request {
+		config := must(pgxpool.ParseConfig(url))
+		config.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
+			_, err := connection.Exec(ctx, setSearchPath)
+			return err
+		}
+		pool := must(pgxpool.NewWithConfig(ctx, config))
+		return loadConcurrently(func() (string, error) { return scanRow(pool.QueryRow(ctx, "show search_path")) })
+	},
+
+	// The connections below have session state.
+	"pgxpool_setting": func() request {
+		pool := must(pgxpool.New(ctx, url))
+		must(pool.Exec(ctx, setSearchPath))
+		return func() (string, error) { return scanRow(pool.QueryRow(ctx, "show search_path")) }
+	},
+	"sql_setting": func() request {
+		database := must(sql.Open("postgres", url))
+		must(database.Exec(setSearchPath))
+		return func() (string, error) { return scanRow(database.QueryRow("show search_path")) }
+	},
+	"redis_select": func() request {
+		client := redis.NewClient(must(redis.ParseURL(url)))
+		must(client.Do(ctx, "select", 2).Result())
+		must(client.Set(ctx, "key", "reply", 0).Result())
+		return func() (string, error) { return client.Get(ctx, "key").Result() }
 	},
 
 	// The connections below are in use, or have no pool.

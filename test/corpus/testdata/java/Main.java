@@ -189,6 +189,19 @@ public final class Main {
     return step -> new SecureRandom().getAlgorithm().length();
   }
 
+  static Handler newUnusedRandoms() {
+    var generator = new java.util.Random();
+    var threadLocal = java.util.concurrent.ThreadLocalRandom.current();
+    return step -> step == 9 ? 0 : "[" + generator.nextLong() + ", " + threadLocal.nextLong() + "]";
+  }
+
+  // SSLContext draws 4 bytes, and NativePRNG keeps the rest of its read.
+  static Handler newKeyAfterTls() throws Exception {
+    var generator = new SecureRandom();
+    SSLContext.getInstance("TLS").init(null, new javax.net.ssl.TrustManager[0], null);
+    return keepValue(generator.nextLong());
+  }
+
   static HttpURLConnection open(String path) throws Exception {
     var prefix = "http://" + System.getenv("AWS_LAMBDA_RUNTIME_API") + "/2018-06-01/runtime/invocation/";
     return (HttpURLConnection) URI.create(prefix + path).toURL().openConnection();
@@ -213,6 +226,11 @@ public final class Main {
           case "key_derivation" -> newKeyDerivation();
           case "instance_id" -> keepValue(UUID.randomUUID());
           case "key" -> keepValue(new SecureRandom().nextLong());
+          case "key_after_tls" -> newKeyAfterTls();
+          case "used_random" -> keepValue(new java.util.Random().nextLong());
+          case "used_thread_local" -> keepValue(java.util.concurrent.ThreadLocalRandom.current().nextLong());
+          case "used_splittable" -> keepValue(new java.util.SplittableRandom().nextLong());
+          case "unused_randoms" -> newUnusedRandoms();
           case "tls_context" -> newTlsContext();
           case "cpu_count" -> step -> Runtime.getRuntime().availableProcessors();
           case "heap_limit" -> step -> Runtime.getRuntime().maxMemory();
