@@ -350,18 +350,17 @@ paths:
   /v1/shards/accept-loss:
     post:
       operationId: acceptLoss
-      summary: Start shards again whose replicas are all lost, without their invocations and results
-      parameters:
-        - $ref: "#/components/parameters/ChangeID"
+      summary: Let groups that have lost most or all of their replicas serve again, without the writes that only those had
       requestBody:
         required: true
         content:
           application/json:
             schema:
               type: object
-              required: [shards]
               properties:
-                shards: {type: array, minItems: 1, items: {type: integer, minimum: 1}}
+                shards: {type: array, items: {type: integer, minimum: 1}}
+                catalog: {type: boolean}
+                directory: {type: boolean}
       responses:
         "204": {description: The shards serve again.}
         "4XX": {$ref: "#/components/responses/Problem"}

@@ -7,8 +7,11 @@ import (
 	"github.com/burst-runtime/burst/api"
 )
 
-// AcceptLoss starts shards whose replicas are all lost again, with every function and without any invocation or result.
-// An ID that such a shard had completed can then run again. It never changes a shard of which a store has the data.
-func (c *Client) AcceptLoss(ctx context.Context, shards []uint32) error {
-	return c.callJSON(ctx, http.MethodPost, "/v1/shards/accept-loss", api.AcceptLossRequest{Shards: shards}, nil)
+// acceptLossPath takes no change ID, because the catalog that issues them may be among the lost groups.
+const acceptLossPath = "/v1/shards/accept-loss"
+
+// AcceptLoss lets groups that have lost most of their replicas continue from the others, and starts shards that have lost all of them
+// again, with every function. An ID whose record is lost can then run again. It changes no group that has a leader.
+func (c *Client) AcceptLoss(ctx context.Context, request api.AcceptLossRequest) error {
+	return c.callJSON(ctx, http.MethodPost, acceptLossPath, request, nil)
 }

@@ -166,14 +166,23 @@ func (n *node) addClusterView() (err error) {
 		seeds = append(seeds, n.endpoint.Address())
 	}
 	isHostOnly := len(n.config.Roles) == 1 && n.config.HasRole(api.RoleHost)
+	formerClusterID, err := n.readClusterID()
+	if err != nil {
+		return err
+	}
+	n.tasks = append(n.tasks, func(ctx context.Context) error { return n.saveClusterID(ctx, formerClusterID) })
 	if n.router, err = router.New(router.Config{
-		Endpoint: n.endpoint, Seeds: seeds, ListsSeveralStores: len(n.stores) > 1, HasOwnStore: n.config.HasRole(api.RoleStore), IsDeferrable: isHostOnly, Logger: n.logger,
+		FormerClusterID: formerClusterID,
+		Endpoint:        n.endpoint, Seeds: seeds, ListsSeveralStores: len(n.stores) > 1, HasOwnStore: n.config.HasRole(api.RoleStore), IsDeferrable: isHostOnly, Logger: n.logger,
 	}); err != nil {
 		return err
 	}
 	n.members = membership.NewWatcher(membership.Config{Endpoint: n.endpoint, Router: n.router, Logger: n.logger})
 	n.tasks = append(n.tasks, n.router.Run, n.members.Run, n.followDrain, n.synchronizeClock)
 	n.readinessChecks = append(n.readinessChecks, func() error {
+		if n.router.HasRefusedCluster() {
+			return router.ErrReplacedCluster
+		}
 		if n.router.ShardCount() == 0 {
 			return errors.New("no store has answered")
 		}

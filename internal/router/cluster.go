@@ -10,12 +10,20 @@ import (
 )
 
 // A process follows one cluster for its whole life: that of its own store, or else the first that has a leader and
-// more of the seeds than any other. Until then it follows the cluster with the most seeds.
+// more of the seeds than any other. Until then it follows the cluster with the most seeds. A node that has
+// belonged to a cluster follows another only if an operator has founded that one, by a restore or with --bootstrap force.
 
 // unfamiliarDelay is the head start of the other seeds over a store that lists few of them.
 const unfamiliarDelay = time.Second
 
 var errForeignStore = errors.New("the store belongs to another cluster")
+
+// ErrReplacedCluster describes stores that have founded a cluster by themselves in place of the one in Config.FormerClusterID.
+var ErrReplacedCluster = errors.New("the stores have started a new cluster, but this node's data directory belongs to an earlier one, whose invocations could run again. " +
+	"Start the stores with the disks that they had, or restore a backup. To accept the loss, or to move this node to the new cluster, start it with an empty data directory")
+
+// HasRefusedCluster reports whether the router has refused a store with ErrReplacedCluster, and follows no cluster.
+func (r *Router) HasRefusedCluster() bool { return r.hasRefusedCluster.Load() && r.ShardCount() == 0 }
 
 // isUnfamiliar reports whether the cluster is undecided, and announcement lists fewer than half of several seeds.
 func (r *Router) isUnfamiliar(announcement *wire.LeaderAnnouncement) bool {
@@ -32,6 +40,13 @@ func (r *Router) isUnfamiliar(announcement *wire.LeaderAnnouncement) bool {
 // cluster, and new ones fail.
 func (r *Router) checkCluster(address string, announcement *wire.LeaderAnnouncement) error {
 	ownID := r.config.Endpoint.GetClusterID()
+	if formerID := r.config.FormerClusterID; ownID == 0 && formerID != 0 && announcement.IsFoundedAutomatically && announcement.ClusterId != formerID && !r.config.HasOwnStore {
+		r.foreignLog.Do(func() {
+			r.config.Logger.Error(ErrReplacedCluster.Error(), "address", address, "cluster", fmt.Sprintf("%016x", announcement.ClusterId), "expected", fmt.Sprintf("%016x", formerID))
+		})
+		r.hasRefusedCluster.Store(true)
+		return ErrReplacedCluster
+	}
 	if ownID == 0 || announcement.ClusterId == 0 || announcement.ClusterId == ownID {
 		return nil
 	}

@@ -48,6 +48,8 @@ type Config struct {
 	ListsSeveralStores bool
 	// HasOwnStore leaves it to a store in this process to bind Endpoint to a cluster.
 	HasOwnStore bool
+	// FormerClusterID is the cluster to which this node belonged in an earlier run, or zero.
+	FormerClusterID uint64
 	// IsDeferrable lets stores announce a new leader to other nodes first. Hosts set it.
 	IsDeferrable bool
 	Logger       *slog.Logger
@@ -57,6 +59,8 @@ type Config struct {
 type Router struct {
 	config Config
 	table  atomic.Pointer[table]
+	// hasRefusedCluster is set by the first ErrReplacedCluster.
+	hasRefusedCluster atomic.Bool
 
 	mutex sync.Mutex
 	// announcements holds the last message of each open stream, by address. Guarded by mutex.

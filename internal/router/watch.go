@@ -138,7 +138,7 @@ func (r *Router) receiveAnnouncements(ctx context.Context, address string) error
 	defer timeout.Stop()
 	client := wire.NewStoreRoutingClient(r.config.Endpoint.Conn(address, transport.ClassControl))
 	request := &wire.WatchLeadersRequest{IsDeferrable: r.config.IsDeferrable}
-	if r.config.Endpoint.GetClusterID() != 0 {
+	if r.config.Endpoint.GetClusterID() != 0 || r.config.FormerClusterID != 0 {
 		request.MemberName = r.config.Endpoint.Name()
 	}
 	stream, err := client.WatchLeaders(ctx, request, grpc.WaitForReady(true))

@@ -59,6 +59,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_RecordDemand
 	//	*CatalogCommand_IssueChange
 	//	*CatalogCommand_ShortenSettings
+	//	*CatalogCommand_SkipLostHistory
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -354,6 +355,15 @@ func (x *CatalogCommand) GetShortenSettings() *Empty {
 	return nil
 }
 
+func (x *CatalogCommand) GetSkipLostHistory() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_SkipLostHistory); ok {
+			return x.SkipLostHistory
+		}
+	}
+	return 0
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -468,6 +478,11 @@ type CatalogCommand_ShortenSettings struct {
 	ShortenSettings *Empty `protobuf:"bytes,60,opt,name=shorten_settings,json=shortenSettings,proto3,oneof"`
 }
 
+type CatalogCommand_SkipLostHistory struct {
+	// The first term after an accepted loss of most replicas. Cluster version 6.
+	SkipLostHistory uint64 `protobuf:"varint,90,opt,name=skip_lost_history,json=skipLostHistory,proto3,oneof"`
+}
+
 func (*CatalogCommand_Register_) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_EndEpochs_) isCatalogCommand_Operation() {}
@@ -518,6 +533,8 @@ func (*CatalogCommand_IssueChange) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_ShortenSettings) isCatalogCommand_Operation() {}
 
+func (*CatalogCommand_SkipLostHistory) isCatalogCommand_Operation() {}
+
 type CatalogCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -532,8 +549,10 @@ type CatalogCounters struct {
 	TokenRevision uint64 `protobuf:"varint,7,opt,name=token_revision,json=tokenRevision,proto3" json:"token_revision,omitempty"`
 	// Set by the first issue_change. Until then, changes follow the rules of cluster versions 2 and 3.
 	HasIssuedChange bool `protobuf:"varint,20,opt,name=has_issued_change,json=hasIssuedChange,proto3" json:"has_issued_change,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That of the last skip_lost_history.
+	LastLossTerm  uint64 `protobuf:"varint,30,opt,name=last_loss_term,json=lastLossTerm,proto3" json:"last_loss_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogCounters) Reset() {
@@ -620,6 +639,13 @@ func (x *CatalogCounters) GetHasIssuedChange() bool {
 		return x.HasIssuedChange
 	}
 	return false
+}
+
+func (x *CatalogCounters) GetLastLossTerm() uint64 {
+	if x != nil {
+		return x.LastLossTerm
+	}
+	return 0
 }
 
 // CatalogNode is what the catalog remembers about a node name between epochs.
@@ -1257,7 +1283,7 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\"\xb1\x11\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\"\xdf\x11\n" +
 	"\x0eCatalogCommand\x12\x18\n" +
 	"\aversion\x18\x13 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
@@ -1291,7 +1317,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x14finish_store_removal\x18+ \x01(\tH\x00R\x12finishStoreRemoval\x12>\n" +
 	"\rrecord_demand\x18, \x01(\v2\x17.burst.v1.DemandRecordsH\x00R\frecordDemand\x125\n" +
 	"\fissue_change\x18- \x01(\v2\x10.burst.v1.ChangeH\x00R\vissueChange\x12<\n" +
-	"\x10shorten_settings\x18< \x01(\v2\x0f.burst.v1.EmptyH\x00R\x0fshortenSettings\x1a\x7f\n" +
+	"\x10shorten_settings\x18< \x01(\v2\x0f.burst.v1.EmptyH\x00R\x0fshortenSettings\x12,\n" +
+	"\x11skip_lost_history\x18Z \x01(\x04H\x00R\x0fskipLostHistory\x1a\x7f\n" +
 	"\bRegister\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.burst.v1.RegisterRequestR\arequest\x12\x1b\n" +
 	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x12!\n" +
@@ -1310,7 +1337,7 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2\x1c.burst.v1.SetDrainingRequestR\arequest\x12#\n" +
 	"\ractive_stores\x18\x02 \x03(\tR\factiveStores\x12&\n" +
 	"\x0fmin_store_count\x18\x03 \x01(\rR\rminStoreCountB\v\n" +
-	"\toperation\"\xb7\x02\n" +
+	"\toperation\"\xdd\x02\n" +
 	"\x0fCatalogCounters\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -1320,7 +1347,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x0elast_intent_id\x18\x05 \x01(\x04R\flastIntentId\x12$\n" +
 	"\x0elast_change_id\x18\x06 \x01(\x04R\flastChangeId\x12%\n" +
 	"\x0etoken_revision\x18\a \x01(\x04R\rtokenRevision\x12*\n" +
-	"\x11has_issued_change\x18\x14 \x01(\bR\x0fhasIssuedChange\"\x96\x01\n" +
+	"\x11has_issued_change\x18\x14 \x01(\bR\x0fhasIssuedChange\x12$\n" +
+	"\x0elast_loss_term\x18\x1e \x01(\x04R\flastLossTerm\"\x96\x01\n" +
 	"\vCatalogNode\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x123\n" +
@@ -1471,6 +1499,7 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_RecordDemand)(nil),
 		(*CatalogCommand_IssueChange)(nil),
 		(*CatalogCommand_ShortenSettings)(nil),
+		(*CatalogCommand_SkipLostHistory)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -148,8 +148,10 @@ type LeaderAnnouncement struct {
 	ClusterId uint64 `protobuf:"fixed64,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The stores that are no members and may hold chunks that the members lack, reachable or not.
 	RemovedStores []*Store `protobuf:"bytes,7,rep,name=removed_stores,json=removedStores,proto3" json:"removed_stores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in ClusterIdentity.
+	IsFoundedAutomatically bool `protobuf:"varint,20,opt,name=is_founded_automatically,json=isFoundedAutomatically,proto3" json:"is_founded_automatically,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *LeaderAnnouncement) Reset() {
@@ -229,6 +231,13 @@ func (x *LeaderAnnouncement) GetRemovedStores() []*Store {
 		return x.RemovedStores
 	}
 	return nil
+}
+
+func (x *LeaderAnnouncement) GetIsFoundedAutomatically() bool {
+	if x != nil {
+		return x.IsFoundedAutomatically
+	}
+	return false
 }
 
 // StoreDirectory lists the stores and the intended placement of every group.
@@ -427,6 +436,50 @@ func (x *GroupFounding) GetTerm() uint64 {
 	return 0
 }
 
+type GroupList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupList) Reset() {
+	*x = GroupList{}
+	mi := &file_replication_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupList) ProtoMessage() {}
+
+func (x *GroupList) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupList.ProtoReflect.Descriptor instead.
+func (*GroupList) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GroupList) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 type AcceptLossRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
@@ -436,7 +489,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +501,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +514,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{4}
+	return file_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AcceptLossRequest) GetShards() []uint32 {
@@ -482,7 +535,7 @@ type StoreRemoval struct {
 
 func (x *StoreRemoval) Reset() {
 	*x = StoreRemoval{}
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +547,7 @@ func (x *StoreRemoval) String() string {
 func (*StoreRemoval) ProtoMessage() {}
 
 func (x *StoreRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +560,7 @@ func (x *StoreRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRemoval.ProtoReflect.Descriptor instead.
 func (*StoreRemoval) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{5}
+	return file_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoreRemoval) GetChangeId() uint64 {
@@ -541,14 +594,16 @@ type ClusterIdentity struct {
 	// has only its own, and no nonce.
 	RestoredDiskIds []uint64 `protobuf:"fixed64,6,rep,packed,name=restored_disk_ids,json=restoredDiskIds,proto3" json:"restored_disk_ids,omitempty"`
 	// The processes that may write empty first states. Cluster version 6.
-	FounderIds    []uint64 `protobuf:"fixed64,7,rep,packed,name=founder_ids,json=founderIds,proto3" json:"founder_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FounderIds []uint64 `protobuf:"fixed64,7,rep,packed,name=founder_ids,json=founderIds,proto3" json:"founder_ids,omitempty"`
+	// The cluster was founded with --bootstrap auto, so no operator has given up an earlier one. Cluster version 6.
+	IsFoundedAutomatically bool `protobuf:"varint,20,opt,name=is_founded_automatically,json=isFoundedAutomatically,proto3" json:"is_founded_automatically,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ClusterIdentity) Reset() {
 	*x = ClusterIdentity{}
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +615,7 @@ func (x *ClusterIdentity) String() string {
 func (*ClusterIdentity) ProtoMessage() {}
 
 func (x *ClusterIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +628,7 @@ func (x *ClusterIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterIdentity.ProtoReflect.Descriptor instead.
 func (*ClusterIdentity) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{6}
+	return file_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterIdentity) GetShardCount() uint32 {
@@ -625,6 +680,13 @@ func (x *ClusterIdentity) GetFounderIds() []uint64 {
 	return nil
 }
 
+func (x *ClusterIdentity) GetIsFoundedAutomatically() bool {
+	if x != nil {
+		return x.IsFoundedAutomatically
+	}
+	return false
+}
+
 type StoreEntry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -644,7 +706,7 @@ type StoreEntry struct {
 
 func (x *StoreEntry) Reset() {
 	*x = StoreEntry{}
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +718,7 @@ func (x *StoreEntry) String() string {
 func (*StoreEntry) ProtoMessage() {}
 
 func (x *StoreEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +731,7 @@ func (x *StoreEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreEntry.ProtoReflect.Descriptor instead.
 func (*StoreEntry) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{7}
+	return file_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreEntry) GetName() string {
@@ -731,7 +793,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +805,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +818,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{8}
+	return file_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupPlacement) GetStoreIds() []uint64 {
@@ -779,7 +841,7 @@ type ReplicaSet struct {
 
 func (x *ReplicaSet) Reset() {
 	*x = ReplicaSet{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +853,7 @@ func (x *ReplicaSet) String() string {
 func (*ReplicaSet) ProtoMessage() {}
 
 func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +866,7 @@ func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSet.ProtoReflect.Descriptor instead.
 func (*ReplicaSet) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaSet) GetIndex() uint64 {
@@ -848,7 +910,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +922,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +935,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{10}
+	return file_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -935,7 +997,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1009,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1022,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{11}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -989,7 +1051,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1063,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1076,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StateChecksum) GetUnbucketed() uint64 {
@@ -1042,7 +1104,7 @@ type ChecksumSample struct {
 
 func (x *ChecksumSample) Reset() {
 	*x = ChecksumSample{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1116,7 @@ func (x *ChecksumSample) String() string {
 func (*ChecksumSample) ProtoMessage() {}
 
 func (x *ChecksumSample) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1129,7 @@ func (x *ChecksumSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumSample.ProtoReflect.Descriptor instead.
 func (*ChecksumSample) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChecksumSample) GetIndex() uint64 {
@@ -1099,7 +1161,7 @@ type PeerFrame struct {
 
 func (x *PeerFrame) Reset() {
 	*x = PeerFrame{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1173,7 @@ func (x *PeerFrame) String() string {
 func (*PeerFrame) ProtoMessage() {}
 
 func (x *PeerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1186,7 @@ func (x *PeerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFrame.ProtoReflect.Descriptor instead.
 func (*PeerFrame) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerFrame) GetHello() *PeerHello {
@@ -1170,7 +1232,7 @@ type PeerHello struct {
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1244,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1257,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PeerHello) GetSender() *Store {
@@ -1246,7 +1308,7 @@ type ShutdownRecord struct {
 
 func (x *ShutdownRecord) Reset() {
 	*x = ShutdownRecord{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1320,7 @@ func (x *ShutdownRecord) String() string {
 func (*ShutdownRecord) ProtoMessage() {}
 
 func (x *ShutdownRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1333,7 @@ func (x *ShutdownRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutdownRecord.ProtoReflect.Descriptor instead.
 func (*ShutdownRecord) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShutdownRecord) GetRunId() uint64 {
@@ -1324,7 +1386,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1398,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1411,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PeerHeartbeat) GetDirectoryVersion() uint64 {
@@ -1441,7 +1503,7 @@ type GroupHeartbeat struct {
 
 func (x *GroupHeartbeat) Reset() {
 	*x = GroupHeartbeat{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1515,7 @@ func (x *GroupHeartbeat) String() string {
 func (*GroupHeartbeat) ProtoMessage() {}
 
 func (x *GroupHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1528,7 @@ func (x *GroupHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHeartbeat.ProtoReflect.Descriptor instead.
 func (*GroupHeartbeat) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupHeartbeat) GetGroup() uint32 {
@@ -1524,7 +1586,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1598,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1611,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{19}
+	return file_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoreReport) GetReplicas() []*ReplicaReport {
@@ -1668,6 +1730,8 @@ type ReplicaReport struct {
 	IsEmpty bool `protobuf:"varint,9,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
 	// The replica has a state with which it can lead.
 	HasVoterData bool `protobuf:"varint,10,opt,name=has_voter_data,json=hasVoterData,proto3" json:"has_voter_data,omitempty"`
+	// The replica is empty, and waits because the voters that have lost their data are a quorum.
+	IsQuorumLost bool `protobuf:"varint,11,opt,name=is_quorum_lost,json=isQuorumLost,proto3" json:"is_quorum_lost,omitempty"`
 	// The replica has declined a write for lack of space, and asks for no entries.
 	LacksSpace    bool `protobuf:"varint,20,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1676,7 +1740,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1752,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1765,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{20}
+	return file_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1774,6 +1838,13 @@ func (x *ReplicaReport) GetHasVoterData() bool {
 	return false
 }
 
+func (x *ReplicaReport) GetIsQuorumLost() bool {
+	if x != nil {
+		return x.IsQuorumLost
+	}
+	return false
+}
+
 func (x *ReplicaReport) GetLacksSpace() bool {
 	if x != nil {
 		return x.LacksSpace
@@ -1798,7 +1869,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1881,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1894,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{21}
+	return file_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -1879,19 +1950,21 @@ type RecoveryPoll struct {
 	Replicas  *ReplicaSet `protobuf:"bytes,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// The replica has applied a configuration of four voters, and its log holds no later one.
 	HasFourVoters bool `protobuf:"varint,7,opt,name=has_four_voters,json=hasFourVoters,proto3" json:"has_four_voters,omitempty"`
-	// The voters of the configurations that are in the log and not applied.
-	PendingVoters []uint64 `protobuf:"fixed64,8,rep,packed,name=pending_voters,json=pendingVoters,proto3" json:"pending_voters,omitempty"`
+	// The configurations that are in the log and not applied.
+	PendingReplicas []*ReplicaSet `protobuf:"bytes,8,rep,name=pending_replicas,json=pendingReplicas,proto3" json:"pending_replicas,omitempty"`
 	// In a poll: the last entry that the replica knows to be committed.
 	Committed *LogPosition `protobuf:"bytes,9,opt,name=committed,proto3" json:"committed,omitempty"`
 	// In an answer: the replica has applied a history without that entry.
 	LacksCommitted bool `protobuf:"varint,10,opt,name=lacks_committed,json=lacksCommitted,proto3" json:"lacks_committed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In an answer: the replica has started without data, and has not caught up since.
+	HasLostData   bool `protobuf:"varint,11,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryPoll) Reset() {
 	*x = RecoveryPoll{}
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1976,7 @@ func (x *RecoveryPoll) String() string {
 func (*RecoveryPoll) ProtoMessage() {}
 
 func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1989,7 @@ func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPoll.ProtoReflect.Descriptor instead.
 func (*RecoveryPoll) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{22}
+	return file_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoveryPoll) GetNonce() uint64 {
@@ -1961,9 +2034,9 @@ func (x *RecoveryPoll) GetHasFourVoters() bool {
 	return false
 }
 
-func (x *RecoveryPoll) GetPendingVoters() []uint64 {
+func (x *RecoveryPoll) GetPendingReplicas() []*ReplicaSet {
 	if x != nil {
-		return x.PendingVoters
+		return x.PendingReplicas
 	}
 	return nil
 }
@@ -1982,6 +2055,13 @@ func (x *RecoveryPoll) GetLacksCommitted() bool {
 	return false
 }
 
+func (x *RecoveryPoll) GetHasLostData() bool {
+	if x != nil {
+		return x.HasLostData
+	}
+	return false
+}
+
 // SnapshotPart is one message of a snapshot stream: a header, any number of records, and an end mark.
 type SnapshotPart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1995,7 +2075,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2087,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2100,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{23}
+	return file_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotPart) GetHeader() *SnapshotHeader {
@@ -2057,7 +2137,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2149,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2162,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{24}
+	return file_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -2124,7 +2204,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2216,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2229,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{25}
+	return file_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -2186,7 +2266,7 @@ type ExportGroupRequest struct {
 
 func (x *ExportGroupRequest) Reset() {
 	*x = ExportGroupRequest{}
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2278,7 @@ func (x *ExportGroupRequest) String() string {
 func (*ExportGroupRequest) ProtoMessage() {}
 
 func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2291,7 @@ func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportGroupRequest.ProtoReflect.Descriptor instead.
 func (*ExportGroupRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{26}
+	return file_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExportGroupRequest) GetGroup() uint32 {
@@ -2246,7 +2326,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2338,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2351,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{27}
+	return file_replication_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -2306,7 +2386,7 @@ type StoreClusterStatus struct {
 
 func (x *StoreClusterStatus) Reset() {
 	*x = StoreClusterStatus{}
-	mi := &file_replication_proto_msgTypes[28]
+	mi := &file_replication_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2398,7 @@ func (x *StoreClusterStatus) String() string {
 func (*StoreClusterStatus) ProtoMessage() {}
 
 func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[28]
+	mi := &file_replication_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2411,7 @@ func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreClusterStatus.ProtoReflect.Descriptor instead.
 func (*StoreClusterStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{28}
+	return file_replication_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoreClusterStatus) GetStores() []*StoreStatus {
@@ -2390,7 +2470,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_replication_proto_msgTypes[29]
+	mi := &file_replication_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2482,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[29]
+	mi := &file_replication_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2495,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{29}
+	return file_replication_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoreStatus) GetEntry() *StoreEntry {
@@ -2473,7 +2553,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_replication_proto_msgTypes[30]
+	mi := &file_replication_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2565,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[30]
+	mi := &file_replication_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2578,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{30}
+	return file_replication_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -2537,7 +2617,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x13WatchLeadersRequest\x12#\n" +
 	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
-	"memberName\"\x81\x04\n" +
+	"memberName\"\xbb\x04\n" +
 	"\x12LeaderAnnouncement\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12'\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0f.burst.v1.StoreR\x06stores\x12\x1f\n" +
@@ -2547,7 +2627,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x11connection_counts\x18\x05 \x03(\v22.burst.v1.LeaderAnnouncement.ConnectionCountsEntryR\x10connectionCounts\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x06 \x01(\x06R\tclusterId\x126\n" +
-	"\x0eremoved_stores\x18\a \x03(\v2\x0f.burst.v1.StoreR\rremovedStores\x1a8\n" +
+	"\x0eremoved_stores\x18\a \x03(\v2\x0f.burst.v1.StoreR\rremovedStores\x128\n" +
+	"\x18is_founded_automatically\x18\x14 \x01(\bR\x16isFoundedAutomatically\x1a8\n" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -2586,13 +2667,15 @@ const file_replication_proto_rawDesc = "" +
 	"\rGroupFounding\x12\x1d\n" +
 	"\n" +
 	"founder_id\x18\x01 \x01(\x06R\tfounderId\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"+\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"#\n" +
+	"\tGroupList\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\"+\n" +
 	"\x11AcceptLossRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"J\n" +
 	"\fStoreRemoval\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x04R\bchangeId\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x02 \x01(\bR\tisRefused\"\xff\x01\n" +
+	"is_refused\x18\x02 \x01(\bR\tisRefused\"\xb9\x02\n" +
 	"\x0fClusterIdentity\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
@@ -2602,7 +2685,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x0esole_start_ids\x18\x05 \x03(\x06R\fsoleStartIds\x12*\n" +
 	"\x11restored_disk_ids\x18\x06 \x03(\x06R\x0frestoredDiskIds\x12\x1f\n" +
 	"\vfounder_ids\x18\a \x03(\x06R\n" +
-	"founderIds\"\xd5\x01\n" +
+	"founderIds\x128\n" +
+	"\x18is_founded_automatically\x18\x14 \x01(\bR\x16isFoundedAutomatically\"\xd5\x01\n" +
 	"\n" +
 	"StoreEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2702,7 +2786,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x0ffounding_groups\x18\x18 \x03(\rR\x0efoundingGroups\x1aE\n" +
 	"\x17ResultRetentionsNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x97\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbd\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2714,7 +2798,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x0fsource_store_id\x18\b \x01(\x06R\rsourceStoreId\x12\x19\n" +
 	"\bis_empty\x18\t \x01(\bR\aisEmpty\x12$\n" +
 	"\x0ehas_voter_data\x18\n" +
-	" \x01(\bR\fhasVoterData\x12\x1f\n" +
+	" \x01(\bR\fhasVoterData\x12$\n" +
+	"\x0eis_quorum_lost\x18\v \x01(\bR\fisQuorumLost\x12\x1f\n" +
 	"\vlacks_space\x18\x14 \x01(\bR\n" +
 	"lacksSpace\"\xe0\x01\n" +
 	"\fGroupMessage\x12\x14\n" +
@@ -2724,7 +2809,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04poll\x18\x04 \x01(\v2\x16.burst.v1.RecoveryPollR\x04poll\x127\n" +
 	"\vpoll_answer\x18\x05 \x01(\v2\x16.burst.v1.RecoveryPollR\n" +
 	"pollAnswer\x12%\n" +
-	"\x0eends_fragments\x18\x06 \x01(\bR\rendsFragments\"\xd3\x02\n" +
+	"\x0eends_fragments\x18\x06 \x01(\bR\rendsFragments\"\x91\x03\n" +
 	"\fRecoveryPoll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2732,11 +2817,12 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x120\n" +
 	"\breplicas\x18\x05 \x01(\v2\x14.burst.v1.ReplicaSetR\breplicas\x12&\n" +
-	"\x0fhas_four_voters\x18\a \x01(\bR\rhasFourVoters\x12%\n" +
-	"\x0epending_voters\x18\b \x03(\x06R\rpendingVoters\x123\n" +
+	"\x0fhas_four_voters\x18\a \x01(\bR\rhasFourVoters\x12?\n" +
+	"\x10pending_replicas\x18\b \x03(\v2\x14.burst.v1.ReplicaSetR\x0fpendingReplicas\x123\n" +
 	"\tcommitted\x18\t \x01(\v2\x15.burst.v1.LogPositionR\tcommitted\x12'\n" +
 	"\x0flacks_committed\x18\n" +
-	" \x01(\bR\x0elacksCommitted\"s\n" +
+	" \x01(\bR\x0elacksCommitted\x12\"\n" +
+	"\rhas_lost_data\x18\v \x01(\bR\vhasLostData\"s\n" +
 	"\fSnapshotPart\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.burst.v1.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x17\n" +
@@ -2791,13 +2877,14 @@ const file_replication_proto_rawDesc = "" +
 	"\fWatchLeaders\x12\x1d.burst.v1.WatchLeadersRequest\x1a\x1c.burst.v1.LeaderAnnouncement0\x01\x12(\n" +
 	"\x04Ping\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Empty2F\n" +
 	"\tStorePeer\x129\n" +
-	"\fGetDirectory\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.StoreDirectory2\x89\x02\n" +
+	"\fGetDirectory\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.StoreDirectory2\xc7\x02\n" +
 	"\n" +
 	"StoreAdmin\x12:\n" +
 	"\tGetStatus\x12\x0f.burst.v1.Empty\x1a\x1c.burst.v1.StoreClusterStatus\x12<\n" +
 	"\vRemoveStore\x12\x1c.burst.v1.RemoveStoreRequest\x1a\x0f.burst.v1.Empty\x12:\n" +
 	"\n" +
-	"AcceptLoss\x12\x1b.burst.v1.AcceptLossRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
+	"AcceptLoss\x12\x1b.burst.v1.AcceptLossRequest\x1a\x0f.burst.v1.Empty\x12<\n" +
+	"\x10AcceptQuorumLoss\x12\x13.burst.v1.GroupList\x1a\x13.burst.v1.GroupList\x12E\n" +
 	"\vExportGroup\x12\x1c.burst.v1.ExportGroupRequest\x1a\x16.burst.v1.SnapshotPart0\x01B.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
@@ -2813,116 +2900,120 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_replication_proto_goTypes = []any{
 	(StoreState)(0),             // 0: burst.v1.StoreState
 	(*WatchLeadersRequest)(nil), // 1: burst.v1.WatchLeadersRequest
 	(*LeaderAnnouncement)(nil),  // 2: burst.v1.LeaderAnnouncement
 	(*StoreDirectory)(nil),      // 3: burst.v1.StoreDirectory
 	(*GroupFounding)(nil),       // 4: burst.v1.GroupFounding
-	(*AcceptLossRequest)(nil),   // 5: burst.v1.AcceptLossRequest
-	(*StoreRemoval)(nil),        // 6: burst.v1.StoreRemoval
-	(*ClusterIdentity)(nil),     // 7: burst.v1.ClusterIdentity
-	(*StoreEntry)(nil),          // 8: burst.v1.StoreEntry
-	(*GroupPlacement)(nil),      // 9: burst.v1.GroupPlacement
-	(*ReplicaSet)(nil),          // 10: burst.v1.ReplicaSet
-	(*AppliedState)(nil),        // 11: burst.v1.AppliedState
-	(*LogPosition)(nil),         // 12: burst.v1.LogPosition
-	(*StateChecksum)(nil),       // 13: burst.v1.StateChecksum
-	(*ChecksumSample)(nil),      // 14: burst.v1.ChecksumSample
-	(*PeerFrame)(nil),           // 15: burst.v1.PeerFrame
-	(*PeerHello)(nil),           // 16: burst.v1.PeerHello
-	(*ShutdownRecord)(nil),      // 17: burst.v1.ShutdownRecord
-	(*PeerHeartbeat)(nil),       // 18: burst.v1.PeerHeartbeat
-	(*GroupHeartbeat)(nil),      // 19: burst.v1.GroupHeartbeat
-	(*StoreReport)(nil),         // 20: burst.v1.StoreReport
-	(*ReplicaReport)(nil),       // 21: burst.v1.ReplicaReport
-	(*GroupMessage)(nil),        // 22: burst.v1.GroupMessage
-	(*RecoveryPoll)(nil),        // 23: burst.v1.RecoveryPoll
-	(*SnapshotPart)(nil),        // 24: burst.v1.SnapshotPart
-	(*SnapshotHeader)(nil),      // 25: burst.v1.SnapshotHeader
-	(*BackupHeader)(nil),        // 26: burst.v1.BackupHeader
-	(*ExportGroupRequest)(nil),  // 27: burst.v1.ExportGroupRequest
-	(*RemoveStoreRequest)(nil),  // 28: burst.v1.RemoveStoreRequest
-	(*StoreClusterStatus)(nil),  // 29: burst.v1.StoreClusterStatus
-	(*StoreStatus)(nil),         // 30: burst.v1.StoreStatus
-	(*GroupStatus)(nil),         // 31: burst.v1.GroupStatus
-	nil,                         // 32: burst.v1.LeaderAnnouncement.TermsEntry
-	nil,                         // 33: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	nil,                         // 34: burst.v1.StoreDirectory.PlacementsEntry
-	nil,                         // 35: burst.v1.StoreDirectory.RemovalsEntry
-	nil,                         // 36: burst.v1.StoreDirectory.RejoinVersionsEntry
-	nil,                         // 37: burst.v1.StoreDirectory.FoundingsEntry
-	nil,                         // 38: burst.v1.StateChecksum.BucketsEntry
-	nil,                         // 39: burst.v1.ShutdownRecord.WitnessesEntry
-	nil,                         // 40: burst.v1.StoreReport.ResultRetentionsNsEntry
-	(*Store)(nil),               // 41: burst.v1.Store
-	(*StoreSpace)(nil),          // 42: burst.v1.StoreSpace
-	(*Empty)(nil),               // 43: burst.v1.Empty
+	(*GroupList)(nil),           // 5: burst.v1.GroupList
+	(*AcceptLossRequest)(nil),   // 6: burst.v1.AcceptLossRequest
+	(*StoreRemoval)(nil),        // 7: burst.v1.StoreRemoval
+	(*ClusterIdentity)(nil),     // 8: burst.v1.ClusterIdentity
+	(*StoreEntry)(nil),          // 9: burst.v1.StoreEntry
+	(*GroupPlacement)(nil),      // 10: burst.v1.GroupPlacement
+	(*ReplicaSet)(nil),          // 11: burst.v1.ReplicaSet
+	(*AppliedState)(nil),        // 12: burst.v1.AppliedState
+	(*LogPosition)(nil),         // 13: burst.v1.LogPosition
+	(*StateChecksum)(nil),       // 14: burst.v1.StateChecksum
+	(*ChecksumSample)(nil),      // 15: burst.v1.ChecksumSample
+	(*PeerFrame)(nil),           // 16: burst.v1.PeerFrame
+	(*PeerHello)(nil),           // 17: burst.v1.PeerHello
+	(*ShutdownRecord)(nil),      // 18: burst.v1.ShutdownRecord
+	(*PeerHeartbeat)(nil),       // 19: burst.v1.PeerHeartbeat
+	(*GroupHeartbeat)(nil),      // 20: burst.v1.GroupHeartbeat
+	(*StoreReport)(nil),         // 21: burst.v1.StoreReport
+	(*ReplicaReport)(nil),       // 22: burst.v1.ReplicaReport
+	(*GroupMessage)(nil),        // 23: burst.v1.GroupMessage
+	(*RecoveryPoll)(nil),        // 24: burst.v1.RecoveryPoll
+	(*SnapshotPart)(nil),        // 25: burst.v1.SnapshotPart
+	(*SnapshotHeader)(nil),      // 26: burst.v1.SnapshotHeader
+	(*BackupHeader)(nil),        // 27: burst.v1.BackupHeader
+	(*ExportGroupRequest)(nil),  // 28: burst.v1.ExportGroupRequest
+	(*RemoveStoreRequest)(nil),  // 29: burst.v1.RemoveStoreRequest
+	(*StoreClusterStatus)(nil),  // 30: burst.v1.StoreClusterStatus
+	(*StoreStatus)(nil),         // 31: burst.v1.StoreStatus
+	(*GroupStatus)(nil),         // 32: burst.v1.GroupStatus
+	nil,                         // 33: burst.v1.LeaderAnnouncement.TermsEntry
+	nil,                         // 34: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	nil,                         // 35: burst.v1.StoreDirectory.PlacementsEntry
+	nil,                         // 36: burst.v1.StoreDirectory.RemovalsEntry
+	nil,                         // 37: burst.v1.StoreDirectory.RejoinVersionsEntry
+	nil,                         // 38: burst.v1.StoreDirectory.FoundingsEntry
+	nil,                         // 39: burst.v1.StateChecksum.BucketsEntry
+	nil,                         // 40: burst.v1.ShutdownRecord.WitnessesEntry
+	nil,                         // 41: burst.v1.StoreReport.ResultRetentionsNsEntry
+	(*Store)(nil),               // 42: burst.v1.Store
+	(*StoreSpace)(nil),          // 43: burst.v1.StoreSpace
+	(*Empty)(nil),               // 44: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	41, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
-	32, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
-	33, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	41, // 3: burst.v1.LeaderAnnouncement.removed_stores:type_name -> burst.v1.Store
-	7,  // 4: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
-	8,  // 5: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
-	34, // 6: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
-	35, // 7: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
-	36, // 8: burst.v1.StoreDirectory.rejoin_versions:type_name -> burst.v1.StoreDirectory.RejoinVersionsEntry
-	37, // 9: burst.v1.StoreDirectory.foundings:type_name -> burst.v1.StoreDirectory.FoundingsEntry
+	42, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	33, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
+	34, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	42, // 3: burst.v1.LeaderAnnouncement.removed_stores:type_name -> burst.v1.Store
+	8,  // 4: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
+	9,  // 5: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
+	35, // 6: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
+	36, // 7: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
+	37, // 8: burst.v1.StoreDirectory.rejoin_versions:type_name -> burst.v1.StoreDirectory.RejoinVersionsEntry
+	38, // 9: burst.v1.StoreDirectory.foundings:type_name -> burst.v1.StoreDirectory.FoundingsEntry
 	0,  // 10: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
-	10, // 11: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
-	13, // 12: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
-	12, // 13: burst.v1.AppliedState.term_starts:type_name -> burst.v1.LogPosition
-	38, // 14: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
-	16, // 15: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
+	11, // 11: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
+	14, // 12: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
+	13, // 13: burst.v1.AppliedState.term_starts:type_name -> burst.v1.LogPosition
+	39, // 14: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
+	17, // 15: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
 	3,  // 16: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
-	22, // 17: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
-	18, // 18: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
-	41, // 19: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	23, // 17: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	19, // 18: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
+	42, // 19: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
 	3,  // 20: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
-	39, // 21: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
-	20, // 22: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
-	19, // 23: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
-	21, // 24: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	42, // 25: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
-	42, // 26: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
-	41, // 27: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
-	40, // 28: burst.v1.StoreReport.result_retentions_ns:type_name -> burst.v1.StoreReport.ResultRetentionsNsEntry
-	14, // 29: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
-	23, // 30: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	23, // 31: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	10, // 32: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	12, // 33: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
-	25, // 34: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	11, // 35: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	16, // 36: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
-	30, // 37: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	31, // 38: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	8,  // 39: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	9,  // 40: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	6,  // 41: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	4,  // 42: burst.v1.StoreDirectory.FoundingsEntry.value:type_name -> burst.v1.GroupFounding
-	1,  // 43: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	43, // 44: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	43, // 45: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	43, // 46: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	28, // 47: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	5,  // 48: burst.v1.StoreAdmin.AcceptLoss:input_type -> burst.v1.AcceptLossRequest
-	27, // 49: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 50: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	43, // 51: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	3,  // 52: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	29, // 53: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	43, // 54: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	43, // 55: burst.v1.StoreAdmin.AcceptLoss:output_type -> burst.v1.Empty
-	24, // 56: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	50, // [50:57] is the sub-list for method output_type
-	43, // [43:50] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	40, // 21: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
+	21, // 22: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
+	20, // 23: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
+	22, // 24: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	43, // 25: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
+	43, // 26: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
+	42, // 27: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
+	41, // 28: burst.v1.StoreReport.result_retentions_ns:type_name -> burst.v1.StoreReport.ResultRetentionsNsEntry
+	15, // 29: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
+	24, // 30: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	24, // 31: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	11, // 32: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	11, // 33: burst.v1.RecoveryPoll.pending_replicas:type_name -> burst.v1.ReplicaSet
+	13, // 34: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
+	26, // 35: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	12, // 36: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	17, // 37: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
+	31, // 38: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	32, // 39: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	9,  // 40: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	10, // 41: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	7,  // 42: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	4,  // 43: burst.v1.StoreDirectory.FoundingsEntry.value:type_name -> burst.v1.GroupFounding
+	1,  // 44: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	44, // 45: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	44, // 46: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	44, // 47: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	29, // 48: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	6,  // 49: burst.v1.StoreAdmin.AcceptLoss:input_type -> burst.v1.AcceptLossRequest
+	5,  // 50: burst.v1.StoreAdmin.AcceptQuorumLoss:input_type -> burst.v1.GroupList
+	28, // 51: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 52: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	44, // 53: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	3,  // 54: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	30, // 55: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	44, // 56: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	44, // 57: burst.v1.StoreAdmin.AcceptLoss:output_type -> burst.v1.Empty
+	5,  // 58: burst.v1.StoreAdmin.AcceptQuorumLoss:output_type -> burst.v1.GroupList
+	25, // 59: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	52, // [52:60] is the sub-list for method output_type
+	44, // [44:52] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2932,14 +3023,14 @@ func file_replication_proto_init() {
 	}
 	file_common_proto_init()
 	file_ledger_proto_init()
-	file_replication_proto_msgTypes[26].OneofWrappers = []any{}
+	file_replication_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -281,10 +281,11 @@ var StorePeer_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	StoreAdmin_GetStatus_FullMethodName   = "/burst.v1.StoreAdmin/GetStatus"
-	StoreAdmin_RemoveStore_FullMethodName = "/burst.v1.StoreAdmin/RemoveStore"
-	StoreAdmin_AcceptLoss_FullMethodName  = "/burst.v1.StoreAdmin/AcceptLoss"
-	StoreAdmin_ExportGroup_FullMethodName = "/burst.v1.StoreAdmin/ExportGroup"
+	StoreAdmin_GetStatus_FullMethodName        = "/burst.v1.StoreAdmin/GetStatus"
+	StoreAdmin_RemoveStore_FullMethodName      = "/burst.v1.StoreAdmin/RemoveStore"
+	StoreAdmin_AcceptLoss_FullMethodName       = "/burst.v1.StoreAdmin/AcceptLoss"
+	StoreAdmin_AcceptQuorumLoss_FullMethodName = "/burst.v1.StoreAdmin/AcceptQuorumLoss"
+	StoreAdmin_ExportGroup_FullMethodName      = "/burst.v1.StoreAdmin/ExportGroup"
 )
 
 // StoreAdminClient is the client API for StoreAdmin service.
@@ -299,6 +300,8 @@ type StoreAdminClient interface {
 	RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*Empty, error)
 	// AcceptLoss is answered by the leader of the directory group.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*Empty, error)
+	// AcceptQuorumLoss is answered by every store, with those of the groups in which its empty replica has waited for it.
+	AcceptQuorumLoss(ctx context.Context, in *GroupList, opts ...grpc.CallOption) (*GroupList, error)
 	// ExportGroup is answered by the group's leader, with every write acknowledged before the call.
 	ExportGroup(ctx context.Context, in *ExportGroupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotPart], error)
 }
@@ -341,6 +344,16 @@ func (c *storeAdminClient) AcceptLoss(ctx context.Context, in *AcceptLossRequest
 	return out, nil
 }
 
+func (c *storeAdminClient) AcceptQuorumLoss(ctx context.Context, in *GroupList, opts ...grpc.CallOption) (*GroupList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupList)
+	err := c.cc.Invoke(ctx, StoreAdmin_AcceptQuorumLoss_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeAdminClient) ExportGroup(ctx context.Context, in *ExportGroupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotPart], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &StoreAdmin_ServiceDesc.Streams[0], StoreAdmin_ExportGroup_FullMethodName, cOpts...)
@@ -372,6 +385,8 @@ type StoreAdminServer interface {
 	RemoveStore(context.Context, *RemoveStoreRequest) (*Empty, error)
 	// AcceptLoss is answered by the leader of the directory group.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*Empty, error)
+	// AcceptQuorumLoss is answered by every store, with those of the groups in which its empty replica has waited for it.
+	AcceptQuorumLoss(context.Context, *GroupList) (*GroupList, error)
 	// ExportGroup is answered by the group's leader, with every write acknowledged before the call.
 	ExportGroup(*ExportGroupRequest, grpc.ServerStreamingServer[SnapshotPart]) error
 	mustEmbedUnimplementedStoreAdminServer()
@@ -392,6 +407,9 @@ func (UnimplementedStoreAdminServer) RemoveStore(context.Context, *RemoveStoreRe
 }
 func (UnimplementedStoreAdminServer) AcceptLoss(context.Context, *AcceptLossRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
+}
+func (UnimplementedStoreAdminServer) AcceptQuorumLoss(context.Context, *GroupList) (*GroupList, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptQuorumLoss not implemented")
 }
 func (UnimplementedStoreAdminServer) ExportGroup(*ExportGroupRequest, grpc.ServerStreamingServer[SnapshotPart]) error {
 	return status.Error(codes.Unimplemented, "method ExportGroup not implemented")
@@ -471,6 +489,24 @@ func _StoreAdmin_AcceptLoss_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreAdmin_AcceptQuorumLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GroupList)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreAdminServer).AcceptQuorumLoss(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreAdmin_AcceptQuorumLoss_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreAdminServer).AcceptQuorumLoss(ctx, req.(*GroupList))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _StoreAdmin_ExportGroup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ExportGroupRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -500,6 +536,10 @@ var StoreAdmin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptLoss",
 			Handler:    _StoreAdmin_AcceptLoss_Handler,
+		},
+		{
+			MethodName: "AcceptQuorumLoss",
+			Handler:    _StoreAdmin_AcceptQuorumLoss_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,6 +18,8 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
+
+const markerSourceFormat = "def handler(event, context):\n    return %q\n"
 
 // wipeTogether stops all of nodes before it starts any with an empty disk.
 func (c *testCluster) wipeTogether(t *testing.T, nodes ...string) {
@@ -63,7 +67,7 @@ func TestShardsWithoutAnyReplicaAnswerNothingUntilTheLossIsAccepted(t *testing.T
 	var remedy []string
 	status := c.waitForStatus(t, func(status api.Status) bool {
 		return status.UnavailableShardCount == 1 && slices.ContainsFunc(status.Findings, func(finding api.Finding) bool {
-			remedy = regexp.MustCompile("`burst (accept-loss) ([12])`").FindStringSubmatch(finding.Text)
+			remedy = regexp.MustCompile("every replica of shards [12] is lost.*`burst (accept-loss [a-z ]*[12])`").FindStringSubmatch(finding.Text)
 			return remedy != nil
 		})
 	})
@@ -81,8 +85,8 @@ func TestShardsWithoutAnyReplicaAnswerNothingUntilTheLossIsAccepted(t *testing.T
 	code, body := c.sendOnce(t, http.MethodGet, "/v1/functions/echo/invocations/"+lostIDs[0], "")
 	require.NotEqual(t, http.StatusNotFound, code, body)
 
-	runCommand(t, c.newCommand(t, remedy[1:]...))
-	runCommand(t, c.newCommand(t, remedy[1:]...))
+	runCommand(t, c.newCommand(t, strings.Fields(remedy[1])...))
+	runCommand(t, c.newCommand(t, strings.Fields(remedy[1])...))
 	rerunCount := 0
 	for id, earlier := range results {
 		if string(c.invoke(t, "echo", id, "{}").Body) != earlier {
@@ -93,6 +97,75 @@ func TestShardsWithoutAnyReplicaAnswerNothingUntilTheLossIsAccepted(t *testing.T
 	require.Positive(t, rerunCount)
 	require.Less(t, rerunCount, len(results))
 	c.deployPython(t, "padding", paddingSource)
+}
+
+func TestGroupsWithOneLaggingReplicaAnswerNothingUntilTheLossIsAccepted(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 2, NodeFlags: []string{"--shards", "2"}})
+	c.deployPython(t, "echo", echoSource)
+	kept := c.invoke(t, "echo", "kept", "{}").Body
+	c.waitFullyReplicated(t)
+	applyFaults(t, "store-2", c.Kill)
+	c.invoke(t, "echo", "lost", "{}")
+	for _, marker := range []string{"lost-1", "lost-2"} {
+		c.deployPython(t, "version", fmt.Sprintf(markerSourceFormat, marker))
+	}
+	c.wipeTogether(t, "store-0", "store-1")
+	applyFaults(t, "store-2", c.Restart)
+
+	var remedy []string
+	status := c.waitForStatus(t, func(status api.Status) bool {
+		return slices.ContainsFunc(status.Findings, func(finding api.Finding) bool {
+			remedy = regexp.MustCompile("on store-2 may lack .*`burst (accept-loss) (directory|catalog) (directory|catalog) (1) (2)`").FindStringSubmatch(finding.Text)
+			return remedy != nil
+		})
+	})
+	require.Equal(t, api.StateFailing, status.State)
+	for _, request := range [][3]string{{http.MethodPost, "", "lost"}, {http.MethodGet, "/lost", ""}} {
+		code, body := c.sendOnce(t, request[0], "/v1/functions/echo/invocations"+request[1], request[2])
+		require.Equal(t, http.StatusServiceUnavailable, code, body)
+	}
+
+	runCommand(t, c.newCommand(t, remedy[1:]...))
+	require.Equal(t, kept, c.invoke(t, "echo", "kept", "{}").Body)
+	c.invoke(t, "echo", "lost", "{}")
+	c.deployPython(t, "version", fmt.Sprintf(markerSourceFormat, "new"))
+	require.JSONEq(t, `"new"`, string(c.invoke(t, "version", "after", "{}").Body))
+	c.waitFullyReplicated(t)
+}
+
+// No process that knew the first cluster is left, so only data directories show that it has served.
+func TestEmptyStoresServeNoRestartedNodeOfAnEarlierCluster(t *testing.T) {
+	t.Parallel()
+	for name, areStoresFirst := range map[string]bool{"the stores start last": false, "the stores start first": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, localcluster.Options{Hosts: 1, NodeFlags: []string{"--bootstrap", "auto", "--shards", "2"}})
+			stores, gateway := c.NodeNames(api.RoleStore), c.NodeNames(api.RoleGateway)[0]
+			for _, node := range slices.Concat(c.NodeNames(api.RoleHost), c.NodeNames(api.RoleScheduler), c.NodeNames(api.RoleGateway), stores) {
+				applyFaults(t, node, c.Kill)
+			}
+			path, expected := "/v1/status", "belongs to one that has served"
+			if !areStoresFirst {
+				applyFaults(t, gateway, c.Restart)
+			}
+			for _, store := range stores {
+				applyFaults(t, store, c.Wipe, c.Restart)
+			}
+			if areStoresFirst {
+				require.Eventually(t, func() bool {
+					_, err := os.Stat(filepath.Join(c.DataDirectory(stores[0]), "cluster-id"))
+					return err == nil
+				}, waitTimeout, pollInterval)
+				applyFaults(t, gateway, c.Restart)
+				path, expected = "/healthz", "data directory belongs to an earlier one"
+			}
+			require.EventuallyWithT(t, func(collect *assert.CollectT) {
+				_, body := c.sendOnce(t, http.MethodGet, path, "")
+				require.Contains(collect, body, expected)
+			}, waitTimeout, pollInterval)
+			code, body := c.sendOnce(t, http.MethodPost, "/v1/functions/echo/invocations", "order")
+			require.Equal(t, http.StatusServiceUnavailable, code, body)
+		})
+	}
 }
 
 func TestEmptyStoresStartNoSecondCluster(t *testing.T) {

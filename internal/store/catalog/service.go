@@ -121,7 +121,7 @@ type leader struct {
 }
 
 // Lead implements replication.StateMachine.
-func (m stateMachine) Lead(ctx context.Context, group *replication.Group, _ uint64) {
+func (m stateMachine) Lead(ctx context.Context, group *replication.Group, term uint64) {
 	l := &leader{
 		Service: m.service,
 		termCtx: ctx,
@@ -129,6 +129,9 @@ func (m stateMachine) Lead(ctx context.Context, group *replication.Group, _ uint
 		leases:  newLeaseTable(m.service.config.LeaseDuration, time.Now()),
 
 		storeDrains: semaphore.NewWeighted(1),
+	}
+	if !l.skipLostHistory(term) {
+		return
 	}
 	m.service.leader.Store(l)
 	defer m.service.leader.Store(nil)

@@ -189,6 +189,8 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 		return s.finishPrewarm(store, operation.FinishPrewarm)
 	case *wire.CatalogCommand_ShortenSettings:
 		return s.shortenSettings(store)
+	case *wire.CatalogCommand_SkipLostHistory:
+		return s.skipLostHistory(store, operation.SkipLostHistory, command.UnixMs)
 	case *wire.CatalogCommand_RecordDemand:
 		return s.recordDemand(store, operation.RecordDemand)
 	case *wire.CatalogCommand_CreateToken:

@@ -85,6 +85,8 @@ func (e *engine) makeAnnouncement() *wire.LeaderAnnouncement {
 		Terms:            map[uint32]uint64{},
 		ConnectionCounts: map[string]uint32{},
 		Stores:           listMembers(e.directory),
+
+		IsFoundedAutomatically: e.directory.Identity.IsFoundedAutomatically,
 	}
 	for _, p := range e.peers {
 		announcement.ConnectionCounts[p.address] = p.connectionCount

@@ -209,6 +209,7 @@ func (r *replica) startComparison(rival *peer) {
 				r.logger.Error("this replica lacks records and has none that the leader lacks; copying it again", "leader", rival.name)
 				e.metrics.divergences.Inc()
 				r.discard()
+				r.recovery.supersetID = rival.id
 			}
 		})
 	})

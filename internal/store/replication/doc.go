@@ -20,7 +20,7 @@
 //     histories of a copied disk reject each other instead of overwriting each other. A store whose flags
 //     list no other is never a member of a larger cluster (growth.go).
 //   - An empty disk founds no group (founding.go). One whose replicas are all lost has no leader until an operator
-//     accepts the loss (lostgroups.go).
+//     accepts the loss (lostgroups.go), and neither has one in which a quorum is lost (lostquorum.go).
 //   - A replica votes only when the other voters have bounded what it may have forgotten (recovery.go).
 //     A timeout moves replicas, but only an operator ends that wait.
 //   - Stores of different bootstraps or restores reject each other (identity.go).

@@ -260,6 +260,7 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 				IsFullyReplicated: r.isServing() && r.reconcile(),
 				IsEmpty:           r.isEmpty(),
 				HasVoterData:      r.hasVoterData(),
+				IsQuorumLost:      r.awaitsAcceptedLoss(),
 				LacksSpace:        r.lacksSpace,
 				Checksums:         r.listChecksums(),
 				AwaitedStoreIds:   r.listAwaitedStores(),

@@ -94,7 +94,7 @@ func RemoveClusterID(disk vfs.FS) error {
 		return err
 	}
 	directory := readDirectory(db)
-	directory.Identity.Nonce, directory.Identity.FounderIds = 0, nil
+	directory.Identity.Nonce, directory.Identity.FounderIds, directory.Identity.IsFoundedAutomatically = 0, nil, false
 	db.write(pebble.Sync, func(batch *pebble.Batch) { writeMessage(batch, directoryKey, directory) })
 	return db.close()
 }

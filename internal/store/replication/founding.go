@@ -77,6 +77,7 @@ func (d *discovery) foundCluster(targets []*wire.Store, answers []*wire.StoreDir
 	}
 	directory := makeFirstDirectory(stores, uint32(config.ShardCount), 0)
 	directory.Identity.FounderIds = founderIDs
+	directory.Identity.IsFoundedAutomatically = d.node.config.Bootstrap == BootstrapAuto
 	return directory
 }
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -30,8 +32,18 @@ const (
 	foundingCommandsTimeout = 10 * time.Second
 )
 
-// AcceptLoss starts each of the lost shards again without its records. It succeeds for a shard that an earlier call has started.
-func AcceptLoss(ctx context.Context, routes *router.Router, shards []uint32) error {
+// AcceptLoss lets each of the groups continue from the replicas that it has left. A shard that has none starts again without
+// its records. A repeat succeeds.
+func AcceptLoss(ctx context.Context, endpoint *transport.Endpoint, routes *router.Router, groupIDs []uint32) error {
+	shards := subtract(groupIDs, acceptQuorumLoss(ctx, endpoint, routes.Stores(), groupIDs))
+	if len(shards) == 0 {
+		return nil
+	}
+	for _, groupID := range shards {
+		if isControlGroup(groupID) {
+			return status.Errorf(codes.FailedPrecondition, "%s does not wait for the acceptance of a loss; see burst status", describeGroups([]uint32{groupID}))
+		}
+	}
 	request := &wire.AcceptLossRequest{Shards: shards}
 	_, err := router.CallMethod(ctx, routes, router.DirectoryGroup, wire.NewStoreAdminClient, wire.StoreAdminClient.AcceptLoss, request)
 	return err
@@ -43,7 +55,7 @@ func (s *adminService) AcceptLoss(ctx context.Context, request *wire.AcceptLossR
 
 // hasVoterData reports whether the replica has a state, and its configuration or one in its log lets it lead.
 func (r *replica) hasVoterData() bool {
-	return r.last.index > 0 && slices.Contains(slices.Concat(r.replicas.GetVoters(), r.listPendingVoters()), r.engine.storeID)
+	return r.last.index > 0 && slices.Contains(slices.Concat(r.replicas.GetVoters(), listVoters(r.listPendingReplicas())), r.engine.storeID)
 }
 
 // inspectLoss reports whether a live store has a voter's data of the group. If none has, it returns the expected stores
@@ -68,33 +80,57 @@ func (e *engine) isFoundingPending(groupID uint32) bool {
 	})
 }
 
-// describeLostGroups describes the groups of which no live store has data, with the remedy.
-func (e *engine) describeLostGroups() (problems []string) {
-	var shards, subjects, silentNames []string
-	for _, r := range e.orderedReplicas {
-		hasData, unknownNames := e.inspectLoss(r.groupID)
-		if hasData || e.isFoundingPending(r.groupID) {
-			continue
-		}
-		switch silentNames = unknownNames; r.groupID {
+func isControlGroup(groupID uint32) bool {
+	return groupID == router.CatalogGroup || groupID == router.DirectoryGroup
+}
+
+// describeGroups names groupIDs in a sentence.
+func describeGroups(groupIDs []uint32) string {
+	var subjects, shards []string
+	for _, groupID := range groupIDs {
+		switch groupID {
 		case router.CatalogGroup:
 			subjects = append(subjects, "the catalog")
 		case router.DirectoryGroup:
 			subjects = append(subjects, "the store directory")
 		default:
-			shards = append(shards, fmt.Sprint(r.groupID))
+			shards = append(shards, fmt.Sprint(groupID))
 		}
-	}
-	remedy := "Start a store with the disk that it had, or restore a backup"
-	if len(subjects) > 0 {
-		remedy += ". To accept the loss, stop every node, empty the data directories of all stores, and start them once with --bootstrap force"
-	} else {
-		remedy += fmt.Sprintf(". Or run `burst accept-loss %s`: their invocations and results are then unknown, and a retry of one runs again", strings.Join(shards, " "))
 	}
 	if len(shards) > 0 {
 		subjects = append(subjects, "shards "+strings.Join(shards, ", "))
 	}
-	switch subject := strings.Join(subjects, " and "); {
+	return strings.Join(subjects, " and ")
+}
+
+// formatAcceptLossCommand returns the command that accepts the loss of groupIDs.
+func formatAcceptLossCommand(groupIDs []uint32) string {
+	command := "burst accept-loss"
+	for _, groupID := range groupIDs {
+		command += " " + cmp.Or(map[uint32]string{router.CatalogGroup: "catalog", router.DirectoryGroup: "directory"}[groupID], fmt.Sprint(groupID))
+	}
+	return command
+}
+
+const lossRemedy = "Start a store with the disk that it had, or restore a backup"
+
+// describeLostGroups describes the groups of which no live store has data, with the remedy.
+func (e *engine) describeLostGroups() (problems []string) {
+	var groupIDs []uint32
+	var silentNames []string
+	for _, r := range e.orderedReplicas {
+		if hasData, unknownNames := e.inspectLoss(r.groupID); !hasData && !e.isFoundingPending(r.groupID) {
+			groupIDs, silentNames = append(groupIDs, r.groupID), unknownNames
+		}
+	}
+	remedy := lossRemedy
+	if slices.ContainsFunc(groupIDs, isControlGroup) {
+		remedy += ". To accept the loss, stop every node, empty the data directories of all stores, and start them once with --bootstrap force"
+	} else { // The directory and the catalog take part in the start of a shard.
+		controlIDs := slices.DeleteFunc(e.listLostQuorums(), func(groupID uint32) bool { return !isControlGroup(groupID) })
+		remedy += fmt.Sprintf(". Or run `%s`: their invocations and results are then unknown, and a retry of one runs again", formatAcceptLossCommand(slices.Concat(controlIDs, groupIDs)))
+	}
+	switch subject := describeGroups(groupIDs); {
 	case subject == "":
 		return nil
 	case len(silentNames) > 0:

@@ -138,6 +138,6 @@ func (r *replica) proposeChange(changeType raftpb.ConfChangeType, id uint64) {
 }
 
 // subtract returns the elements of ids that are not in excluded.
-func subtract(ids, excluded []uint64) []uint64 {
-	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return slices.Contains(excluded, id) })
+func subtract[ID comparable](ids, excluded []ID) []ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id ID) bool { return slices.Contains(excluded, id) })
 }

@@ -36,6 +36,7 @@ const (
 //
 // No timeout ends the wait for an answer. One may be missing only in the cases of canSkip, or if an operator
 // has removed its store or has set TrustDisk. That does not apply to an empty replica, which has no disk contents to trust.
+// The answers bound nothing if a quorum is empty (lostquorum.go).
 type recovery struct {
 	nonce   uint64
 	answers map[uint64]*wire.RecoveryPoll
@@ -44,6 +45,10 @@ type recovery struct {
 	floor          position
 	// witnessID is the witness of the last orderly shutdown, or zero.
 	witnessID uint64
+	// supersetID is the leader that had all the records of this replica when it was discarded, or zero.
+	supersetID uint64
+	// isLossAccepted is set once an operator has accepted the loss of a quorum (lostquorum.go).
+	isLossAccepted bool
 }
 
 func newRecovery(replicas *wire.ReplicaSet) recovery {
@@ -121,10 +126,7 @@ func (r *replica) tickRecovery() {
 // listPollTargets returns the other stores that vote in the group or are about to. A removed store counts as
 // lost while it is silent.
 func (r *replica) listPollTargets() []uint64 {
-	ids := slices.Concat(r.recovery.newestReplicas.GetVoters(), r.getPlacement(), r.listPendingVoters())
-	for _, answer := range r.recovery.answers {
-		ids = append(ids, answer.PendingVoters...)
-	}
+	ids := slices.Concat(r.recovery.newestReplicas.GetVoters(), r.getPlacement(), listVoters(r.listReportedPendingReplicas()))
 	slices.Sort(ids)
 	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
 		p := r.engine.peers[id]
@@ -135,7 +137,7 @@ func (r *replica) listPollTargets() []uint64 {
 func (r *replica) describe(nonce uint64) *wire.RecoveryPoll {
 	return &wire.RecoveryPoll{
 		Nonce: nonce, Term: r.getTerm(), LastTerm: r.last.term, LastIndex: r.last.index, Replicas: r.recovery.newestReplicas,
-		PendingVoters: r.listPendingVoters(), Committed: r.getCommitted(),
+		PendingReplicas: r.listPendingReplicas(), Committed: r.getCommitted(), HasLostData: r.hasLostData(),
 	}
 }
 
@@ -219,10 +221,9 @@ func (r *replica) canSkip(silentIDs []uint64) bool {
 // isReplacementOf reports whether the silent stores are leaving, and a majority of the voters shows that this replica
 // is no voter and is not about to become one. No commit can then have depended on it.
 func (r *replica) isReplacementOf(silentIDs []uint64) bool {
-	voters, pendingVoters := r.recovery.newestReplicas.Voters, r.listPendingVoters()
+	voters, pendingVoters := r.recovery.newestReplicas.Voters, listVoters(r.listReportedPendingReplicas())
 	answerCount := 0
-	for id, answer := range r.recovery.answers {
-		pendingVoters = append(pendingVoters, answer.PendingVoters...)
+	for id := range r.recovery.answers {
 		if slices.Contains(voters, id) {
 			answerCount++
 		}
@@ -236,16 +237,32 @@ func (r *replica) hasFourVoters() bool {
 	if r.last.index == 0 { // Under the first directory, the voters are the placement.
 		return r.engine.directory.Version == 1 && len(r.getPlacement()) == 4 && r.recovery.newestReplicas.GetIndex() <= 1
 	}
-	return len(r.replicas.GetVoters()) == 4 && r.replicas.Index == r.recovery.newestReplicas.Index && r.pendingInstallCount == 0 && len(r.listPendingVoters()) == 0
+	return len(r.replicas.GetVoters()) == 4 && r.replicas.Index == r.recovery.newestReplicas.Index && r.pendingInstallCount == 0 && len(r.listPendingReplicas()) == 0
 }
 
-// listPendingVoters returns the voters of the configurations that are in the synced log and not applied. One
-// of them may be committed, and its voters may have gone on without this replica.
-func (r *replica) listPendingVoters() (ids []uint64) {
+// listPendingReplicas returns the configurations that are in the synced log and not applied. One of them may be
+// committed, and its voters may have gone on without this replica.
+func (r *replica) listPendingReplicas() (pending []*wire.ReplicaSet) {
 	for _, replicas := range r.configurations {
 		if replicas.Index > r.appliedIndex {
-			ids = append(ids, replicas.Voters...)
+			pending = append(pending, replicas)
 		}
+	}
+	return pending
+}
+
+// listReportedPendingReplicas returns the pending configurations of this replica and of all answers.
+func (r *replica) listReportedPendingReplicas() []*wire.ReplicaSet {
+	pending := r.listPendingReplicas()
+	for _, answer := range r.recovery.answers {
+		pending = append(pending, answer.PendingReplicas...)
+	}
+	return pending
+}
+
+func listVoters(configurations []*wire.ReplicaSet) (ids []uint64) {
+	for _, replicas := range configurations {
+		ids = append(ids, replicas.Voters...)
 	}
 	return ids
 }
@@ -256,7 +273,7 @@ func (r *replica) evaluateAnswers() {
 		return
 	}
 	isTrusted := r.engine.config.TrustDisk && !r.isEmpty() && r.engine.tickCount >= trustDiskTicks
-	if awaited := r.listAwaitedStores(); !isTrusted && len(awaited) > 0 && !r.canSkip(awaited) {
+	if awaited := r.listAwaitedStores(); !isTrusted && len(awaited) > 0 && !r.canSkip(awaited) || r.isQuorumLost() {
 		return
 	}
 	term, floor := r.getTerm(), position{}
@@ -273,6 +290,9 @@ func (r *replica) evaluateAnswers() {
 	}
 	if !r.hasLeaderData() && r.last.isBefore(floor) {
 		r.saveInitialFloor()
+	}
+	if r.recovery.isLossAccepted {
+		term += LossTermStep - term%LossTermStep
 	}
 	// A vote for itself, without a campaign, is a vote that nobody can use.
 	r.hardState = &raftpb.HardState{Term: &term, Vote: new(r.engine.storeID), Commit: new(max(r.hardState.GetCommit(), r.appliedIndex))}

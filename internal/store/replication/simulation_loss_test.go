@@ -74,7 +74,10 @@ func (s *simulation) requireLost(groupID uint32, expected string) {
 
 // requestAcceptedLoss returns the code of the directory leader's answer.
 func (s *simulation) requestAcceptedLoss(shards ...uint32) codes.Code {
-	s.runUntil("the directory group has a leader", func() bool { return s.findServingEngine(router.DirectoryGroup) != nil })
+	s.runUntil("the directory group has a leader", func() bool {
+		s.acceptQuorumLoss()
+		return s.findServingEngine(router.DirectoryGroup) != nil
+	})
 	_, err := s.findServingEngine(router.DirectoryGroup).submitAcceptedLoss(shards)
 	return status.Code(err)
 }
@@ -88,11 +91,11 @@ func (s *simulation) acceptLoss(shard uint32, stores []*simulatedStore) {
 	s.runBriefly()
 	s.start(stores[0])
 	s.runUntil("the shard serves again", func() bool {
+		s.acceptQuorumLoss()
 		s.requestAcceptedLoss(shard)
 		return s.isSettled()
 	})
-	keyCount := len(s.acknowledgedKeys[shard])
-	s.runUntil("the shard commits", func() bool { return len(s.acknowledgedKeys[shard]) > keyCount+2 })
+	s.commitWrites(shard)
 }
 
 func TestSimulationOfAShardThatLosesAllReplicas(t *testing.T) {
@@ -109,7 +112,7 @@ func TestSimulationOfAShardThatLosesAllReplicas(t *testing.T) {
 			s.wipeTogether(stores)
 			s.run(s.random.IntN(2) * (simulatedDeadTicks + 150))
 			s.startGradually(stores)
-			s.requireLost(shard, fmt.Sprintf("every replica of shards %d is lost.*`burst accept-loss %[1]d`", shard))
+			s.requireLost(shard, fmt.Sprintf("every replica of shards %d is lost.*`burst accept-loss [a-z ]*%[1]d`", shard))
 			s.acceptLoss(shard, s.listPlacedMembers(shard))
 			require.Greater(s.t, s.listPlacedMembers(shard)[0].engine.replicas[shard].getTerm(), term)
 			require.Empty(s.t, s.members[0].engine.makeStatus().Losses)
@@ -137,10 +140,10 @@ func TestSimulationOfALostShardWhoseDiskReturns(t *testing.T) {
 		if isAccepted {
 			s.runUntil("the replica of the lost history is kept", func() bool { return returning.engine != nil && returning.engine.replicas[1].lostCommit != nil })
 		} else {
-			s.settle()
+			s.requireLost(1, "most replicas of .*shards 1 are lost")
+			s.runUntil("the groups serve again", func() bool { s.acceptQuorumLoss(); return s.isSettled() })
 		}
-		keyCount := len(s.acknowledgedKeys[1])
-		s.runUntil("the shard commits", func() bool { return len(s.acknowledgedKeys[1]) > keyCount+2 })
+		s.commitWrites(1)
 	})
 }
 

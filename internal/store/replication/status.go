@@ -41,7 +41,7 @@ func (e *engine) getReport(storeID uint64) *wire.StoreReport {
 }
 
 func (e *engine) makeStatus() *wire.StoreClusterStatus {
-	cluster := &wire.StoreClusterStatus{FullyReplicated: true, Problems: e.listProblems(), Warnings: e.listWarnings(), Losses: e.describeLostGroups()}
+	cluster := &wire.StoreClusterStatus{FullyReplicated: true, Problems: e.listProblems(), Warnings: e.listWarnings(), Losses: slices.Concat(e.describeLostGroups(), e.describeLostQuorums())}
 	for _, entry := range e.directory.Entries {
 		id := getStoreID(entry.Name)
 		report := e.getReport(id)
