@@ -115,7 +115,7 @@ func TestGroupsWithOneLaggingReplicaAnswerNothingUntilTheLossIsAccepted(t *testi
 	var remedy []string
 	status := c.waitForStatus(t, func(status api.Status) bool {
 		return slices.ContainsFunc(status.Findings, func(finding api.Finding) bool {
-			remedy = regexp.MustCompile("on store-2 may lack .*`burst (accept-loss) (directory|catalog) (directory|catalog) (1) (2)`").FindStringSubmatch(finding.Text)
+			remedy = regexp.MustCompile("on store-2 may lack .*`burst (accept-loss) (1) (2) (catalog) (directory)`").FindStringSubmatch(finding.Text)
 			return remedy != nil
 		})
 	})
