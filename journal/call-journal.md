@@ -62,3 +62,5 @@ A next try of such a callee sends nothing. The price is a lost retry if a query 
 - **A failed request, a compensation, and then a write or a crash.** An error report after the release looks like a failed mail after the payment, which a retry must repeat. The rerun sends the request again, and ends in `Platform.ReplayDiverged`.
 - **Clients without an ID.** A retry and a second call are the same bytes, and Lambda runs both. One request ID lets polling work and the provider deduplicate. The price is that two intended identical charges become one. This replaces [the watching of resets](retry-of-an-sdk-without-an-invocation-id.md).
 - **Earlier releases** did not store what a run observed. Their IDs depend on an arrival time that is gone with the record. While the record exists, its calls keep their keys, now also after a callee's failure.
+  A retry that is due after the upgrade can confirm a released seat, as it would have before it. Version 5 lists only a run's failed calls, and a callee's record does not name its caller, so nothing shows the release.
+  Ending all such retries would lose every ticket whose mail had failed. The upgrade steps let them finish first.

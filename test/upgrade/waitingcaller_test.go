@@ -29,9 +29,9 @@ import json, os, urllib.request
 def report(step, order, context):
     urllib.request.urlopen(f"{os.environ['WITNESS_URL']}/{step}/{order}/{context.aws_request_id}").read()
     return context.aws_request_id
-def call(function, order, timeout=None):
+def call(function, order):
     url = f"{os.environ['AWS_ENDPOINT_URL_LAMBDA']}/2015-03-31/functions/{function}/invocations"
-    return json.load(urllib.request.urlopen(url, json.dumps(order).encode(), timeout))
+    return json.load(urllib.request.urlopen(url, json.dumps(order).encode()))
 def hold(order, context):
     return report("hold", order, context)
 def bank(order, context):
@@ -39,7 +39,7 @@ def bank(order, context):
 def payment(order, context):
     return [call("bank", order), report("payment", order, context)]
 def shop(order, context):
-    return [call("hold", order), *call("payment", order, 3 if order == "waiting" else None)]
+    return [call("hold", order), *call("payment", order)]
 `
 
 // keyWitness records the keys of each step of each order, and blocks the payments until they are allowed.
@@ -67,16 +67,8 @@ func (w *keyWitness) getKeys() map[string][]string {
 	return maps.Clone(w.keys)
 }
 
-// hasLogged reports whether the log of any node contains text.
-func (c *testCluster) hasLogged(text string) bool {
-	return slices.ContainsFunc(c.NodeNames(api.RoleHost), func(name string) bool {
-		log, _ := os.ReadFile(c.LogPath(name))
-		return strings.Contains(string(log), text)
-	})
-}
-
-// At the upgrade, one order is in its payment, one is blocked at the payment's cap, and one has timed out there, so that
-// its host holds back its rerun.
+// At the upgrade, one order is in its payment, and two wait at the payment's cap. A caller that the release has held on its
+// host after a timeout has the same record as those.
 func TestCallersThatWaitAtTheUpgradeKeepTheirKeys(t *testing.T) {
 	t.Parallel()
 	witness := &keyWitness{keys: map[string][]string{}}
@@ -92,7 +84,7 @@ func TestCallersThatWaitAtTheUpgradeKeepTheirKeys(t *testing.T) {
 			"--env", "WITNESS_URL=" + server.URL, "--allow-egress", server.Listener.Addr().String(),
 		}, flags...)...)
 	}
-	lastSteps := []string{"payment/paying", "hold/blocked", "hold/waiting"}
+	lastSteps := []string{"payment/paying", "hold/second", "hold/third"}
 	var requests []client.Request
 	for _, step := range lastSteps {
 		_, order, _ := strings.Cut(step, "/")
@@ -101,7 +93,6 @@ func TestCallersThatWaitAtTheUpgradeKeepTheirKeys(t *testing.T) {
 		require.NoError(t, err)
 		require.EventuallyWithT(t, func(collect *assert.CollectT) { require.Contains(collect, witness.getKeys(), step) }, waitTimeout, 50*time.Millisecond)
 	}
-	require.Eventually(t, func() bool { return c.hasLogged("TimeoutError") }, waitTimeout, 50*time.Millisecond)
 	backupPath := filepath.Join(t.TempDir(), "cluster.backup")
 	lastRelease.run(t, c.environment, "backup", backupPath)
 	require.NoError(t, c.Down())
@@ -121,9 +112,10 @@ func TestCallersThatWaitAtTheUpgradeKeepTheirKeys(t *testing.T) {
 			for index, step := range []string{"hold", "bank", "payment"} {
 				require.Equal(t, answeredKeys[index:index+1], slices.Compact(slices.Clone(keys[step+"/"+request.ID])), "%s of %s", step, request.ID)
 			}
-			require.Len(t, keys["hold/"+request.ID], 1, "a finished call must not run again")
 		}
-		require.Len(t, witness.getKeys()["bank/paying"], 1, "a finished nested call must not run again")
+		for _, step := range []string{"hold/paying", "bank/paying"} {
+			require.Len(t, witness.getKeys()[step], 1, "a finished call must not run again")
+		}
 	}
 	t.Run("directory", checkOrders)
 	t.Run("backup", func(t *testing.T) {
