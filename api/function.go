@@ -12,13 +12,6 @@ import (
 	"unicode/utf8"
 )
 
-// Runtimes.
-const (
-	RuntimePython   = "python"
-	RuntimeNodeJS   = "nodejs"
-	RuntimeProvided = "provided"
-)
-
 // Snapshot modes, from the fastest start to the slowest. See docs/snapshots.md.
 const (
 	SnapshotFull  = "full"
@@ -55,15 +48,21 @@ const (
 	MaxEgressAddressBytes = 254 + len(":65535")
 )
 
-// Names of the parts of a deploy request, in their order.
+// Names of the parts of a deploy request. PartSpec is followed by one of the others, unless the cluster pulls an image.
 const (
-	PartSpec   = "spec"
+	PartSpec = "spec"
+	// PartBundle has a whole root file system.
 	PartBundle = "bundle"
+	// PartPackage has the files that are added to one of the cluster's runtimes, as a zip file or a bundle.
+	PartPackage = "package"
 )
 
 // FunctionConfig holds the settings of a version.
 type FunctionConfig struct {
+	// Runtime names one of the cluster's runtimes. With an image or a PartBundle, only its language counts.
 	Runtime string `json:"runtime"`
+	// Image is a name in a registry. In the description of a version it has a digest.
+	Image   string `json:"image,omitempty"`
 	Handler string `json:"handler,omitempty"`
 	// MemoryMB and TimeoutMs take their defaults when zero.
 	MemoryMB  uint32 `json:"memory_mb,omitempty"`
@@ -97,21 +96,25 @@ type FunctionConfig struct {
 // DeploySpec is the first part of a deploy request.
 type DeploySpec struct {
 	FunctionConfig
-	Env          map[string]string `json:"env,omitempty"`
-	WarmupEvents [][]byte          `json:"warmup_events,omitempty"`
+	Env          map[string]string   `json:"env,omitempty"`
+	WarmupEvents [][]byte            `json:"warmup_events,omitempty"`
+	Credentials  RegistryCredentials `json:"registry_credentials,omitzero"`
 }
 
 // Normalize fills in defaults and checks every setting.
 func (s *DeploySpec) Normalize() error {
 	s.MemoryMB, s.TimeoutMs = cmp.Or(s.MemoryMB, DefaultMemoryMB), cmp.Or(s.TimeoutMs, uint32(DefaultTimeout.Milliseconds()))
-	switch timeout := time.Duration(s.TimeoutMs) * time.Millisecond; {
-	case !slices.Contains([]string{RuntimePython, RuntimeNodeJS, RuntimeProvided}, s.Runtime):
-		return fmt.Errorf("runtime %.40q must be python, nodejs or provided", s.Runtime)
-	case s.Runtime != RuntimeProvided && s.Handler == "":
+	if s.Image != "" {
+		s.Runtime = cmp.Or(s.Runtime, RuntimeProvided)
+	}
+	switch timeout, language := time.Duration(s.TimeoutMs)*time.Millisecond, GetRuntimeLanguage(s.Runtime); {
+	case language == "":
+		return ValidateRuntimeName(s.Runtime)
+	case language != RuntimeProvided && s.Handler == "":
 		return fmt.Errorf("runtime %s needs a handler, such as app.handler", s.Runtime)
 	case !slices.Contains([]string{"", SnapshotFull, SnapshotEarly, SnapshotExec}, s.Snapshot):
 		return fmt.Errorf("snapshot mode %.40q must be full, early or exec", s.Snapshot)
-	case s.Snapshot == SnapshotEarly && s.Runtime == RuntimeProvided:
+	case s.Snapshot == SnapshotEarly && language != RuntimePython && language != RuntimeNodeJS:
 		return fmt.Errorf("snapshot mode %s needs runtime python or nodejs; runtime %s has full and exec", s.Snapshot, s.Runtime)
 	case len(s.Handler) > MaxHandlerBytes:
 		return fmt.Errorf("handler %.80q has %d bytes, above the limit of %d", s.Handler, len(s.Handler), MaxHandlerBytes)
@@ -126,7 +129,7 @@ func (s *DeploySpec) Normalize() error {
 	case int64(s.AsyncRetryDelayMs) > MaxAsyncRetryDelay.Milliseconds():
 		return fmt.Errorf("asynchronous retry delay of %d ms exceeds %s", s.AsyncRetryDelayMs, MaxAsyncRetryDelay)
 	}
-	return cmp.Or(s.normalizeURL(), validateEnv(s.Env),
+	return cmp.Or(s.normalizeURL(), validateImageReference(s.Image), validateEnv(s.Env),
 		validateList("warm-up events", s.WarmupEvents, MaxWarmupEvents, validateWarmupEvent),
 		validateList("egress addresses", s.AllowEgress, MaxEgressCount, validateEgressAddress),
 		validateList("functions to invoke", s.AllowInvoke, MaxCalleeCount, ValidateFunctionName),

@@ -158,7 +158,7 @@ paths:
         "4XX": {$ref: "#/components/responses/Problem"}
     post:
       operationId: deploy
-      summary: Snapshot a bundle and make it the current version
+      summary: Snapshot a package or an image and make it the current version
       parameters:
         - $ref: "#/components/parameters/ChangeID"
       requestBody:
@@ -167,13 +167,14 @@ paths:
           multipart/form-data:
             schema:
               type: object
-              description: The parts must come in this order.
-              required: [spec, bundle]
+              description: The spec comes first. One of the other parts follows, unless the spec names an image to pull.
+              required: [spec]
               properties:
                 spec: {$ref: "#/components/schemas/DeploySpec"}
-                bundle:
-                  description: The function's root file system as a zstd-compressed tar archive.
-                  contentMediaType: application/zstd
+                package:
+                  description: A zip file in AWS Lambda's format, which is added to the runtime that the spec names.
+                  contentMediaType: application/zip
+                bundle: {$ref: "#/components/schemas/Bundle"}
       responses:
         "201": {$ref: "#/components/responses/Version"}
         "503": {$ref: "#/components/responses/Refused"}
@@ -261,6 +262,52 @@ paths:
                   scheduled: {type: boolean}
                   sandboxes: {type: integer}
                   hosts: {type: integer}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/runtimes:
+    get:
+      operationId: listRuntimes
+      summary: List the cluster's runtimes
+      responses:
+        "200":
+          description: The runtimes, by name.
+          content:
+            application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Runtime"}}}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/runtimes/{runtime}:
+    parameters:
+      - {name: runtime, in: path, required: true, schema: {$ref: "#/components/schemas/RuntimeName"}}
+      - $ref: "#/components/parameters/ChangeID"
+    put:
+      operationId: addRuntime
+      summary: Store or replace a runtime
+      requestBody:
+        required: true
+        content:
+          multipart/form-data:
+            schema:
+              type: object
+              description: The spec comes first. It names an image to pull or a runtime to copy, unless a bundle follows.
+              required: [spec]
+              properties:
+                spec:
+                  type: object
+                  properties:
+                    image: {type: string, maxLength: 400}
+                    registry_credentials: {$ref: "#/components/schemas/RegistryCredentials"}
+                    copy_of: {$ref: "#/components/schemas/RuntimeName"}
+                bundle: {$ref: "#/components/schemas/Bundle"}
+      responses:
+        "201":
+          description: Later deploys use the runtime.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Runtime"}}
+        "503": {$ref: "#/components/responses/Refused"}
+        "4XX": {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeRuntime
+      summary: Remove a runtime; deployed functions keep their copy
+      responses:
+        "204": {description: The runtime is removed.}
         "4XX": {$ref: "#/components/responses/Problem"}
   /v1/tokens:
     get:
@@ -485,11 +532,32 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string}
+    RuntimeName: {type: string, pattern: "^(python|nodejs|java|provided)([0-9.-][a-z0-9.-]{0,31})?$"}
+    Runtime:
+      type: object
+      properties:
+        name: {$ref: "#/components/schemas/RuntimeName"}
+        image: {type: string, description: With its digest. It is absent for a machine's files.}
+        id: {type: string}
+        stored_bytes: {type: integer}
+        new_bytes: {type: integer}
+        created_at: {type: string, format: date-time}
+    RegistryCredentials:
+      type: object
+      properties:
+        username: {type: string}
+        password: {type: string}
+        identity_token: {type: string}
+        registry_token: {type: string}
+    Bundle:
+      description: A root file system in the private format of the burst command and the Go client.
+      contentMediaType: application/zstd
     FunctionConfig:
       type: object
-      required: [runtime]
+      description: It needs runtime or image.
       properties:
-        runtime: {enum: [python, nodejs, provided]}
+        runtime: {$ref: "#/components/schemas/RuntimeName"}
+        image: {type: string, maxLength: 400, description: A name in a registry. A version has it with its digest.}
         handler: {type: string, maxLength: 1024}
         memory_mb: {type: integer, default: 1024}
         timeout_ms: {type: integer, default: 30000}
@@ -522,6 +590,7 @@ components:
           properties:
             env: {type: object, additionalProperties: {type: string}}
             warmup_events: {type: array, items: {type: string, contentEncoding: base64}}
+            registry_credentials: {$ref: "#/components/schemas/RegistryCredentials"}
     Version:
       type: object
       properties:

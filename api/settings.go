@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -54,6 +55,9 @@ func (u UpdateRequest) ApplyTo(current DeploySpec) (DeploySpec, error) {
 	}
 	if next.Runtime != current.Runtime {
 		return current, fmt.Errorf("runtime %s is part of the package; deploy the function to change it", current.Runtime)
+	}
+	if next.Image != current.Image {
+		return current, errors.New("an update keeps the function's files; deploy the function to change its image")
 	}
 	maps.Copy(next.Env, current.Env)
 	for _, name := range u.UnsetEnv {

@@ -2,19 +2,17 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"math/rand/v2"
-	"mime/multipart"
 	"net/http"
+	"runtime"
 	"time"
-
-	"github.com/google/uuid"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/ociimage"
 )
 
 const (
@@ -25,104 +23,118 @@ const (
 	reconnectDelay = 250 * time.Millisecond
 )
 
+// canBundleMachine reports whether hosts can run this machine's programs.
+const canBundleMachine = runtime.GOOS == "linux" && runtime.GOARCH == "amd64"
+
 // Deployment is a function to deploy.
 type Deployment struct {
 	Function string
-	// Path is a directory or a zip file.
+	// Path is a directory or a zip file. It is empty for an image, which may also be the path of an OCI layout or of an archive of `docker save`.
 	Path string
-	// Interpreter is the python or node executable to include. The default is the one on PATH.
+	// Layers are directories or zip files, which are merged into /opt in their order.
+	Layers []string
+	// Interpreter is an executable of this machine, to upload in place of the cluster's runtime.
 	Interpreter string
 	api.DeploySpec
 	// Progress, if set, receives a copy of the uploaded bytes.
 	Progress io.Writer
 }
 
-// Deploy uploads a package, with this machine's interpreter if the runtime has one, and returns when
-// new invocations start only on the new version. It waits while the gateways' deploy queues are full.
+// Validate normalizes the spec, and checks all that needs neither the files nor the cluster.
+func (d *Deployment) Validate() error {
+	switch {
+	case d.Image == "" && d.Path == "":
+		return errors.New("PATH is missing; name a directory or a zip file, or use --image")
+	case d.Image != "" && (d.Path != "" || d.Interpreter != "" || len(d.Layers) > 0):
+		return errors.New("an image is the whole function, so it takes no PATH, --layer or --interpreter; to add a package to an image, make that a runtime")
+	}
+	return errors.Join(api.ValidateFunctionName(d.Function), d.Normalize())
+}
+
+// Deploy uploads a package or names an image, and returns when new invocations start only on the new
+// version. It waits while the gateways' deploy queues are full.
 // It fails with status 409 if a deploy, rollback or deletion that began later has taken effect first.
 func (c *Client) Deploy(ctx context.Context, deployment Deployment) (version api.Version, err error) {
-	if err := errors.Join(api.ValidateFunctionName(deployment.Function), deployment.Normalize()); err != nil {
+	if err := deployment.Validate(); err != nil {
 		return version, err
 	}
-	uploadID := uuid.NewString() // A file may change between two tries.
-	return c.retryDeploy(ctx, func(tries *change, endpoint string) (api.Version, error) {
-		return c.deployOnce(ctx, tries, endpoint, uploadID, deployment)
+	ctx, closeFiles := context.WithCancel(ctx)
+	defer closeFiles()
+	request := upload{method: http.MethodPost, path: formatFunctionPath(deployment.Function) + "/versions", spec: &deployment.DeploySpec, progress: deployment.Progress}
+	if deployment.Image != "" {
+		if err := request.addImage(ctx, &deployment.Image, &deployment.Credentials, (*ociimage.Image).AddTo); err != nil {
+			return version, err
+		}
+	}
+	err = c.sendUpload(ctx, &version, func(endpoint string) (upload, error) {
+		stored, isStored, err := c.findRuntime(ctx, endpoint, deployment.Runtime)
+		if err != nil || deployment.Image != "" {
+			return request, err
+		}
+		return c.addPackage(ctx, request, deployment, stored, isStored)
 	})
+	return version, err
+}
+
+// addPackage sends the package alone, unless the deployment names an interpreter. This machine's interpreter stands in for a runtime
+// that the cluster lacks, or that consists of a machine's files and lacks something that the package needs.
+func (c *Client) addPackage(ctx context.Context, request upload, deployment Deployment, stored api.Runtime, isStored bool) (upload, error) {
+	language := api.GetRuntimeLanguage(deployment.Runtime)
+	options := bundle.Options{
+		Path: deployment.Path, Layers: deployment.Layers, Runtime: language, Handler: deployment.Handler, Interpreter: deployment.Interpreter, Cache: &c.bundles,
+	}
+	hasMachineRuntime := func() bool {
+		if !canBundleMachine || deployment.Runtime == language {
+			return canBundleMachine
+		}
+		machine, err := bundle.OpenRuntime(ctx, options)
+		return err == nil && machine.VersionedName == deployment.Runtime
+	}
+	usesMachine := deployment.Interpreter != "" || !isStored && hasMachineRuntime()
+	if !usesMachine {
+		files, err := bundle.OpenPackage(ctx, options)
+		if err == nil && isStored && stored.Image == "" {
+			usesMachine, err = files.NeedsMachineFiles()
+		}
+		if err != nil {
+			return request, err
+		}
+		usesMachine = usesMachine && hasMachineRuntime()
+		request.part, request.write = api.PartPackage, func(ctx context.Context, w io.Writer) error { return bundle.WriteSource(ctx, w, files.AddTo) }
+	}
+	if usesMachine {
+		request.part, request.write = api.PartBundle, func(ctx context.Context, w io.Writer) error { return bundle.Write(ctx, w, options) }
+	}
+	return request, nil
 }
 
 // retryDeploy calls try with successive endpoints, as one change.
-func (c *Client) retryDeploy(ctx context.Context, try func(tries *change, endpoint string) (api.Version, error)) (version api.Version, err error) {
+func (c *Client) retryDeploy(ctx context.Context, try func(tries *change, endpoint string) error) error {
 	nextEndpoint, tries := c.newRotation(), &change{issuer: c, sender: c.withOwnConnection()}
 	maxFailureCount, failureCount, lastReachedAt := max(deployAttemptCount, len(c.endpoints)), 0, time.Now()
 	for unreachedCount := 0; ; {
-		version, err = try(tries, nextEndpoint())
+		err := try(tries, nextEndpoint())
 		switch problem, isProblem := errors.AsType[*api.Problem](err); {
 		case isProblem && problem.Status == http.StatusTooManyRequests:
 			clock.Sleep(ctx, fullQueueDelay/2+rand.N(fullQueueDelay))
 			unreachedCount, lastReachedAt = 0, time.Now()
 		case !isTemporaryError(err):
-			return version, err
+			return err
 		case isConnectError(err) || tries.id == 0: // No build has started, so the try does not count.
 			if unreachedCount++; unreachedCount >= len(c.endpoints) {
 				if time.Since(lastReachedAt) > networkRetryWindow {
-					return version, err
+					return err
 				}
 				clock.Sleep(ctx, reconnectDelay)
 			}
 		default:
 			if failureCount++; failureCount == maxFailureCount {
-				return version, err
+				return err
 			}
 			unreachedCount, lastReachedAt = 0, time.Now()
 		}
 		if ctx.Err() != nil {
-			return version, err
+			return err
 		}
 	}
-}
-
-func (c *Client) deployOnce(ctx context.Context, tries *change, endpoint, uploadID string, deployment Deployment) (version api.Version, err error) {
-	body, bodyWriter := io.Pipe()
-	parts := multipart.NewWriter(bodyWriter)
-	writeResult := make(chan error, 1)
-	go func() {
-		err := c.writeDeployParts(ctx, parts, deployment)
-		bodyWriter.CloseWithError(err)
-		writeResult <- err
-	}()
-
-	header := http.Header{"Content-Type": {parts.FormDataContentType()}, api.HeaderUploadID: {uploadID}}
-	response, err := tries.send(ctx, http.MethodPost, endpoint, formatFunctionPath(deployment.Function)+"/versions", header, body)
-	if err == nil {
-		err = decodeResponse(response, &version)
-	}
-	_ = body.Close()
-	if writeErr := <-writeResult; writeErr != nil && !errors.Is(writeErr, io.ErrClosedPipe) {
-		return version, writeErr // the package's fault explains the failed request
-	}
-	return version, err
-}
-
-func (c *Client) writeDeployParts(ctx context.Context, parts *multipart.Writer, deployment Deployment) error {
-	part, err := parts.CreateFormField(api.PartSpec)
-	if err != nil {
-		return err
-	}
-	if err := json.NewEncoder(part).Encode(deployment.DeploySpec); err != nil {
-		return err
-	}
-	if part, err = parts.CreateFormFile(api.PartBundle, "bundle.tar.zst"); err != nil {
-		return err
-	}
-	if deployment.Progress != nil {
-		part = io.MultiWriter(part, deployment.Progress)
-	}
-	options := bundle.Options{
-		Path: deployment.Path, Runtime: deployment.Runtime, Handler: deployment.Handler, Interpreter: deployment.Interpreter,
-		Cache: &c.bundles,
-	}
-	if err := bundle.Write(ctx, part, options); err != nil {
-		return err
-	}
-	return parts.Close()
 }

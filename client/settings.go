@@ -13,18 +13,19 @@ import (
 
 // Update changes the settings that request names. If any affects the snapshot, it builds a new version from the current package.
 // It returns as Deploy does, and fails with status 409 if another version has become current meanwhile.
-func (c *Client) Update(ctx context.Context, function string, request api.UpdateRequest) (api.Version, error) {
+func (c *Client) Update(ctx context.Context, function string, request api.UpdateRequest) (version api.Version, err error) {
 	body, err := json.Marshal(request)
 	if err := errors.Join(err, api.ValidateFunctionName(function), request.Validate()); err != nil {
 		return api.Version{}, err
 	}
-	return c.retryDeploy(ctx, func(tries *change, endpoint string) (version api.Version, err error) {
+	err = c.retryDeploy(ctx, func(tries *change, endpoint string) error {
 		response, err := tries.send(ctx, http.MethodPatch, endpoint, formatFunctionPath(function), nil, bytes.NewReader(body))
 		if err == nil {
 			err = decodeResponse(response, &version)
 		}
-		return version, err
+		return err
 	})
+	return version, err
 }
 
 // CompareSettings lists the settings that change from one retained version to another.

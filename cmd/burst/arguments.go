@@ -20,7 +20,7 @@ func addArgumentChecks(parent *cobra.Command) {
 		} else if command.Args == nil {
 			command.Args = checkArguments
 		}
-		if names := listArgumentNames(command); slices.Contains(names, "NAME") && !slices.Contains(names, "PATH") {
+		if names := listArgumentNames(command); slices.Contains(names, "NAME") && !slices.Contains(names, "[PATH]") {
 			command.ValidArgsFunction = completeFunctionName
 		}
 	}

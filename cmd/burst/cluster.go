@@ -72,6 +72,7 @@ func newClusterCommand() *cobra.Command {
 
 func newClusterUpCommand(directory *string) *cobra.Command {
 	options := localcluster.Options{Hosts: localcluster.DefaultHosts}
+	var languages []string
 	command := &cobra.Command{
 		Use:   "up [flags] [-- NODE_FLAGS...]",
 		Short: "Start a cluster, each node as its own process",
@@ -89,7 +90,7 @@ Flags after -- go to every "burst node".`,
 					return err
 				}
 			}
-			return runLocalCluster(command.Context(), options)
+			return runLocalCluster(command.Context(), options, languages)
 		},
 	}
 	flags := command.Flags()
@@ -98,6 +99,7 @@ Flags after -- go to every "burst node".`,
 	flags.IntVar(&options.LinkMbit, "link-mbit", 0, "cap on each node's traffic in each direction, in Mbit/s")
 	flags.Var((*byteSize)(&options.CacheBytes), "cache-size", "limit of each host's chunk cache (default 1GiB)")
 	flags.StringVar(&options.Origin, "origin", "", "s3://BUCKET/PREFIX for chunks (default: the stores' disks)")
+	flags.StringSliceVar(&languages, "runtimes", []string{"python", "nodejs", "provided"}, "`LANGUAGES` whose interpreters on this machine become runtimes, of these and java")
 	flags.BoolVar(&options.Detach, "detach", false, "return once the cluster serves, and leave it running")
 	return command
 }
@@ -111,7 +113,7 @@ func addLayoutFlags(flags *pflag.FlagSet, options *localcluster.Options, cluster
 	flags.BoolVar(&options.CombineRoles, "combine-roles", false, "make each store of the "+clusterName+" a scheduler and a gateway too, in one process named core-N")
 }
 
-func runLocalCluster(ctx context.Context, options localcluster.Options) error {
+func runLocalCluster(ctx context.Context, options localcluster.Options, languages []string) error {
 	if _, err := localcluster.Open(options.Directory); err == nil {
 		printNotice("%s holds a cluster, which keeps its original nodes and flags. Use another --dir for different ones.", options.Directory)
 	}
@@ -121,6 +123,9 @@ func runLocalCluster(ctx context.Context, options localcluster.Options) error {
 	}
 	if err := setCurrentCluster(cluster.Directory()); err != nil {
 		printNotice("Client commands need BURST_ENDPOINT and BURST_TOKEN from cluster.json: %v", err)
+	}
+	if err := addLocalRuntimes(ctx, cluster, languages); err != nil {
+		printNotice("Deploys will upload this machine's interpreters, because they were not stored: %v", err)
 	}
 	description, err := cluster.Describe()
 	if err != nil {

@@ -2,9 +2,9 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -17,15 +17,15 @@ func newDeployCommand() *cobra.Command {
 	var deployment client.Deployment
 	var settings settingFlags
 	command := &cobra.Command{
-		Use:     "deploy NAME PATH --runtime RUNTIME",
-		Short:   "Snapshot a function from a directory or zip file, and make it current",
-		Example: "  burst deploy hello ./hello --runtime python --handler app.handler",
+		Use:     "deploy NAME [PATH] --runtime RUNTIME | --image IMAGE",
+		Short:   "Snapshot a function from a directory, a zip file or an image, and make it current",
+		Example: "  burst deploy hello ./hello --runtime python --handler app.handler\n  burst deploy shop --image registry.example.com/shop:7",
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) (err error) {
-			deployment.Function, deployment.Path = arguments[0], arguments[1]
+			deployment.Function, deployment.Path = arguments[0], strings.Join(arguments[1:], "")
 			if deployment.DeploySpec, err = settings.buildSpec(); err != nil {
 				return err
 			}
-			if err := errors.Join(api.ValidateFunctionName(deployment.Function), deployment.Normalize()); err != nil {
+			if err := deployment.Validate(); err != nil {
 				return err
 			}
 			return runVersionChange(ctx, c, deployment.Function, writeDeployed, func() (api.Version, error) {
@@ -38,16 +38,20 @@ func newDeployCommand() *cobra.Command {
 	}
 	settings.addTo(command)
 	flags := command.Flags()
-	flags.StringVar(&settings.config.Runtime, "runtime", "", "python, nodejs or provided")
-	flags.StringVar(&deployment.Interpreter, "interpreter", "", "python or node executable to include (default: the one on PATH)")
-	cobra.CheckErr(command.MarkFlagRequired("runtime"))
-	cobra.CheckErr(command.RegisterFlagCompletionFunc("runtime",
-		cobra.FixedCompletions([]string{api.RuntimePython, api.RuntimeNodeJS, api.RuntimeProvided}, cobra.ShellCompDirectiveNoFileComp)))
+	flags.StringVar(&settings.config.Runtime, "runtime", "", "python, nodejs, java, provided or another name of \"burst runtime list\"")
+	flags.StringVar(&settings.config.Image, "image", "", "name in a registry, OCI layout directory or archive of \"docker save\", in place of PATH")
+	flags.StringArrayVar(&deployment.Layers, "layer", nil, "`PATH` of a directory or zip file to merge into /opt (repeatable)")
+	flags.StringVar(&deployment.Interpreter, "interpreter", "", "python, node or java executable of this machine, to upload in place of the cluster's runtime")
+	command.MarkFlagsOneRequired("runtime", "image")
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("runtime", completeRuntimeName))
 	return command
 }
 
 func writeDeployed(w io.Writer, version api.Version) {
 	fmt.Fprintf(w, "Deployed %s\nVersion:\t%s\n", version.Function, version.Version)
+	if version.Config.Image != "" {
+		fmt.Fprintf(w, "Image:\t%s\n", version.Config.Image)
+	}
 	if version.Report != nil {
 		fmt.Fprintf(w, "Snapshot mode:\t%s; a sandbox started in %.1f ms\n", version.SnapshotMode, version.Report.StartMs)
 	}

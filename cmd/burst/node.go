@@ -16,6 +16,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/node"
+	"github.com/burst-runtime/burst/internal/ociimage"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -34,6 +35,9 @@ Each may hold several, separated by commas. SIGHUP reloads the certificates.`,
 				if err := imagefs.EnterMountNamespace(); err != nil {
 					return err
 				}
+			}
+			if err := ociimage.Allowlist(config.AllowedRegistries).Validate(); err != nil {
+				return err
 			}
 			config.Tokens.Admin, config.Tokens.Invoke = readTokens("BURST_TOKEN"), readTokens("BURST_INVOKE_TOKEN")
 			config.Tokens.Metrics = readTokens("BURST_METRICS_TOKEN")
@@ -71,6 +75,9 @@ func newNodeFlags(config *node.Config, logLevel *slog.Level) *pflag.FlagSet {
 	flags.BoolVar(&config.Placement.IgnoreCache, "place-by-load", false, "store, scheduler: ignore what hosts have cached (for comparisons)")
 	flags.BoolVar(&config.Placement.DisableDeliveryAhead, "no-delivery-ahead", false, "scheduler: fill no version ahead of demand (for comparisons)")
 	flags.BoolVar(&config.Placement.DisableReserveAhead, "no-reserve-ahead", false, "store: restore no sandbox before its invocation arrives (for comparisons)")
+
+	flags.StringSliceVar(&config.AllowedRegistries, "allow-registry", readTokens("BURST_ALLOW_REGISTRY"),
+		"gateway: `HOST[:PORT]` from which deploys may pull images, with * for any text; also BURST_ALLOW_REGISTRY (default: none)")
 
 	flags.IntVar(&config.ShardCount, "shards", 0, "store: ledger shards, fixed when the cluster is bootstrapped (default 12)")
 	flags.IntVar(&config.CellSize, "cell-size", 0, "store: hosts in each assigned cell (default 64)")

@@ -27,7 +27,7 @@ type settingFlags struct {
 func (f *settingFlags) addTo(command *cobra.Command) {
 	f.flags = pflag.NewFlagSet("settings", pflag.ContinueOnError)
 	flags, config := f.flags, &f.config
-	flags.StringVar(&config.Handler, "handler", "", "MODULE.FUNCTION, for python and nodejs")
+	flags.StringVar(&config.Handler, "handler", "", "MODULE.FUNCTION, or CLASS[::METHOD] for java; for an image without --runtime, it replaces CMD")
 	flags.StringArrayVar(&f.env, "env", nil, "environment variable as `KEY=VALUE` (repeatable)")
 	flags.StringArrayVar(&f.envPaths, "env-file", nil, "`FILE` with KEY=VALUE lines, or - for standard input; --env overrides it (repeatable)")
 	flags.Uint32Var(&config.MemoryMB, "memory", api.DefaultMemoryMB, "memory limit in MB")

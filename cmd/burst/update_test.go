@@ -15,7 +15,7 @@ import (
 func TestEveryConfigFieldHasAnUpdateFlag(t *testing.T) {
 	var settings settingFlags
 	settings.addTo(&cobra.Command{})
-	expected, actual := []string{}, []string{"runtime"}
+	expected, actual := []string{}, []string{"runtime", "image"}
 	for field := range reflect.TypeFor[api.FunctionConfig]().Fields() {
 		expected = append(expected, strings.Split(field.Tag.Get("json"), ",")[0])
 	}

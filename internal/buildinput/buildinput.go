@@ -1,5 +1,5 @@
-// Package buildinput keeps a build's spec in its snapshot, and recovers the spec and the bundle from a stored
-// version, so that a function can be built again without its package.
+// Package buildinput keeps a build's spec in its snapshot, and recovers the spec and the root file system from a stored
+// version or runtime, so that a function can be built again without its package.
 package buildinput
 
 import (
@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -66,8 +67,8 @@ func Load(ctx context.Context, source chunk.Source, hash chunk.Hash) (*Input, er
 	return input, proto.Unmarshal(encoded, input.Spec)
 }
 
-// WriteBundle writes a bundle that extracts to the version's root file system.
-func (i *Input) WriteBundle(ctx context.Context, w io.Writer) error {
+// NewSource returns the source of the version's root file system.
+func (i *Input) NewSource(ctx context.Context) bundle.Source {
 	var headers []*tar.Header
 	var files []manifest.NodeID
 	for id := range manifest.NodeID(i.tree.NodeCount()) { // parents come first
@@ -76,7 +77,7 @@ func (i *Input) WriteBundle(ctx context.Context, w io.Writer) error {
 			continue
 		}
 		node := i.tree.Node(id)
-		header := &tar.Header{Typeflag: tar.TypeDir, Name: name, Mode: int64(node.Mode & 0o777)}
+		header := &tar.Header{Typeflag: tar.TypeDir, Name: name, Mode: int64(node.Mode & 0o777), ModTime: time.Unix(0, node.ModifiedUnixNs)}
 		switch node.Type() {
 		case syscall.S_IFLNK:
 			header.Typeflag, header.Linkname = tar.TypeSymlink, node.LinkTarget
@@ -86,7 +87,9 @@ func (i *Input) WriteBundle(ctx context.Context, w io.Writer) error {
 		}
 		headers = append(headers, header)
 	}
-	contents := openContents(ctx, i.tree, files)
-	defer contents.close()
-	return bundle.Repack(ctx, w, headers, contents)
+	return func(sink bundle.Sink) error {
+		contents := openContents(ctx, i.tree, files)
+		defer contents.close()
+		return bundle.NewRootSource(headers, contents)(sink)
+	}
 }

@@ -35,10 +35,8 @@ func TestInputSurvivesASnapshot(t *testing.T) {
 	input, err := buildinput.Load(t.Context(), snapshot.Store, snapshot.Hash)
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"A": "1"}, input.Spec.Env)
-	var stream bytes.Buffer
-	require.NoError(t, input.WriteBundle(t.Context(), &stream))
 	extracted := t.TempDir()
-	require.NoError(t, bundle.Extract(t.Context(), &stream, extracted))
+	require.NoError(t, bundle.Assemble(extracted, bundle.RuntimeProvided, input.NewSource(t.Context())))
 
 	files["link/small"] = files["a/b/small"]
 	for name, expected := range files {

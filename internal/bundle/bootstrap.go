@@ -5,70 +5,79 @@ package bundle
 import (
 	"archive/tar"
 	"errors"
-	"io/fs"
-	"os"
+	"maps"
 	"path"
-	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 )
 
-// This file gives every extracted root the bootstrap of the host's own release. A bootstrap and a host
-// decide together what a copy renews, and the bundle of an update holds the bootstrap of the first deploy.
+// This file gives every root the bootstrap of the host's own release. A bootstrap and a host decide
+// together what a copy renews, and the bundle of an update holds the bootstrap of the first deploy.
 
-var pythonLibraryName = regexp.MustCompile(`^` + languageDirectory[1:] + `/[^/]+/python[^/]+$`)
+const (
+	pythonLayerDirectory = layerDirectory + "/python"
+	nodeLayerDirectory   = layerDirectory + "/nodejs/node_modules"
+)
 
-// installBootstrap replaces the files of each bootstrap that the bundle has, and adds those that it lacks.
-func (x *extractor) installBootstrap() error {
-	b := &rootBuilder{root: tree{}}
-	var errs []error
-	if x.hasEntry(runtimeDirectory[1:] + "/bootstrap.js") {
-		errs = append(errs, b.addNodeBootstrap())
+// pythonLibraryName matches the standard libraries and virtual environments of the supported versions.
+var pythonLibraryName = regexp.MustCompile(`(^|/)lib(64)?/python3\.(9|[1-9]\d)t?$`)
+
+// installBootstrap replaces the files of each bootstrap that the root has, and adds those that it lacks. An
+// image gets those of all languages, because its entry point may run any interpreter.
+func (x *extractor) installBootstrap(runtime string) error {
+	image, err := readImageConfig(x.rootDirectory)
+	directory := runtimeDirectory
+	if image != nil {
+		directory, err = imageBootstrapDirectory, x.completeImage(image, runtime)
 	}
-	if x.hasEntry(runtimeDirectory[1:] + "/bootstrap.py") {
-		for name := range x.directories {
-			if pythonLibraryName.MatchString(name) {
-				errs = append(errs, b.addPythonBootstrap(name))
-			}
-		}
-	}
-	if err := errors.Join(errs...); err != nil {
+	if err != nil {
 		return err
 	}
-	for name, file := range b.root.listSorted {
-		if err := x.replaceEntry(name, file); err != nil {
+	hasLayers := image == nil || runtime != RuntimeProvided // The /opt of any other image is its own.
+	b := &rootBuilder{root: tree{}}
+	var errs []error
+	if image != nil || x.hasEntry(directory[1:]+"/bootstrap.js") {
+		errs = append(errs, b.addNodeBootstrap(directory))
+		// Unlike NODE_PATH, an ancestor of TaskRoot also serves ES modules.
+		if hasLayers && x.isDirectory(nodeLayerDirectory[1:]) && !x.hasEntry("node_modules") {
+			errs = append(errs, b.root.addAlias("/node_modules", nodeLayerDirectory))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(x.directories)) {
+		if x.isPythonLibrary(name, image != nil) {
+			errs = append(errs, b.addPythonBootstrap(directory, name, hasLayers && x.isDirectory(pythonLayerDirectory[1:])))
+		}
+	}
+	if runtime == RuntimeJava {
+		errs = append(errs, b.root.add(path.Join(directory, javaBootstrapName), newContentEntry(javaBootstrap)))
+	}
+	return errors.Join(append(errs, x.addFiles(b.root))...)
+}
+
+func (x *extractor) isPythonLibrary(name string, isImage bool) bool {
+	switch {
+	case !strings.HasPrefix(path.Base(name), "python3.") || !pythonLibraryName.MatchString(name):
+		return false
+	case isImage:
+		return x.hasEntry(name+"/os.py") || x.hasEntry(path.Join(name, "../../pyvenv.cfg"))
+	}
+	return strings.HasPrefix("/"+name, languageDirectory+"/")
+}
+
+// addFiles keeps the directories that exist, and the links to them.
+func (x *extractor) addFiles(files tree) error {
+	x.section, x.quota = SectionRoot, *newPackageQuota()
+	for name, file := range files.listSorted {
+		var err error
+		if file.kind == tar.TypeDir {
+			_, err = x.makeDirectory(name)
+		} else {
+			err = file.addTo(x, name)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// hasEntry follows no link.
-func (x *extractor) hasEntry(name string) bool {
-	if !x.directories[path.Dir(name)] {
-		return false
-	}
-	_, err := os.Lstat(filepath.Join(x.rootDirectory, name))
-	return !errors.Is(err, fs.ErrNotExist)
-}
-
-// replaceEntry leaves a directory as it is.
-func (x *extractor) replaceEntry(name string, file entry) error {
-	if x.directories[name] {
-		return nil
-	}
-	if x.hasEntry(name) {
-		if err := os.Remove(filepath.Join(x.rootDirectory, name)); err != nil {
-			return err
-		}
-	}
-	header := &tar.Header{Typeflag: file.kind, Name: name, Linkname: file.target, Size: file.size}
-	if file.kind != tar.TypeReg {
-		return x.extractEntry(header, nil)
-	}
-	content, err := file.open()
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	return x.extractEntry(header, content)
 }

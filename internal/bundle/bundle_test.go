@@ -33,9 +33,9 @@ func extractBundle(t testing.TB, options Options) string {
 
 // runInRoot runs a program as an unprivileged user who sees only root.
 func runInRoot(t *testing.T, root string, argv ...string) string {
-	_, env, err := Command(root, RuntimePython, "app.handler", 0)
+	program, err := Command(root, Function{Runtime: RuntimePython, Handler: "app.handler"})
 	require.NoError(t, err)
-	command := &exec.Cmd{Path: argv[0], Args: argv, Env: env, Dir: TaskRoot}
+	command := &exec.Cmd{Path: argv[0], Args: argv, Env: program.Environment, Dir: TaskRoot}
 	command.SysProcAttr = &syscall.SysProcAttr{Chroot: root, Credential: &syscall.Credential{Uid: 1000, Gid: 1000}}
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -157,7 +157,7 @@ func TestExtractRefusesMalformedBundles(t *testing.T) {
 		"device":          compress(encodeTar(t, tar.Header{Typeflag: tar.TypeChar, Name: "file"})),
 		"oversized":       compress(encodeTar(t, tar.Header{Name: "file", Size: 1 << 40})),
 		"short file":      compress(encodeTar(t, tar.Header{Name: "file", Size: 1})),
-		"other format":    compress(bytes.Replace(encodeTar(t), []byte(formatVersion), []byte("2\n"), 1)),
+		"other format":    compress(bytes.Replace(encodeTar(t), []byte(formatVersion), []byte("3\n"), 1)),
 		"truncated":       valid[:len(valid)-1],
 		"empty":           nil,
 	} {

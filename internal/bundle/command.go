@@ -1,91 +1,184 @@
+//go:build linux
+
 package bundle
 
 import (
+	"cmp"
 	"fmt"
-	"os"
+	"path"
+	"slices"
 	"strings"
 )
 
-const (
-	pythonExecutable = languageDirectory + "/bin/python3"
-	nodeExecutable   = languageDirectory + "/bin/node"
-	bootstrapName    = "bootstrap"
+// memoryMBPerCore is the ratio by which Lambda gives a function 2 to 6 cores.
+const memoryMBPerCore = 1769
 
-	// memoryMBPerCore is the ratio by which Lambda gives a function 2 to 6 cores.
-	memoryMBPerCore = 1769
+var (
+	// OpenBLAS would start a thread for each core of the building host, and every copy would restore them all.
+	// A process that is killed at its timeout cannot flush a buffer.
+	pythonVariables = []string{"PYTHONDONTWRITEBYTECODE=1", "PYTHONNOUSERSITE=1", "OPENBLAS_NUM_THREADS=1", "PYTHONUNBUFFERED=1"}
+	// An io_uring cannot be checkpointed.
+	nodeVariables = []string{"UV_USE_IO_URING=0"}
 )
 
-// Command returns what a sandbox executes in the extracted root, with TaskRoot
-// as its working directory. The caller adds the Runtime API's variables and the
-// function's own. memoryMB is the sandbox's memory limit, or 0 if it has none.
-func Command(root, runtime, handler string, memoryMB int) (argv, env []string, err error) {
-	if _, err := parseEntryPoint(runtime, handler); err != nil {
-		return nil, nil, err
+// Function has the settings that select a command.
+type Function struct {
+	Runtime, Handler string
+	// MemoryMB is the sandbox's memory limit, or 0 if it has none.
+	MemoryMB int
+}
+
+// Program is what a sandbox executes. Of two assignments to one variable, the later one applies.
+type Program struct {
+	Arguments, Environment []string
+	WorkingDirectory       string
+}
+
+// Command returns the program of a function in a root that Assemble has created. The caller adds the Runtime API's variables
+// and the function's own.
+func Command(root string, f Function) (program Program, err error) {
+	if _, err := parseEntryPoint(f.Runtime, f.Handler); err != nil {
+		return program, err
 	}
-	env = []string{
-		"PATH=" + languageDirectory + "/bin:/usr/local/bin:" + toolDirectory + "/:/bin:/opt/bin",
-		"LD_LIBRARY_PATH=" + TaskRoot + ":" + TaskRoot + "/lib",
+	image, err := readImageConfig(root)
+	if err != nil {
+		return program, err
+	}
+	program = Program{WorkingDirectory: TaskRoot, Environment: listVariables(root, f, image != nil)}
+	if image != nil && f.Runtime == RuntimeProvided && len(image.Entrypoint)+len(image.Cmd) > 0 {
+		return getImageProgram(root, f, image, program.Environment)
+	}
+	program.Environment = append(program.Environment, "LD_LIBRARY_PATH="+TaskRoot+":"+TaskRoot+"/lib:"+layerDirectory+"/lib")
+	directory, executable := runtimeDirectory, path.Join(languageDirectory, "bin", interpreterNames[f.Runtime])
+	if image != nil {
+		directory = imageBootstrapDirectory
+		program.Environment = append(appendImageVariables(program.Environment, image), "PATH="+image.getSearchPath()+":"+layerDirectory+"/bin")
+		if f.Runtime != RuntimeProvided {
+			program.setWorkingDirectory(cmp.Or(strings.TrimSuffix(image.WorkingDirectory, "/"), TaskRoot))
+			executable, err = image.findProgram(root, interpreterNames[f.Runtime])
+		}
+	}
+	switch f.Runtime {
+	case RuntimePython:
+		program.Arguments = []string{executable, directory + "/bootstrap.py"}
+	case RuntimeNode:
+		program.Arguments = slices.Concat([]string{executable}, listNodeOptions(f.MemoryMB), []string{directory + "/bootstrap.js"})
+	case RuntimeJava:
+		program.Arguments = slices.Concat([]string{executable}, javaOptions, []string{"-cp", path.Join(directory, javaBootstrapName), "burst.Bootstrap"})
+	default:
+		program.Arguments = []string{path.Join(TaskRoot, bootstrapName)}
+		if inLayer := path.Join(layerDirectory, bootstrapName); getModeInRoot(root, program.Arguments[0]) == 0 && isExecutableInRoot(root, inLayer) {
+			program.Arguments[0] = inLayer
+		}
+	}
+	return program, err
+}
+
+// getImageProgram runs the image's entry point. As on Lambda, a handler replaces CMD.
+func getImageProgram(root string, f Function, image *ImageConfig, variables []string) (program Program, err error) {
+	program = Program{Arguments: slices.Concat(image.Entrypoint, image.Cmd)}
+	if words := strings.Fields(f.Handler); len(words) > 0 {
+		program.Arguments = slices.Concat(image.Entrypoint, words)
+	}
+	program.Environment = slices.Concat(variables, pythonVariables, nodeVariables, []string{"PATH=" + defaultImagePath})
+	program.setWorkingDirectory(image.WorkingDirectory)
+	program.Environment = appendImageVariables(program.Environment, image)
+	program.Arguments[0], err = image.findProgram(root, program.Arguments[0])
+	return program, err
+}
+
+// setWorkingDirectory also makes it the task root, in which the bootstraps find the function's code, unless it is the whole root.
+func (p *Program) setWorkingDirectory(directory string) {
+	p.WorkingDirectory = path.Join("/", directory)
+	if p.Environment = append(p.Environment, "PWD="+p.WorkingDirectory); p.WorkingDirectory != "/" {
+		p.Environment = append(p.Environment, "LAMBDA_TASK_ROOT="+p.WorkingDirectory)
+	}
+}
+
+// appendImageVariables puts the image's search paths before those in variables, and lets its other values replace them.
+func appendImageVariables(variables []string, image *ImageConfig) []string {
+	for _, assignment := range image.Env {
+		name, _, isValid := strings.Cut(assignment, "=")
+		index := slices.IndexFunc(variables, func(other string) bool { return strings.HasPrefix(other, name+"=") })
+		if index >= 0 && slices.Contains([]string{"LD_LIBRARY_PATH", "PYTHONPATH", "NODE_PATH"}, name) {
+			assignment += ":" + variables[index][len(name)+1:]
+		}
+		if isValid && name != "" {
+			variables = append(variables, assignment)
+		}
+	}
+	return variables
+}
+
+func listVariables(root string, f Function, isImage bool) []string {
+	variables := []string{
 		"HOME=/tmp",
 		"LANG=" + getLocaleName(root),
 		"TZ=:UTC",
 		"PWD=" + TaskRoot,
-		"SSL_CERT_FILE=" + certificateFile,
 		"LAMBDA_TASK_ROOT=" + TaskRoot,
 		"LAMBDA_RUNTIME_DIR=" + runtimeDirectory,
-		"_HANDLER=" + handler,
+		"_HANDLER=" + f.Handler,
 	}
-	if runtime != RuntimeProvided {
-		env = append(env, "AWS_EXECUTION_ENV=AWS_Lambda_"+runtime) // the bootstrap appends the version
+	if !isImage {
+		variables = append(variables, "PATH="+languageDirectory+"/bin:/usr/local/bin:"+toolDirectory+"/:/bin:/opt/bin", "SSL_CERT_FILE="+certificateFile)
 	}
-	switch runtime {
+	if f.Runtime != RuntimeProvided {
+		variables = append(variables, "AWS_EXECUTION_ENV=AWS_Lambda_"+f.Runtime) // the bootstraps of Python and Node.js append the version
+	}
+	switch f.Runtime {
 	case RuntimePython:
-		// OpenBLAS would start a thread for each core of the building host,
-		// and every copy would restore them all.
-		env = append(env, "PYTHONPATH="+runtimeDirectory, "PYTHONDONTWRITEBYTECODE=1", "PYTHONNOUSERSITE=1", "OPENBLAS_NUM_THREADS=1")
-		// A process that is killed at its timeout cannot flush a buffer.
-		env = append(env, "PYTHONUNBUFFERED=1")
-		// A conda build would search only its original prefix.
-		env = append(env, "PYTHONTZPATH="+zoneDirectory)
-		return []string{pythonExecutable, runtimeDirectory + "/bootstrap.py"}, env, nil
-	case RuntimeNode:
-		// An io_uring cannot be checkpointed.
-		env = append(env, "NODE_PATH="+TaskRoot, "UV_USE_IO_URING=0")
-		return getNodeArguments(memoryMB), env, nil
-	default:
-		// Go would start threads for every core of the building host, and
-		// every copy would restore them all.
-		env = append(env, fmt.Sprintf("GOMAXPROCS=%d", min(max((memoryMB+memoryMBPerCore-1)/memoryMBPerCore, 2), 6)))
-		if memoryMB > 0 {
-			// Neither collector sees the limit, and each would grow past it instead of collecting.
-			// Go's limit is soft and needs a margin, and .NET gets the share that it takes in a container.
-			env = append(env, fmt.Sprintf("GOMEMLIMIT=%dMiB", memoryMB*4/5), fmt.Sprintf("DOTNET_GCHeapHardLimit=%#x", memoryMB<<20*3/4))
+		if !isImage { // A conda build would search only its original prefix.
+			variables = append(variables, "PYTHONTZPATH="+zoneDirectory)
 		}
-		return []string{TaskRoot + "/" + bootstrapName}, env, nil
+		return slices.Concat(variables, pythonVariables, []string{"PYTHONPATH=" + runtimeDirectory})
+	case RuntimeNode:
+		searchPath := TaskRoot
+		if isImage { // AWS's images have its SDK there.
+			searchPath += ":" + runtimeDirectory + "/node_modules"
+		}
+		return slices.Concat(variables, nodeVariables, []string{"NODE_PATH=" + searchPath})
+	case RuntimeJava:
+		return variables
 	}
+	// Go would start threads for every core of the building host, and
+	// every copy would restore them all.
+	variables = append(variables, fmt.Sprintf("GOMAXPROCS=%d", min(max((f.MemoryMB+memoryMBPerCore-1)/memoryMBPerCore, 2), 6)))
+	if f.MemoryMB > 0 {
+		// Neither collector sees the limit, and each would grow past it instead of collecting.
+		// Go's limit is soft and needs a margin, and .NET gets the share that it takes in a container.
+		variables = append(variables, fmt.Sprintf("GOMEMLIMIT=%dMiB", f.MemoryMB*4/5), fmt.Sprintf("DOTNET_GCHeapHardLimit=%#x", f.MemoryMB<<20*3/4))
+	}
+	return variables
 }
 
 // AddNodePreload puts the tracking of entropy first in the NODE_OPTIONS of a sandbox's variables, if code of the
-// function can run before the bootstrap. The root of an older release has no such preload.
+// function can run before the bootstrap. A root without Node.js may have no such preload.
 func AddNodePreload(root, runtime string, variables map[string]string) {
-	const preloadPath = runtimeDirectory + "/preload.js"
-	_, err := os.Lstat(root + preloadPath)
-	if err == nil && (runtime == RuntimeProvided || variables["NODE_OPTIONS"]+variables["AWS_LAMBDA_EXEC_WRAPPER"] != "") {
+	preloadPath := runtimeDirectory + "/preload.js"
+	if getModeInRoot(root, imageConfigFile) != 0 {
+		preloadPath = imageBootstrapDirectory + "/preload.js"
+	}
+	if getModeInRoot(root, preloadPath) != 0 && (runtime == RuntimeProvided || variables["NODE_OPTIONS"]+variables["AWS_LAMBDA_EXEC_WRAPPER"] != "") {
 		variables["NODE_OPTIONS"] = strings.TrimSpace("--require " + preloadPath + " " + variables["NODE_OPTIONS"])
 	}
 }
 
-func getNodeArguments(memoryMB int) []string {
+// javaOptions are Lambda's collector and compiler, which need few threads. The performance counters would be a shared mapping of a file in /tmp.
+var javaOptions = []string{"-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:MaxRAMPercentage=75", "-XX:-UsePerfData", "-Dfile.encoding=UTF-8"}
+
+func listNodeOptions(memoryMB int) []string {
 	// Each thread adds to every restore. Bytecode that the snapshot lacks would
 	// be compiled in every copy, so V8 compiles all of it at load and keeps it.
 	// The memory reducer would read the whole heap in a copy, whose clock has jumped.
 	// The bootstrap calls gc before the snapshot.
-	argv := []string{nodeExecutable, "--v8-pool-size=1", "--no-lazy", "--no-flush-bytecode", "--no-memory-reducer", "--expose-gc"}
+	options := []string{"--v8-pool-size=1", "--no-lazy", "--no-flush-bytecode", "--no-memory-reducer", "--expose-gc"}
 	if memoryMB > 0 {
 		// V8 cannot see the limit and would grow past it instead of collecting.
 		semiSpaceMB := min(max(memoryMB/32, 1), 16)
-		argv = append(argv,
+		options = append(options,
 			fmt.Sprintf("--max-semi-space-size=%d", semiSpaceMB),
 			fmt.Sprintf("--max-old-space-size=%d", max(memoryMB-4*semiSpaceMB, 16)))
 	}
-	return append(argv, runtimeDirectory+"/bootstrap.js")
+	return options
 }

@@ -4,10 +4,19 @@ import (
 	"archive/tar"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 )
+
+// layerSearchPaths match the directories of a layer that each runtime searches.
+var layerSearchPaths = map[string]*regexp.Regexp{
+	RuntimePython:   regexp.MustCompile(`^python(/lib/python[^/]+/site-packages)?$`),
+	RuntimeNode:     regexp.MustCompile(`^nodejs$`),
+	RuntimeJava:     regexp.MustCompile(`^java$`),
+	RuntimeProvided: regexp.MustCompile(`^$`),
+}
 
 // entryPoint is the file that a runtime loads first.
 type entryPoint struct {
@@ -29,6 +38,12 @@ func parseEntryPoint(runtime, handler string) (entryPoint, error) {
 	case RuntimeProvided:
 		point.candidates = []string{bootstrapName}
 		return point, nil
+	case RuntimeJava:
+		class, _, _ := strings.Cut(handler, "::")
+		if point.candidates = []string{strings.ReplaceAll(class, ".", "/") + ".class"}; class == "" || checkName(point.candidates[0]) != nil {
+			return point, newInvalidError("runtime %s needs a handler of the form CLASS or CLASS::METHOD, such as --handler example.App, not %q", runtime, handler)
+		}
+		return point, nil
 	case RuntimePython:
 		separator := max(strings.LastIndexByte(handler, '.'), 0)
 		module = strings.ReplaceAll(strings.TrimPrefix(handler[:separator], "./"), ".", "/")
@@ -43,7 +58,7 @@ func parseEntryPoint(runtime, handler string) (entryPoint, error) {
 		}
 		suffixes = []string{".js", ".mjs", ".cjs", "", "/index.js", "/package.json"}
 	default:
-		return point, newInvalidError("unknown runtime %q; use %s, %s or %s", runtime, RuntimePython, RuntimeNode, RuntimeProvided)
+		return point, newInvalidError("unknown runtime %q; use %s, %s, %s or %s", runtime, RuntimePython, RuntimeNode, RuntimeJava, RuntimeProvided)
 	}
 	if module == "" || function == "" || checkName(module) != nil {
 		return point, newInvalidError("runtime %s needs a handler of the form MODULE.FUNCTION, such as --handler app.handler, not %q", runtime, handler)
@@ -67,8 +82,21 @@ func (p entryPoint) isIn(files tree) bool {
 		if p.extensionPrefix != "" && strings.HasPrefix(name, p.extensionPrefix) && strings.HasSuffix(name, ".so") {
 			return true
 		}
+		if p.runtime == RuntimeJava && path.Dir(name) == "lib" && path.Ext(name) == ".jar" {
+			return true // The class may be in any of them.
+		}
 	}
 	return false
+}
+
+// isInLayers reports whether the runtime can find the entry point in the merged layers.
+func (p entryPoint) isInLayers(layers tree) bool {
+	for name, file := range layers {
+		if file.kind == tar.TypeDir && layerSearchPaths[p.runtime].MatchString(name) && p.isIn(layers.getSubtree(name)) {
+			return true
+		}
+	}
+	return p.runtime == RuntimeProvided && p.isIn(layers)
 }
 
 // findTaskRoot returns the files that belong in TaskRoot. It removes wrapping

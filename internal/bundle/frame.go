@@ -16,7 +16,7 @@ const (
 	compressorWindowBytes = 512 << 10
 )
 
-// A bundle is one tar archive in one or more zstd frames.
+// A bundle of format 1 is one tar archive in one or more zstd frames.
 type frame struct {
 	// isFirst begins the archive with formatFile, and isLast ends it.
 	isFirst, isLast bool
@@ -25,6 +25,27 @@ type frame struct {
 }
 
 func (f frame) write(ctx context.Context, w io.Writer) error {
+	return writeArchive(w, func(archive *tar.Writer) error {
+		buffer := make([]byte, copyBufferBytes)
+		if f.isFirst {
+			if err := writeEntry(ctx, archive, formatFile, newContentEntry([]byte(formatVersion)), buffer); err != nil {
+				return err
+			}
+		}
+		for name, file := range f.entries {
+			if err := writeEntry(ctx, archive, name, file, buffer); err != nil {
+				return fmt.Errorf("bundle /%s: %w", name, err)
+			}
+		}
+		if f.isLast {
+			return archive.Close()
+		}
+		return archive.Flush()
+	})
+}
+
+// writeArchive writes one zstd frame with what fill writes.
+func writeArchive(w io.Writer, fill func(*tar.Writer) error) error {
 	compressor, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest),
 		zstd.WithConcurrentBlocks(true), zstd.WithEncoderConcurrency(compressorCount), zstd.WithWindowSize(compressorWindowBytes))
 	if err != nil {
@@ -32,48 +53,14 @@ func (f frame) write(ctx context.Context, w io.Writer) error {
 	}
 	// On failure, stop the compressor's goroutines without ending the stream.
 	defer compressor.Reset(nil)
-
-	archive, buffer := tar.NewWriter(compressor), make([]byte, copyBufferBytes)
-	if f.isFirst {
-		if err := writeEntry(ctx, archive, formatFile, newContentEntry([]byte(formatVersion)), buffer); err != nil {
-			return err
-		}
-	}
-	for name, file := range f.entries {
-		if err := writeEntry(ctx, archive, name, file, buffer); err != nil {
-			return fmt.Errorf("bundle /%s: %w", name, err)
-		}
-	}
-	finish := archive.Flush
-	if f.isLast {
-		finish = archive.Close
-	}
-	if err := finish(); err != nil {
-		return fmt.Errorf("finish bundle: %w", err)
+	if err := fill(tar.NewWriter(compressor)); err != nil {
+		return err
 	}
 	return compressor.Close()
 }
 
-// Repack writes a bundle of a root file system that Extract has created. headers lists parents first, and
-// contents is the concatenation of the regular files.
-func Repack(ctx context.Context, w io.Writer, headers []*tar.Header, contents io.Reader) error {
-	return frame{isFirst: true, isLast: true, entries: func(yield func(string, entry) bool) {
-		for _, header := range headers {
-			file := entry{kind: header.Typeflag, isExecutable: header.Mode&0o111 != 0, size: header.Size, target: header.Linkname}
-			file.open = func() (io.ReadCloser, error) { return io.NopCloser(io.LimitReader(contents, header.Size)), nil }
-			if !yield(header.Name, file) {
-				return
-			}
-		}
-	}}.write(ctx, w)
-}
-
 func writeEntry(ctx context.Context, archive *tar.Writer, name string, file entry, buffer []byte) error {
-	header := &tar.Header{Typeflag: file.kind, Name: name, Linkname: file.target, Size: file.size, Mode: 0o644}
-	if file.isExecutable {
-		header.Mode = 0o755
-	}
-	if err := archive.WriteHeader(header); err != nil || file.kind != tar.TypeReg {
+	if err := archive.WriteHeader(file.newHeader(name)); err != nil || file.kind != tar.TypeReg {
 		return err
 	}
 	content, err := file.open()

@@ -25,41 +25,47 @@ type interpreter struct {
 	probeArguments []string
 }
 
+func (i interpreter) selectProgram(program string) string { return cmp.Or(program, i.defaultProgram) }
+
 // probe runs program, or the default one, and decodes its output into description.
 func (i interpreter) probe(ctx context.Context, program string, description any) error {
-	program = cmp.Or(program, i.defaultProgram)
+	program = i.selectProgram(program)
 	command := exec.CommandContext(ctx, program, i.probeArguments...)
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
 	if err == nil {
 		err = json.Unmarshal(output, description)
 	}
 	if err != nil {
-		return newInvalidError("a deploy bundles this machine's %s, which cannot be run: %s; install it (%s), or name another with --interpreter",
-			program, bytes.TrimSpace(fmt.Appendf(nil, "%v %s", err, &stderr)), i.installHint)
+		return i.newProbeError(ctx, program, err, stderr.Bytes())
 	}
 	return nil
+}
+
+func (i interpreter) newProbeError(ctx context.Context, program string, cause error, output []byte) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return newInvalidError("this machine's %s cannot be run: %s; install it (%s), name another with --interpreter, or use a runtime of `burst runtime list`",
+		program, bytes.TrimSpace(fmt.Appendf(nil, "%v %s", cause, output)), i.installHint)
 }
 
 func (b *rootBuilder) addInterpreterExecutable(name, filePath string) error {
 	err := b.libraries.addMachineProgram(name, filePath)
 	if errors.Is(err, errForeignProgram) {
-		return newInvalidError("a deploy bundles this machine's interpreter, and %s is %v; deploy from a Linux x86-64 machine", filePath, errForeignProgram)
+		return newInvalidError("this machine's interpreter, %s, is %v; use a runtime of `burst runtime list`", filePath, errForeignProgram)
 	}
 	return err
 }
 
-// addBootstrapFiles puts the embedded files with an extension, and the data of both languages, in runtimeDirectory.
-func (b *rootBuilder) addBootstrapFiles(extension string) error {
+// addBootstrapFiles puts the embedded files with an extension, and the data of both languages, in directory.
+func (b *rootBuilder) addBootstrapFiles(directory, extension string) error {
 	names, _ := fs.Glob(bootstrapFiles, "bootstrap/*"+extension) // the pattern is valid
 	var errs []error
 	for _, name := range append(names, "bootstrap/postgres.json") {
 		content, err := bootstrapFiles.ReadFile(name)
-		errs = append(errs, err, b.root.add(path.Join(runtimeDirectory, path.Base(name)), newContentEntry(content)))
+		errs = append(errs, err, b.root.add(path.Join(directory, path.Base(name)), newContentEntry(content)))
 	}
 	return errors.Join(errs...)
 }

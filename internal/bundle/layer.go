@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"io"
 	"maps"
 	"sync"
 	"time"
@@ -31,6 +32,7 @@ type layer struct {
 	files tree
 	// interpreterPath is as in libraryResolver.
 	interpreterPath []string
+	versionedName   string
 	// frame is in memory, so that no caller waits for another caller's writer.
 	frame []byte
 }
@@ -54,6 +56,10 @@ func buildLayer(ctx context.Context, key layerKey) (*layer, error) {
 	err := b.addBaseSystem()
 	switch {
 	case err != nil:
+	case key.runtime == RuntimeProvided && key.interpreter != "":
+		err = newInvalidError("--interpreter has no effect with runtime %s, unless %s is a script for python3 or node; use --runtime java, or put the program in the package", RuntimeProvided, bootstrapName)
+	case key.runtime == RuntimeJava:
+		err = b.addJava(ctx, key.interpreter)
 	case key.runtime == RuntimePython:
 		err = b.addPython(ctx, key.interpreter)
 	case key.runtime == RuntimeNode:
@@ -64,7 +70,7 @@ func buildLayer(ctx context.Context, key layerKey) (*layer, error) {
 	}
 	var compressed bytes.Buffer
 	err = frame{isFirst: true, entries: b.root.listSorted}.write(ctx, &compressed)
-	return &layer{files: b.root, interpreterPath: b.libraries.interpreterPath, frame: compressed.Bytes()}, err
+	return &layer{files: b.root, versionedName: b.versionedName, interpreterPath: b.libraries.interpreterPath, frame: compressed.Bytes()}, err
 }
 
 // buildOverlay returns the entries that addEntries adds to the layer. It cannot replace any.
@@ -76,4 +82,12 @@ func (l *layer) buildOverlay(addEntries func(*rootBuilder) error) (tree, error) 
 		delete(b.root, name)
 	}
 	return b.root, err
+}
+
+// writeWith writes a bundle of the layer and a result of buildOverlay.
+func (l *layer) writeWith(ctx context.Context, w io.Writer, overlay tree) error {
+	if _, err := w.Write(l.frame); err != nil {
+		return err
+	}
+	return frame{isLast: true, entries: overlay.listSorted}.write(ctx, w)
 }

@@ -74,7 +74,7 @@ func (r *libraryResolver) addMachineProgram(name, filePath string) error {
 	for index, directory := range parsed.searchPath {
 		parsed.searchPath[index] = origin.Replace(directory)
 	}
-	if name == pythonExecutable || name == nodeExecutable {
+	if name == pythonExecutable || name == nodeExecutable || name == javaExecutable {
 		r.interpreterPath = parsed.searchPath
 	}
 	if strings.HasPrefix(path.Base(name), "libcrypto.so") {

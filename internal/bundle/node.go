@@ -3,6 +3,7 @@ package bundle
 import (
 	"context"
 	"errors"
+	"fmt"
 )
 
 const minNodeMajorVersion = 18
@@ -37,6 +38,7 @@ func (b *rootBuilder) addNode(ctx context.Context, program string) error {
 		return newInvalidError("%s is Node.js %d; install Node.js %d or later, or name it with --interpreter",
 			installation.Executable, installation.MajorVersion, minNodeMajorVersion)
 	}
+	b.versionedName = fmt.Sprintf("nodejs%d.x", installation.MajorVersion)
 	if err := b.addInterpreterExecutable(nodeExecutable, installation.Executable); err != nil {
 		return err
 	}
@@ -46,15 +48,15 @@ func (b *rootBuilder) addNode(ctx context.Context, program string) error {
 			errs = append(errs, b.addMachineDirectory(directory, nil))
 		}
 	}
-	return errors.Join(append(errs, b.root.addAlias(toolDirectory+"/node", nodeExecutable), b.addNodeBootstrap())...)
+	return errors.Join(append(errs, b.root.addAlias(toolDirectory+"/node", nodeExecutable), b.addNodeBootstrap(runtimeDirectory))...)
 }
 
-func (b *rootBuilder) addNodeBootstrap() error {
+func (b *rootBuilder) addNodeBootstrap(directory string) error {
 	return errors.Join(
-		b.root.add(runtimeDirectory+"/reseed_openssl.node", newContentEntry(buildAddon(assembleReseed))),
-		b.root.add(runtimeDirectory+"/fill_heap.node", newContentEntry(buildAddon(assembleHeapFill))),
-		b.addBootstrapFiles(".js"),
+		b.root.add(directory+"/reseed_openssl.node", newContentEntry(buildAddon(assembleReseed))),
+		b.root.add(directory+"/fill_heap.node", newContentEntry(buildAddon(assembleHeapFill))),
+		b.addBootstrapFiles(directory, ".js"),
 		// Both require and import search the node_modules of TaskRoot's ancestors.
-		b.root.addAlias("/var/node_modules/snapshot-restore/index.js", runtimeDirectory+"/snapshot-restore.js"),
+		b.root.addAlias("/var/node_modules/snapshot-restore/index.js", directory+"/snapshot-restore.js"),
 	)
 }

@@ -14,12 +14,12 @@ import (
 )
 
 // readPackage lists a directory or zip file. The entries can be opened until ctx ends.
-func readPackage(ctx context.Context, packagePath string) (files tree, err error) {
+func readPackage(ctx context.Context, packagePath string, quota *quota) (files tree, err error) {
 	info, err := os.Stat(packagePath)
 	if err == nil && info.IsDir() {
-		files, err = readDirectory(ctx, packagePath)
+		files, err = readDirectory(ctx, packagePath, quota)
 	} else if err == nil {
-		files, err = readZip(ctx, packagePath)
+		files, err = readZip(ctx, packagePath, quota)
 	}
 	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
 		return nil, newInvalidError("cannot read the package: %v", pathErr)
@@ -48,7 +48,7 @@ func checkName(name string) error {
 	return nil
 }
 
-func readDirectory(ctx context.Context, givenPath string) (tree, error) {
+func readDirectory(ctx context.Context, givenPath string, quota *quota) (tree, error) {
 	absolutePath, err := filepath.Abs(givenPath)
 	if err != nil {
 		return nil, fmt.Errorf("resolve %s: %w", givenPath, err)
@@ -58,7 +58,7 @@ func readDirectory(ctx context.Context, givenPath string) (tree, error) {
 		return nil, err
 	}
 
-	files, quota := tree{}, newPackageQuota()
+	files := tree{}
 	err = filepath.WalkDir(directory, func(filePath string, item fs.DirEntry, err error) error {
 		if err != nil || filePath == directory {
 			return err

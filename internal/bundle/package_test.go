@@ -72,7 +72,7 @@ func writeDirectory(t testing.TB, members ...member) string {
 func describeTask(t *testing.T, packagePath, runtime, handler string) map[string]string {
 	point, err := parseEntryPoint(runtime, handler)
 	require.NoError(t, err)
-	files, err := readPackage(t.Context(), packagePath)
+	files, err := readPackage(t.Context(), packagePath, newPackageQuota())
 	require.NoError(t, err)
 	files, err = point.findTaskRoot(files)
 	require.NoError(t, err)

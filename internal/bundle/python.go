@@ -15,7 +15,10 @@ import (
 const minPythonMinorVersion = 9
 
 // pythonPreload runs before sitecustomize, whatever PYTHONPATH is. A subprocess has another parent.
-const pythonPreload = runtimeDirectory + "\nimport os; os.getppid() > 1 or __import__('burst_preload')\n"
+const pythonPreload = "import os; os.getppid() > 1 or __import__('burst_preload')\n"
+
+// pythonLayerPaths puts the layers before the runtime's own packages, as Lambda does. Its argument is python3.N.
+const pythonLayerPaths = "import sys; sys.path[:0] = ['/opt/python/lib/%s/site-packages', '/opt/python']\n"
 
 var python = interpreter{
 	defaultProgram: "python3",
@@ -50,6 +53,7 @@ func (b *rootBuilder) addPython(ctx context.Context, program string) error {
 		return newInvalidError("%s is Python 3.%d; install Python 3.%d or later, or name it with --interpreter",
 			installation.Executable, installation.MinorVersion, minPythonMinorVersion)
 	}
+	b.versionedName = fmt.Sprintf("python3.%d", installation.MinorVersion)
 	if err := b.addInterpreterExecutable(pythonExecutable, installation.Executable); err != nil {
 		return err
 	}
@@ -67,15 +71,19 @@ func (b *rootBuilder) addPython(ctx context.Context, program string) error {
 	return errors.Join(append(errs,
 		b.root.addAlias(languageDirectory+"/bin/python", pythonExecutable),
 		b.root.addAlias(toolDirectory+"/python3", pythonExecutable),
-		b.addPythonBootstrap(libraryName),
+		b.addPythonBootstrap(runtimeDirectory, libraryName, false),
 	)...)
 }
 
-func (b *rootBuilder) addPythonBootstrap(libraryName string) error {
+func (b *rootBuilder) addPythonBootstrap(directory, libraryName string, hasLayers bool) error {
+	startup := directory + "\n" + pythonPreload
+	if hasLayers {
+		startup += fmt.Sprintf(pythonLayerPaths, path.Base(libraryName))
+	}
 	return errors.Join(
-		b.addBootstrapFiles(".py"),
-		b.root.add(path.Join(libraryName, "site-packages/burst.pth"), newContentEntry([]byte(pythonPreload))),
-		b.root.add(path.Join(libraryName, "dist-packages/burst.pth"), newContentEntry([]byte(pythonPreload))), // Debian's name
+		b.addBootstrapFiles(directory, ".py"),
+		b.root.add(path.Join(libraryName, "site-packages/burst.pth"), newContentEntry([]byte(startup))),
+		b.root.add(path.Join(libraryName, "dist-packages/burst.pth"), newContentEntry([]byte(startup))), // Debian's name
 	)
 }
 

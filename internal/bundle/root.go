@@ -22,7 +22,7 @@ var (
 	machineCertificateFiles = []string{certificateFile, "/etc/pki/tls/certs/ca-bundle.crt", "/etc/ssl/ca-bundle.pem", "/etc/ssl/cert.pem"}
 )
 
-var rootDirectories = []string{"proc", "dev", "sys", "tmp", "opt", TaskRoot, runtimeDirectory, libraryDirectory, toolDirectory}
+var rootDirectories = []string{"proc", "dev", "sys", "tmp", layerDirectory, TaskRoot, runtimeDirectory, libraryDirectory, toolDirectory}
 
 // rootLinks make libraryDirectory and certificateFile the defaults of every
 // distribution's dynamic linker and OpenSSL.
@@ -49,35 +49,25 @@ var rootFiles = map[string]string{
 type rootBuilder struct {
 	root      tree
 	libraries *libraryResolver
+	// versionedName is as in Runtime.
+	versionedName string
 }
 
 func newRootBuilder(root tree) *rootBuilder {
 	return &rootBuilder{root: root, libraries: newLibraryResolver(root)}
 }
 
-// buildRoot returns the two parts of the root whose TaskRoot holds files.
-func buildRoot(ctx context.Context, files tree, options Options) (base *layer, overlay tree, err error) {
-	elfNames, err := repairExecutables(ctx, files)
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := pinBytecode(files); err != nil {
-		return nil, nil, err
-	}
+// buildRoot returns the two parts of the package's root.
+func buildRoot(ctx context.Context, p *Package, options Options) (base *layer, overlay tree, err error) {
 	key := layerKey{options.Runtime, options.Interpreter}
-	var bootstrap script
 	if options.Runtime == RuntimeProvided {
-		if bootstrap, err = inspectBootstrap(files); err != nil {
-			return nil, nil, err
-		}
-		key.runtime, _ = bootstrap.getRuntime()
+		key.runtime, _ = p.bootstrap.getRuntime()
 	}
-
 	if base, err = cmp.Or(options.Cache, &Cache{}).getLayer(ctx, key); err != nil {
 		return nil, nil, err
 	}
 	overlay, err = base.buildOverlay(func(b *rootBuilder) error {
-		return errors.Join(b.addScriptNeeds(bootstrap), b.libraries.addPackageNeeds(files, elfNames), b.root.addTree(TaskRoot, files))
+		return errors.Join(b.addScriptNeeds(p.bootstrap), b.libraries.addPackageNeeds(p.files, p.elfNames), b.root.addTree(".", p.files))
 	})
 	return base, overlay, err
 }

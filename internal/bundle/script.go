@@ -70,6 +70,12 @@ func (s script) getRuntime() (runtime, executable string) {
 	}
 }
 
+// hasBasicInterpreter reports whether every root has the script's interpreter at the path that it names.
+func (s script) hasBasicInterpreter() bool {
+	directory := path.Dir(s.interpreterPath)
+	return s.program == "" || slices.Contains(basicTools, s.program) && slices.Contains(machineToolDirectories, directory)
+}
+
 func (b *rootBuilder) addScriptNeeds(s script) error {
 	if s.usesCurl {
 		if err := b.addTool("curl"); err != nil {

@@ -26,7 +26,7 @@ var supportedZipMethods = []uint16{zip.Store, zip.Deflate, zipMethodBzip2, zstd.
 
 // readZip checks the limits against the central directory, before anything is
 // decompressed. The zip reader fails an entry that exceeds its declared size.
-func readZip(ctx context.Context, zipPath string) (tree, error) {
+func readZip(ctx context.Context, zipPath string, quota *quota) (tree, error) {
 	archive, err := zip.OpenReader(zipPath)
 	if err != nil && !errors.Is(err, zip.ErrInsecurePath) {
 		return nil, newInvalidError("%s is neither a directory nor a complete zip file (%v); deploy the directory that holds the function, or a zip of it", zipPath, err)
@@ -35,7 +35,7 @@ func readZip(ctx context.Context, zipPath string) (tree, error) {
 	archive.RegisterDecompressor(zipMethodBzip2, func(r io.Reader) io.ReadCloser { return io.NopCloser(bzip2.NewReader(r)) })
 	archive.RegisterDecompressor(zstd.ZipMethodWinZip, zstd.ZipDecompressor())
 
-	files, quota := tree{}, newPackageQuota()
+	files := tree{}
 	for _, member := range archive.File {
 		if err := addZipMember(files, quota, member); err != nil {
 			return nil, err

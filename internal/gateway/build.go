@@ -56,8 +56,8 @@ func chooseBuilders(view *membership.View) (builders []*wire.Member, sharedFeatu
 	return hosts[:min(len(hosts), maxBuilderCount)], sharedFeatures, nil
 }
 
-// build returns a version that hosts have preseeded.
-func (g *Gateway) build(ctx context.Context, spec *wire.BuildSpec, bundle *spool) (*wire.BuildResponse, error) {
+// build returns a version that hosts have preseeded. bundle is nil if source has the whole root file system.
+func (g *Gateway) build(ctx context.Context, spec *wire.BuildSpec, source *wire.BuildSource, bundle *spool) (*wire.BuildResponse, error) {
 	builders, features, err := chooseBuilders(g.Members.View())
 	for deadline := time.Now().Add(hostWaitTimeout); err != nil && time.Now().Before(deadline) && clock.Sleep(ctx, hostPollInterval); {
 		builders, features, err = chooseBuilders(g.Members.View())
@@ -65,7 +65,7 @@ func (g *Gateway) build(ctx context.Context, spec *wire.BuildSpec, bundle *spool
 	spec.CpuFeatures = features
 	for startedCount := 0; len(builders) > 0 && startedCount < maxStartedBuildCount; builders = builders[1:] {
 		var built *wire.BuildResponse
-		built, err = g.buildOnHost(ctx, builders[0], spec, bundle.newReader())
+		built, err = g.buildOnHost(ctx, builders[0], &wire.BuildRequest{Part: &wire.BuildRequest_Spec{Spec: spec}, Source: source}, bundle.newReader())
 		switch _, isBundleError := errors.AsType[*api.Problem](err); {
 		case err == nil:
 			g.preseed(ctx, built.Version)
@@ -80,7 +80,7 @@ func (g *Gateway) build(ctx context.Context, spec *wire.BuildSpec, bundle *spool
 	return nil, err
 }
 
-func (g *Gateway) buildOnHost(ctx context.Context, builder *wire.Member, spec *wire.BuildSpec, source io.Reader) (*wire.BuildResponse, error) {
+func (g *Gateway) buildOnHost(ctx context.Context, builder *wire.Member, first *wire.BuildRequest, source io.Reader) (*wire.BuildResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go g.Members.Follow(ctx, func(view *membership.View) {
@@ -88,14 +88,14 @@ func (g *Gateway) buildOnHost(ctx context.Context, builder *wire.Member, spec *w
 			cancel()
 		}
 	})
-	response, err := g.streamBundle(ctx, wire.NewHostClient(g.Endpoint.Conn(builder.Address, transport.ClassBulk)), spec, source)
+	response, err := g.streamBundle(ctx, wire.NewHostClient(g.Endpoint.Conn(builder.Address, transport.ClassBulk)), first, source)
 	if status.Code(err) == codes.Canceled {
 		return nil, fmt.Errorf("host %s failed while it built the snapshot", builder.Name)
 	}
 	return response, err
 }
 
-func (g *Gateway) streamBundle(ctx context.Context, host wire.HostClient, spec *wire.BuildSpec, source io.Reader) (*wire.BuildResponse, error) {
+func (g *Gateway) streamBundle(ctx context.Context, host wire.HostClient, first *wire.BuildRequest, source io.Reader) (*wire.BuildResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	connectTimer := time.AfterFunc(builderConnectTimeout, cancel)
@@ -107,7 +107,7 @@ func (g *Gateway) streamBundle(ctx context.Context, host wire.HostClient, spec *
 		return nil, fmt.Errorf("%w: %v", errBuildDeclined, status.Convert(err).Message())
 	}
 	// After a failed Send, CloseAndRecv returns the host's reason.
-	sendErr := stream.Send(&wire.BuildRequest{Part: &wire.BuildRequest_Spec{Spec: spec}})
+	sendErr := stream.Send(first)
 	if header, _ := stream.Header(); header == nil {
 		_, err := stream.CloseAndRecv()
 		return nil, fmt.Errorf("%w: %v", errBuildDeclined, status.Convert(err).Message())

@@ -21,7 +21,7 @@ func (unreachableHost) Build(ctx context.Context, _ ...grpc.CallOption) (wire.Ho
 
 func TestUnreachableBuilderIsPassedOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, err := new(Gateway).streamBundle(t.Context(), unreachableHost{}, &wire.BuildSpec{}, strings.NewReader(""))
+		_, err := new(Gateway).streamBundle(t.Context(), unreachableHost{}, &wire.BuildRequest{}, strings.NewReader(""))
 		require.ErrorIs(t, err, errBuildDeclined)
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"testing"
 	"testing/iotest"
@@ -47,7 +46,7 @@ func TestFailedDeployAbortsItsIntentAfterItsClientHasGone(t *testing.T) {
 			catalog := new(refusingCatalog)
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			_, err := (&Gateway{catalog: catalog}).commitVersion(httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil), nil,
+			_, _, err := (&Gateway{catalog: catalog}).commitVersion(ctx, "f", nil,
 				func(context.Context) (*wire.BuildResponse, *wire.Version, error) {
 					cancel()
 					return &wire.BuildResponse{}, nil, buildErr
@@ -62,7 +61,7 @@ func TestFailedDeployAbortsItsIntentAfterItsClientHasGone(t *testing.T) {
 func TestErrorOfAStalledBundleNamesTheTimeout(t *testing.T) {
 	directory := spoolDirectory{path: t.TempDir()}
 	_, err := directory.create(http.Header{}, func(file io.Writer) error {
-		_, err := io.Copy(file, bundlePart{iotest.ErrReader(os.ErrDeadlineExceeded)})
+		_, err := io.Copy(file, uploadPart{iotest.ErrReader(os.ErrDeadlineExceeded), "bundle"})
 		return err
 	})
 	require.Contains(t, problem.From(err).Detail, "timeout")

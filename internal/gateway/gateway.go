@@ -47,6 +47,8 @@ type Config struct {
 	HTTPAddress string
 	// DataDirectory holds the bundles of the deploys in progress.
 	DataDirectory string
+	// AllowedRegistries are those from which a deploy may have a host pull an image.
+	AllowedRegistries []string
 }
 
 // Gateway handles HTTP requests.
@@ -94,6 +96,9 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		{"GET /v1/functions/{function}/versions/{version}", auth.Deploy, respond(http.StatusOK, g.getVersion)},
 		{"GET /v1/functions/{function}/versions/{version}/diff", auth.Deploy, withMemory(comparisonBytes, respond(http.StatusOK, g.compareSettings))},
 		{"PATCH /v1/functions/{function}", auth.Deploy, g.withChangeID(respond(http.StatusCreated, g.update))},
+		{"GET /v1/runtimes", auth.Deploy, respond(http.StatusOK, g.listRuntimes)},
+		{"PUT /v1/runtimes/{runtime}", auth.Administer, g.withChangeID(respond(http.StatusCreated, g.addRuntime))},
+		{"DELETE /v1/runtimes/{runtime}", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.removeRuntime))},
 		{"GET /v1/tokens", auth.Administer, respond(http.StatusOK, g.listTokens)},
 		{"POST /v1/tokens", auth.Administer, g.withChangeID(respond(http.StatusCreated, g.createToken))},
 		{"DELETE /v1/tokens/{id}", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.revokeToken))},

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 
 	"google.golang.org/protobuf/proto"
@@ -22,7 +21,7 @@ func (g *Gateway) update(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err := lease.readJSON(w.Header(), r.Body, &request, true); err != nil {
 		return nil, err
 	}
-	return g.commitVersion(r, newRequestHasher(request).Sum(nil), func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
+	return describeDeploy(g.commitVersion(r.Context(), r.PathValue("function"), newRequestHasher(request).Sum(nil), func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
 		base, err := g.catalog.GetVersion(ctx, &wire.VersionKey{Function: r.PathValue("function")})
 		if err != nil {
 			return nil, nil, err
@@ -36,9 +35,9 @@ func (g *Gateway) update(w http.ResponseWriter, r *http.Request) (any, error) {
 			return nil, nil, err
 		}
 		defer leaveQueue()
-		built, err := g.rebuild(ctx, w.Header(), base, request)
+		built, err := g.rebuild(ctx, base, request)
 		return built, base, err
-	})
+	}))
 }
 
 // updateControls returns the snapshot of base with other settings. It has to work during an incident, so it needs
@@ -54,13 +53,13 @@ func updateControls(base *wire.Version, request api.UpdateRequest) (*wire.Versio
 }
 
 // rebuild builds the root file system of base again, with other settings.
-func (g *Gateway) rebuild(ctx context.Context, header http.Header, base *wire.Version, request api.UpdateRequest) (*wire.BuildResponse, error) {
+func (g *Gateway) rebuild(ctx context.Context, base *wire.Version, request api.UpdateRequest) (*wire.BuildResponse, error) {
 	endTurn, err := g.deploys.waitForTurn(ctx, base.Function)
 	if err != nil {
 		return nil, err
 	}
 	defer endTurn()
-	spec, input, err := g.loadSettings(ctx, base)
+	spec, err := g.loadSettings(ctx, base)
 	if errors.Is(err, buildinput.ErrNoSpec) {
 		return nil, problem.New(http.StatusConflict, "%v; deploy function %q once with all its settings", err, base.Function)
 	} else if err != nil {
@@ -69,24 +68,18 @@ func (g *Gateway) rebuild(ctx context.Context, header http.Header, base *wire.Ve
 	if spec, err = request.ApplyTo(spec); err != nil {
 		return nil, problem.New(http.StatusBadRequest, "%v", err)
 	}
-	bundle, err := g.spools.create(header, func(file io.Writer) error { return input.WriteBundle(ctx, file) })
-	if _, isRefusal := errors.AsType[*api.Problem](err); isRefusal {
-		return nil, err
-	} else if err != nil { // A chunk that cannot be read is the platform's failure, and not a malformed bundle.
-		return nil, problem.New(http.StatusServiceUnavailable, "%v", err)
-	}
-	defer bundle.close()
-	return g.build(ctx, encodeSpec(base.Function, spec), bundle)
+	return g.build(ctx, encodeSpec(base.Function, spec), &wire.BuildSource{BaseManifest: base.Manifest}, nil)
 }
 
 // loadSettings returns the FunctionConfig of version also with buildinput.ErrNoSpec.
-func (g *Gateway) loadSettings(ctx context.Context, version *wire.Version) (spec api.DeploySpec, input *buildinput.Input, err error) {
+func (g *Gateway) loadSettings(ctx context.Context, version *wire.Version) (spec api.DeploySpec, _ error) {
 	spec.FunctionConfig = describeVersion(version).Config
-	if input, err = buildinput.Load(ctx, g.chunks, chunk.Hash(version.Manifest)); err == nil {
+	input, err := buildinput.Load(ctx, g.chunks, chunk.Hash(version.Manifest))
+	if err == nil {
 		spec.Env, spec.WarmupEvents, spec.AcceptSharedRandom = input.Spec.Env, input.Spec.WarmupEvents, input.Spec.AcceptSharedRandom
 		spec.Snapshot = input.Spec.SnapshotMode
 	}
-	return spec, input, err
+	return spec, err
 }
 
 // compareSettings compares the version in the parameter from, by default the current one, with the one in the path.
@@ -98,7 +91,7 @@ func (g *Gateway) compareSettings(_ http.ResponseWriter, r *http.Request) (any, 
 		if err != nil {
 			return nil, err
 		}
-		if specs[index], _, err = g.loadSettings(r.Context(), version); errors.Is(err, buildinput.ErrNoSpec) {
+		if specs[index], err = g.loadSettings(r.Context(), version); errors.Is(err, buildinput.ErrNoSpec) {
 			diff.IsPartial = true
 		} else if err != nil {
 			return nil, err

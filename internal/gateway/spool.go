@@ -118,7 +118,13 @@ func (s *spool) ReadAt(buffer []byte, offset int64) (int, error) {
 	return copy(buffer, ownBuffer[:byteCount]), err
 }
 
-func (s *spool) newReader() io.Reader { return io.NewSectionReader(s, 0, s.byteCount) }
+// newReader takes nil for an empty spool.
+func (s *spool) newReader() io.Reader {
+	if s == nil {
+		return http.NoBody
+	}
+	return io.NewSectionReader(s, 0, s.byteCount)
+}
 
 // close finishes in the background if the disk stalls. The spool counts against the limits until then.
 func (s *spool) close() {

@@ -12,16 +12,28 @@ import (
 // This file converts a version and its settings between the types of api and wire.
 
 func encodeSpec(function string, spec api.DeploySpec) *wire.BuildSpec {
+	runtime, runtimeName := encodeRuntime(spec.FunctionConfig)
 	return &wire.BuildSpec{
 		Function: function, Env: spec.Env, WarmupEvents: spec.WarmupEvents, AcceptSharedRandom: spec.AcceptSharedRandom, SnapshotMode: spec.Snapshot,
 		Config: &wire.FunctionConfig{
-			Runtime: spec.Runtime, Handler: spec.Handler, MemoryMb: spec.MemoryMB, TimeoutMs: spec.TimeoutMs,
+			Runtime: runtime, RuntimeName: runtimeName, Image: spec.Image, Handler: spec.Handler, MemoryMb: spec.MemoryMB, TimeoutMs: spec.TimeoutMs,
 			MaxConcurrency: spec.MaxConcurrency, AllowEgress: spec.AllowEgress, NoReuse: spec.NoReuse, NoPreseed: spec.NoPreseed,
 			Url: encodeURL(spec.FunctionConfig, spec.HasURL()), DisabledUrl: encodeURL(spec.FunctionConfig, spec.URL == api.URLOff),
 			ReservedConcurrency: spec.ReservedConcurrency,
 			AsyncRetries:        spec.AsyncRetries, AsyncRetryDelayMs: spec.AsyncRetryDelayMs, AllowInvoke: spec.AllowInvoke,
 		},
 	}
+}
+
+// encodeRuntime makes a function a provided one unless the bootstrap of Python or Node.js runs it.
+func encodeRuntime(config api.FunctionConfig) (runtime, runtimeName string) {
+	if runtime = api.GetRuntimeLanguage(config.Runtime); runtime == api.RuntimeJava {
+		runtime = api.RuntimeProvided
+	}
+	if runtime != config.Runtime {
+		runtimeName = config.Runtime
+	}
+	return runtime, runtimeName
 }
 
 func encodeURL(config api.FunctionConfig, isSet bool) *wire.FunctionURL {
@@ -47,7 +59,7 @@ func describeVersion(version *wire.Version) api.Version {
 func describeConfig(config *wire.FunctionConfig) api.FunctionConfig {
 	url := cmp.Or(config.GetUrl(), config.GetDisabledUrl())
 	return api.FunctionConfig{
-		Runtime: config.GetRuntime(), Handler: config.GetHandler(),
+		Runtime: cmp.Or(config.GetRuntimeName(), config.GetRuntime()), Image: config.GetImage(), Handler: config.GetHandler(),
 		MemoryMB: config.GetMemoryMb(), TimeoutMs: config.GetTimeoutMs(),
 		MaxConcurrency: config.GetMaxConcurrency(), ReservedConcurrency: config.GetReservedConcurrency(), AllowEgress: config.GetAllowEgress(),
 		NoReuse: config.GetNoReuse(), NoPreseed: config.GetNoPreseed(),

@@ -207,6 +207,7 @@ func (h *Host) openMachineResources() (err error) {
 	h.builder, err = builder.New(builder.Config{
 		Directory: filepath.Join(config.DataDirectory, "builds"), FileSystem: h.fileSystem, Sandboxes: h.sandboxes,
 		ChunkSize:   cmp.Or(config.ChunkSize, DefaultChunkSize),
+		Bases:       origin.NewReplicaSource(config.Endpoint, config.Router),
 		NewUploader: func() builder.Uploader { return origin.NewUploader(config.Endpoint, config.Router) }, Logger: config.Logger,
 	})
 	return err

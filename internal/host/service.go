@@ -36,7 +36,7 @@ func (s service) Build(stream wire.Host_BuildServer) error {
 	// A host that reaches no store, or whose disk has stalled, fails before it reads the bundle, so the gateway asks another.
 	err = origin.RunWhileReachable(stream.Context(), s.config.Endpoint, s.config.Router, func(ctx context.Context) error {
 		return runUntilFault(ctx, s.diskWatch.getFault, func(ctx context.Context) (err error) {
-			response, err = s.builder.Build(ctx, first.GetSpec(), reader)
+			response, err = s.builder.Build(ctx, first.GetSpec(), first.GetSource(), reader)
 			return err
 		})
 	})

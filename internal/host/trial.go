@@ -49,7 +49,7 @@ func RunTrialBuild(ctx context.Context, spec *wire.BuildSpec, bundle io.Reader) 
 	if err != nil {
 		return err
 	}
-	_, err = trial.Build(ctx, spec, bundle)
+	_, err = trial.Build(ctx, spec, nil, bundle)
 	return errors.Join(err, trial.Close())
 }
 

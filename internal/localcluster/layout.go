@@ -136,6 +136,7 @@ func (c *Cluster) planNodes(options Options) (Description, error) {
 			}
 			if node.HasRole(api.RoleGateway) {
 				node.URL = "http://" + node.HTTPAddress
+				node.Env = []string{"BURST_ALLOW_REGISTRY=*"} // Its token is only for the user of this machine.
 				description.Gateways = append(description.Gateways, node.URL)
 			}
 			if !node.HasRole(api.RoleHost) {

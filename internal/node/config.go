@@ -31,6 +31,7 @@ type Config struct {
 	HTTPListenAddress                string
 	HTTPCertificatePath, HTTPKeyPath string
 	Tokens                           auth.Tokens
+	AllowedRegistries                []string
 	AllowFaultInjection              bool
 
 	LinkMbit int

@@ -121,7 +121,7 @@ func (n *node) addScheduler() error {
 
 func (n *node) addGateway() error {
 	handler, shedder, run := gateway.Mount(n.mux, gateway.Config{
-		Lease: n.addLease(wire.Role_ROLE_GATEWAY), HTTPAddress: n.httpAddress, DataDirectory: n.config.DataDirectory,
+		Lease: n.addLease(wire.Role_ROLE_GATEWAY), HTTPAddress: n.httpAddress, DataDirectory: n.config.DataDirectory, AllowedRegistries: n.config.AllowedRegistries,
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Clock: n.clock, Tokens: n.config.Tokens, Logger: n.logger, Metrics: n.metrics,
 	})
 	n.handler, n.shedder, n.tasks = handler, shedder, append(n.tasks, run)

@@ -832,7 +832,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\tscheduled\x18\x01 \x01(\bR\tscheduled\x12#\n" +
 	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x03 \x01(\rR\thostCount2\xf7\x05\n" +
+	"host_count\x18\x03 \x01(\rR\thostCount2\xaf\x06\n" +
 	"\aCatalog\x121\n" +
 	"\vBeginChange\x12\x10.burst.v1.Change\x1a\x10.burst.v1.Change\x123\n" +
 	"\fRefuseChange\x12\x11.burst.v1.Refusal\x1a\x10.burst.v1.Change\x12C\n" +
@@ -844,7 +844,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0eDeleteFunction\x12\x14.burst.v1.VersionKey\x1a\x0f.burst.v1.Empty\x125\n" +
 	"\n" +
 	"GetVersion\x12\x14.burst.v1.VersionKey\x1a\x11.burst.v1.Version\x12;\n" +
-	"\fListVersions\x12\x14.burst.v1.VersionKey\x1a\x15.burst.v1.VersionList\x12-\n" +
+	"\fListVersions\x12\x14.burst.v1.VersionKey\x1a\x15.burst.v1.VersionList\x126\n" +
+	"\fListRuntimes\x12\x0f.burst.v1.Empty\x1a\x15.burst.v1.VersionList\x12-\n" +
 	"\tListRoots\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Roots\x12<\n" +
 	"\vSetDraining\x12\x1c.burst.v1.SetDrainingRequest\x1a\x0f.burst.v1.Empty\x12>\n" +
 	"\aPrewarm\x12\x18.burst.v1.PrewarmRequest\x1a\x19.burst.v1.PrewarmResponseB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
@@ -896,24 +897,26 @@ var file_catalog_proto_depIdxs = []int32{
 	5,  // 13: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
 	5,  // 14: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
 	5,  // 15: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
-	14, // 16: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
-	9,  // 17: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
-	10, // 18: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
-	0,  // 19: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
-	0,  // 20: burst.v1.Catalog.RefuseChange:output_type -> burst.v1.Change
-	3,  // 21: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
-	12, // 22: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
-	14, // 23: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
-	14, // 24: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
-	12, // 25: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
-	14, // 26: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
-	12, // 27: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
-	6,  // 28: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
-	8,  // 29: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
-	14, // 30: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
-	11, // 31: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
-	19, // [19:32] is the sub-list for method output_type
-	6,  // [6:19] is the sub-list for method input_type
+	14, // 16: burst.v1.Catalog.ListRuntimes:input_type -> burst.v1.Empty
+	14, // 17: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
+	9,  // 18: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
+	10, // 19: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
+	0,  // 20: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
+	0,  // 21: burst.v1.Catalog.RefuseChange:output_type -> burst.v1.Change
+	3,  // 22: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
+	12, // 23: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
+	14, // 24: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
+	14, // 25: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
+	12, // 26: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
+	14, // 27: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
+	12, // 28: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
+	6,  // 29: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
+	6,  // 30: burst.v1.Catalog.ListRuntimes:output_type -> burst.v1.VersionList
+	8,  // 31: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
+	14, // 32: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
+	11, // 33: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
+	20, // [20:34] is the sub-list for method output_type
+	6,  // [6:20] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name

@@ -29,6 +29,7 @@ const (
 	Catalog_DeleteFunction_FullMethodName = "/burst.v1.Catalog/DeleteFunction"
 	Catalog_GetVersion_FullMethodName     = "/burst.v1.Catalog/GetVersion"
 	Catalog_ListVersions_FullMethodName   = "/burst.v1.Catalog/ListVersions"
+	Catalog_ListRuntimes_FullMethodName   = "/burst.v1.Catalog/ListRuntimes"
 	Catalog_ListRoots_FullMethodName      = "/burst.v1.Catalog/ListRoots"
 	Catalog_SetDraining_FullMethodName    = "/burst.v1.Catalog/SetDraining"
 	Catalog_Prewarm_FullMethodName        = "/burst.v1.Catalog/Prewarm"
@@ -64,6 +65,8 @@ type CatalogClient interface {
 	// ListVersions returns a function's retained versions, newest first, or with no function the
 	// current version of every function.
 	ListVersions(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*VersionList, error)
+	// ListRuntimes returns the runtimes in the order of their names. A runtime is deployed and deleted under its key; see runtimes.go.
+	ListRuntimes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*VersionList, error)
 	// ListRoots returns what chunk collection must keep.
 	ListRoots(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Roots, error)
 	// SetDraining applies to every role of a node, and outlasts its restarts. A store is removed.
@@ -180,6 +183,16 @@ func (c *catalogClient) ListVersions(ctx context.Context, in *VersionKey, opts .
 	return out, nil
 }
 
+func (c *catalogClient) ListRuntimes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*VersionList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VersionList)
+	err := c.cc.Invoke(ctx, Catalog_ListRuntimes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogClient) ListRoots(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Roots, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Roots)
@@ -240,6 +253,8 @@ type CatalogServer interface {
 	// ListVersions returns a function's retained versions, newest first, or with no function the
 	// current version of every function.
 	ListVersions(context.Context, *VersionKey) (*VersionList, error)
+	// ListRuntimes returns the runtimes in the order of their names. A runtime is deployed and deleted under its key; see runtimes.go.
+	ListRuntimes(context.Context, *Empty) (*VersionList, error)
 	// ListRoots returns what chunk collection must keep.
 	ListRoots(context.Context, *Empty) (*Roots, error)
 	// SetDraining applies to every role of a node, and outlasts its restarts. A store is removed.
@@ -285,6 +300,9 @@ func (UnimplementedCatalogServer) GetVersion(context.Context, *VersionKey) (*Ver
 }
 func (UnimplementedCatalogServer) ListVersions(context.Context, *VersionKey) (*VersionList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListVersions not implemented")
+}
+func (UnimplementedCatalogServer) ListRuntimes(context.Context, *Empty) (*VersionList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRuntimes not implemented")
 }
 func (UnimplementedCatalogServer) ListRoots(context.Context, *Empty) (*Roots, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRoots not implemented")
@@ -496,6 +514,24 @@ func _Catalog_ListVersions_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_ListRuntimes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).ListRuntimes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_ListRuntimes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).ListRuntimes(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Catalog_ListRoots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -596,6 +632,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListVersions",
 			Handler:    _Catalog_ListVersions_Handler,
+		},
+		{
+			MethodName: "ListRuntimes",
+			Handler:    _Catalog_ListRuntimes_Handler,
 		},
 		{
 			MethodName: "ListRoots",

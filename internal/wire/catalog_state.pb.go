@@ -823,9 +823,11 @@ type CatalogIntent struct {
 	CommittedVersion *Version `protobuf:"bytes,3,opt,name=committed_version,json=committedVersion,proto3" json:"committed_version,omitempty"`
 	ChangeId         uint64   `protobuf:"varint,4,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	// As in BeginDeployRequest.
-	RequestHash   []byte `protobuf:"bytes,5,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestHash []byte `protobuf:"bytes,5,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	// Runtimes that were replaced or deleted while the intent was open. Cluster version 6.
+	RetiredRuntimes []*Version `protobuf:"bytes,100,rep,name=retired_runtimes,json=retiredRuntimes,proto3" json:"retired_runtimes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CatalogIntent) Reset() {
@@ -889,6 +891,13 @@ func (x *CatalogIntent) GetChangeId() uint64 {
 func (x *CatalogIntent) GetRequestHash() []byte {
 	if x != nil {
 		return x.RequestHash
+	}
+	return nil
+}
+
+func (x *CatalogIntent) GetRetiredRuntimes() []*Version {
+	if x != nil {
+		return x.RetiredRuntimes
 	}
 	return nil
 }
@@ -1362,13 +1371,14 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x13snapshot_generation\x18\x05 \x01(\x04R\x12snapshotGeneration\x12A\n" +
 	"\x0fprevious_config\x18\x06 \x01(\v2\x18.burst.v1.FunctionConfigR\x0epreviousConfig\x121\n" +
 	"\ahistory\x18\n" +
-	" \x01(\v2\x17.burst.v1.DemandHistoryR\ahistory\"\xd3\x01\n" +
+	" \x01(\v2\x17.burst.v1.DemandHistoryR\ahistory\"\x91\x02\n" +
 	"\rCatalogIntent\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12>\n" +
 	"\x11committed_version\x18\x03 \x01(\v2\x11.burst.v1.VersionR\x10committedVersion\x12\x1b\n" +
 	"\tchange_id\x18\x04 \x01(\x04R\bchangeId\x12!\n" +
-	"\frequest_hash\x18\x05 \x01(\fR\vrequestHash\"\xb4\x02\n" +
+	"\frequest_hash\x18\x05 \x01(\fR\vrequestHash\x12<\n" +
+	"\x10retired_runtimes\x18d \x03(\v2\x11.burst.v1.VersionR\x0fretiredRuntimes\"\xb4\x02\n" +
 	"\rCatalogChange\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12'\n" +
 	"\x0ffenced_subjects\x18\x02 \x03(\tR\x0efencedSubjects\x12\x1d\n" +
@@ -1453,14 +1463,15 @@ var file_catalog_state_proto_depIdxs = []int32{
 	25, // 26: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
 	26, // 27: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
 	24, // 28: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	24, // 29: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	27, // 30: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	12, // 31: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	24, // 29: burst.v1.CatalogIntent.retired_runtimes:type_name -> burst.v1.Version
+	24, // 30: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	27, // 31: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	12, // 32: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }

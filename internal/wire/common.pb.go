@@ -132,7 +132,11 @@ type FunctionConfig struct {
 	// The functions that a handler may call.
 	AllowInvoke []string `protobuf:"bytes,16,rep,name=allow_invoke,json=allowInvoke,proto3" json:"allow_invoke,omitempty"`
 	// Set in place of url while a URL with CORS settings is off.
-	DisabledUrl   *FunctionURL `protobuf:"bytes,30,opt,name=disabled_url,json=disabledUrl,proto3" json:"disabled_url,omitempty"`
+	DisabledUrl *FunctionURL `protobuf:"bytes,30,opt,name=disabled_url,json=disabledUrl,proto3" json:"disabled_url,omitempty"`
+	// The runtime that the deploy has named, unless that is runtime itself. A Java function has runtime provided. Cluster version 6.
+	RuntimeName string `protobuf:"bytes,100,opt,name=runtime_name,json=runtimeName,proto3" json:"runtime_name,omitempty"`
+	// The image of the function or the runtime, with its digest. Cluster version 6.
+	Image         string `protobuf:"bytes,101,opt,name=image,proto3" json:"image,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +267,20 @@ func (x *FunctionConfig) GetDisabledUrl() *FunctionURL {
 		return x.DisabledUrl
 	}
 	return nil
+}
+
+func (x *FunctionConfig) GetRuntimeName() string {
+	if x != nil {
+		return x.RuntimeName
+	}
+	return ""
+}
+
+func (x *FunctionConfig) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
 }
 
 // FunctionURL holds the settings of /fn/NAME.
@@ -1044,7 +1062,7 @@ var File_common_proto protoreflect.FileDescriptor
 const file_common_proto_rawDesc = "" +
 	"\n" +
 	"\fcommon.proto\x12\bburst.v1\"\a\n" +
-	"\x05Empty\"\xac\x04\n" +
+	"\x05Empty\"\xe5\x04\n" +
 	"\x0eFunctionConfig\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12\x1b\n" +
@@ -1061,7 +1079,9 @@ const file_common_proto_rawDesc = "" +
 	"\rasync_retries\x18\x0e \x01(\rH\x00R\fasyncRetries\x88\x01\x01\x12/\n" +
 	"\x14async_retry_delay_ms\x18\x0f \x01(\rR\x11asyncRetryDelayMs\x12!\n" +
 	"\fallow_invoke\x18\x10 \x03(\tR\vallowInvoke\x128\n" +
-	"\fdisabled_url\x18\x1e \x01(\v2\x15.burst.v1.FunctionURLR\vdisabledUrlB\x10\n" +
+	"\fdisabled_url\x18\x1e \x01(\v2\x15.burst.v1.FunctionURLR\vdisabledUrl\x12!\n" +
+	"\fruntime_name\x18d \x01(\tR\vruntimeName\x12\x14\n" +
+	"\x05image\x18e \x01(\tR\x05imageB\x10\n" +
 	"\x0e_async_retries\"x\n" +
 	"\vFunctionURL\x12\x1b\n" +
 	"\tis_public\x18\x01 \x01(\bR\bisPublic\x12!\n" +

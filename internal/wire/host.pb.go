@@ -333,7 +333,9 @@ type BuildRequest struct {
 	//
 	//	*BuildRequest_Spec
 	//	*BuildRequest_Bundle
-	Part          isBuildRequest_Part `protobuf_oneof:"part"`
+	Part isBuildRequest_Part `protobuf_oneof:"part"`
+	// Accompanies spec, and is not saved with it.
+	Source        *BuildSource `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +395,13 @@ func (x *BuildRequest) GetBundle() []byte {
 	return nil
 }
 
+func (x *BuildRequest) GetSource() *BuildSource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
 type isBuildRequest_Part interface {
 	isBuildRequest_Part()
 }
@@ -409,6 +418,148 @@ func (*BuildRequest_Spec) isBuildRequest_Part() {}
 
 func (*BuildRequest_Bundle) isBuildRequest_Part() {}
 
+// BuildSource names what the root file system has before the bundle, which may then be absent or a zip file.
+type BuildSource struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A runtime, or the version that an update changes.
+	BaseManifest []byte `protobuf:"bytes,1,opt,name=base_manifest,json=baseManifest,proto3" json:"base_manifest,omitempty"`
+	// Set to pull the image of the spec.
+	Pull *ImagePull `protobuf:"bytes,2,opt,name=pull,proto3" json:"pull,omitempty"`
+	// The root is stored without a snapshot.
+	IsRuntime     bool `protobuf:"varint,3,opt,name=is_runtime,json=isRuntime,proto3" json:"is_runtime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildSource) Reset() {
+	*x = BuildSource{}
+	mi := &file_host_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildSource) ProtoMessage() {}
+
+func (x *BuildSource) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildSource.ProtoReflect.Descriptor instead.
+func (*BuildSource) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BuildSource) GetBaseManifest() []byte {
+	if x != nil {
+		return x.BaseManifest
+	}
+	return nil
+}
+
+func (x *BuildSource) GetPull() *ImagePull {
+	if x != nil {
+		return x.Pull
+	}
+	return nil
+}
+
+func (x *BuildSource) GetIsRuntime() bool {
+	if x != nil {
+		return x.IsRuntime
+	}
+	return false
+}
+
+type ImagePull struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An ociimage.Allowlist.
+	AllowedRegistries []string `protobuf:"bytes,1,rep,name=allowed_registries,json=allowedRegistries,proto3" json:"allowed_registries,omitempty"`
+	// As in api.RegistryCredentials.
+	Username      string `protobuf:"bytes,2,opt,name=username,proto3" json:"username,omitempty"`
+	Password      string `protobuf:"bytes,3,opt,name=password,proto3" json:"password,omitempty"`
+	IdentityToken string `protobuf:"bytes,4,opt,name=identity_token,json=identityToken,proto3" json:"identity_token,omitempty"`
+	RegistryToken string `protobuf:"bytes,5,opt,name=registry_token,json=registryToken,proto3" json:"registry_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImagePull) Reset() {
+	*x = ImagePull{}
+	mi := &file_host_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImagePull) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImagePull) ProtoMessage() {}
+
+func (x *ImagePull) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImagePull.ProtoReflect.Descriptor instead.
+func (*ImagePull) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ImagePull) GetAllowedRegistries() []string {
+	if x != nil {
+		return x.AllowedRegistries
+	}
+	return nil
+}
+
+func (x *ImagePull) GetUsername() string {
+	if x != nil {
+		return x.Username
+	}
+	return ""
+}
+
+func (x *ImagePull) GetPassword() string {
+	if x != nil {
+		return x.Password
+	}
+	return ""
+}
+
+func (x *ImagePull) GetIdentityToken() string {
+	if x != nil {
+		return x.IdentityToken
+	}
+	return ""
+}
+
+func (x *ImagePull) GetRegistryToken() string {
+	if x != nil {
+		return x.RegistryToken
+	}
+	return ""
+}
+
 type BuildResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Complete but for generation and created_unix_ms.
@@ -424,7 +575,7 @@ type BuildResponse struct {
 
 func (x *BuildResponse) Reset() {
 	*x = BuildResponse{}
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +587,7 @@ func (x *BuildResponse) String() string {
 func (*BuildResponse) ProtoMessage() {}
 
 func (x *BuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +600,7 @@ func (x *BuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResponse.ProtoReflect.Descriptor instead.
 func (*BuildResponse) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{6}
+	return file_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BuildResponse) GetVersion() *Version {
@@ -500,7 +651,7 @@ type BuildReport struct {
 
 func (x *BuildReport) Reset() {
 	*x = BuildReport{}
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +663,7 @@ func (x *BuildReport) String() string {
 func (*BuildReport) ProtoMessage() {}
 
 func (x *BuildReport) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +676,7 @@ func (x *BuildReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildReport.ProtoReflect.Descriptor instead.
 func (*BuildReport) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{7}
+	return file_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuildReport) GetOutput() []byte {
@@ -583,7 +734,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +746,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +759,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{8}
+	return file_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Barrier) GetKind() string {
@@ -653,7 +804,7 @@ type WarmupFailure struct {
 
 func (x *WarmupFailure) Reset() {
 	*x = WarmupFailure{}
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +816,7 @@ func (x *WarmupFailure) String() string {
 func (*WarmupFailure) ProtoMessage() {}
 
 func (x *WarmupFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +829,7 @@ func (x *WarmupFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmupFailure.ProtoReflect.Descriptor instead.
 func (*WarmupFailure) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{9}
+	return file_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WarmupFailure) GetEventNumber() uint32 {
@@ -740,11 +891,23 @@ const file_host_proto_rawDesc = "" +
 	"\rsnapshot_mode\x18\a \x01(\tR\fsnapshotMode\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"[\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8a\x01\n" +
 	"\fBuildRequest\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.burst.v1.BuildSpecH\x00R\x04spec\x12\x18\n" +
-	"\x06bundle\x18\x02 \x01(\fH\x00R\x06bundleB\x06\n" +
-	"\x04part\"\xad\x01\n" +
+	"\x06bundle\x18\x02 \x01(\fH\x00R\x06bundle\x12-\n" +
+	"\x06source\x18\x03 \x01(\v2\x15.burst.v1.BuildSourceR\x06sourceB\x06\n" +
+	"\x04part\"z\n" +
+	"\vBuildSource\x12#\n" +
+	"\rbase_manifest\x18\x01 \x01(\fR\fbaseManifest\x12'\n" +
+	"\x04pull\x18\x02 \x01(\v2\x13.burst.v1.ImagePullR\x04pull\x12\x1d\n" +
+	"\n" +
+	"is_runtime\x18\x03 \x01(\bR\tisRuntime\"\xc0\x01\n" +
+	"\tImagePull\x12-\n" +
+	"\x12allowed_registries\x18\x01 \x03(\tR\x11allowedRegistries\x12\x1a\n" +
+	"\busername\x18\x02 \x01(\tR\busername\x12\x1a\n" +
+	"\bpassword\x18\x03 \x01(\tR\bpassword\x12%\n" +
+	"\x0eidentity_token\x18\x04 \x01(\tR\ridentityToken\x12%\n" +
+	"\x0eregistry_token\x18\x05 \x01(\tR\rregistryToken\"\xad\x01\n" +
 	"\rBuildResponse\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x1b\n" +
 	"\tnew_bytes\x18\x02 \x01(\x04R\bnewBytes\x12-\n" +
@@ -785,7 +948,7 @@ func file_host_proto_rawDescGZIP() []byte {
 	return file_host_proto_rawDescData
 }
 
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_host_proto_goTypes = []any{
 	(*HandlerTimeRequest)(nil), // 0: burst.v1.HandlerTimeRequest
 	(*HandlerTime)(nil),        // 1: burst.v1.HandlerTime
@@ -793,33 +956,37 @@ var file_host_proto_goTypes = []any{
 	(*FaultSample)(nil),        // 3: burst.v1.FaultSample
 	(*BuildSpec)(nil),          // 4: burst.v1.BuildSpec
 	(*BuildRequest)(nil),       // 5: burst.v1.BuildRequest
-	(*BuildResponse)(nil),      // 6: burst.v1.BuildResponse
-	(*BuildReport)(nil),        // 7: burst.v1.BuildReport
-	(*Barrier)(nil),            // 8: burst.v1.Barrier
-	(*WarmupFailure)(nil),      // 9: burst.v1.WarmupFailure
-	nil,                        // 10: burst.v1.BuildSpec.EnvEntry
-	(*FunctionConfig)(nil),     // 11: burst.v1.FunctionConfig
-	(*Version)(nil),            // 12: burst.v1.Version
+	(*BuildSource)(nil),        // 6: burst.v1.BuildSource
+	(*ImagePull)(nil),          // 7: burst.v1.ImagePull
+	(*BuildResponse)(nil),      // 8: burst.v1.BuildResponse
+	(*BuildReport)(nil),        // 9: burst.v1.BuildReport
+	(*Barrier)(nil),            // 10: burst.v1.Barrier
+	(*WarmupFailure)(nil),      // 11: burst.v1.WarmupFailure
+	nil,                        // 12: burst.v1.BuildSpec.EnvEntry
+	(*FunctionConfig)(nil),     // 13: burst.v1.FunctionConfig
+	(*Version)(nil),            // 14: burst.v1.Version
 }
 var file_host_proto_depIdxs = []int32{
-	11, // 0: burst.v1.BuildSpec.config:type_name -> burst.v1.FunctionConfig
-	10, // 1: burst.v1.BuildSpec.env:type_name -> burst.v1.BuildSpec.EnvEntry
+	13, // 0: burst.v1.BuildSpec.config:type_name -> burst.v1.FunctionConfig
+	12, // 1: burst.v1.BuildSpec.env:type_name -> burst.v1.BuildSpec.EnvEntry
 	4,  // 2: burst.v1.BuildRequest.spec:type_name -> burst.v1.BuildSpec
-	12, // 3: burst.v1.BuildResponse.version:type_name -> burst.v1.Version
-	7,  // 4: burst.v1.BuildResponse.report:type_name -> burst.v1.BuildReport
-	9,  // 5: burst.v1.BuildReport.warmup_failures:type_name -> burst.v1.WarmupFailure
-	8,  // 6: burst.v1.BuildReport.barriers:type_name -> burst.v1.Barrier
-	5,  // 7: burst.v1.Host.Build:input_type -> burst.v1.BuildRequest
-	2,  // 8: burst.v1.Host.GetFaultSample:input_type -> burst.v1.FaultSampleRequest
-	0,  // 9: burst.v1.Host.GetHandlerTime:input_type -> burst.v1.HandlerTimeRequest
-	6,  // 10: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
-	3,  // 11: burst.v1.Host.GetFaultSample:output_type -> burst.v1.FaultSample
-	1,  // 12: burst.v1.Host.GetHandlerTime:output_type -> burst.v1.HandlerTime
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	6,  // 3: burst.v1.BuildRequest.source:type_name -> burst.v1.BuildSource
+	7,  // 4: burst.v1.BuildSource.pull:type_name -> burst.v1.ImagePull
+	14, // 5: burst.v1.BuildResponse.version:type_name -> burst.v1.Version
+	9,  // 6: burst.v1.BuildResponse.report:type_name -> burst.v1.BuildReport
+	11, // 7: burst.v1.BuildReport.warmup_failures:type_name -> burst.v1.WarmupFailure
+	10, // 8: burst.v1.BuildReport.barriers:type_name -> burst.v1.Barrier
+	5,  // 9: burst.v1.Host.Build:input_type -> burst.v1.BuildRequest
+	2,  // 10: burst.v1.Host.GetFaultSample:input_type -> burst.v1.FaultSampleRequest
+	0,  // 11: burst.v1.Host.GetHandlerTime:input_type -> burst.v1.HandlerTimeRequest
+	8,  // 12: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
+	3,  // 13: burst.v1.Host.GetFaultSample:output_type -> burst.v1.FaultSample
+	1,  // 14: burst.v1.Host.GetHandlerTime:output_type -> burst.v1.HandlerTime
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -838,7 +1005,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

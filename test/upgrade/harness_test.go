@@ -115,6 +115,9 @@ type testCluster struct {
 // startCluster runs `burst cluster up` on directory. The cluster stops when the test ends.
 func (b build) startCluster(t *testing.T, directory string, flags ...string) *testCluster {
 	t.Helper()
+	if b.binary == current.binary { // The cluster must hold only what the test or the release has stored.
+		flags = append([]string{"--runtimes="}, flags...)
+	}
 	b.run(t, []string{"XDG_CACHE_HOME=" + t.TempDir()}, append([]string{"cluster", "up", "--detach", "--dir", directory}, flags...)...)
 	cluster, err := localcluster.Open(directory)
 	require.NoError(t, err)

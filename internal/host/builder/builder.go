@@ -28,6 +28,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/barrier"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
+	"github.com/burst-runtime/burst/internal/host/rootfs"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -57,6 +58,8 @@ type Config struct {
 	FileSystem  *imagefs.FileSystem
 	Sandboxes   *sandbox.Manager
 	NewUploader func() Uploader
+	// Bases has the runtimes and versions on which a build may start.
+	Bases chunk.Source
 	// ChunkSize is the number of bytes that a data chunk covers.
 	ChunkSize int
 	Logger    *slog.Logger
@@ -119,7 +122,7 @@ func IsFunctionFault(err error) bool {
 }
 
 // Build returns a version whose chunks are durable in the origin.
-func (b *Builder) Build(ctx context.Context, spec *wire.BuildSpec, bundleReader io.Reader) (*wire.BuildResponse, error) {
+func (b *Builder) Build(ctx context.Context, spec *wire.BuildSpec, source *wire.BuildSource, bundleReader io.Reader) (*wire.BuildResponse, error) {
 	if !b.admitted.TryAcquire(1) {
 		return nil, ErrBusy
 	}
@@ -138,7 +141,7 @@ func (b *Builder) Build(ctx context.Context, spec *wire.BuildSpec, bundleReader 
 	}
 	defer b.cleanups.Go(func() error { return os.RemoveAll(directory) })
 	current := &build{Config: &b.config, manifests: b.manifests, spec: spec, directory: filepath.Join(directory, "snapshot"), stageStartedAt: time.Now()}
-	response, err := current.run(ctx, bundleReader)
+	response, err := current.run(ctx, rootfs.Request{Config: spec.Config, Source: source, Upload: bundleReader, Chunks: b.config.Bases})
 	if _, statErr := os.Stat(directory); err != nil && statErr != nil {
 		// A function whose files vanish fails with an error of its own, which would end the deploy.
 		return nil, fmt.Errorf("the build lost its directory: %w", statErr)
@@ -157,9 +160,12 @@ func checkFreeSpace(directory string) error {
 	return nil
 }
 
-func (b *build) run(ctx context.Context, bundleReader io.Reader) (*wire.BuildResponse, error) {
-	if err := b.extractBundle(ctx, bundleReader); err != nil {
+func (b *build) run(ctx context.Context, root rootfs.Request) (*wire.BuildResponse, error) {
+	if err := b.assembleRoot(ctx, root); err != nil {
 		return nil, err
+	}
+	if root.Source.GetIsRuntime() {
+		return b.storeRuntime(ctx)
 	}
 	b.finishStage("extract")
 	err := b.Sandboxes.SelectSnapshot(ctx, b.directory, b.newSandboxSpec(), func(info sandbox.SnapshotInfo, causes []barrier.Barrier) ([]barrier.Barrier, error) {
@@ -179,11 +185,11 @@ func (b *build) finishStage(name string) {
 	b.stageStartedAt = time.Now()
 }
 
-func (b *build) extractBundle(ctx context.Context, bundleReader io.Reader) error {
+func (b *build) assembleRoot(ctx context.Context, root rootfs.Request) error {
 	if err := os.Mkdir(b.directory, 0o755); err != nil {
 		return err
 	}
-	return bundle.Extract(ctx, bundleReader, filepath.Join(b.directory, sandbox.RootDirectory))
+	return root.Assemble(ctx, filepath.Join(b.directory, sandbox.RootDirectory))
 }
 
 func (b *build) newSandboxSpec() sandbox.Spec {
@@ -194,7 +200,7 @@ func (b *build) newSandboxSpec() sandbox.Spec {
 		maps.Copy(env, b.spec.Env)
 	}
 	return sandbox.Spec{
-		Function: b.spec.Function, Runtime: config.GetRuntime(), Handler: config.GetHandler(), Env: env,
+		Function: b.spec.Function, Runtime: config.GetRuntime(), Language: rootfs.GetLanguage(config), Handler: config.GetHandler(), Env: env,
 		MemoryMB: int(config.GetMemoryMb()), AllowEgress: config.GetAllowEgress(), CPUFeatures: cpufeature.Set(b.spec.CpuFeatures),
 		Timeout: b.getFunctionTimeout(), Mode: barrier.Mode(b.spec.SnapshotMode), AcceptedSites: b.spec.AcceptSharedRandom,
 	}

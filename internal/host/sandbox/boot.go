@@ -35,9 +35,11 @@ const (
 // Spec describes a function to boot.
 type Spec struct {
 	Function, Runtime, Handler string
-	Env                        map[string]string
-	MemoryMB                   int // 0 means no limit
-	AllowEgress                []string
+	// Language is the bundle.Function.Runtime of a provided runtime that has an interpreter.
+	Language    string
+	Env         map[string]string
+	MemoryMB    int // 0 means no limit
+	AllowEgress []string
 	// CPUFeatures are the features that a snapshot may depend on; 0 means all.
 	CPUFeatures cpufeature.Set
 	InitTimeout time.Duration
@@ -95,12 +97,11 @@ func (m *Manager) prepareBoot(ctx context.Context, directory string, spec Spec, 
 
 // prepareRoot writes the files of root that depend on spec, and returns what to execute there.
 func prepareRoot(root string, spec Spec) (command, network.Allowlist, error) {
-	argv, env, commandErr := buildCommand(root, spec)
+	program, commandErr := buildCommand(root, spec)
 	allowlist, allowlistErr := network.ParseAllowlist(spec.AllowEgress)
 	if err := errors.Join(commandErr, allowlistErr); err != nil {
 		return command{}, allowlist, &InitError{Type: ErrorTypeInvalidSpec, Message: err.Error()}
 	}
-	program := command{Arguments: argv, Environment: env}
 	if program.newEntry().Size() > launcher.MaxProgramBytes {
 		return command{}, allowlist, &InitError{Type: ErrorTypeInvalidSpec, Message: fmt.Sprintf("the environment exceeds %d bytes", launcher.MaxProgramBytes)}
 	}
@@ -112,19 +113,21 @@ func prepareRoot(root string, spec Spec) (command, network.Allowlist, error) {
 
 // buildCommand lets the function's variables override the runtime's, but not
 // the Runtime API's.
-func buildCommand(root string, spec Spec) (argv, env []string, err error) {
-	argv, runtimeEnv, err := bundle.Command(root, spec.Runtime, spec.Handler, spec.MemoryMB)
+func buildCommand(root string, spec Spec) (command, error) {
+	language := cmp.Or(spec.Language, spec.Runtime)
+	program, err := bundle.Command(root, bundle.Function{Runtime: language, Handler: spec.Handler, MemoryMB: spec.MemoryMB})
 	if err != nil {
-		return nil, nil, err
+		return command{}, err
 	}
+	built := command{Arguments: program.Arguments, WorkingDirectory: program.WorkingDirectory}
 	variables := map[string]string{}
-	for _, assignment := range append(runtimeEnv, runtimeapi.Environment(spec.Function, spec.MemoryMB)...) {
+	for _, assignment := range append(program.Environment, runtimeapi.Environment(spec.Function, spec.MemoryMB)...) {
 		name, value, _ := strings.Cut(assignment, "=")
 		variables[name] = value
 	}
 	for name, value := range spec.Env {
 		if name == "" || name == "AWS_LAMBDA_RUNTIME_API" || strings.Contains(name, "=") || strings.Contains(name+value, "\x00") {
-			return nil, nil, fmt.Errorf("environment variable %q is reserved or malformed", name)
+			return command{}, fmt.Errorf("environment variable %q is reserved or malformed", name)
 		}
 		variables[name] = value
 	}
@@ -133,13 +136,13 @@ func buildCommand(root string, spec Spec) (argv, env []string, err error) {
 	}
 	bundle.AddNodePreload(root, spec.Runtime, variables)
 	// As on Lambda, a wrapper gets the interpreter's command as its arguments, and a provided runtime has none.
-	if wrapper := variables["AWS_LAMBDA_EXEC_WRAPPER"]; wrapper != "" && spec.Runtime != bundle.RuntimeProvided {
-		argv = append([]string{wrapper}, argv...)
+	if wrapper := variables["AWS_LAMBDA_EXEC_WRAPPER"]; wrapper != "" && language != bundle.RuntimeProvided {
+		built.Arguments = append([]string{wrapper}, built.Arguments...)
 	}
 	for _, name := range slices.Sorted(maps.Keys(variables)) {
-		env = append(env, name+"="+variables[name])
+		built.Environment = append(built.Environment, name+"="+variables[name])
 	}
-	return argv, env, nil
+	return built, nil
 }
 
 // waitInitialized kills the sandbox if it returns an error.

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,11 +20,12 @@ const commandFile = "command.json"
 // command is what each sandbox of a version without a checkpoint executes.
 type command struct {
 	Arguments, Environment []string
+	WorkingDirectory       string
 	HasRubyClient          bool `json:",omitempty"`
 }
 
 func (c command) newEntry() *launcher.Entry {
-	return launcher.NewBootEntry(bundle.TaskRoot, c.Arguments, c.Environment)
+	return launcher.NewBootEntry(cmp.Or(c.WorkingDirectory, bundle.TaskRoot), c.Arguments, c.Environment)
 }
 
 func saveCommand(directory string, spec Spec) error {

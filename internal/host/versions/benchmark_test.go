@@ -100,7 +100,7 @@ func buildHeapVersion(b *testing.B, config builder.Config, shape heap.Shape) *wi
 	response, err := versions.Build(b.Context(), &wire.BuildSpec{
 		Function: shape.Name, Env: map[string]string{"STATE_SEED": "1", "RECORD_COUNT": strconv.Itoa(shape.CountRecords(stateMB))},
 		Config: &wire.FunctionConfig{Runtime: options.Runtime, Handler: options.Handler, MemoryMb: 1024, TimeoutMs: 30000},
-	}, &archive)
+	}, nil, &archive)
 	require.NoError(b, err)
 	return response.Version
 }

@@ -84,7 +84,7 @@ func TestUnfetchablePageEndsOnlyTheSandboxesThatWait(t *testing.T) {
 	defer versionBuilder.Close()
 	built, err := versionBuilder.Build(t.Context(), &wire.BuildSpec{
 		Function: "f", Config: &wire.FunctionConfig{Runtime: options.Runtime, Handler: options.Handler, MemoryMb: 256, TimeoutMs: 30000},
-	}, &archive)
+	}, nil, &archive)
 	require.NoError(t, err)
 
 	faulted, reportFault := context.WithCancel(t.Context())

@@ -66,6 +66,9 @@ func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequ
 	}
 	version.CreatedUnixMs = cmp.Or(version.CreatedUnixMs, unixMs)
 	result := s.applyChange(store, describeDeploy(intent.ChangeId, version.Function, intent.RequestHash), nil, func() outcome {
+		if isRuntimeKey(version.Function) {
+			return s.saveRuntime(store, version)
+		}
 		current, _ := s.getVersionLocked(&wire.VersionKey{Function: version.Function}) // nil matches no base
 		if request.BaseGeneration != 0 && request.BaseGeneration != current.GetGeneration() ||
 			len(request.BaseManifest) > 0 && !bytes.Equal(request.BaseManifest, current.GetManifest()) {
@@ -196,6 +199,9 @@ func retire(function *wire.CatalogFunction, keptCount int) {
 }
 
 func (s *state) deleteFunction(store kv.ReadWriter, name string) outcome {
+	if isRuntimeKey(name) {
+		return s.deleteRuntime(store, name)
+	}
 	function := s.functions.copyRow(name)
 	if len(function.Versions) > 0 {
 		retire(function, 0)

@@ -25,8 +25,10 @@ func (s server) ListRoots(ctx context.Context, _ *wire.Empty) (*wire.Roots, erro
 	// One snapshot covers both tables, so a deploy that commits meanwhile is in one or the other.
 	var functions map[string]*wire.CatalogFunction
 	var intents map[uint64]*wire.CatalogIntent
+	roots := &wire.Roots{}
 	if err := l.readState(func(state *state) error {
 		functions, intents = maps.Clone(state.functions.rows), maps.Clone(state.intents.rows)
+		roots.Versions = state.listRuntimeRootsLocked()
 		return nil
 	}); err != nil {
 		return nil, err
@@ -38,7 +40,7 @@ func (s server) ListRoots(ctx context.Context, _ *wire.Empty) (*wire.Roots, erro
 	if err != nil {
 		return nil, err
 	}
-	roots, isBackupRunning := &wire.Roots{}, slices.ContainsFunc(slices.Collect(maps.Values(intents)), isBackupIntent)
+	isBackupRunning := slices.ContainsFunc(slices.Collect(maps.Values(intents)), isBackupIntent)
 	for name, function := range functions {
 		roots.Versions = append(roots.Versions, function.Versions...)
 		unused := &wire.CatalogCommand_ForgetRetired{Function: name}

@@ -24,6 +24,7 @@ type state struct {
 	members   table[uint64, *wire.RegisterRequest]
 	nodes     table[string, *wire.CatalogNode]
 	functions table[string, *wire.CatalogFunction]
+	runtimes  table[string, *wire.Version]
 	intents   table[uint64, *wire.CatalogIntent]
 	prewarms  table[string, *wire.PrewarmRequest]
 	changes   table[uint64, *wire.CatalogChange]
@@ -69,6 +70,7 @@ func newState() *state {
 		members:   newTable[uint64, *wire.RegisterRequest]('m'),
 		nodes:     newTable[string, *wire.CatalogNode]('n'),
 		functions: newTable[string, *wire.CatalogFunction]('f'),
+		runtimes:  newTable[string, *wire.Version]('r'),
 		intents:   newTable[uint64, *wire.CatalogIntent]('i'),
 		prewarms:  newTable[string, *wire.PrewarmRequest]('p'),
 		changes:   newTable[uint64, *wire.CatalogChange]('a'),
@@ -97,7 +99,7 @@ func (s *state) Load(store kv.Reader) error {
 		return fmt.Errorf("load catalog: format version is %d, expected %d", s.counters.FormatVersion, formatVersion)
 	}
 	for _, load := range []func(kv.Reader) error{
-		s.members.load, s.nodes.load, s.functions.load, s.intents.load, s.prewarms.load, s.changes.load, s.tokens.load,
+		s.members.load, s.nodes.load, s.functions.load, s.runtimes.load, s.intents.load, s.prewarms.load, s.changes.load, s.tokens.load,
 		s.changeOwners.load, s.storeRemovals.load,
 	} {
 		if err := load(store); err != nil {

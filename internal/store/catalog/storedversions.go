@@ -15,13 +15,13 @@ import (
 // ListStoredVersions includes the retired versions, whose chunks are collected only after ListRoots has forgotten them.
 func (s server) ListStoredVersions(ctx context.Context, known *wire.StoredVersions) (*wire.StoredVersions, error) {
 	var functions map[string]*wire.CatalogFunction
+	stored := &wire.StoredVersions{}
 	if err := s.readLatestState(ctx, func(state *state) error {
-		functions = maps.Clone(state.functions.rows)
+		functions, stored.Versions = maps.Clone(state.functions.rows), state.listRuntimesLocked()
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	stored := &wire.StoredVersions{}
 	for _, name := range slices.Sorted(maps.Keys(functions)) {
 		for _, version := range slices.Concat(functions[name].Versions, functions[name].RetiredVersions) {
 			stored.Versions = append(stored.Versions, &wire.Version{Function: name, Manifest: version.Manifest, WorkingSets: version.WorkingSets})

@@ -1,0 +1,54 @@
+# Runtimes in the cluster, and images
+
+## Problem
+
+A deploy copied the interpreter of the deploying machine: 20 MB for Python and 40 MB for Node.js, each time. The same command gave different
+functions on different machines, worked only on Linux x86-64, and could not take an image, a layer or a Java handler.
+
+## A root is a series of sources
+
+The host applies, in order: a stored root (a runtime, or the version that an update changes) or the layers of an image; the package with its
+layers; and its own bootstrap. One extractor does all of it, so every rule about untrusted names exists once. Format 1 of the bundle, a whole root, is one more kind of section.
+
+| Question | Options | Chosen |
+| --- | --- | --- |
+| Where a runtime is | A reference that hosts pull at each deploy: every deploy would depend on the registry. A tar file as one blob: it would share nothing with versions. | A manifest like a version's. Collection, repair, audit and backup needed no code, and a version's files are the same chunks. |
+| How the catalog commits it | New commands: they would repeat the intent, the change ID and the check for drained stores. A row among the functions: shards and schedulers would each need a filter. | The deploy's commands, under the key `runtime/NAME`, into a table of their own. |
+| A runtime that is replaced during a build or a backup | A list of retired runtimes, and a command that forgets them. | The replacement adds it to every open intent, and it goes with them. |
+| Who pulls | The client: the operator could not limit registries, and gigabytes would cross a laptop twice. The gateway: it would decompress during a sale. | The building host. The gateway sends the allowlist and the credentials beside the spec, which is saved, and not in it. |
+| Flattening | `mutate.Extract` reads the top layer first, so an entry can precede its directory, and a hard link its target. | Layers apply from the bottom. The extractor resolves links itself against the directories that it has created. |
+| Redirects and token servers | The library refuses only literal private addresses, and says that names are out of its scope. | Every request must match the allowlist. |
+
+An update now names its base too, so the gateway no longer repacks the old root on its disk.
+
+An image keeps its modification times, because Python compares them with those in its bytecode, and the root is read-only. Owners are dropped
+and everything is readable, since the sandbox's user is not the image's. AWS's images have their own `/var/runtime/bootstrap.py`, so burst's
+bootstrap goes to `/.burst/runtime` in an image.
+
+## Compatibility
+
+`--runtime python` meant the deploying machine's interpreter, with the shared libraries that the package links to. Refusing that on a cluster without
+runtimes would break every pipeline at the upgrade, so the machine's interpreter stands in for a runtime that is missing. It also stands in for a
+runtime of machine files when the package needs a library beyond a fixed list. Sending only those libraries was rejected: they may come from
+another C library than the runtime's. The tests' clusters register no runtime, so they take that path and the time that they took before.
+
+`python` does not resolve to the newest `python3.N`, or adding a runtime would change other teams' deploys. `--copy-of` makes the choice explicit.
+
+## Java
+
+AWS's runtime client is in its images only, and a JRE has no compiler. The bootstrap is therefore about 700 lines of Java, committed as a 23 kB jar that a test rebuilds and compares.
+It implements the interfaces of `aws-lambda-java-core` as proxies, so it works with the version that the package has. It has not been run against AWS's own jars: the tests declare the interfaces themselves.
+To the rest of the host a Java function is a `provided` one, whose generators the checkpoint already renews.
+
+## Figures
+
+Single runs on 3 cores of a shared 32-core AMD EPYC virtual machine at a load average of about 45, with 3 stores and 2 hosts.
+
+| | Upload | Root on the host | Whole deploy |
+| --- | --- | --- | --- |
+| Small Python function, the machine's interpreter | 20 MB | 232 ms | 1.6 s |
+| The same on the cluster's runtime | under 1 kB | 549 to 794 ms | 1.4 to 2.4 s |
+
+Wrong guess: that not uploading would be faster on one machine. The host reads the runtime with one call for each chunk, which costs more CPU than the stream did.
+
+`cluster up` took 12.5 s there with four languages, half of it for Java's 80 MB, so Java is not in the default list.
