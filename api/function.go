@@ -3,9 +3,7 @@ package api
 import (
 	"cmp"
 	"fmt"
-	"net"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -166,10 +164,8 @@ func validateEgressAddress(address string) error {
 	if len(address) > MaxEgressAddressBytes {
 		return fmt.Errorf("%.80q has %d bytes, above the limit of %d", address, len(address), MaxEgressAddressBytes)
 	}
-	host, portText, splitErr := net.SplitHostPort(address)
-	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if splitErr != nil || portErr != nil || host == "" || port == 0 {
-		return fmt.Errorf("%q must be HOST:PORT", address)
+	if _, _, _, err := SplitEgressAddress(address); err != nil {
+		return fmt.Errorf("%q %w", address, err)
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ func (f *settingFlags) addTo(command *cobra.Command) {
 	flags.DurationVar(&f.timeout, "timeout", api.DefaultTimeout, "time limit of one invocation")
 	flags.Uint32Var(&config.MaxConcurrency, "max-concurrency", 0, "cluster-wide cap on unfinished invocations, and on sandboxes")
 	flags.Uint32Var(&config.ReservedConcurrency, "reserved-concurrency", 0, "slots that no other function may take")
-	flags.StringArrayVar(&config.AllowEgress, "allow-egress", nil, "`HOST:PORT` that the function may connect to (repeatable)")
+	flags.StringArrayVar(&config.AllowEgress, "allow-egress", nil, "`HOST:PORT` that the function may connect to; also *.example.com:443 or 10.0.0.0/24:6379-6390 (repeatable)")
 	flags.StringArrayVar(&config.AllowInvoke, "allow-invoke", nil, "`NAME` of a function that this one may call with an AWS SDK (repeatable)")
 	flags.BoolVar(&config.NoReuse, "no-reuse", false, "restore a fresh sandbox for every invocation")
 	flags.BoolVar(&config.NoPreseed, "no-preseed", false, "put no chunk on any host before the version has run")

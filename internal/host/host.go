@@ -200,7 +200,9 @@ func (h *Host) openMachineResources() (err error) {
 	if err != nil {
 		return err
 	}
-	h.sandboxes, err = sandbox.NewManager(sandbox.Config{UseCgroups: config.UseCgroups, GetLease: h.getLease, Logger: config.Logger, Metrics: config.Metrics})
+	h.sandboxes, err = sandbox.NewManager(sandbox.Config{
+		UseCgroups: config.UseCgroups, GetLease: h.getLease, ListNodeHosts: (&nodePorts{config: config}).listHosts, Logger: config.Logger, Metrics: config.Metrics,
+	})
 	if err != nil {
 		return err
 	}

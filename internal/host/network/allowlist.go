@@ -1,7 +1,6 @@
 package network
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -11,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/burst-runtime/burst/api"
 )
 
 // MaxEgressRules bounds the listeners that a sandbox holds in the host.
@@ -33,42 +34,70 @@ var (
 // copy can therefore keep what its snapshot resolved. The host resolves the
 // name for each connection and forwards bytes, so TLS is end to end.
 type Allowlist struct {
-	rules []rule
-	names map[string]netip.Addr
+	rules    []rule
+	patterns []pattern
+	names    map[string]netip.Addr
 }
 
 type rule struct {
 	listenAddress netip.AddrPort // in the sandbox
 	destination   string         // dialed by the host
+	isFromPattern bool
 }
 
-// ParseAllowlist parses HOST:PORT entries. Their order does not matter.
+// ParseAllowlist parses HOST:PORT entries and patterns. Their order does not matter.
 func ParseAllowlist(entries []string) (Allowlist, error) {
 	if len(entries) > MaxEgressRules {
 		return Allowlist{}, fmt.Errorf("the egress allowlist has %d entries; the limit is %d", len(entries), MaxEgressRules)
 	}
 	list := Allowlist{names: map[string]netip.Addr{}}
-	for _, entry := range slices.Sorted(slices.Values(entries)) {
-		if err := list.addRule(entry); err != nil {
-			return Allowlist{}, fmt.Errorf("egress address %q: %w", entry, err)
+	// A name's address depends on the patterns, so those come first.
+	for _, takesPatterns := range []bool{true, false} {
+		for _, entry := range slices.Sorted(slices.Values(entries)) {
+			if err := list.addEntry(entry, takesPatterns); err != nil {
+				return Allowlist{}, fmt.Errorf("egress address %q: %w", entry, err)
+			}
 		}
 	}
 	return list, nil
 }
 
-func (l *Allowlist) addRule(entry string) error {
-	host, portText, err := net.SplitHostPort(strings.TrimSpace(entry))
-	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if err != nil || portErr != nil || port == 0 {
-		return errors.New("expected HOST:PORT with a port from 1 to 65535, such as db.internal:5432")
+// addEntry ignores an entry of the other kind.
+func (l *Allowlist) addEntry(entry string, takesPatterns bool) error {
+	host, firstPort, lastPort, err := api.SplitEgressAddress(strings.TrimSpace(entry))
+	if isPattern := firstPort != lastPort || strings.ContainsAny(host, "*/"); err != nil || isPattern != takesPatterns {
+		return err
+	} else if isPattern {
+		return l.addPattern(strings.ToLower(host), firstPort, lastPort)
 	}
 	address, err := l.assignAddress(strings.ToLower(host))
-	if err != nil {
-		return err
+	if err == nil {
+		l.addRule(rule{listenAddress: netip.AddrPortFrom(address, firstPort), destination: net.JoinHostPort(host, strconv.Itoa(int(firstPort)))})
 	}
-	added := rule{netip.AddrPortFrom(address, uint16(port)), net.JoinHostPort(host, portText)}
-	if !slices.ContainsFunc(l.rules, func(other rule) bool { return other.listenAddress == added.listenAddress }) {
+	return err
+}
+
+// addRule lets an exact entry replace a port of a pattern.
+func (l *Allowlist) addRule(added rule) {
+	if index := l.findRule(added.listenAddress); index < 0 {
 		l.rules = append(l.rules, added)
+	} else if l.rules[index].isFromPattern {
+		l.rules[index] = added
+	}
+}
+
+// findRule returns an index, or -1.
+func (l Allowlist) findRule(listenAddress netip.AddrPort) int {
+	return slices.IndexFunc(l.rules, func(allowed rule) bool { return allowed.listenAddress == listenAddress })
+}
+
+func isRoutable(address netip.Addr) bool {
+	return address.Zone() == "" && (address.IsGlobalUnicast() || address.IsLoopback())
+}
+
+func checkAddress(address netip.Addr) error {
+	if !isRoutable(address) || reservedRange.Contains(address) || patternNameRange.Contains(address) {
+		return fmt.Errorf("%v is link-local, multicast, unspecified or in the reserved range %v or %v", address, reservedRange, patternNameRange)
 	}
 	return nil
 }
@@ -76,20 +105,18 @@ func (l *Allowlist) addRule(entry string) error {
 // assignAddress returns the address that host has in the sandbox.
 func (l *Allowlist) assignAddress(host string) (netip.Addr, error) {
 	if address, err := netip.ParseAddr(host); err == nil {
-		address = address.Unmap()
-		if address.Zone() != "" || reservedRange.Contains(address) || !address.IsGlobalUnicast() && !address.IsLoopback() {
-			return address, fmt.Errorf("%v is link-local, multicast, unspecified or in the reserved range %v", address, reservedRange)
-		}
-		return address, nil
+		return address.Unmap(), checkAddress(address.Unmap())
 	}
 	name := strings.TrimSuffix(host, ".")
 	if name == "localhost" {
 		return localhost, nil
 	}
 	if !hostNamePattern.MatchString(name) {
-		return netip.Addr{}, fmt.Errorf("%q is neither an IP address nor an ASCII host name; wildcards and ranges are not supported", host)
+		return netip.Addr{}, fmt.Errorf("%q is neither an IP address nor an ASCII host name", host)
 	}
-	if _, ok := l.names[name]; !ok {
+	if l.hasPatternFor(name) {
+		l.names[name] = l.findPatternAddress(name)
+	} else if _, ok := l.names[name]; !ok {
 		octets := runtimeAPIAddress.Addr().As4()
 		octets[3] += byte(1 + len(l.names))
 		l.names[name] = netip.AddrFrom4(octets)

@@ -155,5 +155,5 @@ func countQueuedBytes(socket *netlink.Socket) int64 {
 func (n *Network) isHostAddress(ip net.IP, port uint16) bool {
 	address, _ := netip.AddrFromSlice(ip)
 	local := netip.AddrPortFrom(address.Unmap(), port)
-	return local == runtimeAPIAddress || local == nameServerAddress || slices.ContainsFunc(n.allowlist.rules, func(allowed rule) bool { return allowed.listenAddress == local })
+	return local == runtimeAPIAddress || local == nameServerAddress || n.allowlist.findRule(local) >= 0 || n.allowlist.isOnDemand(local.Addr())
 }

@@ -31,6 +31,7 @@ type flowKey struct{ client, server netip.AddrPort }
 // behind a NAT, at least as long as the sandbox's socket is open.
 type datagramRelay struct {
 	forwarder *forwarder
+	gates     map[netip.AddrPort]*gate
 	epoch     uint64
 	flows     *lru.Cache[flowKey, net.Conn]
 	listeners []*net.UDPConn
@@ -43,8 +44,8 @@ type datagramRelay struct {
 
 var replyBuffers = sync.Pool{New: func() any { return new([maxDatagramBytes]byte) }}
 
-func newDatagramRelay(forwarder *forwarder) *datagramRelay {
-	relay := &datagramRelay{forwarder: forwarder, finished: make(chan struct{})}
+func newDatagramRelay(forwarder *forwarder, gates map[netip.AddrPort]*gate) *datagramRelay {
+	relay := &datagramRelay{forwarder: forwarder, gates: gates, finished: make(chan struct{})}
 	relay.epoch, _ = forwarder.pool.getLease()
 	// Each listener can add a flow after the check of makeRoom, so the cache never evicts one by itself.
 	relay.flows, _ = lru.NewWithEvict(maxEgressConnections+MaxEgressRules, func(_ flowKey, outer net.Conn) { // the size is valid
@@ -58,7 +59,8 @@ func newDatagramRelay(forwarder *forwarder) *datagramRelay {
 func (r *datagramRelay) listen(allowed rule, bufferBytes int) error {
 	// A child between fork and exec may still hold the socket of the namespace's previous sandbox.
 	config := net.ListenConfig{Control: controlSocket(func(fd int) error {
-		return errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, bufferBytes))
+		return errors.Join(allowForeignAddress(fd), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, bufferBytes))
 	})}
 	conn, err := config.ListenPacket(context.Background(), "udp", allowed.listenAddress.String())
 	if err == nil {
@@ -116,11 +118,11 @@ func (r *datagramRelay) send(inner *net.UDPConn, client netip.AddrPort, allowed 
 		forwarder.reportExhaustion(allowed.destination, errSandboxLimit)
 		return errSandboxLimit
 	}
-	outer, err := forwarder.dial(context.Background(), "udp", allowed.destination)
+	outer, err := forwarder.dial(context.Background(), "udp", allowed)
 	if err != nil {
 		return err
 	}
-	go relayReplies(inner, client, outer)
+	go r.relayReplies(inner, key, outer)
 	_, err = r.writeToFlow(key, outer, datagram)
 	return err
 }
@@ -139,6 +141,7 @@ func (r *datagramRelay) writeToFlow(key flowKey, newOuter net.Conn, datagram []b
 	}
 	if err = r.forwarder.waitForLease(r.epoch); err == nil {
 		_, err = outer.Write(datagram)
+		r.reportClosedPort(key, err)
 	}
 	return true, err
 }
@@ -179,15 +182,23 @@ func (r *datagramRelay) removeClosedFlows() error {
 	return nil
 }
 
+// reportClosedPort passes on the ICMP error that the next read or write of a flow has returned as err.
+func (r *datagramRelay) reportClosedPort(key flowKey, err error) {
+	if errors.Is(err, unix.ECONNREFUSED) {
+		r.gates[key.server].send(key.client, key.encodePortUnreachable())
+	}
+}
+
 // relayReplies holds no buffer while it waits.
-func relayReplies(inner *net.UDPConn, client netip.AddrPort, outer net.Conn) {
+func (r *datagramRelay) relayReplies(inner *net.UDPConn, key flowKey, outer net.Conn) {
 	relayReply := func(fd uintptr) (wasReadable bool) {
 		buffer := replyBuffers.Get().(*[maxDatagramBytes]byte)
 		defer replyBuffers.Put(buffer)
 		byteCount, err := unix.Read(int(fd), buffer[:])
 		if err == nil {
-			_, _ = inner.WriteToUDPAddrPort(buffer[:byteCount], client)
+			_, _ = inner.WriteToUDPAddrPort(buffer[:byteCount], key.client)
 		}
+		r.reportClosedPort(key, err)
 		return !errors.Is(err, unix.EAGAIN)
 	}
 	for raw := getRawConn(outer.(*net.UDPConn)); raw.Read(relayReply) == nil; {

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
@@ -23,11 +24,12 @@ const (
 // isolation does not depend on it.
 //
 // IPv4 has a default route to the loopback interface. The monitor sees a SYN to a foreign address there, which the kernel cannot answer, and
-// fails it with ENETUNREACH. A SYN to a closed local port shows in the kernel's reset. UDP and IPv6 fail without a packet, and are only counted.
+// fails it with ENETUNREACH unless a pattern allows it. A SYN to a closed local port shows in the kernel's reset. UDP and IPv6 fail without a packet, and are only counted.
 type denialMonitor struct {
-	raw       *net.IPConn
-	allowlist Allowlist
-	notices   *noticeLog
+	raw          *net.IPConn
+	allowlist    *atomic.Pointer[Allowlist]
+	notices      *noticeLog
+	patternGates patternGates
 
 	// mu is held from the read of a packet until its notice has been added.
 	mu       sync.Mutex
@@ -52,8 +54,8 @@ var deniedSegmentFilter = []bpf.Instruction{
 	bpf.RetConstant{},
 }
 
-// openDenialMonitor must run inside the namespace. The caller closes denialMonitor.raw, and calls closeCounters.
-func openDenialMonitor(allowlist Allowlist, notices *noticeLog) (*denialMonitor, error) {
+// openDenialMonitor must run inside the namespace. The caller closes denialMonitor.raw, and calls closeCounters and patternGates.close.
+func openDenialMonitor(allowlist *atomic.Pointer[Allowlist], forwarder *forwarder) (*denialMonitor, error) {
 	config := net.ListenConfig{Control: controlSocket(func(fd int) error {
 		return errors.Join(attachFilter(fd, deniedSegmentFilter), configureRawSocket(fd, unix.SOL_IP, unix.IP_HDRINCL))
 	})}
@@ -61,7 +63,7 @@ func openDenialMonitor(allowlist Allowlist, notices *noticeLog) (*denialMonitor,
 	if err != nil {
 		return nil, err
 	}
-	m := &denialMonitor{raw: raw.(*net.IPConn), allowlist: allowlist, notices: notices}
+	m := &denialMonitor{raw: raw.(*net.IPConn), allowlist: allowlist, notices: &forwarder.hooks.notices, patternGates: patternGates{forwarder: forwarder}}
 	go func() { _ = getRawConn(m.raw).Read(func(fd uintptr) bool { return m.drainSocket(fd) }) }() // returns once it is closed
 	return m, nil
 }
@@ -87,14 +89,32 @@ func (m *denialMonitor) handleNextPacket(fd uintptr) (hadPacket bool) {
 	}
 	source := netip.AddrPortFrom(netip.AddrFrom4([4]byte(packet[ipv4SourceOffset:])), binary.BigEndian.Uint16(segment))
 	destination := netip.AddrPortFrom(netip.AddrFrom4([4]byte(packet[ipv4DestinationOffset:])), binary.BigEndian.Uint16(segment[2:]))
-	switch {
-	case segment[tcpFlagsOffset]&flagRST != 0:
-		m.notices.add(describeDenial(m.allowlist.describeAddress(source)))
-	case !slices.ContainsFunc(m.allowlist.rules, func(allowed rule) bool { return allowed.listenAddress.Addr() == destination.Addr() }):
-		m.notices.add(describeDenial(destination.String()))
-		_, _ = m.raw.WriteToIP(synSegment{source, destination, segment}.encodeNetworkUnreachable(), &net.IPAddr{IP: source.Addr().AsSlice()}) // the SYN is repeated
+	if segment[tcpFlagsOffset]&flagRST == 0 {
+		m.handleSYN(synSegment{source, destination, segment})
+	} else {
+		m.notices.add(describeDenial(m.allowlist.Load().describeAddress(source)))
 	}
 	return true
+}
+
+// handleSYN leaves the address of a rule to its gate, and another port of a local address to the kernel.
+func (m *denialMonitor) handleSYN(syn synSegment) {
+	list := m.allowlist.Load()
+	isLocal := !list.isOnDemand(syn.server.Addr()) && slices.ContainsFunc(list.rules, func(allowed rule) bool { return allowed.listenAddress.Addr() == syn.server.Addr() })
+	if isLocal || list.findRule(syn.server) >= 0 {
+		return
+	}
+	if allowed, isAllowed := list.findPatternRule(syn.server); !isAllowed {
+		m.notices.add(describeDenial(list.describeAddress(syn.server)))
+	} else if err := m.patternGates.handleSYN(syn, allowed, m.raw); errors.Is(err, unix.EADDRINUSE) { // the function listens on that port
+		m.notices.add(err.Error())
+	} else {
+		if err != nil {
+			m.patternGates.forwarder.hooks.reportFailure(err)
+		}
+		return
+	}
+	_, _ = m.raw.WriteToIP(syn.encodeNetworkUnreachable(), &net.IPAddr{IP: syn.client.Addr().AsSlice()}) // the SYN is repeated
 }
 
 func describeDenial(destination string) string {

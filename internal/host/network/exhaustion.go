@@ -47,13 +47,19 @@ func getMaxHostConnections() int64 {
 	return int64(limit.Cur / egressDescriptorDivisor)
 }
 
-// dial connects to destination for the sandbox, and reports a failure that the sandbox could not explain or must not see.
-func (f *forwarder) dial(ctx context.Context, network, destination string) (outer net.Conn, err error) {
+// dial connects to the destination of allowed for the sandbox, and reports a failure that the sandbox could not explain or must not see.
+func (f *forwarder) dial(ctx context.Context, network string, allowed rule) (outer net.Conn, err error) {
+	dial, destination := f.pool.dial, allowed.destination
+	if allowed.isFromPattern {
+		dial = f.pool.patternDialer.dial
+	}
 	if err = errNoFreeDescriptor; f.pool.connectionCount.Load() <= f.pool.maxConnectionCount {
-		outer, err = f.pool.dial(ctx, network, destination)
+		outer, err = dial(ctx, network, destination)
 	}
 	if lookup, isLookup := errors.AsType[*net.DNSError](err); isLookup && ctx.Err() == nil {
 		f.hooks.notices.add(fmt.Sprintf("egress to %s failed: the host cannot resolve the name: %s", destination, lookup.Err))
+	} else if errors.Is(err, errForbiddenTarget) {
+		f.hooks.notices.add(fmt.Sprintf("egress to %s was denied: %v", destination, errForbiddenTarget))
 	} else if isExhaustion(err) {
 		f.reportExhaustion(destination, err)
 		f.pool.evictLargestUser(len(f.slots), err)

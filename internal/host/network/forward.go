@@ -58,7 +58,7 @@ func newForwarder(pool *Pool, private *namespace) *forwarder {
 }
 
 // start calls forward in a new goroutine, unless the sandbox has ended. It fails a sandbox that has maxEgressConnections.
-func (f *forwarder) start(destination string, acceptInner func(dialErr error) *net.TCPConn) (isStarted bool) {
+func (f *forwarder) start(allowed rule, acceptInner func(dialErr error) *net.TCPConn) (isStarted bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.dialCtx.Err() != nil {
@@ -71,7 +71,7 @@ func (f *forwarder) start(destination string, acceptInner func(dialErr error) *n
 	select {
 	case f.slots <- struct{}{}:
 	default:
-		f.reportExhaustion(destination, errSandboxLimit)
+		f.reportExhaustion(allowed.destination, errSandboxLimit)
 		return false
 	}
 	f.pool.connectionCount.Add(1)
@@ -81,7 +81,7 @@ func (f *forwarder) start(destination string, acceptInner func(dialErr error) *n
 			f.pool.connectionCount.Add(-1)
 		})
 		defer releaseSlot()
-		f.forward(destination, acceptInner, releaseSlot)
+		f.forward(allowed, acceptInner, releaseSlot)
 	})
 	return true
 }
@@ -115,18 +115,18 @@ func (f *forwarder) stop() {
 	f.running.Wait()
 }
 
-// forward dials destination, and relays between that connection and the one that acceptInner returns,
+// forward dials the destination of allowed, and relays between that connection and the one that acceptInner returns,
 // unless that is nil.
-func (f *forwarder) forward(destination string, acceptInner func(dialErr error) *net.TCPConn, releaseSlot func()) {
+func (f *forwarder) forward(allowed rule, acceptInner func(dialErr error) *net.TCPConn, releaseSlot func()) {
 	epoch, _ := f.pool.getLease()
 	var outer net.Conn
 	err := f.waitForLease(epoch)
 	if err == nil {
-		outer, err = f.dial(f.dialCtx, "tcp", destination)
+		outer, err = f.dial(f.dialCtx, "tcp", allowed)
 	}
 	switch inner := acceptInner(err); {
 	case err != nil:
-		f.pool.logger.Debug("egress connection failed", "destination", destination, "error", err)
+		f.pool.logger.Debug("egress connection failed", "destination", allowed.destination, "error", err)
 		if inner != nil {
 			reset(inner)
 		}

@@ -54,7 +54,7 @@ func openGate(forwarder *forwarder, allowed rule) (*gate, error) {
 		network, level, option, loadHeaderLength = "ip4:6", unix.SOL_IP, unix.IP_HDRINCL, bpf.LoadMemShift{}
 	}
 	config := net.ListenConfig{Control: controlSocket(func(fd int) error {
-		return errors.Join(attachSYNFilter(fd, loadHeaderLength, true), configureRawSocket(fd, level, option))
+		return errors.Join(attachSYNFilter(fd, loadHeaderLength, true), allowForeignAddress(fd), configureRawSocket(fd, level, option))
 	})}
 	raw, err := config.ListenPacket(context.Background(), network, address.String())
 	if err != nil {
@@ -72,7 +72,15 @@ func configureRawSocket(fd, level, headerOption int) error {
 }
 
 // dropUnadmittedSYNs is the ListenConfig.Control of a gate's listener.
-var dropUnadmittedSYNs = controlSocket(func(fd int) error { return attachSYNFilter(fd, noHeader, false) })
+var dropUnadmittedSYNs = controlSocket(func(fd int) error { return errors.Join(attachSYNFilter(fd, noHeader, false), allowForeignAddress(fd)) })
+
+// allowForeignAddress lets a socket bind to, and answer from, an IPv4 address that is not local. See Allowlist.isOnDemand.
+func allowForeignAddress(fd int) error {
+	if domain, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN); domain != unix.AF_INET {
+		return err
+	}
+	return unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_TRANSPARENT, 1)
+}
 
 // noHeader is the loadHeaderLength of a socket whose packets begin with the TCP header.
 var noHeader bpf.Instruction = bpf.LoadConstant{Dst: bpf.RegX}
@@ -142,7 +150,7 @@ func (g *gate) handleSYN(syn synSegment) {
 		return
 	}
 	pending := &handshake{syn: syn, accepted: make(chan *net.TCPConn, 1)}
-	if g.forwarder.start(g.rule.destination, func(dialErr error) *net.TCPConn { return g.finishHandshake(pending, dialErr) }) {
+	if g.forwarder.start(g.rule, func(dialErr error) *net.TCPConn { return g.finishHandshake(pending, dialErr) }) {
 		g.handshakes[syn.client] = pending
 	}
 }

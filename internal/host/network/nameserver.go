@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -21,10 +20,10 @@ const (
 // nameServerAddress is in a sandbox's /etc/resolv.conf.
 var nameServerAddress = netip.AddrPortFrom(localhost, 53)
 
-// openNameServerLocked answers the lookups that /etc/hosts has not: those of other names, which it logs, and those of
-// resolvers that ignore the file. It forwards no query. It must run inside the namespace.
+// openNameServerLocked answers the lookups that /etc/hosts has not: those that a wildcard matches, those of other
+// names, which it logs, and those of resolvers that ignore the file. It forwards no query. It must run inside the namespace.
 func (n *Network) openNameServerLocked() error {
-	if slices.ContainsFunc(n.allowlist.rules, func(allowed rule) bool { return allowed.listenAddress == nameServerAddress }) {
+	if n.allowlist.findRule(nameServerAddress) >= 0 {
 		return nil
 	}
 	// A child between fork and exec may still hold the socket of the namespace's previous sandbox.
@@ -63,9 +62,10 @@ func (n *Network) answerQuery(packet []byte) ([]byte, error) {
 		Questions: []dnsmessage.Question{question},
 	}
 	name := strings.ToLower(strings.TrimSuffix(question.Name.String(), "."))
-	address, isAllowed := n.allowlist.names[name]
-	if name == "localhost" {
-		address, isAllowed = localhost, true
+	address, isAllowed, err := n.resolveName(name)
+	if err != nil {
+		n.hooks.reportFailure(err)
+		return nil, err
 	}
 	switch {
 	case isAllowed && question.Type == dnsmessage.TypeA:

@@ -42,9 +42,10 @@ var runtimeAPIAddress = netip.MustParseAddrPort(runtimeapi.Address)
 
 // Pool keeps unused namespaces. It is safe for concurrent use.
 type Pool struct {
-	logger   *slog.Logger
-	getLease LeaseFunc
-	dial     dialFunc
+	logger        *slog.Logger
+	getLease      LeaseFunc
+	dial          dialFunc
+	patternDialer *patternDialer
 	// connectionCount counts the TCP connections and UDP flows of all sandboxes.
 	connectionCount    atomic.Int64
 	maxConnectionCount int64
@@ -68,7 +69,11 @@ func NewPool(logger *slog.Logger, getLease LeaseFunc) *Pool {
 	if getLease == nil {
 		getLease = func() (uint64, bool) { return 0, true }
 	}
-	return &Pool{logger: logger, getLease: getLease, dial: newDialer().dial, maxConnectionCount: getMaxHostConnections(), forwarders: map[*forwarder]struct{}{}}
+	shared := newDialer()
+	return &Pool{
+		logger: logger, getLease: getLease, dial: shared.dial, patternDialer: newPatternDialer(shared),
+		maxConnectionCount: getMaxHostConnections(), forwarders: map[*forwarder]struct{}{},
+	}
 }
 
 // Close releases the unused namespaces, and the others as their networks close.
@@ -113,6 +118,8 @@ type Network struct {
 	hooks           hooks
 	denials         atomic.Pointer[denialMonitor] // nil until the first socket
 	isClosed        atomic.Bool
+	// currentAllowlist is allowlist with the names that the sandbox has looked up through wildcards.
+	currentAllowlist atomic.Pointer[Allowlist]
 	// openedForwarder is forwarder for those that must not wait for Close.
 	openedForwarder atomic.Pointer[forwarder]
 
@@ -120,7 +127,8 @@ type Network struct {
 	namespace      *namespace // nil until the first socket
 	forwarder      *forwarder
 	listeners      []io.Closer
-	datagrams      *datagramRelay // nil until the first UDP socket
+	gates          map[netip.AddrPort]*gate // of the allowlist's rules
+	datagrams      *datagramRelay           // nil until the first UDP socket
 	boundPorts     []uint16
 	allowsAllPorts bool
 	// socketCount is the number of TCP and UDP sockets at the last measurement, plus those opened since.
@@ -132,7 +140,9 @@ type Network struct {
 // passes each connection to runtimeapi.Address to serveRuntimeAPI, which must
 // not block.
 func (p *Pool) NewNetwork(allowlist Allowlist, serveRuntimeAPI func(net.Conn)) *Network {
-	return &Network{pool: p, allowlist: allowlist, serveRuntimeAPI: serveRuntimeAPI}
+	n := &Network{pool: p, allowlist: allowlist, serveRuntimeAPI: serveRuntimeAPI}
+	n.currentAllowlist.Store(&n.allowlist)
+	return n
 }
 
 // SetThreadLister lets the network find the sandbox's sockets, whose keepalive options and user timeout then apply
@@ -183,11 +193,15 @@ func (n *Network) HasSockets() bool {
 
 // openDatagramsLocked must run inside the namespace.
 func (n *Network) openDatagramsLocked() error {
-	n.datagrams = newDatagramRelay(n.forwarder)
+	n.datagrams = newDatagramRelay(n.forwarder, n.gates)
 	errs := []error{n.namespace.denyDatagrams(), n.openNameServerLocked()}
 	for _, rule := range n.allowlist.rules {
-		port := rule.listenAddress.Port()
-		errs = append(errs, n.datagrams.listen(rule, datagramBufferBytes/len(n.allowlist.rules)), n.namespace.allowDatagrams(rule.listenAddress.Addr(), netlink.RulePortRange{Start: port, End: port}))
+		if rule.isFromPattern {
+			continue
+		}
+		address, port := rule.listenAddress.Addr(), rule.listenAddress.Port()
+		errs = append(errs, n.datagrams.listen(rule, datagramBufferBytes/len(n.allowlist.rules)),
+			n.namespace.allowDatagrams(address, netlink.RulePortRange{Start: port, End: port}, !n.allowlist.isOnDemand(address)))
 	}
 	return errors.Join(errs...)
 }
@@ -208,7 +222,7 @@ func (n *Network) AllowLocalPort(readPort func() (uint16, error)) error {
 		return nil
 	}
 	n.boundPorts = append(n.boundPorts, port)
-	return n.namespace.run(func() error { return n.namespace.allowDatagrams(netip.Addr{}, ports) })
+	return n.namespace.run(func() error { return n.namespace.allowDatagrams(netip.Addr{}, ports, true) })
 }
 
 // checkSocket matters because the socket is created with the host's privileges.
@@ -250,13 +264,16 @@ func (n *Network) openLocked() error {
 	if err != nil {
 		return err
 	}
-	n.forwarder = newForwarder(n.pool, private)
+	n.forwarder, n.gates = newForwarder(n.pool, private), map[netip.AddrPort]*gate{}
 	n.forwarder.listThreadIDs, n.forwarder.hooks = n.listThreadIDs, &n.hooks
 	err = private.run(func() error {
 		private.setBufferSize(n.bufferLimit)
 		errs := []error{n.listenLocked(runtimeAPIAddress, nil, n.serveRuntimeAPI), n.openDenialMonitorLocked()}
 		for _, rule := range n.allowlist.rules {
-			errs = append(errs, private.addAddress(rule.listenAddress.Addr()), n.openGateLocked(rule))
+			if !n.allowlist.isOnDemand(rule.listenAddress.Addr()) {
+				errs = append(errs, private.addAddress(rule.listenAddress.Addr()))
+			}
+			errs = append(errs, n.openGateLocked(rule))
 		}
 		return errors.Join(errs...)
 	})
@@ -272,7 +289,7 @@ func (n *Network) openLocked() error {
 
 // openDenialMonitorLocked must run inside the namespace.
 func (n *Network) openDenialMonitorLocked() error {
-	monitor, err := openDenialMonitor(n.allowlist, &n.hooks.notices)
+	monitor, err := openDenialMonitor(&n.currentAllowlist, n.forwarder)
 	if err == nil {
 		n.listeners = append(n.listeners, monitor.raw)
 		n.denials.Store(monitor)
@@ -286,19 +303,27 @@ func (n *Network) openGateLocked(allowed rule) error {
 	if err != nil {
 		return err
 	}
-	n.listeners = append(n.listeners, gate.raw)
+	n.listeners, n.gates[allowed.listenAddress] = append(n.listeners, gate.raw), gate
 	return n.listenLocked(allowed.listenAddress, dropUnadmittedSYNs, gate.accept)
 }
 
 // listenLocked must run inside the namespace.
 func (n *Network) listenLocked(address netip.AddrPort, control func(string, string, syscall.RawConn) error, serve func(net.Conn)) error {
+	listener, err := listen(address, control, serve, &n.hooks)
+	if err == nil {
+		n.listeners = append(n.listeners, listener)
+	}
+	return err
+}
+
+// listen must run inside the namespace.
+func listen(address netip.AddrPort, control func(string, string, syscall.RawConn) error, serve func(net.Conn), owner *hooks) (*net.TCPListener, error) {
 	config := net.ListenConfig{KeepAlive: -1, Control: control}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", address.String())
 	if err != nil {
-		return err
+		return nil, err
 	}
-	n.listeners = append(n.listeners, listener)
 	go func() {
 		for {
 			conn, err := listener.Accept()
@@ -309,29 +334,34 @@ func (n *Network) listenLocked(address netip.AddrPort, control func(string, stri
 				return
 			default:
 				if isExhaustion(err) {
-					n.hooks.reportFailure(fmt.Errorf("accept a connection of the sandbox: %w", err))
+					owner.reportFailure(fmt.Errorf("accept a connection of the sandbox: %w", err))
 				}
 				time.Sleep(acceptRetryDelay)
 			}
 		}
 	}()
-	return nil
+	return listener.(*net.TCPListener), nil
+}
+
+func closeListener(listener io.Closer) {
+	// Closing alone leaves the port in use while a child between fork and exec has the descriptor too.
+	if stream, isStream := listener.(*net.TCPListener); isStream {
+		_ = getRawConn(stream).Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) })
+	}
+	listener.Close()
 }
 
 func (n *Network) closeListenersLocked() {
 	n.forwarder.stop() // a listener may still hold a connection that the sandbox has used
 	for _, listener := range n.listeners {
-		// Closing alone leaves the port in use while a child between fork and exec has the descriptor too.
-		if stream, isStream := listener.(*net.TCPListener); isStream {
-			_ = getRawConn(stream).Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) })
-		}
-		listener.Close()
+		closeListener(listener)
 	}
 	if n.datagrams != nil {
 		n.datagrams.close()
 	}
 	if monitor := n.denials.Load(); monitor != nil {
 		monitor.closeCounters()
+		monitor.patternGates.close()
 	}
 	n.listeners, n.datagrams = nil, nil
 }

@@ -205,7 +205,8 @@ func TestHostsFileIsNotWrittenThroughALink(t *testing.T) {
 
 func TestInvalidEntriesAreNamed(t *testing.T) {
 	for _, entry := range []string{
-		"db.example", "db.example:0", "db.example:65536", ":80", "*.example:443", "https://db.example:443",
+		"db.example", "db.example:0", "db.example:65536", ":80", "a*.example:443", "*.*.example:443", "db.example:9-8", "192.0.2.1/24:80", "127.0.0.0/8:80", "[2001:db8::/64]:80", "[fe80::1]:80-81",
+		"localhost:1-65", "240.0.0.1:80", "https://db.example:443",
 		"a b:80", "192.0.2.256:80", "0.0.0.0:80", "[fe80::1]:80", "127.77.0.1:9001",
 	} {
 		_, err := ParseAllowlist([]string{entry})

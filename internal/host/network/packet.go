@@ -59,6 +59,18 @@ func (s synSegment) encodeNetworkUnreachable() []byte {
 	return encodePacket(s.client.Addr(), s.client.Addr(), unix.IPPROTO_ICMP, append(header[:], s.encode()...), icmpChecksumOffset)
 }
 
+// encodePortUnreachable returns the ICMP error with which a connected UDP socket fails with ECONNREFUSED.
+func (k flowKey) encodePortUnreachable() []byte {
+	const udpHeaderBytes, udpChecksumOffset = 8, 6
+	protocol, header := byte(unix.IPPROTO_ICMP), [8]byte{3, 3} // type and code
+	if k.server.Addr().Is6() {
+		protocol, header = unix.IPPROTO_ICMPV6, [8]byte{1, 4}
+	}
+	datagram, _ := binary.Append(nil, binary.BigEndian, []uint16{k.client.Port(), k.server.Port(), udpHeaderBytes, 0}) // the type has a fixed size
+	cause := encodePacket(k.client.Addr(), k.server.Addr(), unix.IPPROTO_UDP, datagram, udpChecksumOffset)
+	return encodePacket(k.server.Addr(), k.client.Addr(), protocol, append(header[:], cause...), icmpChecksumOffset)
+}
+
 // encodePacket prefixes payload with an IP header, and fills in the payload's checksum. The kernel
 // fills in that of an IPv4 header.
 func encodePacket(source, destination netip.Addr, protocol byte, payload []byte, checksumOffset int) []byte {

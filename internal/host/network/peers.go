@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
 	"slices"
@@ -21,11 +22,6 @@ func (l Allowlist) DescribePeers(peers []netip.AddrPort) (descriptions []string)
 
 // describeAddress returns an address of the sandbox as HOST:PORT, with the allowlist's name if it has one.
 func (l Allowlist) describeAddress(peer netip.AddrPort) string {
-	host := peer.Addr().String()
-	for name, address := range l.names {
-		if address == peer.Addr() {
-			host = name
-		}
-	}
+	host := cmp.Or(l.findName(peer.Addr()), peer.Addr().String())
 	return net.JoinHostPort(host, strconv.Itoa(int(peer.Port())))
 }

@@ -60,10 +60,13 @@ func readEphemeralPorts() (ports netlink.RulePortRange, err error) {
 }
 
 // allowDatagrams allows UDP to ports at address, or at any address if that is the zero value, until
-// removeSandboxState. It must be called inside run.
-func (n *namespace) allowDatagrams(address netip.Addr, ports netlink.RulePortRange) error {
+// removeSandboxState. isLocal is false for an address that only the default route reaches. It must be called inside run.
+func (n *namespace) allowDatagrams(address netip.Addr, ports netlink.RulePortRange, isLocal bool) error {
 	for _, family := range addressFamilies {
 		added := newPortRule(family, ports)
+		if !isLocal {
+			added.Table = unix.RT_TABLE_MAIN
+		}
 		if address.IsValid() {
 			if address.Is4() != (family == unix.AF_INET) {
 				continue

@@ -20,11 +20,14 @@ import (
 const reconnectTimeout, reconnectPollInterval = time.Second, 10 * time.Millisecond
 
 // checkConnections adds to info a barrier for each connection that neither its client nor a hook is known to replace.
-func (m *Manager) checkConnections(ctx context.Context, directory string, spec Spec, connections []checkpoint.Connection, report barrier.Report, info *SnapshotInfo) error {
+func (m *Manager) checkConnections(ctx context.Context, directory string, spec Spec, connections []checkpoint.Connection, resolvedNames map[string]netip.Addr,
+	report barrier.Report, info *SnapshotInfo,
+) error {
 	allowlist, err := network.ParseAllowlist(spec.AllowEgress)
 	if err != nil {
 		return err
 	}
+	allowlist = allowlist.WithNames(resolvedNames)
 	connections = slices.DeleteFunc(connections, func(connection checkpoint.Connection) bool { return describeSocket(connection, report).Reconnects })
 	var peers []netip.AddrPort
 	for _, connection := range connections {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -28,6 +29,8 @@ type metadata struct {
 	MemoryMB           int
 	AllowEgress        []string
 	CPUFeatures        cpufeature.Set
+	// ResolvedNames is the result of network.Network.ListResolvedNames.
+	ResolvedNames map[string]netip.Addr `json:",omitempty"`
 	// ResumesInHooks is set if a copy runs the function's code from its first instruction, as a
 	// provided runtime does.
 	ResumesInHooks bool `json:",omitempty"`
@@ -135,6 +138,7 @@ func (m *Manager) openImage(directory string, files fs.FS, edit func(*checkpoint
 	if image.allowlist, err = network.ParseAllowlist(image.metadata.AllowEgress); err != nil {
 		return nil, err
 	}
+	image.allowlist = image.allowlist.WithNames(image.metadata.ResolvedNames)
 	// The mounts need no page, so they are built while the working set arrives. A restore repeats a failed attempt.
 	go func() { _, _ = image.getMounts(context.Background()) }()
 	return image, nil

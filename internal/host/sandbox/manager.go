@@ -40,8 +40,10 @@ type Config struct {
 	UseCgroups bool
 	// GetLease, if set, gates egress.
 	GetLease network.LeaseFunc
-	Logger   *slog.Logger
-	Metrics  prometheus.Registerer
+	// ListNodeHosts, if set, names the ports that no egress pattern allows.
+	ListNodeHosts network.ListNodeHostsFunc
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
 }
 
 // Manager owns the sandboxes of one host. It is safe for concurrent use.
@@ -77,6 +79,9 @@ func NewManager(config Config) (_ *Manager, err error) {
 		}
 	}
 	m.networks = network.NewPool(m.logger, config.GetLease)
+	if config.ListNodeHosts != nil {
+		m.networks.SetNodeLister(config.ListNodeHosts)
+	}
 	m.spares = newSparePool(m)
 	return m, nil
 }

@@ -88,7 +88,7 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (Sn
 	}
 	// A provided runtime does not tell whether the code after its restore poll is the function's.
 	report.HasAfterRestoreHooks = report.HasAfterRestoreHooks || saved.metadata.ResumesInHooks
-	err = m.checkConnections(ctx, directory, spec, saved.process.Connections, report, &info)
+	err = m.checkConnections(ctx, directory, spec, saved.process.Connections, saved.metadata.ResolvedNames, report, &info)
 	return info, err
 }
 
@@ -136,6 +136,7 @@ func (m *Manager) saveInitialization(ctx context.Context, directory string, spec
 			IsFromDotnetClient: poll.IsFromDotnetClient,
 			ResumesInHooks:     spec.Runtime == bundle.RuntimeProvided && poll.Endpoint == runtimeapi.RestoreNext,
 			IsEarly:            target.IsEarly,
+			ResolvedNames:      s.network.ListResolvedNames(),
 		}
 		saved.process, err = s.capture(ctx, mask, target, directory, saved.metadata)
 		return err
