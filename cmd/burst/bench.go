@@ -12,12 +12,14 @@ import (
 	"os/exec"
 	"runtime/debug"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/examples/heap"
 	"github.com/burst-runtime/burst/internal/bench"
 	"github.com/burst-runtime/burst/internal/bench/probe"
 	"github.com/burst-runtime/burst/internal/bench/report"
@@ -81,6 +83,13 @@ func (r *benchRun) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&s.Hold, "hold", s.Hold, "time that each handler stays busy (in a burst, 0 means the duration plus 1s)")
 	flags.IntVar(&s.StateMB, "state-mb", s.StateMB, "state of each function, in MiB")
 	flags.StringSliceVar(&s.Functions, "functions", s.Functions, "example functions to call")
+	flags.BoolFunc("search", "call the functions that read 1,000 to 10,000 scattered records: "+strings.Join(heap.SearchNames, ","), func(text string) error {
+		isSearch, err := strconv.ParseBool(text)
+		if isSearch {
+			s.Functions = heap.SearchNames
+		}
+		return err
+	})
 	flags.IntVar(&s.RunningCount, "running", s.RunningCount, "invocations that already run when the load begins")
 	flags.DurationVar(&s.LeadIn, "lead-in", s.LeadIn, "time for which they have been running")
 	flags.IntVar(&s.EventBytes, "event-bytes", s.EventBytes, "pad each event to this size")
@@ -94,6 +103,8 @@ func (r *benchRun) addFlags(flags *pflag.FlagSet) {
 		flags.IntVar(&s.TailRate, "tail-rate", s.TailRate, "long-tail invocations per second")
 	case report.ProfileMixed:
 		flags.IntVar(&s.VersionCount, "versions", s.VersionCount, "live versions; those beyond --functions have 1 MiB of state")
+	case report.ProfileFresh:
+		flags.DurationVar(&s.Silence, "silence", s.Silence, "time from the last deploy's acknowledgement to the load, unless --start-at is set")
 	case report.ProfileSilent:
 		flags.DurationVar(&s.Silence, "silence", s.Silence, "time from the deploy to the load, unless --start-at is set")
 		flags.IntVar(&s.VersionCount, "versions", s.VersionCount, "live versions; those beyond --functions get no traffic, and compete for the disks")
@@ -185,7 +196,9 @@ func (r *benchRun) execute(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if r.settings.Silence > 0 && options.StartAt.IsZero() {
+	if r.settings.Profile == report.ProfileFresh {
+		options.EarliestStart = time.Now().Add(r.settings.Silence)
+	} else if r.settings.Silence > 0 && options.StartAt.IsZero() {
 		printNotice("Waiting for %s of silence", r.settings.Silence)
 		if probe.Sleep(ctx, r.settings.Silence) && r.target.cluster != nil {
 			if err := r.target.cluster.DropPageCache(); err != nil {

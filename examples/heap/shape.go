@@ -45,6 +45,9 @@ var Shapes = []Shape{
 	{"postcodes", "python", 1500, 1, selectScattered(7), nil},
 	{"baskets", "nodejs", 2500, 2, selectScattered(5), nil},
 	{"vouchers", "provided", 1700, 1, selectScattered(vouchersPerEvent), buildVouchers},
+	{"catalog", "python", 1400, 1, selectCheapestMatches, nil},
+	{"reviews", "nodejs", 1300, 3, selectCheapestMatches, nil},
+	{"trades", "provided", 1200, tradeEntryCount, selectCheapestMatches, buildTrades},
 }
 
 // CountRecords returns the value of RECORD_COUNT for stateMB.

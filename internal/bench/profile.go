@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/examples"
+	"github.com/burst-runtime/burst/examples/heap"
 	"github.com/burst-runtime/burst/examples/payment/authorize"
 	"github.com/burst-runtime/burst/internal/bench/report"
 )
@@ -71,6 +72,10 @@ func ListProfiles() []Profile {
 		{
 			Summary: "a default deploy, a minute of silence, then 20,000 restores in 10 s with a host crash", HostCount: 100, CrashFraction: 0.1,
 			Settings: define(report.ProfileSilent, 20_000, 10*time.Second, func(s *report.Settings) { s.Preseed, s.Silence = true, time.Minute }),
+		},
+		{
+			Summary: "a default deploy, and 4 s later 20,000 restores in 10 s with a host crash", HostCount: 100, CrashFraction: 0.1,
+			Settings: define(report.ProfileFresh, 20_000, 10*time.Second, func(s *report.Settings) { s.Preseed, s.Silence = true, 4*time.Second }),
 		},
 		{
 			Summary: "20,000 restores in 10 s from silence and empty caches, with a host crash", HostCount: 100, CrashFraction: 0.1,
@@ -195,6 +200,7 @@ func CountSlotsPerHost(s report.Settings, hostCount int) int {
 // resolveSettings fills in the settings whose default depends on other settings or on the cluster.
 func resolveSettings(s report.Settings, slotCount int) report.Settings {
 	s.SlotCount = slotCount
+	s.HasSearch = slices.ContainsFunc(s.Functions, func(name string) bool { return slices.Contains(heap.SearchNames, name) })
 	switch {
 	case s.Profile == report.ProfileOverload && s.StartCount == 0:
 		s.StartCount = int(overloadFactor * float64(slotCount) * s.Duration.Seconds() / s.Hold.Seconds())

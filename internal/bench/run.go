@@ -32,6 +32,8 @@ type Options struct {
 	Part, PartCount int
 	// StartAt is the cluster time at which the main traffic begins. Zero means as soon as possible.
 	StartAt time.Time
+	// EarliestStart is a local time before which the main traffic does not begin, unless StartAt is set.
+	EarliestStart time.Time
 	// EarlierOriginReads holds, by version ID, the bytes that the origin sent before the benchmark itself emptied the hosts' caches.
 	EarlierOriginReads map[string]uint64
 	// Progress receives messages for the user.
@@ -182,7 +184,10 @@ func (g *generator) setStart(ctx context.Context, options Options) (clockError t
 		clockError = roundTrip / 2
 	}
 	now := time.Now()
-	g.start = now.Add(leadIn)
+	g.start = now.Add(max(leadIn, options.EarliestStart.Sub(now)))
+	if delay := g.start.Sub(options.EarliestStart); !options.EarliestStart.IsZero() && options.StartAt.IsZero() && delay > baselineScrapeLead {
+		fmt.Fprintf(options.Progress, "Warning: the generator's setup delays the load by %s\n", delay.Round(time.Millisecond))
+	}
 	if !options.StartAt.IsZero() {
 		available := options.StartAt.Sub(now) - g.clockOffset
 		if available < leadIn {

@@ -7,11 +7,19 @@ const { crc32 } = require("node:zlib");
 
 const SEED = Number(process.env.STATE_SEED);
 const RECORD_COUNT = Number(process.env.RECORD_COUNT);
+const TERM_COUNT = Math.max(1, Math.floor(RECORD_COUNT / 2000));
 
 const hashText = (text) => createHash("sha256").update(text).digest("hex");
 const computeDigest = (index, number = 0) => hashText(`${SEED}:${index}:${number}`);
 const computeCents = (index) => 1000 + (index % 9000);
 const selectIndex = (key, step) => parseInt(hashText(`${key}:${step}`).slice(0, 12), 16) % RECORD_COUNT;
+
+/** Returns the indexes of the 1,000 to 10,000 records that a search term matches. See ../search.go. */
+function listMatches(term) {
+  const firstIndex = selectIndex(term, 0);
+  const length = 1000 + (selectIndex(term, 1) % 9001);
+  return Array.from({ length }, (_, step) => (firstIndex + step * (1000003 + 7919 * step)) % RECORD_COUNT);
+}
 
 /** Returns the wall time, rounded up to a millisecond so that no start looks faster than it was. */
 const getTimeNs = () => (Date.now() + 1) * 1e6;
@@ -52,4 +60,4 @@ function createHandler(readLines) {
   };
 }
 
-module.exports = { RECORD_COUNT, computeCents, computeDigest, createHandler, selectIndex };
+module.exports = { RECORD_COUNT, TERM_COUNT, computeCents, computeDigest, createHandler, listMatches, selectIndex };

@@ -10,6 +10,7 @@ from typing import Any
 
 SEED = int(os.environ["STATE_SEED"])
 RECORD_COUNT = int(os.environ["RECORD_COUNT"])
+TERM_COUNT = max(1, RECORD_COUNT // 2000)
 
 Handler = Callable[[dict[str, Any], Any], dict[str, Any]]
 
@@ -27,6 +28,12 @@ def compute_cents(index: int) -> int:
 def select_index(key: int, step: int) -> int:
     """Return the index of a record that depends on key and step."""
     return int(hashlib.sha256(f"{key}:{step}".encode()).hexdigest()[:12], 16) % RECORD_COUNT
+
+
+def list_matches(term: int) -> list[int]:
+    """Return the indexes of the 1,000 to 10,000 records that a search term matches. See ../search.go."""
+    first_index, match_count = select_index(term, 0), 1000 + select_index(term, 1) % 9001
+    return [(first_index + step * (1_000_003 + 7919 * step)) % RECORD_COUNT for step in range(match_count)]
 
 
 def create_handler(read_lines: Callable[[int], Iterable[str]]) -> Handler:

@@ -23,6 +23,7 @@ const (
 const (
 	ProfileBurst        = "burst"
 	ProfileSilent       = "silent"
+	ProfileFresh        = "fresh"
 	ProfileCold         = "cold"
 	ProfileOnsale       = "onsale"
 	ProfileMixed        = "mixed"
@@ -89,7 +90,7 @@ func (r *Report) checkPromises() []Check {
 	}
 	checks = append(checks, checkBelow(KindSafety, "4: origin reads / stored size", r.OriginRatio, OriginRatioLimit))
 	switch r.Settings.Profile {
-	case ProfileBurst, ProfileSilent, ProfileCold, ProfileOnsale, ProfileMixed:
+	case ProfileBurst, ProfileSilent, ProfileFresh, ProfileCold, ProfileOnsale, ProfileMixed:
 		for _, example := range slices.Sorted(maps.Keys(r.Examples)) {
 			check := checkBelow(KindTiming, fmt.Sprintf("5: p99 start of %s (ms)", example), r.Examples[example].Start.P99, startLimitMs)
 			if r.Examples[example].CorrectCount == 0 { // Its p99 would be zero.
@@ -116,8 +117,14 @@ func (r *Report) checkGoals() []Check {
 		goals = []Check{checkStart(50), checkOverhead(100), origin, firstTry, concurrency}
 	case ProfileSilent:
 		goals = []Check{checkStart(75), checkOverhead(200), firstTry, concurrency}
+	case ProfileFresh:
+		goals = []Check{checkStart(50), checkOverhead(150), firstTry, concurrency}
 	case ProfileCold:
-		goals = []Check{checkStart(150), checkOverhead(1000), origin, firstTry, concurrency}
+		overheadMs := 700.0
+		if r.Settings.HasSearch {
+			overheadMs = 1500
+		}
+		goals = []Check{checkStart(150), checkOverhead(overheadMs), origin, firstTry, concurrency}
 	case ProfileOnsale:
 		goals = []Check{
 			checkStart(50), checkAtMost(KindGoal, "long-tail p99 start (ms)", r.Traffic[ClassTail].Start.P99, 150), checkOverhead(150), firstTry, concurrency,

@@ -114,10 +114,12 @@ type Settings struct {
 	// Functions names the examples that the measured load calls. In the overload and compute profiles,
 	// the first gets that load and the last is the second function.
 	Functions []string `json:"functions"`
-	Warmup    bool     `json:"warmup_event"`
-	Preseed   bool     `json:"preseed"`
-	Reuse     bool     `json:"reuse"`
-	LinkMbit  int      `json:"link_mbit"`
+	// HasSearch says that one of Functions reads thousands of records.
+	HasSearch bool `json:"search,omitempty"`
+	Warmup    bool `json:"warmup_event"`
+	Preseed   bool `json:"preseed"`
+	Reuse     bool `json:"reuse"`
+	LinkMbit  int  `json:"link_mbit"`
 	// SlotCount is the sum of all hosts' slots.
 	SlotCount int `json:"slots"`
 }
