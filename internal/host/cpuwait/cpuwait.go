@@ -77,6 +77,11 @@ func (m *Meter) GetTotal() time.Duration {
 	return min(m.settledWait+m.period.wait, m.runnableTime)
 }
 
+// GetExtension returns the part of GetTotal that extends timeout.
+func (m *Meter) GetExtension(timeout time.Duration) time.Duration {
+	return min(m.GetTotal(), GetMaxExtension(timeout))
+}
+
 // GetThreadDelay returns the most that the threads together have waited in any interval, beyond the waits of a host that is
 // not saturated. It includes the waits of one thread while another ran. With hasExited, one such interval is the life of
 // the process, because a garbage collector that has fallen behind can exhaust the memory of a later run.

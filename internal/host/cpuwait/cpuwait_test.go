@@ -113,3 +113,19 @@ func TestThreadDelayIsTheWorstIntervalBeyondRoutineWaits(t *testing.T) {
 		require.Equal(t, 49200*time.Millisecond, meter.GetThreadDelay(true))
 	})
 }
+
+// The kernel shows a thread that spins on sched_yield beside a busy one as always waiting.
+func TestHandlerThatYieldsItsCPUTimesOutAtTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = time.Second
+		startedAt := time.Now()
+		var meter cpuwait.Meter
+		meter.Start(0, func() threadstate.Sample {
+			return threadstate.Sample{IsRunnable: true, Times: threadstate.Times{RunTime: time.Second, QueueTime: time.Since(startedAt)}}
+		}, func() time.Duration { return 0 })
+		for time.Since(startedAt)-meter.GetExtension(timeout) < timeout && time.Since(startedAt) < time.Hour {
+			time.Sleep(timeout / 10)
+		}
+		require.Equal(t, time.Minute+17*timeout, time.Since(startedAt))
+	})
+}

@@ -15,7 +15,7 @@ func (s *Sandbox) addCPUWait(meter *cpuwait.Meter, timeout time.Duration, stallT
 		stallTime = func() time.Duration { return 0 }
 	}
 	meter.Start(runtimeapi.GetFirstSampleDelay(timeout), s.readThreads, stallTime)
-	return func() time.Duration { return min(meter.GetTotal(), cpuwait.GetMaxExtension(timeout)) + stallTime() }
+	return func() time.Duration { return meter.GetExtension(timeout) + stallTime() }
 }
 
 // withInitTimeout is context.WithTimeoutCause with a timeout that leaves out the wait for a CPU.
