@@ -2,6 +2,7 @@ package network
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"sync"
@@ -145,7 +146,7 @@ func TestClosedUDPPortFailsAConnectedSocket(t *testing.T) {
 		require.NoError(t, unix.Send(fd, []byte("query"), 0))
 		require.Eventually(t, func() bool {
 			_, _, err := unix.Recvfrom(fd, make([]byte, 1), unix.MSG_DONTWAIT)
-			return err == unix.ECONNREFUSED //nolint:errorlint // a bare errno
+			return errors.Is(err, unix.ECONNREFUSED)
 		}, time.Minute, time.Millisecond, target)
 	}
 }
