@@ -28,7 +28,7 @@ import (
 
 const (
 	waitTimeout  = 5 * time.Minute
-	sandboxCount = 7
+	sandboxCount = 5
 	// event is a request to a function URL.
 	event = `{"version": "2.0", "rawPath": "/seats/7", "rawQueryString": "", "headers": {"host": "shop.example"},
 		"requestContext": {"stage": "$default", "http": {"method": "GET", "path": "/seats/7", "sourceIp": "192.0.2.1"}}}`

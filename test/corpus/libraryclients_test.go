@@ -301,10 +301,11 @@ func TestUnlistedDrawsOfLibrariesDifferInEachSandbox(t *testing.T) {
 		requireDifferentAnswers(t, pythonClients.newInlineFunction(t, ".py", source+"\ndef handler(event, context): return value").deployAs(barrier.Early))
 	})
 	runSources(t, map[string]string{
-		"Node.js Faker": `const { faker } = require("@faker-js/faker"); exports.handler = async () => faker.string.uuid();`,
-		"Chance":        `const chance = require("chance")(); exports.handler = async () => chance.guid();`,
-		"nanoid":        `const value = require("nanoid3").nanoid(); exports.handler = async () => value;`,
-		"uuid":          `const value = require("uuid").v4(); exports.handler = async () => value;`,
+		"Node.js Faker":    `const { faker } = require("@faker-js/faker"); exports.handler = async () => faker.string.uuid();`,
+		"Chance":           `const chance = require("chance")(); exports.handler = async () => chance.guid();`,
+		"uid after NestJS": `require("@nestjs/common").Injectable()(class {}); const value = require("uid").uid(); exports.handler = async () => value;`,
+		"nanoid":           `const value = require("nanoid3").nanoid(); exports.handler = async () => value;`,
+		"uuid":             `const value = require("uuid").v4(); exports.handler = async () => value;`,
 	}, func(t *testing.T, source string) {
 		requireDifferentAnswers(t, nodeLibraries.newInlineFunction(t, ".js", source).deployAs(barrier.Early))
 	})

@@ -45,7 +45,10 @@ func deployWithCause(t *testing.T, f *function, cause string) deployment {
 // requireFreshDraws compares the first answer of several sandboxes with those of two fresh processes. A value on which
 // those agree must be the same, and any other must be unique. Values that are equal in both must be equal in each sandbox.
 func requireFreshDraws(t *testing.T, f *function, selected deployment) {
-	const sandboxCount = 3
+	sandboxCount := 3
+	if selected.Mode == barrier.Full { // a renewal may have few bits, or a race
+		sandboxCount = 30
+	}
 	first, second := listAnswerValues(t, f.boot()), listAnswerValues(t, f.boot())
 	seenValues := map[[2]string]bool{}
 	for range sandboxCount {

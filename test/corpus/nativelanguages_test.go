@@ -111,7 +111,7 @@ func TestResolverOfEachNodeVersionIsNoBarrier(t *testing.T) {
 	require.NoError(t, err)
 	for _, version := range []string{"18", "20", "22", "24"} {
 		options := bundle.Options{Runtime: bundle.RuntimeNode, Handler: "cache.handler", Interpreter: filepath.Join(cacheDirectory, "burst-ci/node"+version+"/bin/node")}
-		nodeVersion, source := newSuite(options, copyPaths("testdata/nodejs/.")), `new (require("node:dns").Resolver)(); exports.handler = async () => {};`
+		nodeVersion, source := getSharedSuite(options, "testdata/nodejs/."), `new (require("node:dns").Resolver)(); exports.handler = async () => {};`
 		deployWithCause(t, nodeVersion.newInlineFunction(t, ".js", source), "")
 		source += `const fs = require("node:fs"); fs.readSync(fs.openSync("/dev/urandom"), Buffer.alloc(256));`
 		deployWithCause(t, nodeVersion.newInlineFunction(t, ".js", source), "a read of /dev/urandom")

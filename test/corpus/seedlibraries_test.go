@@ -106,7 +106,7 @@ func newPythonVersionSuite(t *testing.T, version string, packageNames ...string)
 	for _, name := range packageNames {
 		paths = append(paths, filepath.Join(prefix, "lib/python"+version, "site-packages", name))
 	}
-	return newSuite(bundle.Options{Runtime: bundle.RuntimePython, Handler: "cache.handler", Interpreter: filepath.Join(prefix, "bin/python3")}, copyPaths(paths...))
+	return getSharedSuite(bundle.Options{Runtime: bundle.RuntimePython, Handler: "cache.handler", Interpreter: filepath.Join(prefix, "bin/python3")}, paths...)
 }
 
 func TestNode24CopiesRenewEveryUUIDFunction(t *testing.T) {
@@ -114,7 +114,7 @@ func TestNode24CopiesRenewEveryUUIDFunction(t *testing.T) {
 	cacheDirectory, err := os.UserCacheDir()
 	require.NoError(t, err)
 	options := bundle.Options{Runtime: bundle.RuntimeNode, Handler: "cache.handler", Interpreter: filepath.Join(cacheDirectory, "burst-ci/node24/bin/node")}
-	requireUniqueDrawsFrom(t, newSuite(options, copyPaths("testdata/nodejs/.")).newInlineFunction(t, ".mjs", `
+	requireUniqueDrawsFrom(t, getSharedSuite(options, "testdata/nodejs/.").newInlineFunction(t, ".mjs", `
 import * as crypto from "node:crypto";
 import { Resolver } from "node:dns";
 globalThis.resolver = new Resolver(); // c-ares reads /dev/urandom, which must not fail the deploy

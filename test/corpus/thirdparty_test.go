@@ -3,8 +3,10 @@
 package corpus
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -79,4 +81,12 @@ func TestCPythonRegressionSuite(t *testing.T) {
 			assert.Empty(t, summary.Failures)
 		})
 	}
+}
+
+var sharedSuites sync.Map
+
+// getSharedSuite bundles each interpreter and set of paths once for all tests.
+func getSharedSuite(options bundle.Options, paths ...string) *suite {
+	shared, _ := sharedSuites.LoadOrStore(fmt.Sprint(options.Interpreter, paths), newSuite(options, copyPaths(paths...)))
+	return shared.(*suite)
 }

@@ -19,6 +19,7 @@ from typing import Any
 import burst_barriers
 from burst_draws import Seeding, TrackedGenerator, announce_draw, entropy_states, record_entropy_state
 from burst_patches import find_instances, replace_attribute, set_type_attribute, undo_steps
+from burst_sites import HARMLESS_CALLERS
 
 _GENERATOR_CLASSES = ("MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64")
 
@@ -43,7 +44,11 @@ class _GeneratorLock(_thread.RLock):  # type: ignore[misc]
         if not self._is_owned():
             burst_barriers.wait_if_reported()
             self.read_initial_state()
-            if burst_barriers.MODE == "early" and self.seeding.is_from_entropy and not _may_be_seeding():
+            if (
+                burst_barriers.MODE == "early"
+                and self.seeding.is_from_entropy
+                and not (_may_be_seeding() or _has_harmless_caller())
+            ):
                 announce_draw()
         self.acquire()
         self.depth += 1
@@ -65,7 +70,8 @@ class _GeneratorLock(_thread.RLock):  # type: ignore[misc]
     def _report_draw(self) -> None:
         if self.state_hash != (state_hash := _hash_state(self.generator)):
             self.state_hash, self.seeding.has_reported_draws = state_hash, True
-            burst_barriers.add_barrier("draw", burst_barriers.describe_call_site(), "a random value")
+            if not _has_harmless_caller():
+                burst_barriers.add_barrier("draw", burst_barriers.describe_call_site(), "a random value")
 
     def assign_seeding(self, is_from_entropy: bool) -> None:
         self.seeding, self.is_assigned = Seeding(is_from_entropy), True
@@ -93,6 +99,10 @@ class _GeneratorLock(_thread.RLock):  # type: ignore[misc]
                 if issubclass(type(candidate), base_class) and isinstance(candidate.lock, _GeneratorLock):
                     candidate.lock.generator = candidate
         return self.generator is not None
+
+
+def _has_harmless_caller() -> bool:
+    return any(burst_barriers.matches_site(frame, HARMLESS_CALLERS) for frame in burst_barriers.iterate_frames())
 
 
 def _may_be_seeding() -> bool:

@@ -74,3 +74,6 @@ CONNECTING_FUNCTIONS = (
     "psycopg/connection_async.py:connect",
     "psycopg2/__init__.py:connect",
 )
+
+# Nothing that these functions draw at any depth outlives them, except as an example in a docstring.
+HARMLESS_CALLERS = ("scipy/stats/_distribution_infrastructure.py:_generate_example",)

@@ -16,7 +16,10 @@ const CLASSIFIED_FRAME_COUNT = 4;
 // A stack trace takes about 20 µs. A function with more calls is itself a barrier.
 const MAX_DRAW_COUNT = 200_000;
 const MAX_CLOCK_READ_COUNT = 5000;
+const UID_POOL_LENGTH = 512;
 const HARMLESS_SITES = MODE === "full" ? [...HARMLESS_DRAWS, ...PER_REQUEST_DRAWS] : HARMLESS_DRAWS;
+
+let isObservingUID = false;
 
 /** bytes is the buffer that the draw fills, or its length. */
 function announceDraw(bytes) {
@@ -27,6 +30,10 @@ function announceDraw(bytes) {
   const isSlicedPool = isPool && ArrayBuffer.isView(bytes) && frames.length > 0 && matchesSite(frames[0], ["uuid/"]);
   if (isSlicedPool && !Object.hasOwn(bytes, "slice")) {
     observeCalls(bytes, "slice", createDrawObserver("uuid"));
+  }
+  if (!isObservingUID && frames.length > 0 && matchesSite(frames[0], ["uid/"])) {
+    isObservingUID = true; // its pool is a string
+    observeCalls(String.prototype, "substring", (text) => text?.length === UID_POOL_LENGTH && /^[\da-f]+$/.test(text) && isInitializing() && announceDraw(0));
   }
   if ((isPool && !isSlicedPool) || caller === undefined || !matchesSite(caller, HARMLESS_SITES)) {
     reachBarrier("draw", describeCallSite(frames), "a random value");

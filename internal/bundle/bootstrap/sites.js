@@ -5,12 +5,16 @@
 "use strict";
 
 /** Their caller decides whether a draw is harmless. */
-const DRAW_HELPERS = ["uuid/", "@smithy/uuid/", /\(\)=>crypto\.@@randomUUID\(\):\(\)=>/, /\{return [\w$]+\.@@getRandomValues\(Buffer\.alloc\([\w$]+\)\)\}/];
+const DRAW_HELPERS = ["uuid/", "uid/", "@nestjs/common/utils/", "@smithy/uuid/", /\(\)=>crypto\.@@randomUUID\(\):\(\)=>/, /\{return [\w$]+\.@@getRandomValues\(Buffer\.alloc\([\w$]+\)\)\}/];
 
 /** Copies may share these draws, or pools.js replaces them in each copy. */
 const HARMLESS_DRAWS = [
   // The counter of bson's ObjectId.
   /\bindex\s*=\s*Math\.floor\((?:16777215\s*\*\s*)?Math\.@@random\(\)(?:\s*\*\s*(?:0xffffff|0x1000000|1677721[56])|(?<=16777215.{0,20}))\)/,
+  // The keys of NestJS's metadata, modules and providers.
+  "@nestjs/common/",
+  "@nestjs/core/",
+  "@nestjs/typeorm/",
   // The name of a client in node-redis's metrics, which need only be unique within the process.
   "@redis/client/dist/lib/client/identity.js",
   /randomBytes\)@@\(4\)[^]*generateClientId/,

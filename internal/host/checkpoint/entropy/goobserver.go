@@ -154,8 +154,16 @@ func (o *goObserver) finish(process StoppedProcess, findings *Findings) {
 // renewGenerators handles the sources of math/rand and the PCGs of math/rand/v2.
 func (o *goObserver) renewGenerators(process StoppedProcess, findings *Findings, describeSite func(goSite) string) {
 	var compared []seededGenerator
-	for _, seeded := range o.sources {
-		state, isUsed := seeded.locate(process.Memory, min(maxReplayCount, maxTotalReplayCount/len(o.sources)))
+	lastIndexes := map[uint64]int{} // by address: a later seeding has overwritten the other sources
+	for index, seeded := range o.sources {
+		lastIndexes[seeded.address] = index
+	}
+	for index, seeded := range o.sources {
+		var state []Span
+		var isUsed bool
+		if lastIndexes[seeded.address] == index {
+			state, isUsed = seeded.locate(process.Memory, min(maxReplayCount, maxTotalReplayCount/len(o.sources)))
+		}
 		if seeded.isVariable {
 			findings.Renewed = append(findings.Renewed, state...)
 		}
