@@ -36,15 +36,13 @@ func (f *spaceWaitingFS) retry(operation func() error) error {
 	}
 	for isFirst := true; ; isFirst = false {
 		err := operation()
-		if !isDiskFull(err) {
+		if !isDiskFull(err) || f.ctx.Err() != nil {
 			return err
 		}
 		if isFirst {
 			f.logger.Error("store disk is full; writes wait for free space", "error", err)
 		}
-		if !clock.Sleep(f.ctx, spaceRetryInterval) {
-			return err
-		}
+		clock.Sleep(f.ctx, spaceRetryInterval) // Pebble panics after an error, so a shutdown ends the wait with one more try.
 	}
 }
 
