@@ -52,7 +52,7 @@ func (g *Gateway) withChangeID(next problem.HandlerFunc) problem.HandlerFunc {
 		} else if !g.Lease.State().Valid {
 			// The request may have waited in a socket while the process was paused, and a new ID would order
 			// it after the changes made meanwhile.
-			return errors.New("this gateway holds no lease from the catalog; send the request again")
+			return errors.New("this gateway holds no lease; send the request again")
 		}
 		var begun *wire.Change
 		source, err := g.spools.readAheadDuring(w, r, func() (err error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
+	"github.com/burst-runtime/burst/internal/fence"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/dashboard"
 	"github.com/burst-runtime/burst/internal/gateway/functionurl"
@@ -124,6 +125,9 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		streams.Go(func() { ledger.Run(ctx) })
 		streams.Go(func() { g.pauses.run(ctx) })
 		streams.Go(func() { g.exportStatus(ctx, gauges) })
+		streams.Go(func() {
+			config.Tokens.Scoped.ExtendWhileUnrefreshed(ctx, func(ctx context.Context) (*wire.FenceVerdict, error) { return fence.Consult(ctx, config.Router, nil) })
+		})
 		config.Tokens.Scoped.Run(ctx, g.tokens.ListTokens)
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -41,7 +42,7 @@ type State struct {
 type LeaseConfig struct {
 	Endpoint *transport.Endpoint
 	Router   router.GroupCaller
-	// Members names the schedulers that relay a host's renewals. Without it, renewals go directly.
+	// Members names the schedulers that relay a host's renewals and any member's extensions. Without it, renewals go directly and nothing is extended.
 	Members *Watcher
 	// Member describes the role. Its name and address default to the endpoint's.
 	Member *wire.Member
@@ -64,6 +65,8 @@ type Lease struct {
 	stateMu  sync.Mutex
 	state    State
 	expiry   time.Time
+	// lapse reports the expiry.
+	lapse *time.Timer
 }
 
 // NewLease returns a lease that is not registered yet.
@@ -71,7 +74,9 @@ func NewLease(config LeaseConfig) *Lease {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Member.Name = cmp.Or(config.Member.Name, config.Endpoint.Name())
 	config.Member.Address = cmp.Or(config.Member.Address, config.Endpoint.Address())
-	return &Lease{config: config, relay: relayClient{endpoint: config.Endpoint}}
+	l := &Lease{config: config, relay: relayClient{endpoint: config.Endpoint}}
+	l.lapse = time.AfterFunc(math.MaxInt64, func() { l.update(func() (State, time.Time) { return l.state, l.expiry }) })
+	return l
 }
 
 // State returns the current state. It reads the clock, so after a pause of the process it reports a
@@ -87,6 +92,7 @@ func (l *Lease) State() State {
 // Run registers, renews, and registers again whenever the epoch has ended, until ctx ends.
 func (l *Lease) Run(ctx context.Context) error {
 	defer l.relay.close()
+	defer l.lapse.Stop()
 	for {
 		registration, ok := l.register(ctx)
 		if !ok {
@@ -124,10 +130,11 @@ func (l *Lease) register(ctx context.Context) (response *wire.RegisterResponse, 
 
 // renewUntilEnded returns when the catalog has ended state's epoch or ctx ends.
 func (l *Lease) renewUntilEnded(ctx context.Context, state State) {
-	lapse := time.AfterFunc(catalogTimeout, func() {
-		l.update(func() (State, time.Time) { return l.state, l.expiry })
-	})
-	defer lapse.Stop()
+	var extension sync.WaitGroup
+	defer extension.Wait()
+	extensionCtx, endExtension := context.WithCancel(ctx)
+	defer endExtension()
+	mayStartExtension := l.config.Members != nil
 	request := &wire.RenewRequest{Epochs: []uint64{state.Epoch}}
 	for useRelay := false; ; {
 		// The catalog counts the lease from its receipt of the request, which is later than this.
@@ -144,8 +151,11 @@ func (l *Lease) renewUntilEnded(ctx context.Context, state State) {
 			return
 		}
 		duration := time.Duration(response.LeaseMs) * time.Millisecond
-		l.update(func() (State, time.Time) { return state, sentAt.Add(duration) })
-		lapse.Reset(time.Until(sentAt.Add(duration)))
+		l.extend(state, sentAt.Add(duration))
+		if mayStartExtension {
+			mayStartExtension = false
+			extension.Go(func() { l.extendWhileUnrenewed(extensionCtx, state, duration) })
+		}
 		select {
 		case <-time.After(time.Until(sentAt.Add(duration / renewalsPerLease))):
 			// A late renewal has no time left for a detour.
@@ -202,6 +212,19 @@ func (l *Lease) renewAtRelay(streamCtx, callCtx context.Context, request *wire.R
 	return response, err == nil
 }
 
+func (l *Lease) getExpiry() time.Time {
+	l.stateMu.Lock()
+	defer l.stateMu.Unlock()
+	return l.expiry
+}
+
+// extend never shortens the lease, because the answers of the catalog and of the shards can pass each other.
+func (l *Lease) extend(state State, expiry time.Time) {
+	l.update(func() (State, time.Time) {
+		return state, slices.MaxFunc([]time.Time{l.expiry, expiry}, time.Time.Compare)
+	})
+}
+
 // update stores the state and expiry that next returns under stateMu, and reports a change.
 func (l *Lease) update(next func() (State, time.Time)) {
 	l.changeMu.Lock()
@@ -211,6 +234,9 @@ func (l *Lease) update(next func() (State, time.Time)) {
 	l.state, l.expiry = next()
 	l.state.Valid = time.Now().Before(l.expiry)
 	current := l.state
+	if current.Valid {
+		l.lapse.Reset(time.Until(l.expiry))
+	}
 	l.stateMu.Unlock()
 	if current != previous && l.config.OnChange != nil {
 		l.config.OnChange(current)

@@ -162,7 +162,7 @@ func TestHostWithoutAPathToTheCatalogOrOneRelayUsesTheOther(t *testing.T) {
 func TestRelayMergesRenewalsAndSplitsTheAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		catalog := &fakeCatalog{liveEpoch: 7}
-		r := &relay{router: catalog}
+		r := newRelay(catalog)
 		var hosts sync.WaitGroup
 		for epoch := range uint64(64) {
 			hosts.Go(func() {

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,27 +13,63 @@ import (
 // batchWindow limits a relay to ten catalog calls a second, however many hosts it serves.
 const batchWindow = 100 * time.Millisecond
 
-// relay merges the renewals that arrive within batchWindow into one call to the catalog. It keeps no
-// lease state and answers only with the catalog's own answer, so its loss affects no lease.
-type relay struct {
-	wire.UnimplementedLeaseRelayServer
-	router router.GroupCaller
+// batcher merges the epochs that arrive within batchWindow into one call of send, which begins after each of them has arrived.
+type batcher[Response any] struct {
+	send    func(context.Context, []uint64) (Response, error)
+	timeout time.Duration
 
 	mu   sync.Mutex
-	open *renewalBatch // the batch that still takes epochs, or nil
+	open *batch[Response] // the batch that still takes epochs, or nil
 }
 
-type renewalBatch struct {
+type batch[Response any] struct {
 	epochs []uint64
 	// done is closed once response and err are set.
 	done     chan struct{}
-	response *wire.RenewResponse
+	response Response
 	err      error
 }
 
+// callInBatch returns the response to the whole batch.
+func (b *batcher[Response]) callInBatch(epochs []uint64) (Response, error) {
+	b.mu.Lock()
+	if b.open == nil {
+		b.open = &batch[Response]{done: make(chan struct{})}
+		time.AfterFunc(batchWindow, b.sendBatch)
+	}
+	joined := b.open
+	joined.epochs = append(joined.epochs, epochs...)
+	b.mu.Unlock()
+	<-joined.done
+	return joined.response, joined.err
+}
+
+func (b *batcher[Response]) sendBatch() {
+	b.mu.Lock()
+	closed := b.open
+	b.open = nil
+	b.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(context.Background(), b.timeout)
+	defer cancel()
+	closed.response, closed.err = b.send(ctx, closed.epochs)
+	close(closed.done)
+}
+
+// relay keeps no lease state and answers only with the catalog's own answer, so its loss affects no lease.
+type relay struct {
+	wire.UnimplementedLeaseRelayServer
+	batcher batcher[*wire.RenewResponse]
+}
+
 // RegisterRelay makes the endpoint relay hosts' renewals. Every scheduler calls it.
-func RegisterRelay(config Config) {
-	wire.RegisterLeaseRelayServer(config.Endpoint, &relay{router: config.Router})
+func RegisterRelay(config Config) { wire.RegisterLeaseRelayServer(config.Endpoint, newRelay(config.Router)) }
+
+func newRelay(groups router.GroupCaller) *relay {
+	send := func(ctx context.Context, epochs []uint64) (*wire.RenewResponse, error) {
+		return renewAtCatalog(ctx, groups, &wire.RenewRequest{Epochs: epochs})
+	}
+	return &relay{batcher: batcher[*wire.RenewResponse]{timeout: relayTimeout, send: send}}
 }
 
 // Renew implements wire.LeaseRelayServer.
@@ -55,41 +90,11 @@ func (r *relay) Renew(stream wire.LeaseRelay_RenewServer) error {
 }
 
 func (r *relay) renewInBatch(request *wire.RenewRequest) (*wire.RenewResponse, error) {
-	batch := r.addToBatch(request.Epochs)
-	<-batch.done
-	if batch.err != nil {
-		return nil, batch.err
+	response, err := r.batcher.callInBatch(request.Epochs)
+	if err != nil {
+		return nil, err
 	}
-	response := &wire.RenewResponse{LeaseMs: batch.response.LeaseMs}
-	for _, epoch := range request.Epochs {
-		if slices.Contains(batch.response.EndedEpochs, epoch) {
-			response.EndedEpochs = append(response.EndedEpochs, epoch)
-		}
-	}
-	return response, nil
-}
-
-func (r *relay) addToBatch(epochs []uint64) *renewalBatch {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.open == nil {
-		r.open = &renewalBatch{done: make(chan struct{})}
-		time.AfterFunc(batchWindow, r.sendBatch)
-	}
-	r.open.epochs = append(r.open.epochs, epochs...)
-	return r.open
-}
-
-func (r *relay) sendBatch() {
-	r.mu.Lock()
-	batch := r.open
-	r.open = nil
-	r.mu.Unlock()
-
-	ctx, cancel := context.WithTimeout(context.Background(), relayTimeout)
-	defer cancel()
-	batch.response, batch.err = renewAtCatalog(ctx, r.router, &wire.RenewRequest{Epochs: batch.epochs})
-	close(batch.done)
+	return &wire.RenewResponse{LeaseMs: response.LeaseMs, EndedEpochs: intersect(request.Epochs, response.EndedEpochs)}, nil
 }
 
 // relayClient keeps a stream to one relay at a time. It is not safe for concurrent use.

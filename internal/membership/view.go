@@ -3,7 +3,8 @@
 // The catalog owns the list of members. Each registration starts an epoch, a number that is never
 // used again. A host's epoch ends when its machine reports its exit or when its lease has expired, and
 // until then no other process can register under its name. A Lease always reports the lapse before the catalog ends the epoch, so
-// a host that obeys it runs nothing once its invocations may be run elsewhere.
+// a host that obeys it runs nothing once its invocations may be run elsewhere. While the catalog does not answer, the shards extend the
+// leases under the same rule; see package fence.
 package membership
 
 import (

@@ -40,11 +40,15 @@ type publishedView struct {
 	replaced chan struct{}
 }
 
+func newPublishedView(view *View) *publishedView {
+	return &publishedView{view: view, replaced: make(chan struct{})}
+}
+
 // NewWatcher returns a watcher whose view is empty until Run has received the first update.
 func NewWatcher(config Config) *Watcher {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	w := &Watcher{config: config, ready: make(chan struct{})}
-	w.current.Store(&publishedView{view: NewView(nil), replaced: make(chan struct{})})
+	w.current.Store(newPublishedView(NewView(nil)))
 	return w
 }
 
@@ -62,8 +66,9 @@ func (w *Watcher) View() *View { return w.current.Load().view }
 func (w *Watcher) Changed() <-chan struct{} { return w.current.Load().replaced }
 
 // SetView replaces the view.
-func (w *Watcher) SetView(view *View) {
-	previous := w.current.Swap(&publishedView{view: view, replaced: make(chan struct{})})
+func (w *Watcher) SetView(view *View) { w.announceReplacement(w.current.Swap(newPublishedView(view))) }
+
+func (w *Watcher) announceReplacement(previous *publishedView) {
 	close(previous.replaced)
 	w.readyOnce.Do(func() { close(w.ready) })
 }

@@ -103,7 +103,7 @@ func (n *node) addStore() error {
 	if err != nil {
 		return err
 	}
-	n.tasks = append(n.tasks, slotPlacer.Run, dispatchService.Run, replicationNode.Run, originService.Run)
+	n.tasks = append(n.tasks, slotPlacer.Run, dispatchService.Run, replicationNode.Run, originService.Run, n.members.ShareAmongStores(n.router.Stores))
 	return nil
 }
 
@@ -155,12 +155,12 @@ func (n *node) addHost() error {
 // addLease makes a role a member of the cluster. The host role keeps its own lease.
 func (n *node) addLease(role wire.Role) *membership.Lease {
 	lease := membership.NewLease(membership.LeaseConfig{
-		Endpoint: n.endpoint, Router: n.router, Member: &wire.Member{Role: role, Zone: n.config.Zone, HttpUrl: n.httpURL}, Logger: n.logger,
+		Endpoint: n.endpoint, Router: n.router, Members: n.members, Member: &wire.Member{Role: role, Zone: n.config.Zone, HttpUrl: n.httpURL}, Logger: n.logger,
 	})
 	n.tasks = append(n.tasks, lease.Run)
 	n.readinessChecks = append(n.readinessChecks, func() error {
 		if !lease.State().Valid {
-			return errors.New("the node holds no lease from the catalog")
+			return errors.New("the node holds no lease from the catalog or the shards")
 		}
 		return nil
 	})

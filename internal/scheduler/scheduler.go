@@ -83,6 +83,7 @@ func New(config Config) (*Scheduler, error) {
 	wire.RegisterSchedulerServer(config.Endpoint, s)
 	config.Endpoint.RegisterStream(wire.CreditsService, transport.StreamOptions{IsLossless: true}, s.servePlacer)
 	config.Endpoint.RegisterStream(wire.HostReportsService, transport.StreamOptions{IsLossless: true, FlushInterval: policy.FlushInterval}, s.serveHost)
+	membership.RegisterFenceRelay(config.Endpoint, config.Router)
 	membership.RegisterRelay(membership.Config{Endpoint: config.Endpoint, Router: config.Router})
 	relay.Register(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members})
 	return s, nil

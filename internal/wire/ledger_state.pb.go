@@ -571,6 +571,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_Retry_
 	//	*LedgerCommand_MarkReplayed
 	//	*LedgerCommand_AppendJournal
+	//	*LedgerCommand_RaiseFence
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -710,6 +711,15 @@ func (x *LedgerCommand) GetAppendJournal() *AppendJournalRequest {
 	return nil
 }
 
+func (x *LedgerCommand) GetRaiseFence() *Fence {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_RaiseFence); ok {
+			return x.RaiseFence
+		}
+	}
+	return nil
+}
+
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -756,6 +766,10 @@ type LedgerCommand_AppendJournal struct {
 	AppendJournal *AppendJournalRequest `protobuf:"bytes,20,opt,name=append_journal,json=appendJournal,proto3,oneof"`
 }
 
+type LedgerCommand_RaiseFence struct {
+	RaiseFence *Fence `protobuf:"bytes,60,opt,name=raise_fence,json=raiseFence,proto3,oneof"`
+}
+
 func (*LedgerCommand_Accept_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Move_) isLedgerCommand_Kind() {}
@@ -775,6 +789,8 @@ func (*LedgerCommand_Retry_) isLedgerCommand_Kind() {}
 func (*LedgerCommand_MarkReplayed) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_AppendJournal) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_RaiseFence) isLedgerCommand_Kind() {}
 
 type LedgerMetadata_Bucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1358,7 +1374,7 @@ var File_ledger_state_proto protoreflect.FileDescriptor
 
 const file_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x12ledger_state.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\rjournal.proto\x1a\fledger.proto\x1a\vqueue.proto\"l\n" +
+	"\x12ledger_state.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\vfence.proto\x1a\rjournal.proto\x1a\fledger.proto\x1a\vqueue.proto\"l\n" +
 	"\n" +
 	"LedgerSlot\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
@@ -1416,7 +1432,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12&\n" +
 	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xed\x0e\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xa1\x0f\n" +
 	"\rLedgerCommand\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
@@ -1428,7 +1444,9 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x125\n" +
 	"\x05retry\x18\f \x01(\v2\x1d.burst.v1.LedgerCommand.RetryH\x00R\x05retry\x12D\n" +
 	"\rmark_replayed\x18\b \x01(\v2\x1d.burst.v1.MarkReplayedRequestH\x00R\fmarkReplayed\x12G\n" +
-	"\x0eappend_journal\x18\x14 \x01(\v2\x1e.burst.v1.AppendJournalRequestH\x00R\rappendJournal\x1a\xd7\x01\n" +
+	"\x0eappend_journal\x18\x14 \x01(\v2\x1e.burst.v1.AppendJournalRequestH\x00R\rappendJournal\x122\n" +
+	"\vraise_fence\x18< \x01(\v2\x0f.burst.v1.FenceH\x00R\n" +
+	"raiseFence\x1a\xd7\x01\n" +
 	"\x06Accept\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.burst.v1.LedgerRecordR\x06record\x12\x14\n" +
 	"\x05event\x18\x02 \x01(\fR\x05event\x12'\n" +
@@ -1514,10 +1532,11 @@ var file_ledger_state_proto_goTypes = []any{
 	(*SetFunctionRequest)(nil),        // 20: burst.v1.SetFunctionRequest
 	(*MarkReplayedRequest)(nil),       // 21: burst.v1.MarkReplayedRequest
 	(*AppendJournalRequest)(nil),      // 22: burst.v1.AppendJournalRequest
-	(CallerKind)(0),                   // 23: burst.v1.CallerKind
-	(*RunID)(nil),                     // 24: burst.v1.RunID
-	(*Result)(nil),                    // 25: burst.v1.Result
-	(*AcquireTokensRequest)(nil),      // 26: burst.v1.AcquireTokensRequest
+	(*Fence)(nil),                     // 23: burst.v1.Fence
+	(CallerKind)(0),                   // 24: burst.v1.CallerKind
+	(*RunID)(nil),                     // 25: burst.v1.RunID
+	(*Result)(nil),                    // 26: burst.v1.Result
+	(*AcquireTokensRequest)(nil),      // 27: burst.v1.AcquireTokensRequest
 }
 var file_ledger_state_proto_depIdxs = []int32{
 	15, // 0: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
@@ -1538,21 +1557,22 @@ var file_ledger_state_proto_depIdxs = []int32{
 	11, // 15: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
 	21, // 16: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
 	22, // 17: burst.v1.LedgerCommand.append_journal:type_name -> burst.v1.AppendJournalRequest
-	2,  // 18: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	23, // 19: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	24, // 20: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	1,  // 21: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	17, // 22: burst.v1.LedgerCommand.Move.awaited_calls:type_name -> burst.v1.AwaitedCall
-	24, // 23: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	25, // 24: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	24, // 25: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
-	26, // 26: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	19, // 27: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	23, // 18: burst.v1.LedgerCommand.raise_fence:type_name -> burst.v1.Fence
+	2,  // 19: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	24, // 20: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	25, // 21: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	1,  // 22: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	17, // 23: burst.v1.LedgerCommand.Move.awaited_calls:type_name -> burst.v1.AwaitedCall
+	25, // 24: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	26, // 25: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	25, // 26: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
+	27, // 27: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	19, // 28: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_ledger_state_proto_init() }
@@ -1561,6 +1581,7 @@ func file_ledger_state_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_fence_proto_init()
 	file_journal_proto_init()
 	file_ledger_proto_init()
 	file_queue_proto_init()
@@ -1575,6 +1596,7 @@ func file_ledger_state_proto_init() {
 		(*LedgerCommand_Retry_)(nil),
 		(*LedgerCommand_MarkReplayed)(nil),
 		(*LedgerCommand_AppendJournal)(nil),
+		(*LedgerCommand_RaiseFence)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -451,7 +451,9 @@ const file_membership_proto_rawDesc = "" +
 	"\x05Watch\x12\x16.burst.v1.WatchRequest\x1a\x14.burst.v1.ViewUpdate0\x012J\n" +
 	"\n" +
 	"LeaseRelay\x12<\n" +
-	"\x05Renew\x12\x16.burst.v1.RenewRequest\x1a\x17.burst.v1.RenewResponse(\x010\x01B.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\x05Renew\x12\x16.burst.v1.RenewRequest\x1a\x17.burst.v1.RenewResponse(\x010\x012<\n" +
+	"\bPeerView\x120\n" +
+	"\aGetView\x12\x0f.burst.v1.Empty\x1a\x14.burst.v1.ViewUpdateB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_membership_proto_rawDescOnce sync.Once
@@ -485,13 +487,15 @@ var file_membership_proto_depIdxs = []int32{
 	1, // 4: burst.v1.Membership.ReportExit:input_type -> burst.v1.ExitReport
 	5, // 5: burst.v1.Membership.Watch:input_type -> burst.v1.WatchRequest
 	3, // 6: burst.v1.LeaseRelay.Renew:input_type -> burst.v1.RenewRequest
-	2, // 7: burst.v1.Membership.Register:output_type -> burst.v1.RegisterResponse
-	4, // 8: burst.v1.Membership.Renew:output_type -> burst.v1.RenewResponse
-	8, // 9: burst.v1.Membership.ReportExit:output_type -> burst.v1.Empty
-	6, // 10: burst.v1.Membership.Watch:output_type -> burst.v1.ViewUpdate
-	4, // 11: burst.v1.LeaseRelay.Renew:output_type -> burst.v1.RenewResponse
-	7, // [7:12] is the sub-list for method output_type
-	2, // [2:7] is the sub-list for method input_type
+	8, // 7: burst.v1.PeerView.GetView:input_type -> burst.v1.Empty
+	2, // 8: burst.v1.Membership.Register:output_type -> burst.v1.RegisterResponse
+	4, // 9: burst.v1.Membership.Renew:output_type -> burst.v1.RenewResponse
+	8, // 10: burst.v1.Membership.ReportExit:output_type -> burst.v1.Empty
+	6, // 11: burst.v1.Membership.Watch:output_type -> burst.v1.ViewUpdate
+	4, // 12: burst.v1.LeaseRelay.Renew:output_type -> burst.v1.RenewResponse
+	6, // 13: burst.v1.PeerView.GetView:output_type -> burst.v1.ViewUpdate
+	8, // [8:14] is the sub-list for method output_type
+	2, // [2:8] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -511,7 +515,7 @@ func file_membership_proto_init() {
 			NumEnums:      0,
 			NumMessages:   7,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_membership_proto_goTypes,
 		DependencyIndexes: file_membership_proto_depIdxs,

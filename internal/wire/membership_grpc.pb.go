@@ -353,3 +353,111 @@ var LeaseRelay_ServiceDesc = grpc.ServiceDesc{
 	},
 	Metadata: "membership.proto",
 }
+
+const (
+	PeerView_GetView_FullMethodName = "/burst.v1.PeerView/GetView"
+)
+
+// PeerViewClient is the client API for PeerView service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// PeerView is served by stores.
+type PeerViewClient interface {
+	// GetView returns the last view that the store has received, however old.
+	GetView(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ViewUpdate, error)
+}
+
+type peerViewClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewPeerViewClient(cc grpc.ClientConnInterface) PeerViewClient {
+	return &peerViewClient{cc}
+}
+
+func (c *peerViewClient) GetView(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ViewUpdate, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ViewUpdate)
+	err := c.cc.Invoke(ctx, PeerView_GetView_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// PeerViewServer is the server API for PeerView service.
+// All implementations must embed UnimplementedPeerViewServer
+// for forward compatibility.
+//
+// PeerView is served by stores.
+type PeerViewServer interface {
+	// GetView returns the last view that the store has received, however old.
+	GetView(context.Context, *Empty) (*ViewUpdate, error)
+	mustEmbedUnimplementedPeerViewServer()
+}
+
+// UnimplementedPeerViewServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedPeerViewServer struct{}
+
+func (UnimplementedPeerViewServer) GetView(context.Context, *Empty) (*ViewUpdate, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetView not implemented")
+}
+func (UnimplementedPeerViewServer) mustEmbedUnimplementedPeerViewServer() {}
+func (UnimplementedPeerViewServer) testEmbeddedByValue()                  {}
+
+// UnsafePeerViewServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to PeerViewServer will
+// result in compilation errors.
+type UnsafePeerViewServer interface {
+	mustEmbedUnimplementedPeerViewServer()
+}
+
+func RegisterPeerViewServer(s grpc.ServiceRegistrar, srv PeerViewServer) {
+	// If the following call panics, it indicates UnimplementedPeerViewServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&PeerView_ServiceDesc, srv)
+}
+
+func _PeerView_GetView_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerViewServer).GetView(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PeerView_GetView_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerViewServer).GetView(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// PeerView_ServiceDesc is the grpc.ServiceDesc for PeerView service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var PeerView_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "burst.v1.PeerView",
+	HandlerType: (*PeerViewServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetView",
+			Handler:    _PeerView_GetView_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "membership.proto",
+}

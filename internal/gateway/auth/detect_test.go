@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"net/url"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,7 +30,9 @@ func TestTokenIsFoundInAnyEncodingAndPosition(t *testing.T) {
 		suffix := rapid.SampledFrom([]string{"", "&a=%zz", "abc", `";`}).Draw(t, "suffix")
 		tokens := Tokens{Admin: []string{"", "another-long-administrator-token"}, Invoke: []string{configured}}
 		require.True(t, tokens.ContainsToken(prefix+encode(token)+suffix))
-		require.False(t, tokens.ContainsToken(prefix+encode(token[:len(token)-1]+"\t")+suffix))
+		if !strings.HasSuffix(token, `\`) { // A quoted tab begins with a backslash.
+			require.False(t, tokens.ContainsToken(prefix+encode(token[:len(token)-1]+"\t")+suffix))
+		}
 	})
 }
 

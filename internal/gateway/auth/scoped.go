@@ -17,13 +17,13 @@ const (
 	// listLifetime counts from the moment that a list was requested. It exceeds a host's lease, so a failover
 	// of the catalog that hosts run through does not interrupt scoped tokens either.
 	listLifetime = 3 * time.Second
-	// PropagationDelay is the time after a commit from which no gateway uses an earlier list. The margin
+	// PropagationDelay is the time after a commit and its fence from which no gateway uses an earlier list. The margin
 	// allows for differences in clock rate.
 	PropagationDelay = listLifetime + listLifetime/20
 	refreshInterval  = 250 * time.Millisecond
 )
 
-var errListStale = errors.New("this gateway cannot confirm its list of scoped tokens with the catalog; send the request again")
+var errListStale = errors.New("this gateway cannot confirm its list of scoped tokens with the catalog or the shards; send the request again")
 
 // ScopedTokens is a gateway's copy of the catalog's tokens, so that no request waits for the catalog. It is
 // safe for concurrent use.
@@ -60,6 +60,24 @@ func (s *ScopedTokens) Run(ctx context.Context, fetch func(context.Context, *wir
 		if err == nil {
 			list = list.renew(fetched, expiry)
 			s.current.Store(list)
+		}
+	}
+}
+
+// ExtendWhileUnrefreshed keeps the copy in use for as long as the shards know of no later one, until ctx ends. consult is fence.Consult.
+func (s *ScopedTokens) ExtendWhileUnrefreshed(ctx context.Context, consult func(context.Context) (*wire.FenceVerdict, error)) {
+	for clock.Sleep(ctx, refreshInterval) {
+		list := s.current.Load()
+		if list == nil || time.Until(list.expiry) > listLifetime/2 {
+			continue
+		}
+		extended := *list
+		extended.expiry = time.Now().Add(listLifetime)
+		consultCtx, cancel := context.WithDeadline(ctx, extended.expiry)
+		verdict, err := consult(consultCtx)
+		cancel()
+		if err == nil && verdict.TokenRevision <= list.revision {
+			s.current.CompareAndSwap(list, &extended)
 		}
 	}
 }

@@ -44,3 +44,31 @@ func TestListExpiresFromItsRequest(t *testing.T) {
 		require.NoError(t, errors.Join(err, grant.Check(Administer, "")))
 	})
 }
+
+func TestListOutlastsTheCatalogUntilTheShardsKnowALaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scoped := new(ScopedTokens)
+		var callCount, fencedRevision atomic.Uint64
+		go scoped.Run(t.Context(), func(context.Context, *wire.ListTokensRequest, ...grpc.CallOption) (*wire.TokenList, error) {
+			if callCount.Add(1) > 1 {
+				return nil, errors.New("the catalog is unreachable")
+			}
+			return &wire.TokenList{Revision: 1}, nil
+		})
+		go scoped.ExtendWhileUnrefreshed(t.Context(), func(context.Context) (*wire.FenceVerdict, error) {
+			verdict := &wire.FenceVerdict{TokenRevision: fencedRevision.Load()}
+			time.Sleep(listLifetime / 4)
+			return verdict, nil
+		})
+		for range 600 {
+			time.Sleep(100 * time.Millisecond)
+			_, err := scoped.getList()
+			require.NoError(t, err)
+		}
+		fencedRevision.Store(2)
+		time.Sleep(listLifetime)
+		_, err := scoped.getList()
+		require.ErrorIs(t, err, errListStale)
+		t.Cleanup(func() { time.Sleep(listLifetime) })
+	})
+}

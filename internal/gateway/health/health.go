@@ -111,7 +111,7 @@ func (a *assessment) checkStores() {
 		a.addFinding(api.StateFailing, "%d of %d shards have no reachable leader, so their invocations get 503, or 429 if they have no ID", a.UnavailableShardCount, a.ShardCount)
 	}
 	if !a.HasCatalogLeader {
-		a.addFinding(api.StateFailing, "the catalog has no reachable leader, so leases lapse and nothing can be deployed")
+		a.addFinding(api.StateFailing, "the catalog has no reachable leader, so nothing can be changed, no node can join, and the runs of a host that fails must wait")
 	}
 	for _, problem := range slices.Sorted(slices.Values(a.SpaceProblems)) {
 		a.addFinding(api.StateFailing, "%s", problem)

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/fence"
+	"github.com/burst-runtime/burst/internal/fence/fencetest"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/kv"
@@ -38,6 +40,18 @@ type fakeLedger struct {
 	latest         [shardCount + 1]*wire.SetFunctionRequest
 	failingShard   uint32
 	manifestsInUse [][]byte
+	// fence stands in for that of every shard, and isFenceDown makes it unavailable.
+	fence       *fence.Shard
+	isFenceDown bool
+}
+
+func (l *fakeLedger) getFence(uint32) (*fence.Shard, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.isFenceDown {
+		return nil, status.Error(codes.Unavailable, "the test has stopped the shards")
+	}
+	return l.fence, nil
 }
 
 func (l *fakeLedger) SetFunction(_ context.Context, request *wire.SetFunctionRequest) (*wire.Empty, error) {
@@ -87,7 +101,7 @@ type fixture struct {
 
 func startFixture(t *testing.T, leaseDuration time.Duration, options ...func(*replicationtest.Store)) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, ledger: new(fakeLedger)}
+	f := &fixture{t: t, ledger: &fakeLedger{fence: fence.NewShard(new(fencetest.Storage))}}
 	f.Cluster = replicationtest.StartCluster(t, replicationtest.Config{
 		ShardCount: shardCount,
 		NewStore: func(store *replicationtest.Store) func(uint32) replication.StateMachine {
@@ -97,6 +111,7 @@ func startFixture(t *testing.T, leaseDuration time.Duration, options ...func(*re
 			service, err := New(Config{Endpoint: store.Endpoint, Router: store.Router, CellSize: 2, LeaseDuration: leaseDuration})
 			require.NoError(t, err)
 			wire.RegisterLedgerServer(store.Endpoint, f.ledger)
+			wire.RegisterFencesServer(store.Endpoint, fence.Server{GetShard: f.ledger.getFence})
 			return func(groupID uint32) replication.StateMachine {
 				if groupID == router.CatalogGroup {
 					return service.NewStateMachine(groupID)
@@ -155,6 +170,7 @@ func (f *fixture) startMember(name string, member *wire.Member) *testMember {
 	config := membership.Config{Endpoint: endpoint, Router: stores}
 	watcher := membership.NewWatcher(config)
 	membership.RegisterRelay(config)
+	membership.RegisterFenceRelay(endpoint, stores)
 	m := &testMember{endpoint: endpoint, instanceID: rand.Text()}
 	m.lease = membership.NewLease(membership.LeaseConfig{Endpoint: endpoint, Router: stores, Members: watcher, Member: member, InstanceID: m.instanceID})
 	m.stop = transporttest.Start(f.t, endpoint.Serve, watcher.Run, m.lease.Run)

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/burst-runtime/burst/internal/retry"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -76,9 +78,11 @@ func newLeaseTable(duration time.Duration, now time.Time) *leaseTable {
 	}
 }
 
-func (t *leaseTable) getDeadline(now time.Time) time.Time {
-	return now.Add(t.duration + t.duration/marginDivisor)
+func (t *leaseTable) getDurationWithMargin() time.Duration {
+	return t.duration + t.duration/marginDivisor
 }
+
+func (t *leaseTable) getDeadline(now time.Time) time.Time { return now.Add(t.getDurationWithMargin()) }
 
 // renew extends the live epochs that have not expired, and returns the others.
 func (t *leaseTable) renew(epochs []uint64, isLive func(uint64) bool, now time.Time) (ended []uint64) {
@@ -202,6 +206,10 @@ func (t *leaseTable) forgetEnded(isLive func(uint64) bool) {
 func (l *leader) expireLeases() {
 	ticker := time.NewTicker(l.config.LeaseDuration / checksPerLease)
 	defer ticker.Stop()
+	// The checks go on while the shards are awaited, or they would look like a stall of this leader.
+	var fencing errgroup.Group
+	fencing.SetLimit(1)
+	defer fencing.Wait() //nolint:errcheck // A later check or leader repeats what has failed.
 	changed, members := l.state.membersChanged.getChannel(), l.state.listMembers()
 	for {
 		select {
@@ -215,7 +223,18 @@ func (l *leader) expireLeases() {
 			l.leases.forgetEnded(l.state.isEpochLive)
 		default:
 		}
-		_ = l.endEpochs(l.leases.takeExpired(members, time.Now()), "lease_expired") // The next check repeats it.
+		var hosts, others []*wire.Member
+		for _, member := range l.leases.takeExpired(members, time.Now()) {
+			if member.Role == wire.Role_ROLE_HOST {
+				hosts = append(hosts, member)
+			} else {
+				others = append(others, member)
+			}
+		}
+		if len(hosts) > 0 {
+			fencing.TryGo(func() error { return l.endHostEpochs(hosts) })
+		}
+		_ = l.endEpochs(others, "lease_expired") // The next check repeats it.
 	}
 }
 

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -71,12 +72,18 @@ func (s server) CreateToken(ctx context.Context, token *wire.Token) (*wire.Token
 	result, err := s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_CreateToken{CreateToken: token}})
 	if err == nil && result.token == nil {
 		err = status.Error(codes.Aborted, "the token was created and has been revoked since")
+	} else if err == nil {
+		err = s.fenceTokens(ctx)
 	}
 	return result.token, err
 }
 
 func (s server) RevokeToken(ctx context.Context, token *wire.Token) (*wire.Empty, error) {
 	_, err := s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_RevokeToken{RevokeToken: token.Id}})
+	// Another request may have revoked the token and not reached the shards.
+	if err == nil || status.Code(err) == codes.NotFound {
+		err = cmp.Or(s.fenceTokens(ctx), err)
+	}
 	return &wire.Empty{}, err
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/fence"
 	"github.com/burst-runtime/burst/internal/store/dispatch/bytebudget"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/kv"
@@ -22,6 +23,7 @@ type leader struct {
 	ctx   context.Context
 	group *replication.Group
 	term  uint64
+	fence *fence.Shard
 
 	// The fields below belong to the loop.
 	coordinator *coordinator.Coordinator

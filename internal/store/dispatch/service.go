@@ -25,6 +25,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/fence"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
@@ -143,6 +144,7 @@ func New(config Config) (*Service, error) {
 	}
 	config.Endpoint.RegisterStream(wire.LedgerService, gatewayStreamOptions, s.serveGateway)
 	wire.RegisterLedgerServer(config.Endpoint, &server{service: s})
+	wire.RegisterFencesServer(config.Endpoint, fence.Server{GetShard: s.getFenceShard})
 	wire.RegisterJournalsServer(config.Endpoint, &journalServer{service: s})
 	return s, nil
 }

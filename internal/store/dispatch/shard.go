@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/fence"
 	"github.com/burst-runtime/burst/internal/store/dispatch/bytebudget"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/kv"
@@ -42,6 +43,7 @@ func (s *shard) Apply(state kv.ReadWriter, encoded []byte) any {
 
 func (s *shard) Lead(ctx context.Context, group *replication.Group, term uint64) {
 	l := &leader{shard: s, ctx: ctx, group: group, term: term, reservations: map[*bytebudget.Reservation]struct{}{}}
+	l.fence = fence.NewShard(l)
 	l.post(func() {
 		l.coordinator = coordinator.New(coordinator.Config{
 			Shard:       s.groupID,

@@ -61,6 +61,7 @@ type Ledger struct {
 	accounts  map[string]*wire.LedgerTokenAccount
 	usages    map[usageKey]int64
 	metadata  *wire.LedgerMetadata
+	fence     *wire.Fence
 }
 
 // New returns the ledger of an empty shard.
@@ -83,6 +84,7 @@ func (l *Ledger) Load(state kv.Reader) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.functions, l.records, l.accounts, l.usages, l.metadata = loaded.functions, loaded.records, loaded.accounts, loaded.usages, loaded.metadata
+	l.fence = loaded.fence
 	return nil
 }
 
@@ -100,6 +102,9 @@ func (l *Ledger) readTables(state kv.Reader) error {
 	}
 	err = scanTable(state, tableAccounts, func(name string, account *wire.LedgerTokenAccount) { l.accounts[name] = account })
 	if err != nil {
+		return err
+	}
+	if err := scanTable(state, tableFence, func(_ string, fence *wire.Fence) { l.fence = fence }); err != nil {
 		return err
 	}
 	l.readUsages(state)
@@ -129,6 +134,8 @@ func (l *Ledger) applyCommand(state kv.ReadWriter, command *wire.LedgerCommand) 
 		return Outcome{IsAppended: l.applyAppendJournal(state, kind.AppendJournal)}
 	case *wire.LedgerCommand_SetFunction:
 		l.applySetFunction(state, kind.SetFunction)
+	case *wire.LedgerCommand_RaiseFence:
+		l.applyRaiseFence(state, kind.RaiseFence)
 	case *wire.LedgerCommand_AdvanceTime_:
 		l.applyAdvanceTime(state, kind.AdvanceTime)
 	case *wire.LedgerCommand_SplitResult_:

@@ -16,6 +16,7 @@ const formatVersion = 1
 // name, the name and the invocation ID.
 const (
 	tableMetadata  byte = 'm' // (nothing) -> LedgerMetadata
+	tableFence     byte = 'c' // (nothing) -> Fence
 	tableFunctions byte = 'f' // function -> SetFunctionRequest
 	tableAccounts  byte = 't' // function -> LedgerTokenAccount
 	tableRecords   byte = 'u' // invocation -> LedgerRecord

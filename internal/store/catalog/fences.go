@@ -1,0 +1,51 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/burst-runtime/burst/internal/fence"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// endHostEpochs ends the epochs of hosts that may be alive, once no shard's extension can keep them running.
+func (l *leader) endHostEpochs(hosts []*wire.Member) error {
+	ctx, cancel := context.WithTimeout(l.termCtx, shardTimeout+l.leases.getDurationWithMargin())
+	defer cancel()
+	// A deposed leader finds every lease expired, and the fence of an epoch is final.
+	if err := l.group.ConfirmLeader(ctx); err != nil {
+		return err
+	}
+	view, _ := l.state.getViewUpdate(0)
+	raised, endedEpochs := &wire.Fence{LastEpoch: view.LastEpoch}, []uint64{}
+	// The previous call may have ended some after they were listed.
+	if hosts = slices.DeleteFunc(hosts, func(host *wire.Member) bool { return !l.state.isEpochLive(host.Epoch) }); len(hosts) == 0 {
+		return nil
+	}
+	for _, host := range hosts {
+		endedEpochs = append(endedEpochs, host.Epoch)
+	}
+	for _, member := range view.Members {
+		if !slices.Contains(endedEpochs, member.Epoch) {
+			raised.LiveEpochs = append(raised.LiveEpochs, member.Epoch)
+		}
+	}
+	slices.Sort(raised.LiveEpochs)
+	if err := fence.Raise(ctx, l.config.Router, raised, endedEpochs, l.leases.getDurationWithMargin()); err != nil {
+		return err
+	}
+	return l.endEpochs(hosts, "lease_expired")
+}
+
+// fenceTokens stops the shards from confirming any list of tokens that is older than the current one.
+func (s *Service) fenceTokens(ctx context.Context) error {
+	raised := &wire.Fence{}
+	if err := s.readLatestState(ctx, func(state *state) error { raised.TokenRevision = state.counters.TokenRevision; return nil }); err != nil {
+		return err
+	}
+	if err := fence.Raise(ctx, s.config.Router, raised, nil, 0); err != nil {
+		return fmt.Errorf("announce the list of tokens to the shards: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,29 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/fence"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func TestSilentHostsEpochEndsOnlyAfterTheShardsHaveFencedIt(t *testing.T) {
+	f := startFixture(t, time.Second)
+	host, gateway := f.startHost("a"), f.startMember("b", &wire.Member{Role: wire.Role_ROLE_GATEWAY})
+	f.ledger.update(func() { f.ledger.isFenceDown = true })
+	host.endpoint.SetIsolated(true)
+	f.waitUntil(func() bool { return !host.lease.State().Valid })
+	gateway.endpoint.SetIsolated(true)
+	f.waitUntil(func() bool { return f.members.View().IsEpochEnded(gateway.epoch) })
+	require.False(t, f.members.View().IsEpochEnded(host.epoch))
+
+	f.ledger.update(func() { f.ledger.isFenceDown = false })
+	f.waitUntil(func() bool { return f.members.View().IsEpochEnded(host.epoch) })
+	verdict, err := fence.Consult(t.Context(), f.router, []uint64{host.epoch, gateway.epoch + 1})
+	require.NoError(t, err)
+	require.Contains(t, verdict.FencedEpochs, host.epoch)
+	require.NotContains(t, verdict.FencedEpochs, gateway.epoch+1)
+}
