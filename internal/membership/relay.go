@@ -63,7 +63,9 @@ type relay struct {
 }
 
 // RegisterRelay makes the endpoint relay hosts' renewals. Every scheduler calls it.
-func RegisterRelay(config Config) { wire.RegisterLeaseRelayServer(config.Endpoint, newRelay(config.Router)) }
+func RegisterRelay(config Config) {
+	wire.RegisterLeaseRelayServer(config.Endpoint, newRelay(config.Router))
+}
 
 func newRelay(groups router.GroupCaller) *relay {
 	send := func(ctx context.Context, epochs []uint64) (*wire.RenewResponse, error) {
