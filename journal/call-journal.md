@@ -64,3 +64,8 @@ A next try of such a callee sends nothing. The price is a lost retry if a query 
 - **Earlier releases** did not store what a run observed. Their IDs depend on an arrival time that is gone with the record. While the record exists, its calls keep their keys, now also after a callee's failure.
   A retry that is due after the upgrade can confirm a released seat, as it would have before it. Version 5 lists only a run's failed calls, and a callee's record does not name its caller, so nothing shows the release.
   Ending all such retries would lose every ticket whose mail had failed. The upgrade steps let them finish first.
+
+## Size
+
+The aim was less source than 315b97f, and it was missed. Without tests and generated code, `host/{calls,runs,runclock,connreset,cpuwait}`, the relay's delays, the coordinator, the ledger, the journal's server and `gateway/{invoker,lambdaapi}`
+had 8,087 lines, and had 8,557 with the journal, the queue and the clock. About 1,200 went with rounds, probes and the watching of resets. The estimate had omitted warm caches, network writes and the guards of `burst replay`.

@@ -126,13 +126,15 @@ A restore did reissue change and token IDs, so revoking a token of the old clust
 Two restores of one backup still issue the same IDs, and so does a backup whose catalog has issued none under the present rules.
 Env files did keep backticks around a value and `\u` escapes as text. Both are now refused with the remedy.
 
+The reruns above a cap after a restore, and the prewarmed copy with a dead connection, were [both](queued-calls.md) [bugs](one-rerun-rule.md). Two leads went with the probes and the held reruns.
+Sixteen workers that make calls of 5 MB in an endless loop still outlast a timeout of 3 s by over two minutes, on 4 cores. Each call counts 50 ms and its callee's time, and the rest is the stores' queue for large events. The timeout is late, and not wrong.
+
 ## Leads about stores that lose no data
 
 | Lead | Outcome |
 | --- | --- |
 | `fully_replicated` once turned true after a restart during a drain that lacked space | Not reproduced. `TestRestartsDoNotCompleteADrainThatLacksSpace` kills each of four stores in such a drain, and the status stays false until there is room. A likely cause is harmless: a start deletes the logs that Pebble keeps for reuse, which can free enough space. |
 | Each repeated drain of a removed store restarts the check of chunks | The same test repeats the drain after each restart, and it completes. By reading, a repeat only makes the directory's leader ask again: each store keeps its audit while the members stay the same. |
-| After a restore, six invocations that were accepted before a cap of 2 all reran at once | By reading only: that is the stated rule. Lowering a cap ends no invocation, and a rerun is the same invocation. |
 | A test of a full disk once panicked with ENOSPC | A bug. A store that was stopped while a write waited for space gave Pebble the last error, although space had been freed since. It now tries once more. With a disk that is still full it ends in that panic, and loses nothing that was acknowledged. |
 
 The other leads about S3 and full disks below concern time and availability, and no answer.
@@ -140,18 +142,15 @@ The other leads about S3 and full disks below concern time and availability, and
 ## Leads that nobody has followed
 
 - With S3 on overloaded cores, a deploy of 16 MB took over 170 s, also at 80ae328.
-- Sixteen workers with calls of 5 MB kept a function with a timeout of 3 s going for 172 s and three attempts.
 - One `store:fill-disk` on six stores caused 8 s of 503s, which 27 more did not repeat.
 - A .NET 8 thread that loops on `GC.Collect` made initialization time out.
 - `TestCallerTimesOutOnlyWhileItsCalleeRuns` probably failed once under load. a29feac removes a likely cause, which was not reproduced.
 - A function error runs again if its host paused for 250 ms, so a test that expects the first attempt can fail on a starved machine.
 - A deploy got 408 once, with four clusters on two cores under the race detector.
 - After an upgrade, an idle shard may refuse replays that are older than half the retention time. Two equal calls of an earlier release may refuse each other's replay after a 429.
-- A caller's rerun does not check an earlier call again after it has waited for a later one.
 - An object that is refused for good keeps its readers' callers waiting. One failed read still killed all of its version's sandboxes.
-- A real call may share the refusal of a probe with its ID. About one unreserved callee started every 5 s while others should have held all unreserved slots.
+- About one unreserved callee started every 5 s while others should have held all unreserved slots.
 - Python output without a final newline is lost at a timeout. An asynchronous try that later succeeds is still exported as `burst.invocation_failed`.
-- A prewarmed Node.js copy whose connection from an after-restore hook dies before its first event may save that error.
 - A freed Ruby generator that malloc has merged with its predecessor is still filled. That matters only if a thread without Ruby's lock reuses it at once.
 - postgres.js failed one query in each reused sandbox after its connection was terminated.
 - One load with abandoned uploads was served at 57% after 8bfb86e and 87% before it, on overloaded cores.

@@ -104,9 +104,10 @@ func (h modelHandler) runOnce(random *rand.Rand, attempt uint32, lostTime time.D
 
 // recordOperation leaves the totals before the last write in AfterLastWrite.
 func (r *modelRun) recordOperation(op operation) {
-	if op == opCall {
+	switch op {
+	case opCall:
 		r.HasCalled, r.AfterLastWrite = true, nil
-	} else if op == opEgress {
+	case opEgress:
 		r.AfterLastWrite = &Interval{r.Elapsed, r.Pause, r.Pages}
 	}
 }
