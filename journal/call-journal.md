@@ -42,7 +42,7 @@ Dropping the write once a later answer is recorded needs no probe, but a thread 
 
 **A request that fails between two calls.** Hold by a call, charge over HTTP, get a 503, release by a call, raise: the retry charged, diverged, and saved the old error. No rule can hold that charge back, because it is the first thing that the retry
 sends, and the same bytes as a read in a harmless handler. But a retry gets the same answers, so it can succeed only if the error had a local cause. An error after a call, a write and then only successful calls is therefore final.
-A next try of such a callee sends nothing. The price is a lost retry if a query fails beside the last of several calls. And a diverged run that has written anything saves `Platform.ReplayDiverged`, no longer the earlier failure.
+A next try of such a callee sends nothing. A connection attempt counts as a write: at first a mail service that refused connections ended the retries of a charged order. The price is a lost retry if a query fails beside the last of several calls. And a diverged run that has written anything saves `Platform.ReplayDiverged`, no longer the earlier failure.
 
 **Wrong guess.** Writes were first matched by their count since the call began. That gave 7 wrong outcomes in 200: a concurrent write preceded the call in one run, followed it in the next, and passed for the release. They are now matched by the call's age.
 

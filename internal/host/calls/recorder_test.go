@@ -127,6 +127,19 @@ func TestWriteAfterAnAbandonedNewCallIsHeld(t *testing.T) {
 	})
 }
 
+func TestWriteIsHeldOnceANewCallHasWaitedForAPlausibleTimeout(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		require.NotEmpty(t, sendPayload(t, f.startRun(t, 0, nil), "pay at 10:00", time.Hour))
+		run := f.startRun(t, 0, nil)
+		go sendPayload(t, run, "pay at 10:01", time.Hour)
+		time.Sleep(400 * time.Millisecond)
+		require.NoError(t, run.BeforeNetworkWrite())
+		time.Sleep(200 * time.Millisecond)
+		time.AfterFunc(time.Minute, run.Close)
+		require.Error(t, run.BeforeNetworkWrite())
+	})
+}
+
 func TestProbeOfAConcurrentWriteStopsTheClockAndDoesNotDiverge(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
 		first := f.startRun(t, 0, nil)

@@ -120,6 +120,7 @@ func (f *forwarder) stop() {
 func (f *forwarder) forward(allowed rule, acceptInner func(dialErr error) *net.TCPConn, releaseSlot func()) {
 	epoch, _ := f.pool.getLease()
 	var outer net.Conn
+	_ = f.hooks.callBeforeWrite() // A connection has no effect, and its first write gets the same error.
 	err := f.waitForLease(epoch)
 	if err == nil {
 		outer, err = f.dial(f.dialCtx, "tcp", allowed)

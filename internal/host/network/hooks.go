@@ -16,7 +16,7 @@ func (h *hooks) reportFailure(err error) {
 	}
 }
 
-// SetBeforeWrite makes the network call hook before it forwards each TCP chunk or UDP datagram of the sandbox's egress, except a TLS alert. hook may
+// SetBeforeWrite makes the network call hook before it connects, and before it forwards each TCP chunk or UDP datagram of the sandbox's egress, except a TLS alert. hook may
 // block, and may run concurrently. If it fails, the bytes are dropped and their connection is reset. A nil hook removes it.
 func (n *Network) SetBeforeWrite(hook func() error) { n.hooks.beforeWrite.Store(&hook) }
 

@@ -25,10 +25,10 @@ func TestBeforeWriteDecidesWhetherBytesLeaveTheHost(t *testing.T) {
 	require.ErrorIs(t, err, unix.ECONNRESET)
 	assert.Empty(t, <-received)
 
-	hookCalls := make(chan struct{}, 2)
+	hookCalls := make(chan struct{}, 3)
 	private.SetBeforeWrite(func() error { hookCalls <- struct{}{}; return nil })
 	reply, err := exchange(t, private, server, "forwarded")
 	require.NoError(t, err)
 	assert.Equal(t, "forwarded", reply)
-	assert.Len(t, hookCalls, 1, "neither the reply nor the end of the stream is a write")
+	assert.Len(t, hookCalls, 2, "the connection and the request count, and neither the reply nor the end of the stream is a write")
 }

@@ -91,7 +91,7 @@ func (j *Journal) addHistory(history *History) {
 func (j *Journal) isCacheFill(call *wire.JournalCall) bool {
 	history := j.entries[0].GetHistory()
 	hashes := history.GetRequestHashes()
-	if slices.ContainsFunc(j.unrepeated, func(index int) bool { return j.entries[index].GetCall().GetFunction() == call.Function }) {
+	if j.hasUnrepeatedCall(call.Function) {
 		hashes = history.GetFollowedRequestHashes()
 	}
 	return slices.Contains(hashes, shortenHash(call))

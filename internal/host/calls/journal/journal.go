@@ -35,6 +35,8 @@ const (
 	outputAgeFactor = 3
 	// An answer is withheld for twice the time that the recorded run took for the missing output, plus withholdingMargin.
 	withholdingMargin = time.Second
+	// Writes are held once a new call has waited for minCallTimeout, because they may react to the handler's own timer.
+	minCallTimeout = 500 * time.Millisecond
 	// replayMargin covers what a fresh sandbox does and the recorded, warm one did not, such as imports and handshakes.
 	replayMargin = 10 * time.Second
 )
@@ -94,6 +96,8 @@ type Journal struct {
 	// overtakenCount is zero until the run departs from the record, for example by an answer before an output that had
 	// preceded it. Then writes wait for the outputs among the first overtakenCount entries.
 	overtakenCount int
+	// holdsWritesAt is zero until a new call has waited.
+	holdsWritesAt time.Time
 	// lastCalls holds this run's latest call of each function.
 	lastCalls map[string]*wire.JournalCall
 	// These two describe this run, from its first call on.
@@ -186,6 +190,7 @@ func (j *Journal) BeginCall(draft *wire.JournalCall, history *History, now time.
 		if len(j.calls) >= MaxCallCount {
 			return nil, ErrFull
 		} else if j.HasDiverged() && !j.isCacheFill(draft) {
+			j.scheduleWriteHold(draft, now)
 			return nil, nil
 		}
 		j.addHistory(history)
@@ -200,6 +205,21 @@ func (j *Journal) BeginCall(draft *wire.JournalCall, history *History, now time.
 		j.hasWrittenBetweenCalls, j.hasWrittenAfterLastCall = j.hasWrittenBetweenCalls || j.hasWrittenAfterLastCall, false
 	}
 	return call, nil
+}
+
+// scheduleWriteHold leaves another thread the recorded time to reach its call, unless draft may take the place of that call.
+func (j *Journal) scheduleWriteHold(draft *wire.JournalCall, now time.Time) {
+	holdsWritesAt := now.Add(minCallTimeout)
+	if !j.hasUnrepeatedCall(draft.Function) {
+		holdsWritesAt = holdsWritesAt.Add(withholdingMargin + time.Duration(j.entries[j.unrepeated[len(j.unrepeated)-1]].ElapsedMs)*time.Millisecond)
+	}
+	if j.holdsWritesAt.IsZero() || holdsWritesAt.Before(j.holdsWritesAt) {
+		j.holdsWritesAt = holdsWritesAt
+	}
+}
+
+func (j *Journal) hasUnrepeatedCall(function string) bool {
+	return slices.ContainsFunc(j.unrepeated, func(index int) bool { return j.entries[index].GetCall().GetFunction() == function })
 }
 
 // AbandonCall notes that the handler has closed a request of call.
@@ -280,7 +300,9 @@ func (j *Journal) RecordAnswer(call *Call, answer *wire.JournalAnswer) {
 
 // BeginWrite notes a network write. It may leave once MayWrite is true and the first entryCount entries have committed.
 func (j *Journal) BeginWrite(now time.Time) (entryCount int) {
-	j.hasWrittenAfterLastCall = j.HasCalled()
+	if j.hasWrittenAfterLastCall = j.HasCalled(); !j.holdsWritesAt.IsZero() && !now.Before(j.holdsWritesAt) {
+		j.HoldWrites()
+	}
 	for _, call := range j.unsettled {
 		age := now.Sub(call.startedAt)
 		if !j.repeatWrite(call, age) {

@@ -176,7 +176,7 @@ func TestNoResultContradictsARecordedCall(t *testing.T) {
 }
 
 func isOtherCallee(j *Journal, draft *wire.JournalCall) bool {
-	return !slices.ContainsFunc(j.unrepeated, func(index int) bool { return j.entries[index].GetCall().GetFunction() == draft.Function })
+	return !j.hasUnrepeatedCall(draft.Function)
 }
 
 func TestEveryOtherRuleIsWrongOrDivergesMore(t *testing.T) {
