@@ -62,6 +62,8 @@ type FunctionConfig struct {
 	// Image is a name in a registry. In the description of a version it has a digest.
 	Image   string `json:"image,omitempty"`
 	Handler string `json:"handler,omitempty"`
+	// Port is set for an HTTP server. Handler then has the interpreter's arguments, if the package has no bootstrap.
+	Port uint16 `json:"port,omitempty"`
 	// MemoryMB and TimeoutMs take their defaults when zero.
 	MemoryMB  uint32 `json:"memory_mb,omitempty"`
 	TimeoutMs uint32 `json:"timeout_ms,omitempty"`
@@ -108,7 +110,7 @@ func (s *DeploySpec) Normalize() error {
 	switch timeout, language := time.Duration(s.TimeoutMs)*time.Millisecond, GetRuntimeLanguage(s.Runtime); {
 	case language == "":
 		return ValidateRuntimeName(s.Runtime)
-	case language != RuntimeProvided && s.Handler == "":
+	case language != RuntimeProvided && s.Handler == "" && s.Port == 0:
 		return fmt.Errorf("runtime %s needs a handler, such as app.handler", s.Runtime)
 	case !slices.Contains([]string{"", SnapshotFull, SnapshotEarly, SnapshotExec}, s.Snapshot):
 		return fmt.Errorf("snapshot mode %.40q must be full, early or exec", s.Snapshot)
@@ -127,7 +129,7 @@ func (s *DeploySpec) Normalize() error {
 	case int64(s.AsyncRetryDelayMs) > MaxAsyncRetryDelay.Milliseconds():
 		return fmt.Errorf("asynchronous retry delay of %d ms exceeds %s", s.AsyncRetryDelayMs, MaxAsyncRetryDelay)
 	}
-	return cmp.Or(s.normalizeURL(), validateImageReference(s.Image), validateEnv(s.Env),
+	return cmp.Or(s.normalizeURL(), validateImageReference(s.Image), s.validatePort(), validateEnv(s.Env),
 		validateList("warm-up events", s.WarmupEvents, MaxWarmupEvents, validateWarmupEvent),
 		validateList("egress addresses", s.AllowEgress, MaxEgressCount, validateEgressAddress),
 		validateList("functions to invoke", s.AllowInvoke, MaxCalleeCount, ValidateFunctionName),

@@ -559,6 +559,7 @@ components:
         runtime: {$ref: "#/components/schemas/RuntimeName"}
         image: {type: string, maxLength: 400, description: A name in a registry. A version has it with its digest.}
         handler: {type: string, maxLength: 1024}
+        port: {type: integer, maximum: 65535, description: Set for an ordinary HTTP server. See docs/runtimes.md.}
         memory_mb: {type: integer, default: 1024}
         timeout_ms: {type: integer, default: 30000}
         max_concurrency: {type: integer}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -89,4 +90,19 @@ type RegistryCredentials struct {
 	Password      string `json:"password,omitempty"`
 	IdentityToken string `json:"identity_token,omitempty"`
 	RegistryToken string `json:"registry_token,omitempty"`
+}
+
+// runtimeAPIPort is in use in every sandbox.
+const runtimeAPIPort = 9001
+
+// validatePort refuses the ports on which a host listens inside the sandbox, since a server usually binds every address.
+func (c *FunctionConfig) validatePort() error {
+	switch {
+	case c.Port == 0:
+	case c.Snapshot == SnapshotEarly:
+		return fmt.Errorf("snapshot mode %s needs a handler; an HTTP server has full and exec", c.Snapshot)
+	case c.Port == runtimeAPIPort || slices.ContainsFunc(c.AllowEgress, func(address string) bool { return strings.HasSuffix(address, fmt.Sprint(":", c.Port)) }):
+		return fmt.Errorf("port %d is taken in the sandbox, by the Runtime API or an egress address; let the server listen on another, which it finds in $PORT", c.Port)
+	}
+	return nil
 }

@@ -81,7 +81,8 @@ func (c *Client) Deploy(ctx context.Context, deployment Deployment) (version api
 func (c *Client) addPackage(ctx context.Context, request upload, deployment Deployment, stored api.Runtime, isStored bool) (upload, error) {
 	language := api.GetRuntimeLanguage(deployment.Runtime)
 	options := bundle.Options{
-		Path: deployment.Path, Layers: deployment.Layers, Runtime: language, Handler: deployment.Handler, Interpreter: deployment.Interpreter, Cache: &c.bundles,
+		Path: deployment.Path, Layers: deployment.Layers, Runtime: language, Handler: deployment.Handler, IsServer: deployment.Port != 0,
+		Interpreter: deployment.Interpreter, Cache: &c.bundles,
 	}
 	hasMachineRuntime := func() bool {
 		if !canBundleMachine || deployment.Runtime == language {

@@ -28,6 +28,7 @@ func (f *settingFlags) addTo(command *cobra.Command) {
 	f.flags = pflag.NewFlagSet("settings", pflag.ContinueOnError)
 	flags, config := f.flags, &f.config
 	flags.StringVar(&config.Handler, "handler", "", "MODULE.FUNCTION, or CLASS[::METHOD] for java; for an image without --runtime, it replaces CMD")
+	flags.Uint16Var(&config.Port, "port", 0, "`PORT` on which the function, an ordinary HTTP server, listens; --handler then has the interpreter's arguments")
 	flags.StringArrayVar(&f.env, "env", nil, "environment variable as `KEY=VALUE` (repeatable)")
 	flags.StringArrayVar(&f.envPaths, "env-file", nil, "`FILE` with KEY=VALUE lines, or - for standard input; --env overrides it (repeatable)")
 	flags.Uint32Var(&config.MemoryMB, "memory", api.DefaultMemoryMB, "memory limit in MB")

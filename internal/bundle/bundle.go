@@ -75,6 +75,8 @@ type Options struct {
 	Runtime string
 	// Handler is MODULE.FUNCTION. It is optional for RuntimeProvided.
 	Handler string
+	// IsServer is set for an HTTP server, whose handler is the interpreter's arguments. Without one, the package has a bootstrap.
+	IsServer bool
 	// Interpreter is the program to bundle; by default python3, node or java on PATH.
 	Interpreter string
 	// Cache, if set, makes a series of deploys cheaper.

@@ -26,6 +26,8 @@ type Function struct {
 	Runtime, Handler string
 	// MemoryMB is the sandbox's memory limit, or 0 if it has none.
 	MemoryMB int
+	// Port is zero unless the function is an HTTP server, as in Options.IsServer.
+	Port uint16
 }
 
 // Program is what a sandbox executes. Of two assignments to one variable, the later one applies.
@@ -37,7 +39,8 @@ type Program struct {
 // Command returns the program of a function in a root that Assemble has created. The caller adds the Runtime API's variables
 // and the function's own.
 func Command(root string, f Function) (program Program, err error) {
-	if _, err := parseEntryPoint(f.Runtime, f.Handler); err != nil {
+	entryPoint, err := parseServerEntryPoint(f.Runtime, f.Handler, f.Port != 0)
+	if err != nil {
 		return program, err
 	}
 	image, err := readImageConfig(root)
@@ -58,20 +61,30 @@ func Command(root string, f Function) (program Program, err error) {
 			executable, err = image.findProgram(root, interpreterNames[f.Runtime])
 		}
 	}
-	switch f.Runtime {
-	case RuntimePython:
-		program.Arguments = []string{executable, directory + "/bootstrap.py"}
-	case RuntimeNode:
-		program.Arguments = slices.Concat([]string{executable}, listNodeOptions(f.MemoryMB), []string{directory + "/bootstrap.js"})
-	case RuntimeJava:
-		program.Arguments = slices.Concat([]string{executable}, javaOptions, []string{"-cp", path.Join(directory, javaBootstrapName), "burst.Bootstrap"})
-	default:
+	if program.Arguments = append([]string{executable}, listInterpreterArguments(f, directory)...); entryPoint.runtime == RuntimeProvided {
 		program.Arguments = []string{path.Join(TaskRoot, bootstrapName)}
 		if inLayer := path.Join(layerDirectory, bootstrapName); getModeInRoot(root, program.Arguments[0]) == 0 && isExecutableInRoot(root, inLayer) {
 			program.Arguments[0] = inLayer
 		}
 	}
 	return program, err
+}
+
+// listInterpreterArguments runs the bootstrap in directory, or the handler of a server.
+func listInterpreterArguments(f Function, directory string) []string {
+	var options, bootstrap []string
+	switch f.Runtime {
+	case RuntimePython:
+		bootstrap = []string{directory + "/bootstrap.py"}
+	case RuntimeNode:
+		options, bootstrap = listNodeOptions(f.MemoryMB), append(slices.Clip(nodeBootstrapOptions), directory+"/bootstrap.js")
+	case RuntimeJava:
+		options, bootstrap = javaOptions, []string{"-cp", path.Join(directory, javaBootstrapName), "burst.Bootstrap"}
+	}
+	if f.Port != 0 {
+		return slices.Concat(options, strings.Fields(f.Handler))
+	}
+	return slices.Concat(options, bootstrap)
 }
 
 // getImageProgram runs the image's entry point. As on Lambda, a handler replaces CMD.
@@ -123,7 +136,9 @@ func listVariables(root string, f Function, isImage bool) []string {
 	if !isImage {
 		variables = append(variables, "PATH="+languageDirectory+"/bin:/usr/local/bin:"+toolDirectory+"/:/bin:/opt/bin", "SSL_CERT_FILE="+certificateFile)
 	}
-	if f.Runtime != RuntimeProvided {
+	if f.Port != 0 { // Without AWS_EXECUTION_ENV, fewer frameworks switch to their adapters for Lambda.
+		variables = append(variables, fmt.Sprint("PORT=", f.Port), fmt.Sprint("BURST_PORT=", f.Port))
+	} else if f.Runtime != RuntimeProvided {
 		variables = append(variables, "AWS_EXECUTION_ENV=AWS_Lambda_"+f.Runtime) // the bootstraps of Python and Node.js append the version
 	}
 	switch f.Runtime {
@@ -167,12 +182,14 @@ func AddNodePreload(root, runtime string, variables map[string]string) {
 // javaOptions are Lambda's collector and compiler, which need few threads. The performance counters would be a shared mapping of a file in /tmp.
 var javaOptions = []string{"-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:MaxRAMPercentage=75", "-XX:-UsePerfData", "-Dfile.encoding=UTF-8"}
 
+// Bytecode that the snapshot lacks would be compiled in every copy, so V8 compiles all of it at load. The bootstrap turns that
+// off in the other modes, and calls gc before the snapshot.
+var nodeBootstrapOptions = []string{"--no-lazy", "--expose-gc"}
+
 func listNodeOptions(memoryMB int) []string {
-	// Each thread adds to every restore. Bytecode that the snapshot lacks would
-	// be compiled in every copy, so V8 compiles all of it at load and keeps it.
+	// Each thread adds to every restore, and flushed bytecode would be compiled in every copy.
 	// The memory reducer would read the whole heap in a copy, whose clock has jumped.
-	// The bootstrap calls gc before the snapshot.
-	options := []string{"--v8-pool-size=1", "--no-lazy", "--no-flush-bytecode", "--no-memory-reducer", "--expose-gc"}
+	options := []string{"--v8-pool-size=1", "--no-flush-bytecode", "--no-memory-reducer"}
 	if memoryMB > 0 {
 		// V8 cannot see the limit and would grow past it instead of collecting.
 		semiSpaceMB := min(max(memoryMB/32, 1), 16)

@@ -27,6 +27,18 @@ type entryPoint struct {
 	extensionPrefix string
 }
 
+// parseServerEntryPoint is parseEntryPoint for a function that may be an HTTP server.
+func parseServerEntryPoint(runtime, handler string, isServer bool) (entryPoint, error) {
+	if !isServer {
+		return parseEntryPoint(runtime, handler)
+	}
+	point, err := parseEntryPoint(RuntimeProvided, handler)
+	if runtime != RuntimeProvided && strings.TrimSpace(handler) != "" {
+		point = entryPoint{runtime: runtime, handler: handler} // Any file may be the interpreter's argument.
+	}
+	return point, err
+}
+
 func parseEntryPoint(runtime, handler string) (entryPoint, error) {
 	point := entryPoint{runtime: runtime, handler: handler}
 	if strings.ContainsFunc(handler, unicode.IsControl) {
@@ -75,7 +87,7 @@ func parseEntryPoint(runtime, handler string) (entryPoint, error) {
 }
 
 func (p entryPoint) isIn(files tree) bool {
-	if slices.ContainsFunc(p.candidates, files.hasFile) {
+	if len(p.candidates) == 0 || slices.ContainsFunc(p.candidates, files.hasFile) {
 		return true
 	}
 	for name := range files {

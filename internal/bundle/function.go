@@ -16,13 +16,14 @@ type Package struct {
 	// files has the package in TaskRoot and its layers in layerDirectory.
 	files    tree
 	elfNames []string
-	// bootstrap is set for RuntimeProvided.
+	runtime  string
+	// bootstrap is set if a sandbox executes that file.
 	bootstrap script
 }
 
 // OpenPackage reads options.Path and options.Layers. If they or an option are at fault, the error is an *InvalidError.
 func OpenPackage(ctx context.Context, options Options) (*Package, error) {
-	entryPoint, err := parseEntryPoint(options.Runtime, options.Handler)
+	entryPoint, err := parseServerEntryPoint(options.Runtime, options.Handler, options.IsServer)
 	if err != nil {
 		return nil, err
 	}
@@ -45,14 +46,14 @@ func OpenPackage(ctx context.Context, options Options) (*Package, error) {
 	} else {
 		files, err = unwrapped, findErr
 	}
-	p := &Package{files: tree{}}
+	p := &Package{files: tree{}, runtime: options.Runtime}
 	if err := errors.Join(err, p.files.addTree(TaskRoot, files), p.files.addTree(layerDirectory, layers)); err != nil {
 		return nil, err
 	}
 	if p.elfNames, err = repairExecutables(ctx, p.files); err != nil {
 		return nil, err
 	}
-	if err := pinBytecode(p.files); err != nil || options.Runtime != RuntimeProvided {
+	if err := pinBytecode(p.files); err != nil || entryPoint.runtime != RuntimeProvided {
 		return p, err
 	}
 	directory := TaskRoot
@@ -82,7 +83,7 @@ func (p *Package) AddTo(sink Sink) error {
 // NeedsMachineFiles reports whether Write would add files for the package that Runtime.Write leaves out: a shared library
 // of this machine, or a program that its bootstrap runs.
 func (p *Package) NeedsMachineFiles() (bool, error) {
-	if runtime, _ := p.bootstrap.getRuntime(); runtime != RuntimeProvided || p.bootstrap.usesCurl || !p.bootstrap.hasBasicInterpreter() {
+	if p.bootstrap.usesCurl || !p.bootstrap.hasInterpreterIn(p.runtime) {
 		return true, nil
 	}
 	libraries := newLibraryResolver(tree{})

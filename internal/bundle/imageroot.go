@@ -25,8 +25,6 @@ var (
 	hostFiles = []string{"etc/meminfo", "etc/cpuinfo", "etc/stat"}
 	// sandboxFiles replace an image's, as a container runtime's do.
 	sandboxFiles = []string{"etc/hosts", "etc/resolv.conf"}
-
-	interpreterNames = map[string]string{RuntimePython: "python3", RuntimeNode: "node", RuntimeJava: "java"}
 )
 
 // openInRoot resolves name as a sandbox does.

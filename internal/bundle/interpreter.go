@@ -16,6 +16,8 @@ import (
 //go:embed bootstrap/*.py bootstrap/*.js bootstrap/postgres.json
 var bootstrapFiles embed.FS
 
+var interpreterNames = map[string]string{RuntimePython: "python3", RuntimeNode: "node", RuntimeJava: "java"}
+
 // interpreter describes how to find a language's real executable, which a
 // version manager's shim may hide.
 type interpreter struct {

@@ -70,10 +70,10 @@ func (s script) getRuntime() (runtime, executable string) {
 	}
 }
 
-// hasBasicInterpreter reports whether every root has the script's interpreter at the path that it names.
-func (s script) hasBasicInterpreter() bool {
-	directory := path.Dir(s.interpreterPath)
-	return s.program == "" || slices.Contains(basicTools, s.program) && slices.Contains(machineToolDirectories, directory)
+// hasInterpreterIn reports whether a machine's runtime has the script's interpreter at the path that the script names.
+func (s script) hasInterpreterIn(runtime string) bool {
+	isIncluded := slices.Contains(basicTools, s.program) || s.program == interpreterNames[runtime]
+	return s.program == "" || isIncluded && slices.Contains(machineToolDirectories, path.Dir(s.interpreterPath))
 }
 
 func (b *rootBuilder) addScriptNeeds(s script) error {

@@ -16,7 +16,7 @@ func encodeSpec(function string, spec api.DeploySpec) *wire.BuildSpec {
 	return &wire.BuildSpec{
 		Function: function, Env: spec.Env, WarmupEvents: spec.WarmupEvents, AcceptSharedRandom: spec.AcceptSharedRandom, SnapshotMode: spec.Snapshot,
 		Config: &wire.FunctionConfig{
-			Runtime: runtime, RuntimeName: runtimeName, Image: spec.Image, Handler: spec.Handler, MemoryMb: spec.MemoryMB, TimeoutMs: spec.TimeoutMs,
+			Runtime: runtime, RuntimeName: runtimeName, Image: spec.Image, Port: uint32(spec.Port), Handler: spec.Handler, MemoryMb: spec.MemoryMB, TimeoutMs: spec.TimeoutMs,
 			MaxConcurrency: spec.MaxConcurrency, AllowEgress: spec.AllowEgress, NoReuse: spec.NoReuse, NoPreseed: spec.NoPreseed,
 			Url: encodeURL(spec.FunctionConfig, spec.HasURL()), DisabledUrl: encodeURL(spec.FunctionConfig, spec.URL == api.URLOff),
 			ReservedConcurrency: spec.ReservedConcurrency,
@@ -27,7 +27,7 @@ func encodeSpec(function string, spec api.DeploySpec) *wire.BuildSpec {
 
 // encodeRuntime makes a function a provided one unless the bootstrap of Python or Node.js runs it.
 func encodeRuntime(config api.FunctionConfig) (runtime, runtimeName string) {
-	if runtime = api.GetRuntimeLanguage(config.Runtime); runtime == api.RuntimeJava {
+	if runtime = api.GetRuntimeLanguage(config.Runtime); runtime == api.RuntimeJava || config.Port != 0 {
 		runtime = api.RuntimeProvided
 	}
 	if runtime != config.Runtime {
@@ -59,7 +59,7 @@ func describeVersion(version *wire.Version) api.Version {
 func describeConfig(config *wire.FunctionConfig) api.FunctionConfig {
 	url := cmp.Or(config.GetUrl(), config.GetDisabledUrl())
 	return api.FunctionConfig{
-		Runtime: cmp.Or(config.GetRuntimeName(), config.GetRuntime()), Image: config.GetImage(), Handler: config.GetHandler(),
+		Runtime: cmp.Or(config.GetRuntimeName(), config.GetRuntime()), Image: config.GetImage(), Port: uint16(config.GetPort()), Handler: config.GetHandler(),
 		MemoryMB: config.GetMemoryMb(), TimeoutMs: config.GetTimeoutMs(),
 		MaxConcurrency: config.GetMaxConcurrency(), ReservedConcurrency: config.GetReservedConcurrency(), AllowEgress: config.GetAllowEgress(),
 		NoReuse: config.GetNoReuse(), NoPreseed: config.GetNoPreseed(),

@@ -136,7 +136,9 @@ type FunctionConfig struct {
 	// The runtime that the deploy has named, unless that is runtime itself. A Java function has runtime provided. Cluster version 6.
 	RuntimeName string `protobuf:"bytes,100,opt,name=runtime_name,json=runtimeName,proto3" json:"runtime_name,omitempty"`
 	// The image of the function or the runtime, with its digest. Cluster version 6.
-	Image         string `protobuf:"bytes,101,opt,name=image,proto3" json:"image,omitempty"`
+	Image string `protobuf:"bytes,101,opt,name=image,proto3" json:"image,omitempty"`
+	// Set for an HTTP server, which has runtime provided. Cluster version 6.
+	Port          uint32 `protobuf:"varint,102,opt,name=port,proto3" json:"port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +283,13 @@ func (x *FunctionConfig) GetImage() string {
 		return x.Image
 	}
 	return ""
+}
+
+func (x *FunctionConfig) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
 }
 
 // FunctionURL holds the settings of /fn/NAME.
@@ -1062,7 +1071,7 @@ var File_common_proto protoreflect.FileDescriptor
 const file_common_proto_rawDesc = "" +
 	"\n" +
 	"\fcommon.proto\x12\bburst.v1\"\a\n" +
-	"\x05Empty\"\xe5\x04\n" +
+	"\x05Empty\"\xf9\x04\n" +
 	"\x0eFunctionConfig\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12\x1b\n" +
@@ -1081,7 +1090,8 @@ const file_common_proto_rawDesc = "" +
 	"\fallow_invoke\x18\x10 \x03(\tR\vallowInvoke\x128\n" +
 	"\fdisabled_url\x18\x1e \x01(\v2\x15.burst.v1.FunctionURLR\vdisabledUrl\x12!\n" +
 	"\fruntime_name\x18d \x01(\tR\vruntimeName\x12\x14\n" +
-	"\x05image\x18e \x01(\tR\x05imageB\x10\n" +
+	"\x05image\x18e \x01(\tR\x05image\x12\x12\n" +
+	"\x04port\x18f \x01(\rR\x04portB\x10\n" +
 	"\x0e_async_retries\"x\n" +
 	"\vFunctionURL\x12\x1b\n" +
 	"\tis_public\x18\x01 \x01(\bR\bisPublic\x12!\n" +

@@ -53,6 +53,10 @@ def _watch_for_poll(name: str) -> None:
 
 if burst_barriers.is_tracking:
     burst_snapshot.start_tracking()
-if burst_barriers.is_tracking and sys.argv[0] != os.path.join(os.path.dirname(__file__), "bootstrap.py"):
+if burst_barriers.is_tracking and "BURST_PORT" in os.environ:
+    import burst_server
+
+    burst_server.watch_for_listening()
+elif burst_barriers.is_tracking and sys.argv[0] != os.path.join(os.path.dirname(__file__), "bootstrap.py"):
     _watch_for_poll("send")
     _watch_for_poll("sendall")

@@ -7,7 +7,9 @@ const { isMainThread } = require("node:worker_threads");
 const isSaved = process.ppid <= 1 && require("./barriers.js").MODE !== "exec";
 if (isSaved && isMainThread) {
   require("./reseed.js").startTracking();
-  if (process.argv[1] !== `${__dirname}/bootstrap.js`) {
+  if (process.env.BURST_PORT) {
+    require("./server.js").watchForListening();
+  } else if (process.argv[1] !== `${__dirname}/bootstrap.js`) {
     require("./provided.js").watchForPoll();
   }
 } else if (isSaved) {

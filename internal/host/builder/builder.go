@@ -200,7 +200,7 @@ func (b *build) newSandboxSpec() sandbox.Spec {
 		maps.Copy(env, b.spec.Env)
 	}
 	return sandbox.Spec{
-		Function: b.spec.Function, Runtime: config.GetRuntime(), Language: rootfs.GetLanguage(config), Handler: config.GetHandler(), Env: env,
+		Function: b.spec.Function, Runtime: config.GetRuntime(), Language: rootfs.GetLanguage(config), Port: uint16(config.GetPort()), Handler: config.GetHandler(), Env: env,
 		MemoryMB: int(config.GetMemoryMb()), AllowEgress: config.GetAllowEgress(), CPUFeatures: cpufeature.Set(b.spec.CpuFeatures),
 		Timeout: b.getFunctionTimeout(), Mode: barrier.Mode(b.spec.SnapshotMode), AcceptedSites: b.spec.AcceptSharedRandom,
 	}

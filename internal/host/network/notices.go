@@ -14,13 +14,15 @@ type noticeLog struct {
 	mu           sync.Mutex
 	messages     []string
 	hasOmissions bool
+	// ignoredMessage is that of SetServerPort.
+	ignoredMessage string
 }
 
 func (l *noticeLog) add(message string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
-	case slices.Contains(l.messages, message):
+	case message == l.ignoredMessage || slices.Contains(l.messages, message):
 	case len(l.messages) < maxNotices:
 		l.messages = append(l.messages, message)
 	default:

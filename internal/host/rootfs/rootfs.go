@@ -101,5 +101,5 @@ func (r Request) openZip(ctx context.Context, upload io.Reader, directory string
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, fmt.Errorf("receive package: %w", err)
 	}
-	return bundle.OpenPackage(ctx, bundle.Options{Path: zipPath, Runtime: GetLanguage(r.Config), Handler: r.Config.Handler})
+	return bundle.OpenPackage(ctx, bundle.Options{Path: zipPath, Runtime: GetLanguage(r.Config), Handler: r.Config.Handler, IsServer: r.Config.Port != 0})
 }

@@ -170,6 +170,12 @@ func (s *Session) route(poll Poll, request *http.Request, body []byte, isTooLarg
 	case "POST /restore/hooks":
 		s.ReportHooksStarted()
 		return replyAccepted
+	case "GET /server/listening":
+		s.updateServer(func(server *serverState) { server.listeningPoll = poll })
+		return nil
+	case "POST /server/ready":
+		s.updateServer(func(server *serverState) { server.isReady = true })
+		return replyAccepted
 	case "POST /handler/skipped":
 		s.recordSkippedHandler()
 		return replyAccepted

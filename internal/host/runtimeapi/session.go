@@ -53,6 +53,8 @@ type Session struct {
 	// isInitializationDeferred is set if stateRestoring includes a part of initialization.
 	isInitializationDeferred bool
 
+	server serverState
+
 	onRestorePollTimeout func() // see HandleRestorePollTimeout
 }
 

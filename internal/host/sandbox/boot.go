@@ -40,6 +40,8 @@ type Spec struct {
 	Env         map[string]string
 	MemoryMB    int // 0 means no limit
 	AllowEgress []string
+	// Port is zero unless the function is an HTTP server.
+	Port uint16
 	// CPUFeatures are the features that a snapshot may depend on; 0 means all.
 	CPUFeatures cpufeature.Set
 	InitTimeout time.Duration
@@ -92,7 +94,11 @@ func (m *Manager) prepareBoot(ctx context.Context, directory string, spec Spec, 
 		<-s.done
 		mounts.Close()
 	}()
-	return s, func() { s.start(program.newEntry(), mounts) }, nil
+	return s, func() {
+		if s.start(program.newEntry(), mounts); spec.Port != 0 {
+			go s.bootServer(spec.Port)
+		}
+	}, nil
 }
 
 // prepareRoot writes the files of root that depend on spec, and returns what to execute there.
@@ -115,7 +121,7 @@ func prepareRoot(root string, spec Spec) (command, network.Allowlist, error) {
 // the Runtime API's.
 func buildCommand(root string, spec Spec) (command, error) {
 	language := cmp.Or(spec.Language, spec.Runtime)
-	program, err := bundle.Command(root, bundle.Function{Runtime: language, Handler: spec.Handler, MemoryMB: spec.MemoryMB})
+	program, err := bundle.Command(root, bundle.Function{Runtime: language, Handler: spec.Handler, MemoryMB: spec.MemoryMB, Port: spec.Port})
 	if err != nil {
 		return command{}, err
 	}
@@ -149,12 +155,17 @@ func buildCommand(root string, spec Spec) (command, error) {
 func (s *Sandbox) waitInitialized(ctx context.Context, spec Spec) (runtimeapi.Poll, error) {
 	timeout := cmp.Or(spec.InitTimeout, DefaultInitTimeout)
 	timeoutErr := &InitError{Type: runtimeapi.ErrorTypeTimeout, Message: fmt.Sprintf("initialization did not finish within %s", timeout)}
+	if spec.Port != 0 {
+		timeoutErr.Message = fmt.Sprintf("the server did not listen on port %d within %s", spec.Port, timeout)
+	}
 	ctx, cancel := s.withInitTimeout(ctx, timeout, timeoutErr)
 	defer cancel()
 	suspensionCount := s.manager.suspensionCount.Load()
 	poll, err := s.session.WaitInitialized(ctx)
 	if errors.Is(err, timeoutErr) {
 		timeoutErr.LogTail = s.session.TakeLogTail()
+	} else if err == nil {
+		err = checkServerPoll(poll, spec.Port)
 	}
 	if err != nil {
 		s.Kill()

@@ -38,7 +38,7 @@ func saveCommand(directory string, spec Spec) error {
 			return err
 		}
 	}
-	encoded, err := json.Marshal(metadata{MemoryMB: spec.MemoryMB, AllowEgress: spec.AllowEgress, Command: &saved})
+	encoded, err := json.Marshal(metadata{MemoryMB: spec.MemoryMB, AllowEgress: spec.AllowEgress, Port: spec.Port, Command: &saved})
 	if err := errors.Join(err, removeSnapshotFiles(directory)); err != nil {
 		return err
 	}

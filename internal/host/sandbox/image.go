@@ -36,6 +36,8 @@ type metadata struct {
 	ResumesInHooks bool `json:",omitempty"`
 	// IsEarly is set if the process was saved in the middle of its initialization.
 	IsEarly bool `json:",omitempty"`
+	// Port is set for an HTTP server. With InvocationNext, the process has no connection to the Runtime API.
+	Port uint16 `json:",omitempty"`
 	// Command is nil unless no process was saved.
 	Command *command `json:",omitempty"`
 }

@@ -150,8 +150,14 @@ func (s *Sandbox) resumeCopy(attachErr error) {
 
 func (s *Sandbox) resumeSession() {
 	settings := &s.image.metadata
+	if settings.Port != 0 {
+		s.network.SetServerPort(settings.Port)
+		defer func() { go s.resumeServer(settings) }()
+	}
 	if settings.Command != nil {
 		s.session.ReportProgramStarted()
+		return
+	} else if settings.Port != 0 && settings.Endpoint == runtimeapi.InvocationNext {
 		return
 	} else if settings.IsEarly {
 		s.session.DeferInitialization()

@@ -130,7 +130,7 @@ func (m *Manager) saveInitialization(ctx context.Context, directory string, spec
 		target.HasDotnetClient, target.GeneratorStates = poll.IsFromDotnetClient, s.session.GetGeneratorStates()
 		target.IsEarly, target.HasSentDatagrams = findings.StopPoint != nil, s.network.HasSentDatagrams
 		saved.metadata = metadata{
-			Endpoint: poll.Endpoint, MemoryMB: spec.MemoryMB, AllowEgress: spec.AllowEgress, CPUFeatures: mask.GetVisibleFeatures(),
+			Endpoint: poll.Endpoint, Port: spec.Port, MemoryMB: spec.MemoryMB, AllowEgress: spec.AllowEgress, CPUFeatures: mask.GetVisibleFeatures(),
 			ClosesConnection:   poll.ClosesConnection,
 			IsFromGoClient:     poll.IsFromGoClient,
 			IsFromDotnetClient: poll.IsFromDotnetClient,
