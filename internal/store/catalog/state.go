@@ -70,7 +70,7 @@ func newState() *state {
 		members:   newTable[uint64, *wire.RegisterRequest]('m'),
 		nodes:     newTable[string, *wire.CatalogNode]('n'),
 		functions: newTable[string, *wire.CatalogFunction]('f'),
-		runtimes:  newTable[string, *wire.Version]('r'),
+		runtimes:  newTable[string, *wire.Version]('u'),
 		intents:   newTable[uint64, *wire.CatalogIntent]('i'),
 		prewarms:  newTable[string, *wire.PrewarmRequest]('p'),
 		changes:   newTable[uint64, *wire.CatalogChange]('a'),
