@@ -334,6 +334,21 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Token"}}
         "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/join-tokens:
+    post:
+      operationId: createJoinToken
+      summary: Create a token with which new nodes get their certificates
+      description: A node redeems it at POST /v1/join, whose messages are not part of this interface. 409 means that the gateway has no signer.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: object, required: [validity_ms], properties: {validity_ms: {type: integer, minimum: 1000, maximum: 604800000}}}}
+      responses:
+        "200":
+          description: The token, which is not stored and cannot be revoked.
+          content:
+            application/json: {schema: {type: object, properties: {token: {type: string}, expires_at: {type: string, format: date-time}}}}
+        "4XX": {$ref: "#/components/responses/Problem"}
   /v1/tokens/{id}:
     delete:
       operationId: revokeToken
@@ -645,6 +660,21 @@ components:
               severity: {enum: [degraded, failing]}
               text: {type: string}
         fully_replicated: {type: boolean}
+        zone_tolerant: {type: boolean, description: Any one zone can be lost.}
+        zone_problem: {type: string}
+        zones:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              slots: {type: integer}
+              busy_count: {type: integer}
+              spare_slots: {type: integer, description: What the other zones would have left without this one. It may be negative.}
+        slots:
+          type: object
+          description: Absent while the catalog or a shard has no leader.
+          properties: {total: {type: integer}, demand: {type: integer}, prewarm: {type: integer}, needed: {type: integer}}
         absent_nodes: {$ref: "#/components/schemas/Status/properties/nodes"}
         problems: {type: array, items: {type: string}}
         shard_count: {type: integer}
@@ -659,6 +689,7 @@ components:
               name: {type: string}
               roles: {type: array, items: {enum: [gateway, scheduler, store, host]}}
               address: {type: string}
+              zone: {type: string}
               url: {type: string}
               draining: {type: boolean}
               remaining_work: {type: string, description: Why a draining host or gateway cannot be stopped yet.}

@@ -39,6 +39,8 @@ type Status struct {
 	ZoneProblem  string `json:"zone_problem,omitempty"`
 	// Zones lists the zones of Nodes, by name.
 	Zones []Zone `json:"zones,omitempty"`
+	// Slots is for an autoscaler. It is nil unless the catalog and every shard have a leader.
+	Slots *SlotCounts `json:"slots,omitempty"`
 	// Problems says which stores, shards and schedulers did not answer or need an operator, with the errors.
 	Problems []string `json:"problems,omitempty"`
 	Nodes    []Node   `json:"nodes"`
@@ -59,6 +61,16 @@ type Status struct {
 	// UnfinishedCount and OldestUnfinishedMs describe accepted invocations without a result.
 	UnfinishedCount    uint64 `json:"unfinished_count"`
 	OldestUnfinishedMs int64  `json:"oldest_unfinished_ms"`
+}
+
+// SlotCounts compares the slots of the hosts that take work with those that the cluster needs.
+type SlotCounts struct {
+	Total uint64 `json:"total"`
+	// Demand counts the unfinished invocations, and Prewarm the sandboxes that prewarms hold or will within 30 minutes.
+	Demand  uint64 `json:"demand"`
+	Prewarm uint64 `json:"prewarm"`
+	// Needed is the sum, over the functions, of the larger of those two.
+	Needed uint64 `json:"needed"`
 }
 
 // Zone describes the hosts of one zone that take work.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/burst-runtime/burst/api"
 )
@@ -13,6 +14,12 @@ func (c *Client) CreateToken(ctx context.Context, spec api.TokenSpec) (token api
 	if err = spec.Normalize(); err == nil {
 		err = c.callJSON(ctx, http.MethodPost, "/v1/tokens", spec, &token)
 	}
+	return token, err
+}
+
+// CreateJoinToken returns a token with which new nodes get their certificates.
+func (c *Client) CreateJoinToken(ctx context.Context, validity time.Duration) (token api.JoinToken, err error) {
+	err = c.callJSON(ctx, http.MethodPost, api.JoinTokensPath, api.JoinTokenSpec{ValidityMs: validity.Milliseconds()}, &token)
 	return token, err
 }
 

@@ -14,6 +14,7 @@ import (
 func newCertCommand() *cobra.Command {
 	var directory string
 	var validity time.Duration
+	var addsSigner bool
 	issue := &cobra.Command{
 		Use:   "issue NODE...",
 		Short: "Issue or renew node certificates",
@@ -22,17 +23,18 @@ func newCertCommand() *cobra.Command {
 The first use creates the cluster's certificate authority in DIR/authority; keep that off the nodes.
 Copy DIR/nodes/NODE to each node's --cert-dir. After a renewal, send the node SIGHUP.`,
 		RunE: func(_ *cobra.Command, names []string) error {
-			return issueCertificates(directory, names, validity)
+			return issueCertificates(directory, names, validity, addsSigner)
 		},
 	}
 	issue.Flags().StringVar(&directory, "dir", "burst-certificates", "directory of the authority and the issued certificates")
 	issue.Flags().DurationVar(&validity, "validity", pki.DefaultValidity, "lifetime of the certificates")
+	issue.Flags().BoolVar(&addsSigner, "signer", false, "also let these gateways certify the nodes that bring a token of \"burst token join\"")
 	command := &cobra.Command{Use: "cert", Short: "Manage the certificates of a cluster"}
 	command.AddCommand(issue)
 	return command
 }
 
-func issueCertificates(directory string, names []string, validity time.Duration) error {
+func issueCertificates(directory string, names []string, validity time.Duration, addsSigner bool) error {
 	if validity <= 0 {
 		return fmt.Errorf("--validity %s must be positive", validity)
 	}
@@ -47,7 +49,10 @@ func issueCertificates(directory string, names []string, validity time.Duration)
 	}
 	for _, name := range names {
 		nodeDirectory := filepath.Join(directory, "nodes", name)
-		if err := authority.Issue(nodeDirectory, name, validity); err != nil {
+		if err = authority.Issue(nodeDirectory, name, validity); err == nil && addsSigner {
+			err = authority.IssueSigner(nodeDirectory, name, validity)
+		}
+		if err != nil {
 			return err
 		}
 		printNotice("Wrote %s", nodeDirectory)

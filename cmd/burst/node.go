@@ -29,7 +29,10 @@ func newNodeCommand() *cobra.Command {
 
 A gateway reads its tokens from BURST_TOKEN (administrators), BURST_INVOKE_TOKEN (callers) and
 BURST_METRICS_TOKEN (monitoring).
-Each may hold several, separated by commas. SIGHUP reloads the certificates.`,
+Each may hold several, separated by commas. SIGHUP reloads the certificates.
+
+A node without a valid certificate gets one for BURST_JOIN_TOKEN from a gateway in BURST_ENDPOINT.
+At SIGTERM a host first finishes its runs; a second signal stops it at once.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if config.HasRole(api.RoleHost) {
 				if err := imagefs.EnterMountNamespace(); err != nil {
@@ -40,6 +43,7 @@ Each may hold several, separated by commas. SIGHUP reloads the certificates.`,
 				return err
 			}
 			config.Tokens.Admin, config.Tokens.Invoke = readTokens("BURST_TOKEN"), readTokens("BURST_INVOKE_TOKEN")
+			config.JoinToken, config.JoinEndpoints = os.Getenv("BURST_JOIN_TOKEN"), readTokens("BURST_ENDPOINT")
 			config.Tokens.Metrics = readTokens("BURST_METRICS_TOKEN")
 			logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: logLevel}))
 			return node.Run(command.Context(), config, logger)
@@ -87,6 +91,7 @@ func newNodeFlags(config *node.Config, logLevel *slog.Level) *pflag.FlagSet {
 	flags.DurationVar(&config.FailureTimeout, "failure-timeout", 0, "store: silence after which a leader is replaced (default 140ms)")
 	flags.StringVar(&config.Bootstrap, "bootstrap", cmp.Or(os.Getenv("BURST_BOOTSTRAP"), "auto"),
 		"store: whether empty stores start a new cluster: auto (unless a node of an earlier one calls), never or force; also BURST_BOOTSTRAP")
+	flags.DurationVar(&config.AbsentHostRetention, "forget-hosts-after", 0, "store: how long a host that is down stays listed (default 1h)")
 	flags.BoolVar(&config.TrustDisk, "trust-disk", false, "store: vote without hearing from every peer; see docs/operations.md")
 
 	flags.IntVar(&config.HostNice, "host-nice", 0, "host: CPU priority, as for --nice; the host always ranks 5 steps above its sandboxes")

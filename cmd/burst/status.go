@@ -40,6 +40,9 @@ func writeStatus(w io.Writer, status api.Status) {
 	}
 	fmt.Fprintf(w, "Fully replicated: %t\n", status.FullyReplicated)
 	writeZones(w, status)
+	if slots := status.Slots; slots != nil {
+		fmt.Fprintf(w, "Slots: %d needed of %d (%d for invocations, %d for prewarms)\n", slots.Needed, slots.Total, slots.Demand, slots.Prewarm)
+	}
 	fmt.Fprintf(w, "Cluster version: %d\n", status.ClusterVersion)
 	fmt.Fprintf(w, "Unfinished invocations: %s\n", formatBacklog(status))
 	for _, description := range status.Problems {

@@ -17,7 +17,7 @@ import (
 
 func newTokenCommand() *cobra.Command {
 	command := &cobra.Command{Use: "token", Short: "Manage tokens that are limited to functions and scopes"}
-	command.AddCommand(newTokenCreateCommand(), &cobra.Command{
+	command.AddCommand(newTokenCreateCommand(), newJoinTokenCommand(), &cobra.Command{
 		Use:   "list",
 		Short: "List the scoped tokens, without their secrets",
 		RunE:  withOutput(func(ctx context.Context, c *client.Client, _ []string) ([]api.Token, error) { return c.ListTokens(ctx) }, writeTokens),
@@ -32,6 +32,23 @@ func newTokenCommand() *cobra.Command {
 			return c.RevokeToken(ctx, id)
 		}),
 	})
+	return command
+}
+
+func newJoinTokenCommand() *cobra.Command {
+	var validity time.Duration
+	command := &cobra.Command{
+		Use:   "join",
+		Short: "Print a token with which new nodes get their certificates",
+		Long: `Print a token with which new nodes get their certificates.
+
+Set it as BURST_JOIN_TOKEN, beside BURST_ENDPOINT, on any number of nodes. Until it expires it gives
+full access to the cluster, and it cannot be revoked.`,
+		RunE: withOutput(func(ctx context.Context, c *client.Client, _ []string) (api.JoinToken, error) {
+			return c.CreateJoinToken(ctx, validity)
+		}, func(w io.Writer, token api.JoinToken) { fmt.Fprintln(w, token.Secret) }),
+	}
+	command.Flags().DurationVar(&validity, "validity", time.Hour, "lifetime of the token")
 	return command
 }
 

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/transport/pki"
@@ -92,6 +93,11 @@ func (c *Cluster) startProcesses(ctx context.Context, binary string, isNew, grow
 		node.Command[0] = binary
 		if err := authority.Issue(c.certificateDirectory(node.Name), node.Name, pki.DefaultValidity); err != nil {
 			return err
+		}
+		if node.HasRole(api.RoleGateway) {
+			if err := authority.IssueSigner(c.certificateDirectory(node.Name), node.Name, pki.DefaultValidity); err != nil {
+				return err
+			}
 		}
 		if index == 0 && growsFromOneStore {
 			if err := c.bootstrapFirstStore(ctx); err != nil {

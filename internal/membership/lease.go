@@ -3,6 +3,7 @@ package membership
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -241,6 +242,18 @@ func (l *Lease) update(next func() (State, time.Time)) {
 	if current != previous && l.config.OnChange != nil {
 		l.config.OnChange(current)
 	}
+}
+
+// Leave drains the current epoch for good, and returns it.
+func (l *Lease) Leave(ctx context.Context) (epoch uint64, err error) {
+	state := l.State()
+	if !state.Valid {
+		return 0, errors.New("the member holds no lease")
+	}
+	return state.Epoch, callMembership(ctx, l.config.Router, func(ctx context.Context, client wire.MembershipClient) error {
+		_, err := client.Leave(ctx, &wire.LeaveRequest{Epoch: state.Epoch})
+		return err
+	})
 }
 
 // ReportExit ends the epochs that were registered with instanceID, without a wait for their leases. The

@@ -27,6 +27,9 @@ type Config struct {
 	AdvertiseHost        string
 	DataDirectory        string
 	CertificateDirectory string
+	// JoinToken, if set, fills a CertificateDirectory without valid credentials, through the gateways at JoinEndpoints.
+	JoinToken     string
+	JoinEndpoints []string
 
 	HTTPListenAddress                string
 	HTTPCertificatePath, HTTPKeyPath string
@@ -48,14 +51,15 @@ type Config struct {
 	Placement policy.Options
 
 	// Stores.
-	ShardCount       int
-	CellSize         int
-	Origin           string
-	ResultRetention  time.Duration
-	ResultQuotaBytes int64
-	FailureTimeout   time.Duration
-	TrustDisk        bool
-	Bootstrap        string
+	ShardCount          int
+	CellSize            int
+	Origin              string
+	ResultRetention     time.Duration
+	ResultQuotaBytes    int64
+	FailureTimeout      time.Duration
+	AbsentHostRetention time.Duration
+	TrustDisk           bool
+	Bootstrap           string
 
 	// Hosts.
 	Slots          int
@@ -91,6 +95,8 @@ func (c Config) validate() error {
 		return errors.New("--name must not be empty")
 	case strings.Contains(c.AdvertiseHost, ":") && net.ParseIP(c.AdvertiseHost) == nil:
 		return fmt.Errorf("--advertise %q must be a host name or IP address without a port", c.AdvertiseHost)
+	case c.AbsentHostRetention < 0:
+		return fmt.Errorf("--forget-hosts-after %v must not be negative", c.AbsentHostRetention)
 	case c.StoreAheadMbit < 0:
 		return fmt.Errorf("--store-ahead-mbit %d must not be negative", c.StoreAheadMbit)
 	case c.LinkMbit < 0 || c.Slots < 0:

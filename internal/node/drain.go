@@ -48,7 +48,16 @@ func (s infoServer) GetDrainState(context.Context, *wire.Empty) (*wire.DrainStat
 	return &wire.DrainState{}, nil
 }
 
-// finishRequests lets a draining gateway answer its open requests before it stops. Any other node stops at once.
+// finishRuns lets a host finish its runs before it stops.
+func (n *node) finishRuns(ctx context.Context) {
+	if n.leaveAsHost != nil {
+		ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
+		defer cancel()
+		n.leaveAsHost(ctx)
+	}
+}
+
+// finishRequests lets a draining gateway answer its open requests before it stops.
 func (n *node) finishRequests(ctx context.Context) {
 	if shutDown := n.shutDownHTTP.Load(); shutDown != nil && n.drainStart.Load() != nil && n.config.HasRole(api.RoleGateway) {
 		n.logger.Info("finishing open requests; a second signal stops the node at once")

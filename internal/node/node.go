@@ -59,10 +59,11 @@ type node struct {
 	limiter *httplimit.Limiter
 	// hasReportedRequests is set if the last call of GetDrainState counted open requests.
 	hasReportedRequests atomic.Bool
-	// shutDownHTTP is nil until the port is open, drainStart unless the node drains, and describeHostWork unless it is a host.
+	// shutDownHTTP is nil until the port is open, drainStart unless the node drains, and the next two unless it is a host.
 	shutDownHTTP         atomic.Pointer[func(context.Context)]
 	drainStart           atomic.Pointer[time.Time]
 	describeHostWork     func() string
+	leaveAsHost          func(context.Context)
 	shedder              gateway.Shedder
 	httpAddress, httpURL string
 
@@ -75,6 +76,9 @@ type node struct {
 // Run runs a node until ctx ends or one of its parts fails.
 func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err := config.validate(); err != nil {
+		return err
+	}
+	if err := joinIfNeeded(ctx, config, logger); err != nil {
 		return err
 	}
 	config.InstanceID = cmp.Or(config.InstanceID, rand.Text())
@@ -117,6 +121,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	defer stop()
 	group, groupCtx := errgroup.WithContext(runCtx)
 	defer context.AfterFunc(ctx, func() {
+		n.finishRuns(groupCtx)
 		n.finishRequests(groupCtx)
 		stop()
 	})()

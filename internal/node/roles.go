@@ -45,7 +45,7 @@ func (n *node) addRoles() error {
 func (n *node) addStore() error {
 	n.router.ServeDetours()
 	catalogService, err := catalog.New(catalog.Config{
-		Endpoint: n.endpoint, Router: n.router, CellSize: n.config.CellSize, Logger: n.logger, Metrics: n.metrics,
+		Endpoint: n.endpoint, Router: n.router, CellSize: n.config.CellSize, AbsentHostRetention: n.config.AbsentHostRetention, Logger: n.logger, Metrics: n.metrics,
 	})
 	if err != nil {
 		return err
@@ -125,6 +125,7 @@ func (n *node) addGateway() error {
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Clock: n.clock, Tokens: n.config.Tokens, Logger: n.logger, Metrics: n.metrics,
 	})
 	n.handler, n.shedder, n.tasks = handler, shedder, append(n.tasks, run)
+	n.addJoinRoutes()
 	// A draining gateway goes on serving, but tells its load balancer to stop sending.
 	n.readinessChecks = append(n.readinessChecks, func() error {
 		if n.members.View().Member(n.config.Name).GetDraining() {
@@ -147,7 +148,7 @@ func (n *node) addHost() error {
 	}
 	n.tasks = append(n.tasks, service.Run, n.runExitReporter)
 	n.readinessChecks = append(n.readinessChecks, service.CheckReady)
-	n.describeHostWork = service.DescribeWork
+	n.describeHostWork, n.leaveAsHost = service.DescribeWork, service.Leave
 	n.addFault("drop-caches", service.DropCaches)
 	return nil
 }

@@ -60,6 +60,8 @@ type CatalogCommand struct {
 	//	*CatalogCommand_IssueChange
 	//	*CatalogCommand_ShortenSettings
 	//	*CatalogCommand_SkipLostHistory
+	//	*CatalogCommand_BeginLeave
+	//	*CatalogCommand_ForgetHostsAbsentBefore
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -364,6 +366,24 @@ func (x *CatalogCommand) GetSkipLostHistory() uint64 {
 	return 0
 }
 
+func (x *CatalogCommand) GetBeginLeave() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_BeginLeave); ok {
+			return x.BeginLeave
+		}
+	}
+	return 0
+}
+
+func (x *CatalogCommand) GetForgetHostsAbsentBefore() int64 {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_ForgetHostsAbsentBefore); ok {
+			return x.ForgetHostsAbsentBefore
+		}
+	}
+	return 0
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -483,6 +503,16 @@ type CatalogCommand_SkipLostHistory struct {
 	SkipLostHistory uint64 `protobuf:"varint,90,opt,name=skip_lost_history,json=skipLostHistory,proto3,oneof"`
 }
 
+type CatalogCommand_BeginLeave struct {
+	// An epoch. Cluster version 6, like the next.
+	BeginLeave uint64 `protobuf:"varint,100,opt,name=begin_leave,json=beginLeave,proto3,oneof"`
+}
+
+type CatalogCommand_ForgetHostsAbsentBefore struct {
+	// In Unix milliseconds.
+	ForgetHostsAbsentBefore int64 `protobuf:"varint,101,opt,name=forget_hosts_absent_before,json=forgetHostsAbsentBefore,proto3,oneof"`
+}
+
 func (*CatalogCommand_Register_) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_EndEpochs_) isCatalogCommand_Operation() {}
@@ -534,6 +564,10 @@ func (*CatalogCommand_IssueChange) isCatalogCommand_Operation() {}
 func (*CatalogCommand_ShortenSettings) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_SkipLostHistory) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_BeginLeave) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_ForgetHostsAbsentBefore) isCatalogCommand_Operation() {}
 
 type CatalogCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1292,7 +1326,7 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\"\xdf\x11\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\"\xc1\x12\n" +
 	"\x0eCatalogCommand\x12\x18\n" +
 	"\aversion\x18\x13 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
@@ -1327,7 +1361,10 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\rrecord_demand\x18, \x01(\v2\x17.burst.v1.DemandRecordsH\x00R\frecordDemand\x125\n" +
 	"\fissue_change\x18- \x01(\v2\x10.burst.v1.ChangeH\x00R\vissueChange\x12<\n" +
 	"\x10shorten_settings\x18< \x01(\v2\x0f.burst.v1.EmptyH\x00R\x0fshortenSettings\x12,\n" +
-	"\x11skip_lost_history\x18Z \x01(\x04H\x00R\x0fskipLostHistory\x1a\x7f\n" +
+	"\x11skip_lost_history\x18Z \x01(\x04H\x00R\x0fskipLostHistory\x12!\n" +
+	"\vbegin_leave\x18d \x01(\x04H\x00R\n" +
+	"beginLeave\x12=\n" +
+	"\x1aforget_hosts_absent_before\x18e \x01(\x03H\x00R\x17forgetHostsAbsentBefore\x1a\x7f\n" +
 	"\bRegister\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.burst.v1.RegisterRequestR\arequest\x12\x1b\n" +
 	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x12!\n" +
@@ -1511,6 +1548,8 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_IssueChange)(nil),
 		(*CatalogCommand_ShortenSettings)(nil),
 		(*CatalogCommand_SkipLostHistory)(nil),
+		(*CatalogCommand_BeginLeave)(nil),
+		(*CatalogCommand_ForgetHostsAbsentBefore)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

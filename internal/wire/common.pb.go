@@ -506,7 +506,9 @@ type Member struct {
 	// The host can build a snapshot for CPUs with fewer features than its own.
 	CanHideCpuFeatures bool `protobuf:"varint,10,opt,name=can_hide_cpu_features,json=canHideCpuFeatures,proto3" json:"can_hide_cpu_features,omitempty"`
 	// The failure domain, or empty. Cluster version 6.
-	Zone          string `protobuf:"bytes,11,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,11,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The process has been told to stop, and is draining until it does. Cluster version 6.
+	IsLeaving     bool `protobuf:"varint,12,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +618,13 @@ func (x *Member) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *Member) GetIsLeaving() bool {
+	if x != nil {
+		return x.IsLeaving
+	}
+	return false
 }
 
 // Store is one store node.
@@ -1111,7 +1120,7 @@ const file_common_proto_rawDesc = "" +
 	"\x15required_cpu_features\x18\t \x01(\x06R\x13requiredCpuFeatures\x12&\n" +
 	"\x0fcreated_unix_ms\x18\n" +
 	" \x01(\x03R\rcreatedUnixMs\x12#\n" +
-	"\rsnapshot_mode\x18\v \x01(\tR\fsnapshotMode\"\xbb\x02\n" +
+	"\rsnapshot_mode\x18\v \x01(\tR\fsnapshotMode\"\xda\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x0e.burst.v1.RoleR\x04role\x12\x18\n" +
@@ -1124,7 +1133,9 @@ const file_common_proto_rawDesc = "" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x121\n" +
 	"\x15can_hide_cpu_features\x18\n" +
 	" \x01(\bR\x12canHideCpuFeatures\x12\x12\n" +
-	"\x04zone\x18\v \x01(\tR\x04zone\"p\n" +
+	"\x04zone\x18\v \x01(\tR\x04zone\x12\x1d\n" +
+	"\n" +
+	"is_leaving\x18\f \x01(\bR\tisLeaving\"p\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +

@@ -22,6 +22,7 @@ const (
 	Membership_Register_FullMethodName   = "/burst.v1.Membership/Register"
 	Membership_Renew_FullMethodName      = "/burst.v1.Membership/Renew"
 	Membership_ReportExit_FullMethodName = "/burst.v1.Membership/ReportExit"
+	Membership_Leave_FullMethodName      = "/burst.v1.Membership/Leave"
 	Membership_Watch_FullMethodName      = "/burst.v1.Membership/Watch"
 )
 
@@ -38,6 +39,8 @@ type MembershipClient interface {
 	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*RenewResponse, error)
 	// ReportExit ends the epochs of a process. Only the machine on which it has exited may call it.
 	ReportExit(ctx context.Context, in *ExitReport, opts ...grpc.CallOption) (*Empty, error)
+	// Leave drains a live epoch for good. Once it has ended, its node is not listed as absent.
+	Leave(ctx context.Context, in *LeaveRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Watch sends what changed since a revision, then every later change.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ViewUpdate], error)
 }
@@ -80,6 +83,16 @@ func (c *membershipClient) ReportExit(ctx context.Context, in *ExitReport, opts 
 	return out, nil
 }
 
+func (c *membershipClient) Leave(ctx context.Context, in *LeaveRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Membership_Leave_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *membershipClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ViewUpdate], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Membership_ServiceDesc.Streams[0], Membership_Watch_FullMethodName, cOpts...)
@@ -112,6 +125,8 @@ type MembershipServer interface {
 	Renew(context.Context, *RenewRequest) (*RenewResponse, error)
 	// ReportExit ends the epochs of a process. Only the machine on which it has exited may call it.
 	ReportExit(context.Context, *ExitReport) (*Empty, error)
+	// Leave drains a live epoch for good. Once it has ended, its node is not listed as absent.
+	Leave(context.Context, *LeaveRequest) (*Empty, error)
 	// Watch sends what changed since a revision, then every later change.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[ViewUpdate]) error
 	mustEmbedUnimplementedMembershipServer()
@@ -132,6 +147,9 @@ func (UnimplementedMembershipServer) Renew(context.Context, *RenewRequest) (*Ren
 }
 func (UnimplementedMembershipServer) ReportExit(context.Context, *ExitReport) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportExit not implemented")
+}
+func (UnimplementedMembershipServer) Leave(context.Context, *LeaveRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Leave not implemented")
 }
 func (UnimplementedMembershipServer) Watch(*WatchRequest, grpc.ServerStreamingServer[ViewUpdate]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
@@ -211,6 +229,24 @@ func _Membership_ReportExit_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Membership_Leave_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LeaveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).Leave(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_Leave_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).Leave(ctx, req.(*LeaveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Membership_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(WatchRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -240,6 +276,10 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportExit",
 			Handler:    _Membership_ReportExit_Handler,
+		},
+		{
+			MethodName: "Leave",
+			Handler:    _Membership_Leave_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -76,8 +76,10 @@ type RosterReport struct {
 	DeployedUnixMs map[string]int64 `protobuf:"bytes,4,rep,name=deployed_unix_ms,json=deployedUnixMs,proto3" json:"deployed_unix_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Processes that cannot register, because a live one has their name and role. Only the leader knows them.
 	DuplicateMembers []*Member `protobuf:"bytes,5,rep,name=duplicate_members,json=duplicateMembers,proto3" json:"duplicate_members,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// By function, the prewarmed sandboxes that are held or will be soon.
+	PrewarmSlots  map[string]uint32 `protobuf:"bytes,6,rep,name=prewarm_slots,json=prewarmSlots,proto3" json:"prewarm_slots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterReport) Reset() {
@@ -141,6 +143,13 @@ func (x *RosterReport) GetDeployedUnixMs() map[string]int64 {
 func (x *RosterReport) GetDuplicateMembers() []*Member {
 	if x != nil {
 		return x.DuplicateMembers
+	}
+	return nil
+}
+
+func (x *RosterReport) GetPrewarmSlots() map[string]uint32 {
+	if x != nil {
+		return x.PrewarmSlots
 	}
 	return nil
 }
@@ -265,16 +274,20 @@ const file_roster_proto_rawDesc = "" +
 	"\n" +
 	"\froster.proto\x12\bburst.v1\x1a\fcommon.proto\"8\n" +
 	"\rRosterRequest\x12'\n" +
-	"\x0flists_functions\x18\x01 \x01(\bR\x0elistsFunctions\"\xd8\x02\n" +
+	"\x0flists_functions\x18\x01 \x01(\bR\x0elistsFunctions\"\xe8\x03\n" +
 	"\fRosterReport\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x127\n" +
 	"\fabsent_nodes\x18\x03 \x03(\v2\x14.burst.v1.AbsentNodeR\vabsentNodes\x12T\n" +
 	"\x10deployed_unix_ms\x18\x04 \x03(\v2*.burst.v1.RosterReport.DeployedUnixMsEntryR\x0edeployedUnixMs\x12=\n" +
-	"\x11duplicate_members\x18\x05 \x03(\v2\x10.burst.v1.MemberR\x10duplicateMembers\x1aA\n" +
+	"\x11duplicate_members\x18\x05 \x03(\v2\x10.burst.v1.MemberR\x10duplicateMembers\x12M\n" +
+	"\rprewarm_slots\x18\x06 \x03(\v2(.burst.v1.RosterReport.PrewarmSlotsEntryR\fprewarmSlots\x1aA\n" +
 	"\x13DeployedUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x95\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a?\n" +
+	"\x11PrewarmSlotsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x95\x01\n" +
 	"\n" +
 	"AbsentNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
@@ -300,30 +313,32 @@ func file_roster_proto_rawDescGZIP() []byte {
 	return file_roster_proto_rawDescData
 }
 
-var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_roster_proto_goTypes = []any{
 	(*RosterRequest)(nil),     // 0: burst.v1.RosterRequest
 	(*RosterReport)(nil),      // 1: burst.v1.RosterReport
 	(*AbsentNode)(nil),        // 2: burst.v1.AbsentNode
 	(*ForgetNodeRequest)(nil), // 3: burst.v1.ForgetNodeRequest
 	nil,                       // 4: burst.v1.RosterReport.DeployedUnixMsEntry
-	(*Member)(nil),            // 5: burst.v1.Member
-	(*Empty)(nil),             // 6: burst.v1.Empty
+	nil,                       // 5: burst.v1.RosterReport.PrewarmSlotsEntry
+	(*Member)(nil),            // 6: burst.v1.Member
+	(*Empty)(nil),             // 7: burst.v1.Empty
 }
 var file_roster_proto_depIdxs = []int32{
 	2, // 0: burst.v1.RosterReport.absent_nodes:type_name -> burst.v1.AbsentNode
 	4, // 1: burst.v1.RosterReport.deployed_unix_ms:type_name -> burst.v1.RosterReport.DeployedUnixMsEntry
-	5, // 2: burst.v1.RosterReport.duplicate_members:type_name -> burst.v1.Member
-	5, // 3: burst.v1.AbsentNode.last_members:type_name -> burst.v1.Member
-	0, // 4: burst.v1.Roster.GetRoster:input_type -> burst.v1.RosterRequest
-	3, // 5: burst.v1.Roster.ForgetNode:input_type -> burst.v1.ForgetNodeRequest
-	1, // 6: burst.v1.Roster.GetRoster:output_type -> burst.v1.RosterReport
-	6, // 7: burst.v1.Roster.ForgetNode:output_type -> burst.v1.Empty
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 2: burst.v1.RosterReport.duplicate_members:type_name -> burst.v1.Member
+	5, // 3: burst.v1.RosterReport.prewarm_slots:type_name -> burst.v1.RosterReport.PrewarmSlotsEntry
+	6, // 4: burst.v1.AbsentNode.last_members:type_name -> burst.v1.Member
+	0, // 5: burst.v1.Roster.GetRoster:input_type -> burst.v1.RosterRequest
+	3, // 6: burst.v1.Roster.ForgetNode:input_type -> burst.v1.ForgetNodeRequest
+	1, // 7: burst.v1.Roster.GetRoster:output_type -> burst.v1.RosterReport
+	7, // 8: burst.v1.Roster.ForgetNode:output_type -> burst.v1.Empty
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_roster_proto_init() }
@@ -338,7 +353,7 @@ func file_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_roster_proto_rawDesc), len(file_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

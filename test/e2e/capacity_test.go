@@ -59,7 +59,7 @@ func (c *testCluster) restartWithMemoryLimit(t *testing.T, name string, limitByt
 	node, err := c.GetNode(name)
 	require.NoError(t, err)
 	applyFaults(t, name, c.Stop)
-	c.waitForStatus(t, func(status api.Status) bool { return len(status.AbsentNodes) == 1 })
+	c.waitUntilUnlisted(t, name)
 	host := exec.Command("sh", slices.Concat([]string{"-c", `echo 0 > "$0" && exec "$@"`, group.GetAttachment().Path}, node.Command)...)
 	host.Env, host.Stderr = append(os.Environ(), "BURST_TOKEN="+c.ClientConfig().Token), t.Output()
 	require.NoError(t, host.Start())

@@ -85,7 +85,7 @@ func TestHostShareIsRightAfterRestarts(t *testing.T) {
 	share := waitForShare(1, 1000)
 	for _, name := range []string{"scheduler-0", "host-0"} {
 		require.NoError(t, c.Stop(t.Context(), name))
-		c.waitForStatus(t, func(status api.Status) bool { return len(status.AbsentNodes) == 1 })
+		c.waitUntilUnlisted(t, name)
 		require.NoError(t, c.Restart(t.Context(), name))
 		waitForShare(share, 1000)
 	}

@@ -15,6 +15,8 @@ var (
 	replicatedDesc       = prometheus.NewDesc("burst_cluster_replicated", "0 while a group or a chunk lacks a replica in a cluster of several stores.", nil, nil)
 	zoneTolerantDesc     = prometheus.NewDesc("burst_cluster_zone_tolerant", "1 if any one zone can be lost. Absent if no node has a zone.", nil, nil)
 	zoneSpareSlotsDesc   = prometheus.NewDesc("burst_cluster_zone_spare_slots", "Slots that the other zones would have left without this one.", []string{"zone"}, nil)
+	slotsDesc            = prometheus.NewDesc("burst_cluster_slots", "Slots of the hosts that take work.", nil, nil)
+	neededSlotsDesc      = prometheus.NewDesc("burst_cluster_needed_slots", "Slots for the unfinished invocations, and for the prewarms that are held or due in 30 minutes.", nil, nil)
 	unavailableNodesDesc = prometheus.NewDesc("burst_cluster_unavailable_nodes", "Nodes that are down, cut off or faulty, and were not drained.", []string{"role"}, nil)
 )
 
@@ -53,6 +55,9 @@ func (g *Gauges) SetStatus(status api.Status, observation Observation) {
 	for _, role := range []string{api.RoleGateway, api.RoleScheduler, api.RoleStore, api.RoleHost} {
 		metrics = append(metrics, newGauge(unavailableNodesDesc, unavailableCounts[role], role))
 	}
+	if slots := status.Slots; slots != nil {
+		metrics = append(metrics, newGauge(slotsDesc, int(slots.Total)), newGauge(neededSlotsDesc, int(slots.Needed)))
+	}
 	for _, zone := range status.Zones {
 		metrics = append(metrics, newGauge(zoneSpareSlotsDesc, zone.SpareSlots, zone.Name))
 	}
@@ -66,7 +71,7 @@ func (g *Gauges) SetStatus(status api.Status, observation Observation) {
 
 // Describe implements prometheus.Collector.
 func (g *Gauges) Describe(descs chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{reachableDesc, leaderlessGroupsDesc, replicatedDesc, zoneTolerantDesc, zoneSpareSlotsDesc, unavailableNodesDesc} {
+	for _, desc := range []*prometheus.Desc{reachableDesc, leaderlessGroupsDesc, replicatedDesc, zoneTolerantDesc, zoneSpareSlotsDesc, slotsDesc, neededSlotsDesc, unavailableNodesDesc} {
 		descs <- desc
 	}
 }

@@ -35,6 +35,9 @@ type Observation struct {
 	OverflowingCells []string
 	// HostsWithoutCopies names the hosts that have yet to store the home copies which replace lost ones.
 	HostsWithoutCopies []string
+	// UnfinishedCounts and PrewarmSlots are keyed by function.
+	UnfinishedCounts map[string]uint64
+	PrewarmSlots     map[string]uint32
 	// DuplicateNodes describes the processes that wait for the name of another live one.
 	DuplicateNodes []string
 	// These count the decisions of all gateways in the last minute.
@@ -70,7 +73,7 @@ type assessment struct {
 	Observation
 }
 
-// AssessStatus returns status with its State, Findings, FullyReplicated and the fields about zones set.
+// AssessStatus returns status with its State, Findings, FullyReplicated, Slots and the fields about zones set.
 func AssessStatus(status api.Status, observation Observation) api.Status {
 	a := &assessment{status, observation}
 	a.checkStores()
@@ -81,6 +84,7 @@ func AssessStatus(status api.Status, observation Observation) api.Status {
 	a.checkNodes()
 	a.checkRedundancy()
 	a.checkZones()
+	a.Slots = a.countSlots()
 	slices.SortStableFunc(a.Findings, func(x, y api.Finding) int { return CompareStates(x.Severity, y.Severity) })
 	if a.State = api.StateHealthy; len(a.Findings) > 0 {
 		a.State = a.Findings[0].Severity

@@ -208,6 +208,7 @@ func (s *state) deleteFunction(store kv.ReadWriter, name string) outcome {
 		s.advanceSequence(function)
 		s.saveFunction(store, name, function)
 		s.prewarms.delete(store, name)
+		s.heldPrewarms.delete(store, name)
 	} else if isPropagated(function) {
 		return outcome{err: newUnknownFunctionError(name)}
 	}

@@ -111,7 +111,7 @@ func (s *state) setDraining(store kv.ReadWriter, request *wire.SetDrainingReques
 	for _, epoch := range slices.Sorted(maps.Keys(s.members.rows)) {
 		if row := s.members.rows[epoch]; row.Member.Name == request.Name {
 			row = proto.CloneOf(row)
-			row.Member.Draining = request.Draining
+			row.Member.Draining = request.Draining || row.Member.IsLeaving
 			s.members.set(store, epoch, row)
 			s.recordMemberChange(epoch)
 		}

@@ -63,13 +63,18 @@ func (s *state) schedulePrewarm(store kv.ReadWriter, request *wire.PrewarmReques
 	return outcome{isScheduled: request.Concurrency > 0}
 }
 
-func (s *state) startPrewarm(request *wire.PrewarmRequest) outcome {
+func (s *state) startPrewarm(store kv.ReadWriter, command *wire.CatalogCommand) outcome {
+	request := command.GetStartPrewarm()
 	_, _, err := s.findVersionLocked(&wire.VersionKey{Function: request.Function})
+	if err == nil {
+		s.holdPrewarm(store, command, request)
+	}
 	return outcome{err: err}
 }
 
-func (s *state) finishPrewarm(store kv.ReadWriter, request *wire.PrewarmRequest) outcome {
-	if proto.Equal(s.prewarms.rows[request.Function], request) {
+func (s *state) finishPrewarm(store kv.ReadWriter, command *wire.CatalogCommand) outcome {
+	if request := command.GetFinishPrewarm(); proto.Equal(s.prewarms.rows[request.Function], request) {
+		s.holdPrewarm(store, command, request)
 		s.prewarms.delete(store, request.Function)
 	}
 	return outcome{}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -55,10 +56,10 @@ func (s server) GetRoster(_ context.Context, request *wire.RosterRequest) (*wire
 	}
 	s.state.mu.RLock()
 	defer s.state.mu.RUnlock()
-	report.Revision = s.state.counters.Revision
+	report.Revision, report.PrewarmSlots = s.state.counters.Revision, s.state.listPrewarmSlotsLocked(time.Now())
 	isLive := s.state.listLiveNamesLocked()
 	for name, node := range s.state.nodes.rows {
-		if !isLive[name] {
+		if !isLive[name] && !hasLeft(node) {
 			report.AbsentNodes = append(report.AbsentNodes,
 				&wire.AbsentNode{Name: name, LastMembers: node.LastMembers, EndedUnixMs: node.EndedUnixMs, Draining: node.Draining})
 		}

@@ -34,7 +34,7 @@ const (
 	// defaultLeaseDuration, with the expiry margin and a commit, keeps the rerun after a silent
 	// failure under 3 s.
 	defaultLeaseDuration = 2500 * time.Millisecond
-	// dutyInterval is the period at which a leader looks for due prewarms and unfinished removals of stores.
+	// dutyInterval is the period at which a leader looks for due prewarms, unfinished removals of stores and hosts to forget.
 	dutyInterval = time.Second
 )
 
@@ -46,8 +46,10 @@ type Config struct {
 	CellSize int
 	// LeaseDuration must be the same on every store. The default is 2.5 s.
 	LeaseDuration time.Duration
-	Logger        *slog.Logger
-	Metrics       prometheus.Registerer
+	// AbsentHostRetention is how long a host that is down stays listed. The default is one hour.
+	AbsentHostRetention time.Duration
+	Logger              *slog.Logger
+	Metrics             prometheus.Registerer
 }
 
 // Service answers while this store leads the catalog group.
@@ -77,6 +79,7 @@ func New(config Config) (*Service, error) {
 	}
 	config.CellSize = cmp.Or(config.CellSize, defaultCellSize)
 	config.LeaseDuration = cmp.Or(config.LeaseDuration, defaultLeaseDuration)
+	config.AbsentHostRetention = cmp.Or(config.AbsentHostRetention, defaultAbsentHostRetention)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Service{
 		config: config,
@@ -139,7 +142,7 @@ func (m stateMachine) Lead(ctx context.Context, group *replication.Group, term u
 	loops.Go(l.expireLeases)
 	loops.Go(l.probeMembers)
 	loops.Go(l.propagateFunctions)
-	for _, duty := range []func(context.Context){l.runDuePrewarms, l.removeStores} {
+	for _, duty := range []func(context.Context){l.runDuePrewarms, l.removeStores, l.forgetAbsentHosts} {
 		loops.Go(func() {
 			for clock.Sleep(ctx, dutyInterval) {
 				duty(ctx)

@@ -31,6 +31,8 @@ type state struct {
 	tokens    table[uint64, *wire.Token]
 	// changeOwners has a row for each change ID that has not expired.
 	changeOwners table[uint64, *wire.Change]
+	// heldPrewarms holds the last request of each function that has run, with the time from which its hold counts.
+	heldPrewarms table[string, *wire.PrewarmRequest]
 	// storeRemovals holds, by name, the committed removals that the store directory may not have yet.
 	storeRemovals table[string, *wire.Change]
 
@@ -77,6 +79,7 @@ func newState() *state {
 		tokens:    newTable[uint64, *wire.Token]('t'),
 
 		changeOwners:  newTable[uint64, *wire.Change]('o'),
+		heldPrewarms:  newTable[string, *wire.PrewarmRequest]('h'),
 		storeRemovals: newTable[string, *wire.Change]('s'),
 
 		changeIDs:    make(map[uint64][]uint64),
@@ -100,7 +103,7 @@ func (s *state) Load(store kv.Reader) error {
 	}
 	for _, load := range []func(kv.Reader) error{
 		s.members.load, s.nodes.load, s.functions.load, s.runtimes.load, s.intents.load, s.prewarms.load, s.changes.load, s.tokens.load,
-		s.changeOwners.load, s.storeRemovals.load,
+		s.changeOwners.load, s.storeRemovals.load, s.heldPrewarms.load,
 	} {
 		if err := load(store); err != nil {
 			return err
@@ -149,6 +152,10 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 			s.recordLastMembers(store, operation.EndEpochs.Epochs, command.UnixMs)
 		}
 		return s.endEpochs(store, operation.EndEpochs.Epochs)
+	case *wire.CatalogCommand_BeginLeave:
+		return s.beginLeave(store, operation.BeginLeave)
+	case *wire.CatalogCommand_ForgetHostsAbsentBefore:
+		return s.forgetAbsentHosts(store, operation.ForgetHostsAbsentBefore)
 	case *wire.CatalogCommand_ForgetNode:
 		return applyChange(describeForgetting(id, operation.ForgetNode), func() outcome { return s.forgetNode(store, operation.ForgetNode) })
 	case *wire.CatalogCommand_SetDraining:
@@ -186,9 +193,9 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 	case *wire.CatalogCommand_SchedulePrewarm:
 		return applyChange(describePrewarm(id, operation.SchedulePrewarm), func() outcome { return s.schedulePrewarm(store, operation.SchedulePrewarm) })
 	case *wire.CatalogCommand_StartPrewarm:
-		return applyChange(describePrewarm(id, operation.StartPrewarm), func() outcome { return s.startPrewarm(operation.StartPrewarm) })
+		return applyChange(describePrewarm(id, operation.StartPrewarm), func() outcome { return s.startPrewarm(store, command) })
 	case *wire.CatalogCommand_FinishPrewarm:
-		return s.finishPrewarm(store, operation.FinishPrewarm)
+		return s.finishPrewarm(store, command)
 	case *wire.CatalogCommand_ShortenSettings:
 		return s.shortenSettings(store)
 	case *wire.CatalogCommand_SkipLostHistory:

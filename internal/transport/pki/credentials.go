@@ -61,7 +61,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	authorityPath := filepath.Join(directory, authorityCertificateFile)
 	authorityPEM, err := os.ReadFile(authorityPath)
 	if err != nil {
-		return nil, fmt.Errorf("load node credentials (create them with `burst cert issue`): %w", err)
+		return nil, fmt.Errorf("load node credentials (create them with `burst cert issue`, or set BURST_JOIN_TOKEN): %w", err)
 	}
 	authorities := x509.NewCertPool()
 	if !authorities.AppendCertsFromPEM(authorityPEM) {
@@ -72,17 +72,19 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	pair.verify = func(certificate tls.Certificate) error {
-		intermediates := x509.NewCertPool()
-		for _, der := range certificate.Certificate[1:] {
-			intermediates.AppendCertsFromPEM(encodeCertificate(der))
-		}
-		if _, err := certificate.Leaf.Verify(x509.VerifyOptions{DNSName: serverName, Roots: authorities, Intermediates: intermediates}); err != nil {
-			return fmt.Errorf("the other nodes would refuse it: %w", err)
-		}
-		return nil
-	}
+	pair.verify = func(certificate tls.Certificate) error { return verifyNodeCertificate(certificate, authorities) }
 	return &Credentials{KeyPair: pair, authorities: authorities}, nil
+}
+
+func verifyNodeCertificate(certificate tls.Certificate, authorities *x509.CertPool) error {
+	intermediates := x509.NewCertPool()
+	for _, der := range certificate.Certificate[1:] {
+		intermediates.AppendCertsFromPEM(encodeCertificate(der))
+	}
+	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{DNSName: serverName, Roots: authorities, Intermediates: intermediates}); err != nil {
+		return fmt.Errorf("the other nodes would refuse it: %w", err)
+	}
+	return nil
 }
 
 // NewTLSConfig returns a mutual TLS configuration for both ends of a connection.

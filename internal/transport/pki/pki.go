@@ -1,6 +1,6 @@
 // Package pki issues and loads the certificates with which nodes authenticate each other.
 //
-// A cluster has one certificate authority. Any certificate that it issued is a full member of the
+// A cluster has one certificate authority. Any certificate that it or one of its signers issued is a full member of the
 // cluster: nodes check the issuer, not the peer's address.
 package pki
 
@@ -62,14 +62,18 @@ func OpenAuthority(directory string) (*Authority, error) {
 
 // Issue writes the credentials of the node called name into directory, replacing earlier ones.
 func (a *Authority) Issue(directory, name string, validity time.Duration) error {
+	if err := writeKeyFile(filepath.Join(directory, nodeKeyFile), newNodeTemplate(name, validity), &a.pair); err != nil {
+		return fmt.Errorf("issue certificate for %s: %w", name, err)
+	}
+	return durable.WriteFile(filepath.Join(directory, authorityCertificateFile), encodeCertificate(a.pair.Leaf.Raw), 0o644)
+}
+
+func newNodeTemplate(name string, validity time.Duration) *x509.Certificate {
 	template := newTemplate(name, validity)
 	template.DNSNames = []string{serverName}
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	if err := writeKeyFile(filepath.Join(directory, nodeKeyFile), template, &a.pair); err != nil {
-		return fmt.Errorf("issue certificate for %s: %w", name, err)
-	}
-	return durable.WriteFile(filepath.Join(directory, authorityCertificateFile), encodeCertificate(a.pair.Leaf.Raw), 0o644)
+	return template
 }
 
 func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
@@ -93,15 +97,22 @@ func writeKeyFile(path string, template *x509.Certificate, issuer *tls.Certifica
 	if err != nil {
 		return err
 	}
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	content, err := encodeKeyFile(key, certificateDER)
 	if err != nil {
 		return err
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	keyPEM := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})
-	return durable.WriteFile(path, append(encodeCertificate(certificateDER), keyPEM...), 0o600)
+	return durable.WriteFile(path, content, 0o600)
+}
+
+func encodeKeyFile(key *ecdsa.PrivateKey, chain ...[]byte) (content []byte, err error) {
+	for _, der := range chain {
+		content = append(content, encodeCertificate(der)...)
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	return append(content, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})...), err
 }
 
 func encodeCertificate(der []byte) []byte {

@@ -83,7 +83,7 @@ func newSummary(history *History) *Summary {
 	hasChanges, hasServiceCheck := false, false
 	for _, fault := range history.Faults {
 		hasChanges = hasChanges || fault.Change != nil
-		hasServiceCheck = hasServiceCheck || fault.Action == ActionIsolateIncoming || fault.Action == ActionIsolateOutgoing ||
+		hasServiceCheck = hasServiceCheck || fault.Role == RoleZone || fault.Action == ActionIsolateIncoming || fault.Action == ActionIsolateOutgoing ||
 			fault.Action == ActionFillDisk && !fault.IsSkipped
 		if fault.IsSkipped {
 			s.SkippedFaults = append(s.SkippedFaults, fault.Describe())
