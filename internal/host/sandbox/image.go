@@ -60,6 +60,7 @@ type Image struct {
 	maxIdleTime time.Duration
 	// elapsedLimitIndex selects one of elapsedLimits.
 	elapsedLimitIndex atomic.Int32
+	pages             pageLearner
 
 	mountsEntry *launcher.Entry
 	mountsLock  chan struct{} // a mutex whose wait can be cancelled

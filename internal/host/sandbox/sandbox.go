@@ -43,6 +43,7 @@ type Sandbox struct {
 	freezer     freezer
 	killTargets killTargets
 	hasResumed  atomic.Bool
+	wasInvoked  atomic.Bool
 	wasStopped  atomic.Bool // by a SIGSTOP from outside
 	// hasTemporaryRoom is set once prepareFileCreation has succeeded.
 	hasTemporaryRoom atomic.Bool
@@ -245,6 +246,9 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 		result, err = runtimeapi.Result{}, fmt.Errorf("%w: %s", runtimeapi.ErrStaleSandbox, result.FunctionError)
 	case s.image != nil && s.image.process.RecordsEntryTime:
 		result.SetEntryTime(checkpoint.ReadEntryTime(s.process.PID))
+	}
+	if isFirst := !s.wasInvoked.Swap(true); isFirst && s.image != nil && err == nil && result.FunctionError == "" && !invocation.IsDryRun {
+		s.image.samplePages(s)
 	}
 	mustKill := err != nil || !result.Reusable
 	if !mustKill && s.isLeakingDescriptors() {

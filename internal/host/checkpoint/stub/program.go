@@ -70,6 +70,15 @@ func NewProgram(address uint64) *Program {
 	return program
 }
 
+// Insert returns a copy of the program in which the calls of appendCalls follow after. All other addresses stay the same.
+func (p *Program) Insert(after Instruction, appendCalls func(*Program)) *Program {
+	extended := &Program{base: p.base, memory: bytes.Clone(p.memory)}
+	extended.last = Instruction{extended, after.offset}
+	appendCalls(extended)
+	extended.Jump(uint64(after.getRecord().next))
+	return extended
+}
+
 // Bytes returns the program, whose first byte is its entry point.
 func (p *Program) Bytes() []byte { return p.memory }
 

@@ -24,6 +24,8 @@ type Entry struct {
 	process  *checkpoint.Process // nil unless the entry restores one
 	// maxElapsed limits the time that the restored process sees since its checkpoint.
 	maxElapsed time.Duration
+	// lastBeforeResume follows the restore of the memory.
+	lastBeforeResume stub.Instruction
 
 	// Addresses of the values that differ between processes, in ascending order.
 	mountsPath   uint64
@@ -65,7 +67,10 @@ func NewRestoreEntry(dataDirectory string, process *checkpoint.Process) *Entry {
 		Report: fdControl, RuntimeAPI: fdRuntimeAPI, Log: fdLog, FirstDataFile: fdFirstFile,
 		DropCapabilities: func() { appendDropCapabilities(p) },
 		ReportThreads:    func(report uint64) { appendProgressMessage(p, report) },
-		WaitResume:       func(report uint64) { p.Call(unix.SYS_READ, report, p.Words(0), 1) }, // returns at Process.Resume
+		WaitResume: func(report uint64) {
+			entry.lastBeforeResume = p.Nop()
+			p.Call(unix.SYS_READ, report, p.Words(0), 1) // returns at Process.Resume
+		},
 	})
 	return entry
 }
@@ -75,6 +80,17 @@ func (e *Entry) WithMaxElapsed(maxElapsed time.Duration) *Entry {
 	limited := *e
 	limited.maxElapsed = maxElapsed
 	return &limited
+}
+
+// WithPopulatedPages returns a restore entry whose process has its own pages at addresses before it resumes, unless
+// that program would be too long.
+func (e *Entry) WithPopulatedPages(addresses []uint64) *Entry {
+	extended := *e
+	extended.program = e.program.Insert(e.lastBeforeResume, func(p *stub.Program) { checkpoint.AppendPopulation(p, addresses) })
+	if extended.Size() > MaxProgramBytes {
+		return e
+	}
+	return &extended
 }
 
 // Size returns the length of the program, which must not exceed MaxProgramBytes.
