@@ -98,6 +98,7 @@ type DeploySpec struct {
 	FunctionConfig
 	Env          map[string]string   `json:"env,omitempty"`
 	WarmupEvents [][]byte            `json:"warmup_events,omitempty"`
+	PrimeEvents  [][]byte            `json:"prime_events,omitempty"`
 	Credentials  RegistryCredentials `json:"registry_credentials,omitzero"`
 }
 
@@ -131,6 +132,7 @@ func (s *DeploySpec) Normalize() error {
 	}
 	return cmp.Or(s.normalizeURL(), validateImageReference(s.Image), s.validatePort(), validateEnv(s.Env),
 		validateList("warm-up events", s.WarmupEvents, MaxWarmupEvents, validateWarmupEvent),
+		validateList("prime events", s.PrimeEvents, MaxWarmupEvents, validateWarmupEvent),
 		validateList("egress addresses", s.AllowEgress, MaxEgressCount, validateEgressAddress),
 		validateList("functions to invoke", s.AllowInvoke, MaxCalleeCount, ValidateFunctionName),
 		validateList("accepted call sites", s.AcceptSharedRandom, MaxAcceptedSites, validateCallSite))

@@ -135,6 +135,7 @@ paths:
                 env: {type: object, additionalProperties: {type: string}}
                 unset_env: {type: array, items: {type: string}}
                 warmup_events: {type: [array, "null"], items: {type: string, contentEncoding: base64}}
+                prime_events: {type: [array, "null"], items: {type: string, contentEncoding: base64}}
       responses:
         "201": {$ref: "#/components/responses/Version"}
         "503": {$ref: "#/components/responses/Refused"}
@@ -606,6 +607,7 @@ components:
           properties:
             env: {type: object, additionalProperties: {type: string}}
             warmup_events: {type: array, items: {type: string, contentEncoding: base64}}
+            prime_events: {type: array, items: {type: string, contentEncoding: base64}}
             registry_credentials: {$ref: "#/components/schemas/RegistryCredentials"}
     Version:
       type: object
@@ -626,6 +628,7 @@ components:
           description: Only in the response to a deploy.
           properties:
             start_ms: {type: number, description: The time in which a sandbox asked for its first event.}
+            prime_count: {type: integer, description: The number of invocations with a prime event that precede the snapshot.}
             barriers:
               type: array
               description: Why the version does not have a faster snapshot mode.

@@ -4,7 +4,9 @@ package api
 type DeployReport struct {
 	// StartMs is the time in which a sandbox asked for its first event at the deploy, on a host that had its pages.
 	StartMs float64 `json:"start_ms"`
-	// Barriers are the first 10 reasons why the version does not have a faster snapshot mode.
+	// PrimeCount is the number of invocations with a prime event that precede the snapshot.
+	PrimeCount uint32 `json:"prime_count,omitempty"`
+	// Barriers are the first 10 reasons why the version does not have a faster snapshot mode, or why a full one is not primed.
 	Barriers []Barrier `json:"barriers,omitempty"`
 	// Output is the last 64 KiB that initialization printed.
 	Output string `json:"output,omitempty"`
@@ -27,7 +29,7 @@ type Barrier struct {
 
 // WarmupFailure describes a warm-up event that ended in a function error.
 type WarmupFailure struct {
-	// EventNumber is 1 for the first event.
+	// EventNumber is 1 for the first event. The prime events follow the warm-up events.
 	EventNumber uint32 `json:"event_number"`
 	ErrorType   string `json:"error_type"`
 	// ErrorObject is the first 4 KiB of the result, and Output the last 4 KiB that the handler printed.

@@ -16,8 +16,9 @@ type UpdateRequest struct {
 	Config   map[string]any    `json:"config,omitempty"`
 	Env      map[string]string `json:"env,omitempty"`
 	UnsetEnv []string          `json:"unset_env,omitempty"`
-	// WarmupEvents replaces the list unless it is nil.
+	// WarmupEvents and PrimeEvents replace their list unless they are nil.
 	WarmupEvents [][]byte `json:"warmup_events"`
+	PrimeEvents  [][]byte `json:"prime_events,omitzero"`
 }
 
 // controlFields are the settings that no sandbox can observe.
@@ -30,7 +31,7 @@ func (u UpdateRequest) NeedsInitialization() bool {
 			return true
 		}
 	}
-	return len(u.Config) == 0 || len(u.Env) > 0 || len(u.UnsetEnv) > 0 || u.WarmupEvents != nil
+	return len(u.Config) == 0 || len(u.Env) > 0 || len(u.UnsetEnv) > 0 || u.WarmupEvents != nil || u.PrimeEvents != nil
 }
 
 // ApplyTo returns the normalized spec that results from the update.
@@ -49,7 +50,7 @@ func (u UpdateRequest) ApplyTo(current DeploySpec) (DeploySpec, error) {
 	encoded, _ := json.Marshal(fields) // every value is valid JSON
 	decoder := json.NewDecoder(bytes.NewReader(encoded))
 	decoder.DisallowUnknownFields()
-	next := DeploySpec{Env: map[string]string{}, WarmupEvents: current.WarmupEvents}
+	next := DeploySpec{Env: map[string]string{}, WarmupEvents: current.WarmupEvents, PrimeEvents: current.PrimeEvents}
 	if err := decoder.Decode(&next.FunctionConfig); err != nil {
 		return current, fmt.Errorf("config: %.300v", err) //nolint:errorlint // The message repeats a name or number of any length.
 	}
@@ -70,6 +71,9 @@ func (u UpdateRequest) ApplyTo(current DeploySpec) (DeploySpec, error) {
 		delete(next.Env, name)
 	}
 	maps.Copy(next.Env, u.Env)
+	if u.PrimeEvents != nil {
+		next.PrimeEvents = u.PrimeEvents
+	}
 	if u.WarmupEvents != nil {
 		next.WarmupEvents = u.WarmupEvents
 	}
@@ -96,7 +100,7 @@ const (
 
 // SettingChange is one difference between two versions.
 type SettingChange struct {
-	// Name is a JSON name of FunctionConfig, "warmup_events", or "env." and a variable's name.
+	// Name is a JSON name of FunctionConfig, "warmup_events", "prime_events", or "env." and a variable's name.
 	Name   string `json:"name"`
 	Change string `json:"change"`
 	// From and To are set only for fields of FunctionConfig, which hold no secrets.
@@ -128,6 +132,9 @@ func (s *DeploySpec) listSecrets() map[string][][]byte {
 	}
 	if len(s.WarmupEvents) > 0 {
 		secrets["warmup_events"] = s.WarmupEvents
+	}
+	if len(s.PrimeEvents) > 0 {
+		secrets["prime_events"] = s.PrimeEvents
 	}
 	return secrets
 }

@@ -61,5 +61,5 @@ func writeDeployed(w io.Writer, version api.Version) {
 	if version.Config.HasURL() {
 		fmt.Fprintf(w, "URL:\t%s%s/ on every gateway (%s)\n", api.URLPathPrefix, version.Function, version.Config.URL)
 	}
-	printDeployReport(w, version.Report)
+	printDeployReport(w, version.SnapshotMode, version.Report)
 }

@@ -11,16 +11,23 @@ import (
 )
 
 // printDeployReport prints nothing for a gateway that sends no report.
-func printDeployReport(w io.Writer, report *api.DeployReport) {
+func printDeployReport(w io.Writer, snapshotMode string, report *api.DeployReport) {
 	if report == nil {
 		return
+	}
+	if report.PrimeCount > 0 {
+		fmt.Fprintf(w, "Primed with:    %d invocations\n", report.PrimeCount)
 	}
 	printSection(w, "Output of initialization", report.Output)
 	var barriers strings.Builder
 	for _, cause := range report.Barriers {
 		fmt.Fprintf(&barriers, "%s\n  Remedy: %s\n", strings.TrimPrefix(cause.Location+": "+cause.Description, ": "), cause.Remedy)
 	}
-	printSection(w, "Every sandbox repeats initialization or its last part, because copies of a full snapshot cannot share", barriers.String())
+	heading := "Every sandbox repeats initialization or its last part, because copies of a full snapshot cannot share"
+	if snapshotMode == api.SnapshotFull {
+		heading = "The snapshot is not primed, because copies cannot share what the handler left"
+	}
+	printSection(w, heading, barriers.String())
 	printSection(w, "Connections that every copy finds closed, and that its after-restore hooks replace",
 		strings.Join(report.ClosedConnections, "\n"))
 	printSection(w, "Random values drawn during initialization, which every copy shares unless a line says otherwise (draw unique values in the handler or in an after-restore hook)",

@@ -17,11 +17,11 @@ import (
 
 // settingFlags are the flags that deploy and update share.
 type settingFlags struct {
-	flags                      *pflag.FlagSet
-	config                     api.FunctionConfig
-	env, envPaths, warmupPaths []string
-	timeout, asyncRetryDelay   time.Duration
-	asyncRetries               uint32
+	flags                                  *pflag.FlagSet
+	config                                 api.FunctionConfig
+	env, envPaths, warmupPaths, primePaths []string
+	timeout, asyncRetryDelay               time.Duration
+	asyncRetries                           uint32
 }
 
 func (f *settingFlags) addTo(command *cobra.Command) {
@@ -40,6 +40,7 @@ func (f *settingFlags) addTo(command *cobra.Command) {
 	flags.BoolVar(&config.NoReuse, "no-reuse", false, "restore a fresh sandbox for every invocation")
 	flags.BoolVar(&config.NoPreseed, "no-preseed", false, "put no chunk on any host before the version has run")
 	flags.StringArrayVar(&f.warmupPaths, "warmup-event", nil, "`FILE` with a sample event that is safe to run at deploy (repeatable)")
+	flags.StringArrayVar(&f.primePaths, "prime-event", nil, "`FILE` with an event that the handler gets many times before the snapshot, which keeps the effects (repeatable)")
 	flags.Uint32Var(&f.asyncRetries, "async-retries", api.DefaultAsyncRetries, "further runs of a Lambda API invocation of type Event whose handler fails")
 	flags.DurationVar(&f.asyncRetryDelay, "async-retry-delay", api.DefaultAsyncRetryDelay, "time before the first of the --async-retries; it doubles for each")
 	flags.StringVar(&config.URL, "url", "", "`ACCESS` to the function's URL, /fn/NAME/: public, token or off")
@@ -58,7 +59,7 @@ func (f *settingFlags) addTo(command *cobra.Command) {
 // getConfigField returns the JSON name of the api.FunctionConfig field that a flag of settingFlags sets.
 func getConfigField(flagName string) (name string, isConfig bool) {
 	irregularNames := map[string]string{"memory": "memory_mb", "timeout": "timeout_ms", "cors-origin": "cors_origins", "async-retry-delay": "async_retry_delay_ms"}
-	return cmp.Or(irregularNames[flagName], strings.ReplaceAll(flagName, "-", "_")), !slices.Contains([]string{"env", "env-file", "warmup-event"}, flagName)
+	return cmp.Or(irregularNames[flagName], strings.ReplaceAll(flagName, "-", "_")), !slices.Contains([]string{"env", "env-file", "warmup-event", "prime-event"}, flagName)
 }
 
 func (f *settingFlags) buildSpec() (api.DeploySpec, error) {
@@ -95,17 +96,24 @@ func (f *settingFlags) buildSpec() (api.DeploySpec, error) {
 		}
 		spec.Env[key] = value
 	}
-	if len(f.warmupPaths) > api.MaxWarmupEvents {
-		return spec, fmt.Errorf("%d warm-up events exceed the limit of %d", len(f.warmupPaths), api.MaxWarmupEvents)
+	var warmupErr, primeErr error
+	spec.WarmupEvents, warmupErr = readEventFiles("warm-up", f.warmupPaths)
+	spec.PrimeEvents, primeErr = readEventFiles("prime", f.primePaths)
+	return spec, cmp.Or(warmupErr, primeErr)
+}
+
+func readEventFiles(kind string, paths []string) (events [][]byte, _ error) {
+	if len(paths) > api.MaxWarmupEvents {
+		return nil, fmt.Errorf("%d %s events exceed the limit of %d", len(paths), kind, api.MaxWarmupEvents)
 	}
-	for _, path := range parseList(f.warmupPaths) {
+	for _, path := range parseList(paths) {
 		event, err := readEventFile(path)
 		if err != nil {
-			return spec, err
+			return nil, err
 		}
-		spec.WarmupEvents = append(spec.WarmupEvents, event)
+		events = append(events, event)
 	}
-	return spec, nil
+	return events, nil
 }
 
 // parseList takes a single empty value for an empty list.

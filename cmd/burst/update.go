@@ -64,7 +64,10 @@ func (f *settingFlags) buildUpdate(unsetEnv []string) (request api.UpdateRequest
 	if f.flags.Changed("warmup-event") {
 		request.WarmupEvents = append([][]byte{}, spec.WarmupEvents...)
 	}
-	if len(request.Config)+len(request.Env)+len(unsetEnv) == 0 && request.WarmupEvents == nil {
+	if f.flags.Changed("prime-event") {
+		request.PrimeEvents = append([][]byte{}, spec.PrimeEvents...)
+	}
+	if len(request.Config)+len(request.Env)+len(unsetEnv) == 0 && request.WarmupEvents == nil && request.PrimeEvents == nil {
 		return request, errors.New("no setting is named; see `burst update --help`")
 	}
 	return request, nil

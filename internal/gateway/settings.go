@@ -77,7 +77,7 @@ func (g *Gateway) loadSettings(ctx context.Context, version *wire.Version) (spec
 	input, err := buildinput.Load(ctx, g.chunks, chunk.Hash(version.Manifest))
 	if err == nil {
 		spec.Env, spec.WarmupEvents, spec.AcceptSharedRandom = input.Spec.Env, input.Spec.WarmupEvents, input.Spec.AcceptSharedRandom
-		spec.Snapshot = input.Spec.SnapshotMode
+		spec.Snapshot, spec.PrimeEvents = input.Spec.SnapshotMode, input.Spec.PrimeEvents
 	}
 	return spec, err
 }

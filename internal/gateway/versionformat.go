@@ -14,7 +14,7 @@ import (
 func encodeSpec(function string, spec api.DeploySpec) *wire.BuildSpec {
 	runtime, runtimeName := encodeRuntime(spec.FunctionConfig)
 	return &wire.BuildSpec{
-		Function: function, Env: spec.Env, WarmupEvents: spec.WarmupEvents, AcceptSharedRandom: spec.AcceptSharedRandom, SnapshotMode: spec.Snapshot,
+		Function: function, Env: spec.Env, WarmupEvents: spec.WarmupEvents, PrimeEvents: spec.PrimeEvents, AcceptSharedRandom: spec.AcceptSharedRandom, SnapshotMode: spec.Snapshot,
 		Config: &wire.FunctionConfig{
 			Runtime: runtime, RuntimeName: runtimeName, Image: spec.Image, Port: uint32(spec.Port), Handler: spec.Handler, MemoryMb: spec.MemoryMB, TimeoutMs: spec.TimeoutMs,
 			MaxConcurrency: spec.MaxConcurrency, AllowEgress: spec.AllowEgress, NoReuse: spec.NoReuse, NoPreseed: spec.NoPreseed,
@@ -84,7 +84,7 @@ func describeURLAccess(config *wire.FunctionConfig) string {
 func describeBuildReport(built *wire.BuildReport) *api.DeployReport {
 	report := &api.DeployReport{
 		Output: string(built.GetOutput()), ClosedConnections: built.GetClosedConnections(), EntropyCallSites: built.GetEntropyCallSites(),
-		StartMs: float64(built.GetStartUs()) / 1000,
+		StartMs: float64(built.GetStartUs()) / 1000, PrimeCount: built.GetPrimeCount(),
 	}
 	for _, cause := range built.GetBarriers() {
 		report.Barriers = append(report.Barriers, api.Barrier{Kind: cause.Kind, Location: cause.Location, Description: cause.Description, Remedy: cause.Remedy})

@@ -243,7 +243,9 @@ type BuildSpec struct {
 	// Call sites whose generators and pools may repeat in copies.
 	AcceptSharedRandom []string `protobuf:"bytes,6,rep,name=accept_shared_random,json=acceptSharedRandom,proto3" json:"accept_shared_random,omitempty"`
 	// The only barrier.Mode to try. If it is empty, the build selects the fastest one that is safe.
-	SnapshotMode  string `protobuf:"bytes,7,opt,name=snapshot_mode,json=snapshotMode,proto3" json:"snapshot_mode,omitempty"`
+	SnapshotMode string `protobuf:"bytes,7,opt,name=snapshot_mode,json=snapshotMode,proto3" json:"snapshot_mode,omitempty"`
+	// Events that the handler gets before a full snapshot.
+	PrimeEvents   [][]byte `protobuf:"bytes,8,rep,name=prime_events,json=primeEvents,proto3" json:"prime_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,13 @@ func (x *BuildSpec) GetSnapshotMode() string {
 		return x.SnapshotMode
 	}
 	return ""
+}
+
+func (x *BuildSpec) GetPrimeEvents() [][]byte {
+	if x != nil {
+		return x.PrimeEvents
+	}
+	return nil
 }
 
 type BuildRequest struct {
@@ -644,7 +653,9 @@ type BuildReport struct {
 	// Why the version does not have a faster snapshot mode.
 	Barriers []*Barrier `protobuf:"bytes,5,rep,name=barriers,proto3" json:"barriers,omitempty"`
 	// The time in which a sandbox asked for its first event, on a host that had its pages.
-	StartUs       uint64 `protobuf:"varint,6,opt,name=start_us,json=startUs,proto3" json:"start_us,omitempty"`
+	StartUs uint64 `protobuf:"varint,6,opt,name=start_us,json=startUs,proto3" json:"start_us,omitempty"`
+	// The number of invocations that precede the snapshot.
+	PrimeCount    uint32 `protobuf:"varint,7,opt,name=prime_count,json=primeCount,proto3" json:"prime_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +728,13 @@ func (x *BuildReport) GetBarriers() []*Barrier {
 func (x *BuildReport) GetStartUs() uint64 {
 	if x != nil {
 		return x.StartUs
+	}
+	return 0
+}
+
+func (x *BuildReport) GetPrimeCount() uint32 {
+	if x != nil {
+		return x.PrimeCount
 	}
 	return 0
 }
@@ -880,7 +898,7 @@ const file_host_proto_rawDesc = "" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"F\n" +
 	"\vFaultSample\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12!\n" +
-	"\fpage_indexes\x18\x02 \x03(\rR\vpageIndexes\"\xe0\x02\n" +
+	"\fpage_indexes\x18\x02 \x03(\rR\vpageIndexes\"\x83\x03\n" +
 	"\tBuildSpec\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.burst.v1.FunctionConfigR\x06config\x12.\n" +
@@ -888,7 +906,8 @@ const file_host_proto_rawDesc = "" +
 	"\rwarmup_events\x18\x04 \x03(\fR\fwarmupEvents\x12!\n" +
 	"\fcpu_features\x18\x05 \x01(\x06R\vcpuFeatures\x120\n" +
 	"\x14accept_shared_random\x18\x06 \x03(\tR\x12acceptSharedRandom\x12#\n" +
-	"\rsnapshot_mode\x18\a \x01(\tR\fsnapshotMode\x1a6\n" +
+	"\rsnapshot_mode\x18\a \x01(\tR\fsnapshotMode\x12!\n" +
+	"\fprime_events\x18\b \x03(\fR\vprimeEvents\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8a\x01\n" +
@@ -912,14 +931,16 @@ const file_host_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x1b\n" +
 	"\tnew_bytes\x18\x02 \x01(\x04R\bnewBytes\x12-\n" +
 	"\x06report\x18\x03 \x01(\v2\x15.burst.v1.BuildReportR\x06report\x12#\n" +
-	"\rupload_stores\x18\x04 \x03(\tR\fuploadStores\"\x8e\x02\n" +
+	"\rupload_stores\x18\x04 \x03(\tR\fuploadStores\"\xaf\x02\n" +
 	"\vBuildReport\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\fR\x06output\x12-\n" +
 	"\x12closed_connections\x18\x02 \x03(\tR\x11closedConnections\x12,\n" +
 	"\x12entropy_call_sites\x18\x03 \x03(\tR\x10entropyCallSites\x12@\n" +
 	"\x0fwarmup_failures\x18\x04 \x03(\v2\x17.burst.v1.WarmupFailureR\x0ewarmupFailures\x12-\n" +
 	"\bbarriers\x18\x05 \x03(\v2\x11.burst.v1.BarrierR\bbarriers\x12\x19\n" +
-	"\bstart_us\x18\x06 \x01(\x04R\astartUs\"s\n" +
+	"\bstart_us\x18\x06 \x01(\x04R\astartUs\x12\x1f\n" +
+	"\vprime_count\x18\a \x01(\rR\n" +
+	"primeCount\"s\n" +
 	"\aBarrier\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\tR\blocation\x12 \n" +

@@ -120,6 +120,8 @@ def query(): return client.get("key").decode()`,
 def query(): return client.echo("ok").decode()`,
 	"redis-py single connection": `import redis; client = redis.Redis.from_url(REDIS, single_connection_client=True)
 def query(): return client.echo("ok").decode()`,
+	"redis-py with asyncio": `import asyncio, redis.asyncio; client, loop = redis.asyncio.from_url(REDIS), asyncio.new_event_loop()
+def query(): return loop.run_until_complete(client.echo("ok")).decode()`,
 	"psycopg": `import psycopg; connection = psycopg.connect(POSTGRES)
 def query(): return connection.execute("select 'ok'").fetchone()[0]`,
 	"psycopg setting": `import psycopg; connection = psycopg.connect(POSTGRES, autocommit=True); connection.execute("set search_path = ok")
@@ -204,6 +206,9 @@ def query(): cursor.execute("show app.tenant"); return cursor.fetchone()[0]`,
 def query(): client.publish("python", "ok"); return subscriber.get_message(timeout=60)["data"].decode()`,
 		"redis-py SELECT in a pipeline": `import redis; client = redis.from_url(REDIS); client.pipeline().select(3).set("selected", "ok").execute()
 def query(): return client.get("selected").decode()`,
+		"redis-py SELECT with asyncio": `import asyncio, redis.asyncio; client, run = redis.asyncio.from_url(REDIS), asyncio.new_event_loop().run_until_complete
+run(client.select(5)); run(client.set("selected", "ok"))
+def query(): return run(client.get("selected")).decode()`,
 		"redis-py SELECT": `import redis; client = redis.from_url(REDIS); client.select(2); client.set("selected", "ok")
 def query(): return client.get("selected").decode()`,
 	}

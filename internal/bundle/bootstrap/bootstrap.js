@@ -10,7 +10,7 @@ const fs = require("node:fs");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { getHeapCodeStatistics, setFlagsFromString } = require("node:v8");
 const { MODE } = require("./barriers.js");
-const { Client, connect, formatPost, INVOCATION_NEXT, RESTORE_NEXT } = require("./client.js");
+const { Client, connect, formatPost, INVOCATION_NEXT, PRIME_NEXT, RESTORE_NEXT } = require("./client.js");
 const { closeIdleConnections, runPendingCallbacks, waitForIO } = require("./connections.js");
 const { runDry } = require("./dry-run.js");
 const { createPlatformError, describeError, HAS_NODE_24_RULES } = require("./errors.js");
@@ -122,6 +122,21 @@ async function warmUp() {
   invocation = globalThis[REQUEST_ID] = undefined;
   fs.closeSync(descriptor);
   fs.unlinkSync(path);
+}
+
+/** Passes the handler each event that the host has for it before the snapshot. */
+async function prime(handler) {
+  for (;;) {
+    client.send(PRIME_NEXT);
+    const reply = client.receiveReply();
+    if (!reply.head.startsWith("HTTP/1.1 200")) {
+      return;
+    }
+    mayHavePendingCallbacks = true;
+    client.send(await new Promise((resolve) => startInvocation({ receiveReply: () => reply }, handler, resolve)));
+    client.receiveReply();
+    invocation = globalThis[REQUEST_ID] = undefined;
+  }
 }
 
 async function runHooks(list, errorType) {
@@ -268,6 +283,9 @@ async function main() {
   // Node.js loads fetch at its first use, which would cost each copy 100 ms.
   // It is loaded after the function, which may install its own dispatcher.
   void (isInitializing() && globalThis.Headers);
+  if (MODE === "full") {
+    await prime(handler);
+  }
   await finishInitialization();
   serve(handler);
 }

@@ -21,7 +21,7 @@ import burst_early
 import burst_fork
 import burst_ric as bootstrap  # the name under which Sentry looks for it
 import snapshot_restore_py
-from burst_client import INVOCATION_NEXT, RESTORE_NEXT, Client, connect, format_post, get_header
+from burst_client import INVOCATION_NEXT, PRIME_NEXT, RESTORE_NEXT, Client, connect, format_post, get_header
 from burst_context import LambdaContext
 from burst_dry_run import run_dry
 from burst_json import decode_json, encode_json
@@ -124,10 +124,9 @@ def set_trace_id(trace_id: bytes) -> None:
         os.environb.pop(b"_X_AMZN_TRACE_ID", None)
 
 
-def run_invocation(client: Client, handler: Handler) -> None:
-    """Receive one event, then send its result and the next poll in one write."""
+def handle_event(handler: Handler, head: bytes, body: bytes) -> bytes:
+    """Return the request that posts the result."""
     global _request_id
-    head, body = client.receive_reply()
     raw_id = get_header(head, b"\r\nLambda-Runtime-Aws-Request-Id: ")
     _request_id = raw_id.decode(errors="replace")
     if (trace_id := get_header(head, b"\r\nLambda-Runtime-Trace-Id: ")) or _trace_id:
@@ -138,8 +137,23 @@ def run_invocation(client: Client, handler: Handler) -> None:
         action, result = b"error", report_error(error)
     flush_output()
     headers = b"Burst-Entered-Unix-Us: %d\r\n" % (_entered_ns // 1000)
-    client.send(format_post(b"/invocation/%b/%b" % (raw_id, action), result, headers) + INVOCATION_NEXT)
+    return format_post(b"/invocation/%b/%b" % (raw_id, action), result, headers)
+
+
+def run_invocation(client: Client, handler: Handler) -> None:
+    """Receive one event, then send its result and the next poll in one write."""
+    client.send(handle_event(handler, *client.receive_reply()) + INVOCATION_NEXT)
     client.receive_reply()
+
+
+def prime(client: Client, handler: Handler) -> None:
+    """Pass the handler each event that the host has for it before the snapshot."""
+    global _request_id
+    client.send(PRIME_NEXT)
+    while (reply := client.receive_reply())[0].startswith(b"HTTP/1.1 200"):
+        client.send(handle_event(handler, *reply) + PRIME_NEXT)
+        client.receive_reply()
+    _request_id = ""
 
 
 def warm_up() -> None:
@@ -225,6 +239,8 @@ def main() -> NoReturn:
     except Exception as error:
         exit_with_error(client, report_error(error))
 
+    if burst_barriers.MODE == "full":
+        prime(client, handler)
     finish_initialization(client)
     handler = bootstrap.apply_patches(handler)
     while True:

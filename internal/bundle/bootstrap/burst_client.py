@@ -14,6 +14,7 @@ _PREFIX = b"/2018-06-01/runtime"
 _RECEIVE_BYTES = 2048
 
 RESTORE_NEXT = b"GET " + _PREFIX + b"/restore/next HTTP/1.1\r\n\r\n"
+PRIME_NEXT = b"GET " + _PREFIX + b"/init/prime HTTP/1.1\r\n\r\n"
 INVOCATION_NEXT = b"GET " + _PREFIX + b"/invocation/next HTTP/1.1\r\n\r\n"
 
 

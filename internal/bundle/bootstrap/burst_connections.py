@@ -92,16 +92,31 @@ def _close_redis_client(client: Any) -> None:
         _close_redis_connection(client.connection)
 
 
+def _close_asyncio_redis_pool(pool: Any) -> None:
+    """Closing needs the event loop, which may run only if that runs none of the function's tasks."""
+    for connection in pool._available_connections:
+        loop = connection._writer and connection._writer._loop
+        is_stateless = connection not in _stateful_connections and connection not in _transactions
+        if (
+            loop
+            and is_stateless
+            and not (loop.is_running() or loop.is_closed() or sys.modules["asyncio"].all_tasks(loop))
+        ):
+            loop.run_until_complete(connection.disconnect())
+
+
 _CLOSERS: tuple[tuple[str, str, Callable[[Any], None]], ...] = (
     ("urllib3.connectionpool", "HTTPConnectionPool", _close_urllib3_pool),
     ("http.client", "HTTPConnection", _close_http_connection),
     ("httpcore", "ConnectionPool", _close_httpcore_pool),
     ("redis.connection", "ConnectionPool", _close_redis_pool),
+    ("redis.asyncio.connection", "ConnectionPool", _close_asyncio_redis_pool),
     ("redis.client", "Redis", _close_redis_client),
 )
 
 TRACKERS: dict[str, Callable[[ModuleType], None]] = {
     "socket": _track_sockets,
+    "redis.asyncio.connection": _track_redis,
     "redis.connection": _track_redis,
 }
 

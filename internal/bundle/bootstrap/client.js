@@ -13,6 +13,7 @@ const PREFIX = "/2018-06-01/runtime";
 const BUFFER_BYTES = 16 * 1024;
 
 const RESTORE_NEXT = `GET ${PREFIX}/restore/next HTTP/1.1\r\n\r\n`;
+const PRIME_NEXT = `GET ${PREFIX}/init/prime HTTP/1.1\r\n\r\n`;
 const INVOCATION_NEXT = `GET ${PREFIX}/invocation/next HTTP/1.1\r\n\r\n`;
 
 /** Each of headers ends in a line break. */
@@ -111,4 +112,4 @@ async function connect(address) {
   return new Client(socket._handle.fd, () => socket.destroy());
 }
 
-module.exports = { Client, connect, formatPost, getHeader, INVOCATION_NEXT, readBlocking, RESTORE_NEXT };
+module.exports = { Client, connect, formatPost, getHeader, INVOCATION_NEXT, readBlocking, PRIME_NEXT, RESTORE_NEXT };

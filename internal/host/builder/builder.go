@@ -203,6 +203,7 @@ func (b *build) newSandboxSpec() sandbox.Spec {
 		Function: b.spec.Function, Runtime: config.GetRuntime(), Language: rootfs.GetLanguage(config), Port: uint16(config.GetPort()), Handler: config.GetHandler(), Env: env,
 		MemoryMB: int(config.GetMemoryMb()), AllowEgress: config.GetAllowEgress(), CPUFeatures: cpufeature.Set(b.spec.CpuFeatures),
 		Timeout: b.getFunctionTimeout(), Mode: barrier.Mode(b.spec.SnapshotMode), AcceptedSites: b.spec.AcceptSharedRandom,
+		PrimeEvents: b.spec.PrimeEvents,
 	}
 }
 

@@ -42,7 +42,7 @@ func (b *build) newDryRun(volume *imagefs.Volume) runtimeapi.Invocation {
 func (b *build) chooseDryRun(ctx context.Context, volume *imagefs.Volume) func(*sandbox.Sandbox) error {
 	invocation := b.newDryRun(volume)
 	switch {
-	case len(b.spec.WarmupEvents) > 0:
+	case len(b.listWarmupEvents()) > 0:
 		// A warm-up event takes that path more exactly.
 		return func(*sandbox.Sandbox) error { return nil }
 	case b.spec.GetConfig().GetRuntime() != bundle.RuntimeProvided:

@@ -41,7 +41,7 @@ func (b *build) trySnapshot(ctx context.Context, info sandbox.SnapshotInfo, caus
 	b.version = &wire.Version{
 		Function: b.spec.Function, Config: b.spec.Config, SnapshotMode: string(info.Mode), RequiredCpuFeatures: uint64(info.RequiredCPUFeatures),
 	}
-	b.report = &wire.BuildReport{Output: info.Output, ClosedConnections: info.ClosedConnections}
+	b.report = &wire.BuildReport{Output: info.Output, ClosedConnections: info.ClosedConnections, PrimeCount: uint32(info.PrimeCount)}
 	for _, note := range info.Notes[:min(len(info.Notes), maxNoteCount)] {
 		b.report.EntropyCallSites = append(b.report.EntropyCallSites, limitText(note))
 	}
@@ -56,7 +56,7 @@ func (b *build) trySnapshot(ctx context.Context, info sandbox.SnapshotInfo, caus
 	switch {
 	case !isStartError, info.Mode == barrier.Full && (failure.Type == errorTypeAfterRestore || failure.Type == runtimeapi.ErrorTypeTimeout):
 		return nil, err // a hook would fail in every mode
-	case b.spec.SnapshotMode == "" && info.Mode != barrier.Exec:
+	case b.spec.SnapshotMode == "" && info.Mode != barrier.Exec || info.PrimeCount > 0:
 		return []barrier.Barrier{{
 			Kind: barrier.State, Description: fmt.Sprintf("a failure of a copy of the %s snapshot: %s: %s", info.Mode, failure.Type, failure.Message),
 			Remedy: "start the code that fails in the handler or in an after-restore hook",

@@ -77,11 +77,11 @@ func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]ma
 	if err := b.measureStart(ctx, image, volume); err != nil {
 		return nil, err
 	}
-	if len(b.spec.WarmupEvents) == 0 {
+	if len(b.listWarmupEvents()) == 0 {
 		return [][]manifest.Page{appendNewPages(traces[0], b.traceIsolatedCopies(ctx, volume))}, nil
 	}
 	volume.StartTrace()
-	for index := range b.spec.WarmupEvents {
+	for index := range b.listWarmupEvents() {
 		if err := b.useCopies(ctx, image, volume, func(process *sandbox.Sandbox) error { return b.runWarmup(ctx, process, volume, index) }); err != nil {
 			return nil, err
 		}
@@ -165,13 +165,18 @@ func (b *build) useCopy(ctx context.Context, image *sandbox.Image, volume *image
 	return use(process)
 }
 
+// listWarmupEvents includes the prime events, which are safe to run too.
+func (b *build) listWarmupEvents() [][]byte {
+	return slices.Concat(b.spec.WarmupEvents, b.spec.PrimeEvents)
+}
+
 // runWarmup only reports a handler's error, because a handler that fails still shows which pages it needs.
 func (b *build) runWarmup(ctx context.Context, process *sandbox.Sandbox, volume *imagefs.Volume, index int) error {
 	meter := volume.StartStallMeter(process)
 	defer meter.Stop()
 	result, err := process.Invoke(ctx, runtimeapi.Invocation{
 		ID:          fmt.Sprintf("warmup-%x-%d", b.version.Manifest[:8], index+1),
-		Event:       b.spec.WarmupEvents[index],
+		Event:       b.listWarmupEvents()[index],
 		FunctionARN: runtimeapi.FormatFunctionARN(b.spec.Function),
 		Timeout:     b.getFunctionTimeout(),
 		StallTime:   meter.GetTotal,

@@ -64,7 +64,7 @@ func (s *Session) serveCall(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Amzn-Errortype", "AccessDeniedException")
 	w.Header().Set("Connection", "close")
 	w.WriteHeader(http.StatusForbidden)
-	_, _ = io.WriteString(w, `{"Type":"User","Message":"only the handler of a function with --allow-invoke can call functions; initialization, hooks and warm-up events cannot"}`)
+	_, _ = io.WriteString(w, `{"Type":"User","Message":"only the handler of a function with --allow-invoke can call functions; initialization, hooks, prime events and warm-up events cannot"}`)
 }
 
 // resumedConn is a connection whose first bytes have been read already.

@@ -160,6 +160,9 @@ func (s *Session) route(poll Poll, request *http.Request, body []byte, isTooLarg
 	if !ok {
 		return replyNotFound
 	}
+	if reply := s.routePriming(request.Method, path); reply != nil {
+		return reply
+	}
 	switch request.Method + " " + path {
 	case "GET " + string(InvocationNext), "GET " + string(RestoreNext):
 		poll.Endpoint = Endpoint(path)

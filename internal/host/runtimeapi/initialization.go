@@ -16,6 +16,7 @@ type SnapshotOptions struct {
 	AcceptedSites []string
 	// Reference has the Fingerprints of the first initialization. It is nil unless this is the second.
 	Reference []string
+	Priming   Priming
 }
 
 // Findings are what a bootstrap has posted about its initialization.
@@ -27,6 +28,9 @@ type Findings struct {
 	Fingerprints []string
 	// StopPoint is the barrier before which it has asked for an early snapshot, or nil.
 	StopPoint *barrier.Barrier
+	// PrimeCount is the number of prime events that it has got. OutputBeforePriming is what it had printed by the first.
+	PrimeCount          int
+	OutputBeforePriming []byte
 
 	postedBytes int
 }

@@ -50,6 +50,7 @@ type Session struct {
 
 	snapshotOptions SnapshotOptions
 	findings        Findings
+	priming         primeState
 	// isInitializationDeferred is set if stateRestoring includes a part of initialization.
 	isInitializationDeferred bool
 

@@ -51,6 +51,8 @@ type Spec struct {
 	Mode barrier.Mode
 	// AcceptedSites are as for barrier.Barrier.IsAccepted.
 	AcceptedSites []string
+	// PrimeEvents are handled before a barrier.Full snapshot.
+	PrimeEvents [][]byte
 }
 
 // Boot starts a fresh process on directory/root, which bundle.Extract has

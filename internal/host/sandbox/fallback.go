@@ -19,6 +19,7 @@ type TrialFunc func(info SnapshotInfo, causes []barrier.Barrier) ([]barrier.Barr
 
 // SelectSnapshot leaves in directory the snapshot of the fastest mode for which neither Snapshot nor try finds a barrier, and
 // which try has therefore seen last. If spec has a Mode, it tries only that one, and a barrier is an *InitError.
+// A barrier that only priming causes costs the priming, and not the mode.
 func (m *Manager) SelectSnapshot(ctx context.Context, directory string, spec Spec, try TrialFunc) error {
 	modes := []barrier.Mode{barrier.Full, barrier.Early, barrier.Exec}
 	if spec.Mode != "" {
@@ -26,14 +27,25 @@ func (m *Manager) SelectSnapshot(ctx context.Context, directory string, spec Spe
 	} else if spec.Runtime == bundle.RuntimeProvided {
 		modes = []barrier.Mode{barrier.Full, barrier.Exec}
 	}
-	var causes []barrier.Barrier
+	var attempts []Spec
+	if len(spec.PrimeEvents) > 0 && modes[0] == barrier.Full && spec.Port == 0 {
+		spec.Mode = barrier.Full
+		attempts = append(attempts, spec)
+	}
+	spec.PrimeEvents = nil
 	for _, spec.Mode = range modes {
-		info, err := m.Snapshot(ctx, directory, spec)
+		attempts = append(attempts, spec)
+	}
+	var causes []barrier.Barrier
+	for _, attempt := range attempts {
+		info, err := m.Snapshot(ctx, directory, attempt)
 		if err == nil && len(info.Barriers) == 0 {
 			info.Barriers, err = try(info, causes)
 		}
 		if len(info.Barriers) == 0 {
 			return err
+		} else if attempt.Mode == barrier.Full {
+			causes = nil
 		}
 		for _, found := range info.Barriers {
 			if !slices.Contains(causes, found) && len(causes) < maxListedBarriers {

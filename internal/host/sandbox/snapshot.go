@@ -43,6 +43,8 @@ type SnapshotInfo struct {
 	Output []byte
 	// ClosedConnections has the HOST:PORT of each connection that a copy finds closed.
 	ClosedConnections []string
+	// PrimeCount is the number of invocations that precede the snapshot.
+	PrimeCount int
 	// HandlerGates are as in a checkpoint.Process.
 	HandlerGates []uint64
 }
@@ -76,6 +78,7 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (Sn
 
 	info := SnapshotInfo{
 		Mode: spec.Mode, RequiredCPUFeatures: saved.metadata.CPUFeatures, Output: saved.output, HandlerGates: saved.process.HandlerGates,
+		PrimeCount: saved.findings.PrimeCount,
 	}
 	report := saved.findings.Report
 	report.Add(saved.process.Report)
@@ -99,8 +102,13 @@ func (m *Manager) saveInitialization(ctx context.Context, directory string, spec
 	}
 	processID, options := launcher.BootProcessID, runtimeapi.SnapshotOptions{AcceptedSites: spec.AcceptedSites}
 	target := checkpoint.Target{HasEgress: len(spec.AllowEgress) > 0}
+	for _, event := range spec.PrimeEvents {
+		options.Priming.Events = append(options.Priming.Events, runtimeapi.Invocation{
+			Event: event, FunctionARN: runtimeapi.FormatFunctionARN(spec.Function), Timeout: spec.Timeout,
+		})
+	}
 	if first != nil {
-		processID = secondProcessID
+		processID, options.Priming.Count = secondProcessID, first.findings.PrimeCount
 		options.Reference, target.Reference = append([]string{}, first.findings.Fingerprints...), append([]string{}, first.process.Fingerprints...)
 	}
 	s, start, err := m.prepareBoot(ctx, directory, spec, processID)
@@ -145,6 +153,9 @@ func (m *Manager) saveInitialization(ctx context.Context, directory string, spec
 		return nil, err
 	}
 	saved.findings, saved.output = s.session.GetFindings(), s.session.TakeInitOutput() // a thread may have reported until it was stopped
+	if saved.findings.PrimeCount > 0 {
+		saved.output = saved.findings.OutputBeforePriming
+	}
 	return saved, nil
 }
 
