@@ -1,0 +1,43 @@
+# Work without the catalog
+
+## Problem
+
+Only the catalog renewed leases and confirmed the list of scoped tokens. Without its majority, every sandbox was suspended after 2.5 s and every gateway failed `/healthz`,
+although all shards were healthy: 90.6% of new invocations had no result in a 25 s outage.
+
+A host cannot tell that outage from its own partition. Whoever extends its lease must therefore be unable to do so once its invocations may have moved.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Each shard's leader extends its own runs | Suspension and the egress gate would have to work for each run. A new leader with an old view could revive a run that its predecessor had moved, so each lease would need a term too. |
+| All shards extend the whole host | Three dead stores of nine usually take a shard with them, and that would stop everything. |
+| A majority of the stores | The list of stores changes, and majorities of two lists need not meet. A store also forgets at a restart. |
+| A majority of the shards, with timed promises to the catalog | No storage, but a lease that has lapsed once could never be extended again, and a new leader must wait out its predecessor's promise. |
+| **A majority of the shards, with a fence in their logs** | The number of shards is fixed, and a leader's answer is confirmed by its quorum. A host's code did not change. |
+
+## The fence
+
+Before the catalog ends the epoch of a host that may be alive, it commits a fence in half of the shards, each of which first waits out its own extensions of that
+epoch. A new leader of a shard assumes one from the start of its term. A silent host has asked for none, so its reruns begin one commit later than before. An exit report needs no fence.
+
+A list of ended epochs would grow for ever, and trimming it by a view's revision fails for a store that has no view. The fence lists the live epochs up to the last one
+instead, about 3 bytes for each member. Two fences merge into one that covers both, so their order does not matter. An epoch that is fenced and then not ended, because the
+catalog's leader fails in between, cannot be extended any more. That host behaves as all did before.
+
+The same record holds the revision of the tokens. `create` and `revoke` raise it before their wait of 3 s, so the bound on revocation is unchanged.
+
+Members ask only when less than half of the lease is left, and through any scheduler, which sends ten batches a second to each shard. Direct calls from 2,000 hosts would be
+about 20,000 a second.
+
+A store that started during the outage had no view of the members, took back its shards and could have placed nothing. It now copies another store's view.
+
+## Cost
+
+While more than half of the shards are down, a silent host's epoch cannot end, so the reruns of the other shards wait too. Nodes that start, and the reruns of a host that fails, still wait for the catalog.
+
+## Results
+
+On three cores of a busy machine. In a 25 s outage at 100 invocations a second, every new invocation and all 21 running ones got their results, and none ran again.
+Under `burst verify` at 80 a second, a minute without the catalog had no rerun and no 429 other than at a cap. 15 of 18,549 requests of the whole run got 503, all within about a second of the kill or the restart of the three stores.
