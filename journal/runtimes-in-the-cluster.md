@@ -52,3 +52,6 @@ Single runs on 3 cores of a shared 32-core AMD EPYC virtual machine at a load av
 Wrong guess: that not uploading would be faster on one machine. The host reads the runtime with one call for each chunk, which costs more CPU than the stream did.
 
 `cluster up` took 12.5 s there with four languages, half of it for Java's 80 MB, so Java is not in the default list.
+
+A layout with one 3 GiB file, which compresses to 24 MB, deployed in 16 s on the same cores. The peak resident memory was 91 MB for the client, 251 MB for the
+host and under 300 MB for each store. Its working set was 491 kB, and its first start, with no chunk on the host, took 113 ms. An image of incompressible data was not tried.

@@ -38,7 +38,15 @@ type Program struct {
 
 // Command returns the program of a function in a root that Assemble has created. The caller adds the Runtime API's variables
 // and the function's own.
-func Command(root string, f Function) (program Program, err error) {
+func Command(root string, f Function) (Program, error) {
+	program, err := selectProgram(root, f)
+	if f.Port != 0 { // The preloads recognize a server by the second variable.
+		program.Environment = append(program.Environment, fmt.Sprint("PORT=", f.Port), fmt.Sprint("BURST_PORT=", f.Port))
+	}
+	return program, err
+}
+
+func selectProgram(root string, f Function) (program Program, err error) {
 	entryPoint, err := parseServerEntryPoint(f.Runtime, f.Handler, f.Port != 0)
 	if err != nil {
 		return program, err
@@ -136,9 +144,7 @@ func listVariables(root string, f Function, isImage bool) []string {
 	if !isImage {
 		variables = append(variables, "PATH="+languageDirectory+"/bin:/usr/local/bin:"+toolDirectory+"/:/bin:/opt/bin", "SSL_CERT_FILE="+certificateFile)
 	}
-	if f.Port != 0 { // Without AWS_EXECUTION_ENV, fewer frameworks switch to their adapters for Lambda.
-		variables = append(variables, fmt.Sprint("PORT=", f.Port), fmt.Sprint("BURST_PORT=", f.Port))
-	} else if f.Runtime != RuntimeProvided {
+	if f.Runtime != RuntimeProvided && f.Port == 0 { // A server's framework might switch to its adapter for Lambda.
 		variables = append(variables, "AWS_EXECUTION_ENV=AWS_Lambda_"+f.Runtime) // the bootstraps of Python and Node.js append the version
 	}
 	switch f.Runtime {

@@ -36,7 +36,7 @@ func (l Allowlist) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 		return nil, err
 	}
-	return remote.DefaultTransport.RoundTrip(request)
+	return pullTransport.RoundTrip(request)
 }
 
 func (l Allowlist) checkHost(host string) error {

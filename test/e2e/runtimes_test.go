@@ -201,7 +201,8 @@ func TestImages(t *testing.T) {
 	assert.Equal(t, api.SnapshotFull, version.SnapshotMode)
 	c.requireDistinctAnswers(t, version, "{}", "/function arena False True 0.")
 
-	t.Run("a layout shares the chunks of its base, and runs under the bootstrap", func(t *testing.T) {
+	t.Run("another image shares the chunks of its base, and runs under the bootstrap", func(t *testing.T) {
+		image := images.NewImage(t, config, base[0], images.NewLayer(t, images.NewFile("function/app.py", imageHandlerSource+"# changed", 0o644)))
 		second := decodeJSON[api.Version](t, runCommand(t, run("deploy", "local", "--image", images.WriteLayout(t, image), "--runtime", "python", "--handler", "app.handler")))
 		assert.Less(t, *second.NewBytes, second.StoredBytes/4)
 		assert.Contains(t, string(c.invoke(t, "local", "", "{}").Body), "/function arena False True 0.")

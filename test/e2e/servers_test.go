@@ -52,7 +52,7 @@ func TestHTTPServers(t *testing.T) {
 	})
 	t.Run("Go, in an image with one file", func(t *testing.T) {
 		deployment := newServerDeployment("go", "", "", "")
-		deployment.Image = images.WriteLayout(t, images.NewImage(t, v1.Config{Cmd: []string{"/server"}}, images.NewLayer(t, images.NewFile("server", string(program), 0o755))))
+		deployment.Image = images.WriteLayout(t, images.NewImage(t, v1.Config{Cmd: []string{"/server"}, Env: []string{"PORT=3000"}}, images.NewLayer(t, images.NewFile("server", string(program), 0o755))))
 		deployment.URL = api.URLPublic
 		c.requireServerCopies(t, deployment, api.SnapshotFull)
 		c.updateConfig(t, "go", map[string]any{"no_reuse": false, "port": 80})
