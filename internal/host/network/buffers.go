@@ -118,6 +118,11 @@ func (n *Network) measureBuffers() {
 		statistics, err := procfile.ReadFields("/proc/thread-self/net/sockstat")
 		usedCount, _ := strconv.Atoi(strings.TrimPrefix(statistics.GetText("sockets"), "used "))
 		unlistedCount += usedCount
+		// Sockets that cannot exceed the limit with full queues are not worth a visit of the machine's table.
+		if err == nil && usedCount > 0 && int64(usedCount)*2*maxQueueBytes <= n.bufferLimit.Bytes {
+			unlistedCount -= len(n.allowlist.rules) + 1 // the host's listeners
+			return nil
+		}
 		for _, family := range addressFamilies {
 			streams, streamsErr := netlink.SocketDiagTCP(uint8(family))
 			var datagrams []*netlink.Socket
