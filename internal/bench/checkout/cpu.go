@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/host/threadstate"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -24,19 +24,11 @@ const (
 // cpuTimes holds the CPU time of each role.
 type cpuTimes map[string]time.Duration
 
-// readProcessCPU uses the clock of clock_getcpuclockid(3). The ticks of /proc would lose about 10 ms of each sandbox.
-func readProcessCPU(pid int) time.Duration {
-	const schedulerClock = 2
-	var cpuTime unix.Timespec
-	_ = unix.ClockGettime(int32(^pid<<3|schedulerClock), &cpuTime) // a process that was reaped counts in its parent
-	return time.Duration(cpuTime.Nano())
-}
-
 func (t cpuTimes) addServers(processes processSet) {
-	t[roleGenerator] += readProcessCPU(os.Getpid())
+	t[roleGenerator] += threadstate.ReadCPUTime(os.Getpid())
 	for role, commands := range processes {
 		for _, command := range commands {
-			t[role] += readProcessCPU(command.Process.Pid)
+			t[role] += threadstate.ReadCPUTime(command.Process.Pid)
 		}
 	}
 }
@@ -46,7 +38,7 @@ func (t cpuTimes) addNode(node localcluster.Node) {
 	if !node.IsRunning() {
 		return
 	}
-	t[strings.Join(node.Roles, "+")] += readProcessCPU(node.PID)
+	t[strings.Join(node.Roles, "+")] += threadstate.ReadCPUTime(node.PID)
 	if !node.HasRole(api.RoleHost) {
 		return
 	}
@@ -58,7 +50,7 @@ func (t cpuTimes) addNode(node localcluster.Node) {
 		}
 		t[roleExited] += time.Duration(stat.CUTime+stat.CSTime) * clockTick
 		if pid != node.PID {
-			t[roleSandbox+stat.Comm] += readProcessCPU(pid)
+			t[roleSandbox+stat.Comm] += threadstate.ReadCPUTime(pid)
 		}
 	}
 }

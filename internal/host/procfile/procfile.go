@@ -3,6 +3,7 @@
 package procfile
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -54,6 +55,20 @@ func readAll(path string, read func(descriptor int, buffer []byte) (int, error))
 func Read(path string) (string, error) {
 	content, err := readAll(path, unix.Read)
 	return string(content), err
+}
+
+// ReadHead returns the beginning of a file that one read delivers into buffer, or nothing after an error.
+func ReadHead(path string, buffer []byte) []byte {
+	descriptor, err := openFile(path, unix.O_RDONLY)
+	if err != nil {
+		return nil
+	}
+	defer unix.Close(descriptor)
+	var byteCount int
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		byteCount, err = unix.Read(descriptor, buffer)
+	}
+	return buffer[:max(byteCount, 0)]
 }
 
 // Write passes text to an existing file in one system call.
@@ -152,11 +167,13 @@ func ReadThreadStat(tid int) ([]string, error) {
 
 // ReadState returns the letter of a thread's state, which is X if the thread is gone.
 func ReadState(tid int) string {
-	stat, err := ReadThreadStat(tid)
-	if err != nil {
-		return "X"
+	// The buffer holds the ID, the name in parentheses and the state. No later field has a parenthesis.
+	id := strconv.Itoa(tid)
+	head := ReadHead("/proc/"+id+"/task/"+id+"/stat", make([]byte, 128))
+	if index := bytes.LastIndexByte(head, ')'); index >= 0 && index+2 < len(head) {
+		return string(head[index+2 : index+3])
 	}
-	return stat[StatState]
+	return "X"
 }
 
 // Keys of the auxiliary vector.

@@ -29,3 +29,6 @@ func (s *Sandbox) readThreads() threadstate.Sample {
 	}
 	return s.supervisor.ReadThreads()
 }
+
+// readCPUTime covers the subprocesses of a restored copy.
+func (s *Sandbox) readCPUTime() time.Duration { return threadstate.ReadCPUTime(s.ListThreadIDs()...) }

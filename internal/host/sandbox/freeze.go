@@ -109,20 +109,22 @@ func (s *Sandbox) processBacklog(ctx context.Context) {
 }
 
 // waitQuiescent returns when every thread sleeps, or the threads have had freezeDelay of CPU time.
-func (s *Sandbox) waitQuiescent(ctx context.Context) {
+func (s *Sandbox) waitQuiescent(ctx context.Context) (isQuiescent bool) {
 	ctx, cancel := context.WithTimeout(ctx, maxQuiescenceWait)
 	defer cancel()
 	s.supervisor.WaitRunning(ctx)
-	// A sample is not atomic: a thread that has been read can be woken by one that then sleeps. The run time shows that.
-	first := threadstate.Read(s.ListThreadIDs())
-	for previous := first; ctx.Err() == nil; {
-		if previous.IsRunnable || previous.IsBlocked {
+	// A sample is not atomic: a thread that has been read can be woken by one that then sleeps. The CPU time shows that.
+	initialTime := s.readCPUTime()
+	for timeBefore := initialTime; ctx.Err() == nil; timeBefore = s.readCPUTime() {
+		states := threadstate.ReadStates(s.ListThreadIDs())
+		isActive, timeAfter := states.IsRunnable || states.IsBlocked, s.readCPUTime()
+		if !isActive && timeAfter == timeBefore {
+			return true
+		} else if timeAfter-initialTime >= freezeDelay {
+			break
+		} else if isActive {
 			time.Sleep(quiescencePollInterval)
 		}
-		current := threadstate.Read(s.ListThreadIDs())
-		if current == previous && !current.IsRunnable && !current.IsBlocked || current.RunTime-first.RunTime >= freezeDelay {
-			return
-		}
-		previous = current
 	}
+	return false
 }

@@ -293,12 +293,7 @@ func (s *Sandbox) ListThreadIDs() []int {
 }
 
 // GetCPUTime returns the CPU time of the sandbox's first process, or zero once that has been reaped.
-func (s *Sandbox) GetCPUTime() time.Duration {
-	const schedulerClock = 2 // The ID is that of clock_getcpuclockid(3).
-	var total unix.Timespec
-	_ = unix.ClockGettime(int32(^s.process.PID<<3|schedulerClock), &total)
-	return time.Duration(total.Nano())
-}
+func (s *Sandbox) GetCPUTime() time.Duration { return threadstate.ReadCPUTime(s.process.PID) }
 
 // Kill ends the sandbox and does not wait. An invocation in progress returns an error.
 func (s *Sandbox) Kill() { s.fail(errKilled) }

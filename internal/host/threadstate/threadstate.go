@@ -2,6 +2,7 @@
 package threadstate
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
 	"strings"
@@ -60,15 +61,39 @@ func ReadProcessTree(pid int) Sample {
 
 // ReadThread returns the zero Sample for a thread that has been reaped.
 func ReadThread(threadID int) Sample {
-	state := procfile.ReadState(threadID)
-	return Sample{IsRunnable: state == "R", IsBlocked: state == "D" && !isVforkParent(threadID), Times: ReadTimes(threadID)}
+	sample := ReadStates([]int{threadID})
+	sample.Times = ReadTimes(threadID)
+	return sample
+}
+
+// ReadStates is Read without the times.
+func ReadStates(threadIDs []int) (sample Sample) {
+	for _, id := range threadIDs {
+		state := procfile.ReadState(id)
+		sample.Merge(Sample{IsRunnable: state == "R", IsBlocked: state == "D" && !isVforkParent(id)})
+	}
+	return sample
 }
 
 // ReadTimes returns zeros for a thread that has been reaped.
-func ReadTimes(threadID int) (times Times) {
-	text, _ := procfile.Read(procfile.Path(threadID, "schedstat"))
-	_, _ = fmt.Sscan(text, &times.RunTime, &times.QueueTime)
-	return times
+func ReadTimes(threadID int) Times {
+	runText, rest, _ := bytes.Cut(procfile.ReadHead("/proc/"+strconv.Itoa(threadID)+"/schedstat", make([]byte, 64)), []byte(" "))
+	queueText, _, _ := bytes.Cut(rest, []byte(" "))
+	runNs, _ := strconv.ParseInt(string(runText), 10, 64)
+	queueNs, _ := strconv.ParseInt(string(queueText), 10, 64)
+	return Times{time.Duration(runNs), time.Duration(queueNs)}
+}
+
+// ReadCPUTime returns the CPU time of the processes whose leaders are among threadIDs, and opens no file. It changes
+// whenever one of their threads has run and stopped again.
+func ReadCPUTime(threadIDs ...int) (total time.Duration) {
+	const schedulerClock = 2 // The ID is that of clock_getcpuclockid(3).
+	for _, id := range threadIDs {
+		var cpuTime unix.Timespec
+		_ = unix.ClockGettime(int32(^id<<3|schedulerClock), &cpuTime) // fails for any other thread, and for a reaped one
+		total += time.Duration(cpuTime.Nano())
+	}
+	return total
 }
 
 // isVforkParent reports a thread that waits uninterruptibly for as long as its child chooses.
