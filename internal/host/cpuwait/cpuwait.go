@@ -34,10 +34,13 @@ type Meter struct {
 	mutex         sync.Mutex
 	readThreads   func() threadstate.Sample
 	getOtherStall func() time.Duration
-	nextSampleAt  time.Time
-	sampleCount   int
-	previous      sample
-	period        period
+	// readCPUTime and maxSleepTime are those of SkipSamplesDuringSleep.
+	readCPUTime  func() time.Duration
+	maxSleepTime time.Duration
+	nextSampleAt time.Time
+	sampleCount  int
+	previous     sample
+	period       period
 	// settledWait is the total of the earlier periods.
 	settledWait time.Duration
 	// runnableTime bounds the total, because the queue times of threads that wake together overlap.
@@ -50,6 +53,8 @@ type sample struct {
 	threadstate.Sample
 	takenAt    time.Time
 	otherStall time.Duration
+	// cpuTime was read before the threads.
+	cpuTime time.Duration
 }
 
 // period lasts until a sample has no runnable thread. Times are compared over a period, and not from one sample to
@@ -66,12 +71,27 @@ func (m *Meter) Start(firstSampleDelay time.Duration, readThreads func() threads
 	m.nextSampleAt, m.readThreads, m.getOtherStall = time.Now().Add(firstSampleDelay), readThreads, getOtherStall
 }
 
+// SkipSamplesDuringSleep must precede Start. While readCPUTime stays as it was at a sample without a runnable thread, the threads'
+// times are unchanged too, and only a thread that has woken and not run since could be waiting. The meter looks for one every
+// maxSleepTime. It loses no wait that ends earlier, because the next interval includes that.
+func (m *Meter) SkipSamplesDuringSleep(maxSleepTime time.Duration, readCPUTime func() time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.readCPUTime, m.maxSleepTime = readCPUTime, maxSleepTime
+}
+
 // GetTotal takes a sample, and returns the wait since the first one. It never decreases.
 func (m *Meter) GetTotal() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.readThreads != nil && !time.Now().Before(m.nextSampleAt) {
-		m.addSampleLocked(sample{m.readThreads(), time.Now(), m.getOtherStall()})
+		var cpuTime time.Duration
+		if m.readCPUTime != nil {
+			cpuTime = m.readCPUTime()
+		}
+		if m.previous.IsRunnable || cpuTime != m.previous.cpuTime || time.Since(m.previous.takenAt) >= m.maxSleepTime {
+			m.addSampleLocked(sample{m.readThreads(), time.Now(), m.getOtherStall(), cpuTime})
+		}
 		m.nextSampleAt = time.Now().Add(minSampleInterval)
 	}
 	return min(m.settledWait+m.period.wait, m.runnableTime)

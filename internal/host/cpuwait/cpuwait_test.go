@@ -129,3 +129,20 @@ func TestHandlerThatYieldsItsCPUTimesOutAtTheLimit(t *testing.T) {
 		require.Equal(t, time.Minute+17*timeout, time.Since(startedAt))
 	})
 }
+
+func TestSleepIsRarelySampledAndHidesNoWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		threads, sampleCount := threadstate.Sample{Times: threadstate.Times{RunTime: time.Second}}, 0
+		var meter cpuwait.Meter
+		meter.SkipSamplesDuringSleep(300*time.Millisecond, func() time.Duration { return threads.RunTime })
+		meter.Start(0, func() threadstate.Sample { sampleCount++; return threads }, func() time.Duration { return 0 })
+		for index := range 50 {
+			threads.IsRunnable = index >= 35
+			require.Zero(t, meter.GetTotal())
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Equal(t, 2, sampleCount)
+		threads.Add(threadstate.Times{RunTime: time.Millisecond, QueueTime: 149 * time.Millisecond})
+		require.Equal(t, 149*time.Millisecond, meter.GetTotal())
+	})
+}

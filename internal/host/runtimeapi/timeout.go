@@ -14,13 +14,14 @@ const (
 	maxFirstSampleDelay = 50 * time.Millisecond
 )
 
-func getSampleInterval(timeout time.Duration) time.Duration {
+// GetSampleInterval returns the time between two periodic calls of Invocation.StallTime.
+func GetSampleInterval(timeout time.Duration) time.Duration {
 	return max(timeout/stallSampleCount, minStallInterval)
 }
 
 // GetFirstSampleDelay returns the time from the start of timeout to the first periodic call of Invocation.StallTime.
 func GetFirstSampleDelay(timeout time.Duration) time.Duration {
-	return min(timeout, getSampleInterval(timeout), maxFirstSampleDelay)
+	return min(timeout, GetSampleInterval(timeout), maxFirstSampleDelay)
 }
 
 // WithTimeoutCause is context.WithTimeoutCause with a timeout that the growth of stallTime extends.
@@ -46,7 +47,7 @@ func startTimeout(timeout time.Duration, stallTime, callLoss func() time.Duratio
 		return loss
 	}
 	startedAt, initialLoss := time.Now(), getLoss()
-	interval := getSampleInterval(timeout)
+	interval := GetSampleInterval(timeout)
 
 	var mu sync.Mutex // guards timer, which is nil once stopped
 	var timer *time.Timer

@@ -9,10 +9,16 @@ import (
 	"github.com/burst-runtime/burst/internal/host/threadstate"
 )
 
+// maxUnsampledSleep applies to a long timeout, because the invocation's caller may have a short one.
+const maxUnsampledSleep = 300 * time.Millisecond
+
 // addCPUWait starts meter, and returns stallTime (which may be nil) plus the wait for a CPU that extends timeout.
 func (s *Sandbox) addCPUWait(meter *cpuwait.Meter, timeout time.Duration, stallTime func() time.Duration) func() time.Duration {
 	if stallTime == nil {
 		stallTime = func() time.Duration { return 0 }
+	}
+	if s.image != nil {
+		meter.SkipSamplesDuringSleep(min(runtimeapi.GetSampleInterval(timeout), maxUnsampledSleep), s.readCPUTime)
 	}
 	meter.Start(runtimeapi.GetFirstSampleDelay(timeout), s.readThreads, stallTime)
 	return func() time.Duration { return meter.GetExtension(timeout) + stallTime() }
