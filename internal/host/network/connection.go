@@ -95,6 +95,7 @@ func (c *connection) relay(waitForLease func() error, expandReceiveBuffer func()
 func (c *connection) abort() {
 	_ = c.outer.SetLinger(0) // relay may close outer as soon as inner is closed
 	reset(c.inner)
+	c.innerRelay.recordWrite()
 	c.outer.Close()
 }
 

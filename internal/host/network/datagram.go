@@ -197,6 +197,7 @@ func (r *datagramRelay) relayReplies(inner *net.UDPConn, key flowKey, outer net.
 		byteCount, err := unix.Read(int(fd), buffer[:])
 		if err == nil {
 			_, _ = inner.WriteToUDPAddrPort(buffer[:byteCount], key.client)
+			r.forwarder.hooks.recordInput()
 		}
 		r.reportClosedPort(key, err)
 		return !errors.Is(err, unix.EAGAIN)

@@ -130,6 +130,7 @@ func (f *forwarder) forward(allowed rule, acceptInner func(dialErr error) *net.T
 		f.pool.logger.Debug("egress connection failed", "destination", allowed.destination, "error", err)
 		if inner != nil {
 			reset(inner)
+			f.hooks.recordInput()
 		}
 	case inner == nil:
 		outer.Close()
@@ -164,7 +165,7 @@ func (f *forwarder) expandReceiveBuffer(c *connection) {
 func (f *forwarder) newConnection(inner, outer *net.TCPConn, releaseSlot func()) *connection {
 	return &connection{
 		inner: inner, outer: outer, releaseSlot: releaseSlot, isOrphaned: make(chan struct{}),
-		innerRelay: &relaySocket{TCPConn: inner},
+		innerRelay: &relaySocket{TCPConn: inner, afterWrite: f.hooks.recordInput},
 		outerRelay: &relaySocket{TCPConn: outer, beforeWrite: f.hooks.callBeforeWrite},
 	}
 }
@@ -200,6 +201,7 @@ func (f *forwarder) waitForLease(expectedEpoch uint64) error {
 
 // copyStream calls waitToSend before it passes on any bytes or the end of the stream.
 func copyStream(destination, source *relaySocket, waitToSend func() error) error {
+	defer destination.recordWrite()
 	buffer := make([]byte, forwardBufferBytes)
 	for {
 		byteCount, readErr := source.Read(buffer)
@@ -218,11 +220,13 @@ func copyStream(destination, source *relaySocket, waitToSend func() error) error
 			_ = destination.CloseWrite() // fails only if destination is gone
 			return nil
 		}
+		destination.recordWrite() // the write may block until the sandbox runs
 		if _, err := destination.Write(buffer[:byteCount]); errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		} else if err != nil {
 			return errDestinationClosed
 		}
+		destination.recordWrite()
 	}
 }
 

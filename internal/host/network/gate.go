@@ -219,4 +219,5 @@ func (g *gate) takeHandshake(client netip.AddrPort, expected *handshake, inner *
 // send may fail, as a network may lose a packet. Every address in the namespace has the same route.
 func (g *gate) send(client netip.AddrPort, packet []byte) {
 	_, _ = g.raw.WriteToIP(packet, &net.IPAddr{IP: client.Addr().AsSlice()})
+	g.forwarder.hooks.recordInput()
 }

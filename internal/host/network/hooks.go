@@ -6,7 +6,9 @@ import "sync/atomic"
 type hooks struct {
 	beforeWrite atomic.Pointer[func() error]
 	fail        func(error) // of SetFailureHandler, or nil
-	notices     noticeLog
+	// inputCount is that of Network.CountInputs.
+	inputCount atomic.Uint64
+	notices    noticeLog
 }
 
 func (h *hooks) reportFailure(err error) {
@@ -26,3 +28,8 @@ func (h *hooks) callBeforeWrite() error {
 	}
 	return nil
 }
+
+// CountInputs returns a number that grows after the host has sent anything to a socket of the sandbox, apart from the Runtime API's.
+func (n *Network) CountInputs() uint64 { return n.hooks.inputCount.Load() }
+
+func (h *hooks) recordInput() { h.inputCount.Add(1) }

@@ -41,6 +41,7 @@ func (n *Network) openNameServerLocked() error {
 			}
 			if reply, err := n.answerQuery(buffer[:byteCount]); err == nil {
 				_, _ = conn.WriteTo(reply, client)
+				n.hooks.recordInput()
 			}
 		}
 	}()

@@ -25,6 +25,7 @@ const minRetryInterval, maxRetryInterval = 20 * time.Millisecond, time.Second
 type relaySocket struct {
 	*net.TCPConn
 	beforeWrite  func() error // may be nil; copyStream calls it
+	afterWrite   func()       // may be nil; copyStream and abort call it
 	writeTimeout atomic.Int64 // a time.Duration; 0 is no timeout
 
 	writeMu  sync.Mutex // held during a write
@@ -104,5 +105,11 @@ func (s *relaySocket) countUnsentBytes() uint32 {
 func (s *relaySocket) discardInput() {
 	if _, err := io.CopyN(io.Discard, s.TCPConn, maxDiscardedBytes); err == nil {
 		s.writeTimeout.Store(int64(blockedWriteTimeout))
+	}
+}
+
+func (s *relaySocket) recordWrite() {
+	if s.afterWrite != nil {
+		s.afterWrite()
 	}
 }

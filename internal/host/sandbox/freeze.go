@@ -18,6 +18,8 @@ const (
 	// maxQuiescenceWait bounds waitQuiescent for threads that get no CPU, or wait for pages.
 	maxQuiescenceWait      = time.Second
 	quiescencePollInterval = time.Millisecond
+	// After maxShortFreeze, the timers of a connection pool are a backlog even without input.
+	maxShortFreeze = time.Second
 )
 
 // freezer holds the state of Sandbox.Freeze.
@@ -26,6 +28,9 @@ type freezer struct {
 	cancel func() // nil unless the sandbox is frozen or about to be
 	// hasBacklog is set if input may have arrived on a connection while the threads did not run.
 	hasBacklog bool
+	// frozenAt is zero unless the threads of a sandbox with sockets were frozen, after they had handled inputCount inputs.
+	frozenAt   time.Time
+	inputCount uint64
 }
 
 // Freeze stops every thread and subprocess of a restored copy, freezeDelay from now or when it next
@@ -54,14 +59,15 @@ func (s *Sandbox) freezeWhenIdle(ctx context.Context) {
 		s.process.Kill() // the session has ended, and keeps its cause
 		return
 	}
-	hasSockets := s.network.HasSockets()
-	if hasSockets {
-		s.waitQuiescent(waitCtx)
-	}
+	hasSockets, inputCount := s.network.HasSockets(), s.network.CountInputs()
+	hasBacklog := hasSockets && !s.waitQuiescent(waitCtx)
 	s.freezer.mu.Lock()
 	defer s.freezer.mu.Unlock()
 	if ctx.Err() == nil {
-		s.freezer.hasBacklog = s.freezer.hasBacklog || hasSockets
+		s.freezer.hasBacklog = s.freezer.hasBacklog || hasBacklog
+		if hasSockets {
+			s.freezer.frozenAt, s.freezer.inputCount = time.Now(), inputCount
+		}
 		s.supervisor.SetFrozen(tracee.Idle, true)
 		if s.image != nil && s.image.maxIdleTime > 0 {
 			go s.killAfterMaxIdleTime(ctx)
@@ -101,7 +107,10 @@ func (s *Sandbox) thaw() bool {
 func (s *Sandbox) processBacklog(ctx context.Context) {
 	s.freezer.mu.Lock()
 	hasBacklog := s.freezer.hasBacklog
-	s.freezer.hasBacklog = false
+	if frozenAt := s.freezer.frozenAt; !frozenAt.IsZero() {
+		hasBacklog = hasBacklog || time.Since(frozenAt) > maxShortFreeze || s.network.CountInputs() != s.freezer.inputCount
+	}
+	s.freezer.hasBacklog, s.freezer.frozenAt = false, time.Time{}
 	s.freezer.mu.Unlock()
 	if hasBacklog {
 		s.waitQuiescent(ctx)
