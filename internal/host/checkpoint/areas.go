@@ -37,7 +37,10 @@ func ReadAreas(tid int) ([]Area, error) {
 
 // QueryAreas returns the parts of a process's memory areas that are within a range.
 func QueryAreas(tid int, within Range) ([]Area, error) {
-	all, err := ReadAreas(tid)
+	all, err := lookUpAreas(tid, within)
+	if err != nil {
+		all, err = ReadAreas(tid)
+	}
 	var areas []Area
 	for _, area := range all {
 		if part, overlaps := area.Intersect(within); overlaps {
