@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
+	"time"
 
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
 )
@@ -17,7 +19,10 @@ const (
 	callPrefix = "POST /2015-"
 	// maxCallerConnections replaces maxConnections in a sandbox that may call functions. An SDK opens one for
 	// each call in parallel.
-	maxCallerConnections = 256
+	maxCallerConnections = 256 + maxKeptConnections
+	// A call's connection is kept only while the sandbox has at most maxKeptConnections, so a handler
+	// that creates a client for each call cannot fill its limit with idle ones.
+	maxKeptConnections = 8
 	// maxCallHeaderBytes is several times a signature, a client context and a trace header together.
 	maxCallHeaderBytes = 16 << 10
 )
@@ -33,20 +38,26 @@ func startsWithCall(reader *bufio.Reader) bool {
 	return string(prefix) == callPrefix
 }
 
-// serveCalls gives the rest of a connection to net/http's server, which notices a client that stops waiting.
-// It returns when the connection is closed, which is after one call: a client with one pool would otherwise send
-// Runtime API requests to that server.
-func (s *Session) serveCalls(conn net.Conn, reader *bufio.Reader) {
+// serveCalls lends a connection to net/http's server, which notices a client that stops waiting. It returns after one call,
+// because a client with one pool may send a Runtime API request next. If the connection stays open, its further input is in next.
+func (s *Session) serveCalls(conn net.Conn, reader *bufio.Reader) (next io.Reader, isOpen bool) {
 	buffered, _ := reader.Peek(reader.Buffered()) // cannot fail
-	listener := &connListener{conn: resumedConn{conn, io.MultiReader(bytes.NewReader(buffered), conn)}, closed: make(chan struct{})}
+	lent := &lentConn{Conn: conn, reader: io.MultiReader(bytes.NewReader(buffered), conn)}
+	listener := &connListener{conn: lent, closed: make(chan struct{})}
 	server := http.Server{Handler: http.HandlerFunc(s.serveCall), MaxHeaderBytes: maxCallHeaderBytes, ConnState: func(_ net.Conn, state http.ConnState) {
 		if state == http.StateClosed {
 			close(listener.closed)
+		} else {
+			lent.isIdle = state == http.StateIdle
 		}
 	}}
 	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { return journal.WithHistory(ctx, &s.callHistory) }
-	server.SetKeepAlivesEnabled(false)
+	s.mu.Lock()
+	server.SetKeepAlivesEnabled(len(s.connections) <= maxKeptConnections)
+	s.mu.Unlock()
 	_ = server.Serve(listener) // always net.ErrClosed
+	_, _ = reader.Discard(len(buffered))
+	return io.MultiReader(bytes.NewReader(lent.nextRequest), conn), lent.isIdle && conn.SetDeadline(time.Time{}) == nil
 }
 
 func (s *Session) serveCall(w http.ResponseWriter, r *http.Request) {
@@ -67,13 +78,43 @@ func (s *Session) serveCall(w http.ResponseWriter, r *http.Request) {
 	_, _ = io.WriteString(w, `{"Type":"User","Message":"only the handler of a function with --allow-invoke can call functions; initialization, hooks, prime events and warm-up events cannot"}`)
 }
 
-// resumedConn is a connection whose first bytes have been read already.
-type resumedConn struct {
+// lentConn is a connection whose first bytes have been read already, and which ends for its borrower after one response.
+type lentConn struct {
 	net.Conn
 	reader io.Reader
+	// isIdle is set once the response is complete and the connection could carry another request.
+	isIdle bool
+	// hasAnswered is set before the first byte of a final response. The server has read the whole request by then, or will close the connection.
+	hasAnswered atomic.Bool
+	// nextRequest is what the server's read for a disconnection has received after that.
+	nextRequest []byte
 }
 
-func (c resumedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+func (c *lentConn) Read(buffer []byte) (int, error) {
+	if c.isIdle {
+		return 0, io.EOF
+	}
+	byteCount, err := c.reader.Read(buffer)
+	if byteCount > 0 && c.hasAnswered.Load() && len(buffer) == 1 {
+		c.nextRequest = append(c.nextRequest, buffer[0])
+		return 0, nil
+	}
+	return byteCount, err
+}
+
+func (c *lentConn) Write(data []byte) (int, error) {
+	if !bytes.Equal(data, replyContinue) {
+		c.hasAnswered.Store(true)
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *lentConn) Close() error {
+	if c.isIdle {
+		return nil
+	}
+	return c.Conn.Close()
+}
 
 // connListener accepts one connection, and ends with it.
 type connListener struct {

@@ -1,18 +1,22 @@
 package runtimeapi
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
 const callRequest = "POST /2015-03-31/functions/payment/invocations HTTP/1.1\r\nHost: burst\r\n\r\n"
 
-func TestCallConnectionNeverReturnsToAClientsPool(t *testing.T) {
+func TestCallConnectionCarriesTheRuntimeAPIAndFewStayIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		session := newSession(t)
 		runtime := connectClient(t, session.Serve)
@@ -21,14 +25,17 @@ func TestCallConnectionNeverReturnsToAClientsPool(t *testing.T) {
 			ID: "a", Timeout: testTimeout, Calls: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
 		})
 		runtime.receive(http.StatusOK)
-		for range 2 * maxCallerConnections {
+		for index := range 2 * maxCallerConnections {
 			client := connectClient(t, session.Serve)
 			fmt.Fprint(client.conn, callRequest)
-			reply, err := io.ReadAll(client.reader)
+			response, err := http.ReadResponse(client.reader, nil)
 			require.NoError(t, err)
-			require.Contains(t, string(reply), "HTTP/1.1 200 OK\r\n")
-			require.Contains(t, string(reply), "\r\nConnection: close\r\n")
-			synctest.Wait()
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, http.StatusOK, response.StatusCode)
+			require.Equal(t, index+1 >= maxKeptConnections, response.Close)
+			if synctest.Wait(); index == 0 {
+				runtime = client
+			}
 		}
 		runtime.post("/invocation/a/response", "{}", http.StatusAccepted)
 		runtime.poll(InvocationNext)
@@ -36,6 +43,35 @@ func TestCallConnectionNeverReturnsToAClientsPool(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, result.Reusable)
 	})
+}
+
+// The handler is still running when the client, which has the whole response, sends its next request.
+func TestRequestThatFollowsACallAtOnceIsComplete(t *testing.T) {
+	session := newSession(t)
+	client := connectSocketClient(t, session.Serve)
+	client.poll(InvocationNext)
+	wait := startInvoke(t.Context(), session, Invocation{ID: "a", Timeout: time.Minute, Calls: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		_, _ = w.Write(body)
+		_ = http.NewResponseController(w).Flush()
+		time.Sleep(time.Duration(len(body)%2) * time.Millisecond)
+	})})
+	client.receive(http.StatusOK)
+	for index := range 100 {
+		expected := strings.Repeat("x", index*index*7)
+		fmt.Fprintf(client.conn, "%s03-31/functions/f/invocations HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n%s", callPrefix, len(expected), expected)
+		response, err := http.ReadResponse(client.reader, nil)
+		require.NoError(t, err)
+		actual, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Equal(t, expected, string(actual))
+	}
+	client.post("/invocation/a/response", "{}", http.StatusAccepted)
+	client.poll(InvocationNext)
+	result, err := wait()
+	require.NoError(t, err)
+	require.Equal(t, "{}", string(result.Body))
 }
 
 func TestEventIsNotRepeatedAfterItsHandlerHasRun(t *testing.T) {

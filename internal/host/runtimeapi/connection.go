@@ -70,10 +70,10 @@ func (s *Session) serveConnection(conn net.Conn) {
 		if _, err := reader.Peek(1); err != nil {
 			return
 		} else if startsWithCall(reader) {
-			s.serveCalls(conn, reader)
-			return
+			limited.R, isOpen = s.serveCalls(conn, reader)
+		} else {
+			heldReply, isOpen = s.serveRequest(conn, reader, limited, heldReply)
 		}
-		heldReply, isOpen = s.serveRequest(conn, reader, limited, heldReply)
 		limited.endRequest()
 	}
 }
