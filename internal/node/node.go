@@ -82,7 +82,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 		return err
 	}
 	config.InstanceID = cmp.Or(config.InstanceID, rand.Text())
-	parallelism.SlowMonitorThread()
+	parallelism.SlowMonitorThread(config.getMonitorSlack())
 	if nice := config.getNice(); nice != 0 {
 		if err := setNice(nice); err != nil {
 			logger.Warn("the node keeps its CPU priority; raising it needs CAP_SYS_NICE", "error", err)

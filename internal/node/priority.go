@@ -6,10 +6,12 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 )
 
@@ -55,4 +57,13 @@ func setNice(nice int) error {
 		return fmt.Errorf("set nice value %d for the session: %w", nice, err)
 	}
 	return nil
+}
+
+// getMonitorSlack bounds how late the runtime takes a processor from a blocked system call. A host may run on one
+// processor. A store keeps all of its own, and saves a tenth of its CPU time with more slack; see journal/store-rounds.md.
+func (c Config) getMonitorSlack() time.Duration {
+	if c.HasRole(api.RoleStore) && !c.HasRole(api.RoleHost) {
+		return time.Millisecond
+	}
+	return 200 * time.Microsecond
 }

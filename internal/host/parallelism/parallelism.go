@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"strconv"
 	"sync"
 	"time"
 
@@ -24,8 +25,6 @@ const (
 	// minBoostCount keeps a processor idle beside bulk transfers on a small machine. While none is idle, the
 	// runtime may not poll the network or the FUSE device for 10 ms.
 	minBoostCount = 4
-	// monitorSlackNs lets the kernel delay each of the 20 µs sleeps of the runtime's monitor thread.
-	monitorSlackNs = "200000"
 )
 
 // Controller sets GOMAXPROCS. It is safe for concurrent use, and a nil Controller does nothing.
@@ -88,10 +87,10 @@ func getCPUTime() time.Duration {
 	return time.Duration(usage.Nano())
 }
 
-// SlowMonitorThread raises the timer slack of sysmon, the first thread that the runtime creates. That
-// thread polls for as long as any goroutine runs. Failure costs only the gain.
-func SlowMonitorThread() {
+// SlowMonitorThread lets the kernel delay by slack each of the 20 µs sleeps of sysmon, the first thread that the runtime
+// creates. That thread polls for as long as any goroutine runs. Failure costs only the gain.
+func SlowMonitorThread(slack time.Duration) {
 	if threadIDs, _ := procfile.ListNumbers("/proc/self/task"); len(threadIDs) > 1 {
-		_ = os.WriteFile(procfile.Path(threadIDs[1], "timerslack_ns"), []byte(monitorSlackNs), 0)
+		_ = os.WriteFile(procfile.Path(threadIDs[1], "timerslack_ns"), strconv.AppendInt(nil, slack.Nanoseconds(), 10), 0)
 	}
 }

@@ -64,6 +64,10 @@ type engine struct {
 	disk        diskSpace
 	rounds      roundPacer
 	originCheck originCheck
+	// hedgeTimer fires when the batch that was proposed at hedgedProposalTime is late (deferral.go).
+	hedgeTimer         *time.Timer
+	hedgedProposalTime time.Time
+	hedgeCount         uint64
 	// foreignCallerTicks holds, by name, the tick of the last call from a store of another cluster.
 	foreignCallerTicks map[string]int
 	// savedIDTick is the tick from which every store of an upgraded cluster has its ID on disk.
@@ -128,7 +132,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 	e.writer.complete = func(writes []*logWrite, duration time.Duration) {
 		e.postEvent(func() { e.finishWrites(writes, duration) })
 	}
-	e.rounds.timer = time.NewTimer(0)
+	e.rounds.timer, e.hedgeTimer = time.NewTimer(0), time.NewTimer(0)
 	for _, groupID := range listGroupIDs(directory.Identity.ShardCount) {
 		var machine StateMachine = &directoryMachine{engine: e}
 		if groupID != router.DirectoryGroup {
@@ -171,6 +175,8 @@ func (e *engine) runLoop() {
 		select {
 		case <-e.events.signal:
 		case <-e.rounds.timer.C:
+		case <-e.hedgeTimer.C:
+			e.postEvent(e.hedge) // An acknowledgement that has arrived comes first.
 		case <-ticker.C:
 			isTickDue = true
 		case <-e.ctx.Done():
@@ -191,6 +197,7 @@ func (e *engine) iterate(isTickDue bool) {
 	e.processReplicas()
 	e.startRoundIfDue()
 	e.processReplicas()
+	e.scheduleHedge()
 	for _, p := range e.peers {
 		p.link.flush()
 	}

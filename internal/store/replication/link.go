@@ -92,10 +92,7 @@ func (l *peerLink) sendRaft(groupID uint32, message *raftpb.Message) {
 
 // queueIfLarge reports whether an append is large or follows a large one, and leaves it to sendLargeAppends if so.
 func (l *peerLink) queueIfLarge(groupID uint32, message *raftpb.Message) bool {
-	size := 0
-	for _, entry := range message.Entries {
-		size += len(entry.Data)
-	}
+	size := countEntryBytes(message.Entries)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	queued := l.largeAppends[groupID]

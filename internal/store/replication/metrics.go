@@ -8,9 +8,9 @@ import (
 )
 
 type metrics struct {
-	commands, overloads, leaderships, droppedMessages, snapshotBytes, divergences prometheus.Counter
-	commitDuration, syncDuration                                                  prometheus.Histogram
-	ledGroups, recoveringReplicas, diskStalled                                    prometheus.Gauge
+	commands, overloads, leaderships, droppedMessages, snapshotBytes, divergences, hedges prometheus.Counter
+	commitDuration, syncDuration                                                          prometheus.Histogram
+	ledGroups, recoveringReplicas, diskStalled                                            prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -31,6 +31,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		droppedMessages:    newCounter("dropped_messages_total", "Messages dropped because the queue to a peer was full."),
 		snapshotBytes:      newCounter("snapshot_sent_bytes_total", "Bytes of states sent to other stores and to backups."),
 		divergences:        newCounter("divergences_total", "Replicas discarded because they lacked records that the leader has."),
+		hedges:             newCounter("hedges_total", "Late commits for which this store turned to its other follower."),
 		commitDuration:     newHistogram("commit_duration_seconds", "Time from the first command of an entry until it is applied."),
 		syncDuration:       newHistogram("sync_duration_seconds", "Time of one synced log write."),
 		ledGroups:          newGauge("led_groups", "Groups that this store leads."),

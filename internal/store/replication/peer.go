@@ -48,6 +48,8 @@ type peer struct {
 	report       *wire.StoreReport
 	detector     peerhealth.Detector
 	healthyTicks int
+	// lastHedge is the value of hedgeCount when a commit last waited too long for this peer.
+	lastHedge uint64
 	// failedProbeCount is the number of the last probes of reachability.go that failed while the peer was live.
 	failedProbeCount int
 	isProbing        bool

@@ -100,6 +100,7 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 func (r *replica) startTransfer(targetID uint64, reason string) {
 	if l, e := r.leadership, r.engine; l.transferTarget == raft.None {
 		l.transferTarget, l.transferTick, e.lastTransferTick = targetID, e.tickCount, e.tickCount
+		r.releaseDeferredAppend()
 		r.logger.Info("transferring leadership", "to", e.peers[targetID].name, "reason", reason)
 		r.isDirty = true
 	}

@@ -59,6 +59,7 @@ type replica struct {
 
 	recovery   recovery
 	election   election
+	deferral   deferral
 	comparison comparison
 	leadership *leadership
 	// initialFloor is the floor with which the replica last started without data. It is zero on a disk that has saved none.
@@ -234,7 +235,7 @@ func (r *replica) dispatch(message *raftpb.Message, mustSync bool) {
 			r.emptyAppends[message.GetTo()] = message
 			return
 		}
-		if delete(r.emptyAppends, message.GetTo()); !r.isSpared(message.GetTo()) {
+		if delete(r.emptyAppends, message.GetTo()); !r.isSpared(message.GetTo()) && !r.deferAppend(message) {
 			r.send(message)
 		}
 	default:
@@ -334,6 +335,7 @@ func (r *replica) finishApply(jobs []applyJob) {
 
 func (r *replica) tick() {
 	r.processReady()
+	r.selectDeferredFollower()
 	for _, message := range r.emptyAppends {
 		r.send(message)
 	}

@@ -178,10 +178,7 @@ func (r *replica) isSpared(storeID uint64) bool {
 
 // filterForSpace reports whether to step a peer's message.
 func (r *replica) filterForSpace(message *raftpb.Message) bool {
-	var byteCount int64
-	for _, entry := range message.Entries {
-		byteCount += spaceAmplification * int64(len(entry.Data))
-	}
+	byteCount := spaceAmplification * int64(countEntryBytes(message.Entries))
 	isAwaited := func() bool { return message.GetCommit() <= message.GetIndex() && !r.hasQuorumWithout(r.engine.storeID) }
 	if disk := &r.engine.disk; byteCount == 0 || byteCount <= disk.countRoomBytes() || byteCount <= r.countRoomBytes() || isAwaited() {
 		disk.admittedBytes[0] += byteCount
