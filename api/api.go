@@ -56,8 +56,9 @@ func (p *Problem) Error() string { return fmt.Sprintf("%s (HTTP %d)", p.Detail, 
 
 // Accepted is the body of a 202 response.
 type Accepted struct {
-	ID      string `json:"id"`
-	Version string `json:"version"`
+	ID string `json:"id"`
+	// Version is empty until a queued invocation leaves its queue.
+	Version string `json:"version,omitempty"`
 }
 
 var functionNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)

@@ -80,6 +80,13 @@ type FunctionConfig struct {
 	// the time before the first of them. Nil and zero select the defaults.
 	AsyncRetries      *uint32 `json:"async_retries,omitempty"`
 	AsyncRetryDelayMs uint32  `json:"async_retry_delay_ms,omitempty"`
+	// QueueTimeoutMs is how long a request beyond capacity waits in the queue. Zero refuses it.
+	QueueTimeoutMs uint32 `json:"queue_timeout_ms,omitempty"`
+	// MaxQueueAgeMs is the time from its due time after which a queued invocation expires. It and QueueQuotaBytes take their defaults when zero.
+	MaxQueueAgeMs   uint32 `json:"max_queue_age_ms,omitempty"`
+	QueueQuotaBytes uint64 `json:"queue_quota_bytes,omitempty"`
+	// Schedule is a cron expression in UTC.
+	Schedule string `json:"schedule,omitempty"`
 	// URL is URLPublic, URLToken, or empty for a function without a URL.
 	URL string `json:"url,omitempty"`
 	// With CORSOrigins, the gateway answers CORS requests in place of the function.
@@ -130,7 +137,7 @@ func (s *DeploySpec) Normalize() error {
 	case int64(s.AsyncRetryDelayMs) > MaxAsyncRetryDelay.Milliseconds():
 		return fmt.Errorf("asynchronous retry delay of %d ms exceeds %s", s.AsyncRetryDelayMs, MaxAsyncRetryDelay)
 	}
-	return cmp.Or(s.normalizeURL(), validateImageReference(s.Image), s.validatePort(), validateEnv(s.Env),
+	return cmp.Or(s.normalizeURL(), s.validateQueue(), validateImageReference(s.Image), s.validatePort(), validateEnv(s.Env),
 		validateList("warm-up events", s.WarmupEvents, MaxWarmupEvents, validateWarmupEvent),
 		validateList("prime events", s.PrimeEvents, MaxWarmupEvents, validateWarmupEvent),
 		validateList("egress addresses", s.AllowEgress, MaxEgressCount, validateEgressAddress),
@@ -211,6 +218,8 @@ type Version struct {
 	OriginReadBytes *uint64        `json:"origin_read_bytes,omitempty"`
 	CreatedAt       time.Time      `json:"created_at"`
 	Config          FunctionConfig `json:"config"`
+	// IsPaused is set in the lists of a paused function's versions.
+	IsPaused bool `json:"paused,omitempty"`
 	// PreviousConfig, in a list of a function's versions, is what a rollback returns to if the last change has
 	// kept the current version.
 	PreviousConfig *FunctionConfig `json:"previous_config,omitempty"`

@@ -50,6 +50,8 @@ paths:
           description: The invocation ID. Without it the gateway makes one.
           schema: {$ref: "#/components/schemas/InvocationID"}
         - $ref: "#/components/parameters/Wait"
+        - {name: queue, in: query, description: Accept without a slot., schema: {type: boolean, default: false}}
+        - {name: delay, in: query, description: "With queue, the time before which it does not run, up to 168h.", schema: {type: string, examples: [10m]}}
       requestBody:
         description: The event, at most 6 MiB.
         content:
@@ -109,6 +111,46 @@ paths:
       summary: Submit the event of a failed invocation under an ID derived from it, so a repeat joins the first replay
       responses:
         default: {description: As for a submit.}
+  /v1/functions/{function}/invocations/{id}/cancel:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+      - $ref: "#/components/parameters/ID"
+    post:
+      operationId: cancelInvocation
+      summary: Save Platform.Cancelled and end the run; 409 if the invocation has another result
+      responses:
+        "200": {$ref: "#/components/responses/Cancelled"}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/cancel:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+    post:
+      operationId: cancelQueue
+      summary: Cancel every invocation that waits
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, properties: {running: {type: boolean, description: Cancel the running ones too.}}}
+      responses:
+        "200": {$ref: "#/components/responses/Cancelled"}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/paused:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+    put:
+      operationId: setPaused
+      summary: Pause or resume a function
+      parameters:
+        - $ref: "#/components/parameters/ChangeID"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, properties: {paused: {type: boolean}}}
+      responses:
+        "204": {description: Every shard has the change.}
+        "4XX": {$ref: "#/components/responses/Problem"}
   /v1/functions:
     get:
       operationId: listFunctions
@@ -121,7 +163,7 @@ paths:
       - $ref: "#/components/parameters/Function"
     patch:
       operationId: update
-      summary: Change the named settings; a new version is built unless all of them are caps, reservations, URL, CORS or retry settings
+      summary: Change the named settings; a new version is built unless all of them are caps, reservations, URL, CORS, retry, queue or schedule settings
       parameters:
         - $ref: "#/components/parameters/ChangeID"
       requestBody:
@@ -517,6 +559,11 @@ components:
             properties:
               id: {$ref: "#/components/schemas/InvocationID"}
               version: {$ref: "#/components/schemas/VersionID"}
+    Cancelled:
+      description: The number of invocations that this try has cancelled.
+      content:
+        application/json:
+          schema: {type: object, properties: {cancelled: {type: integer}}}
     Refused:
       description: After a 429 the request never runs. After a 503 the outcome is unknown; retry with the ID in Burst-Invocation-Id, which a 429 may lack.
       headers:
@@ -582,6 +629,10 @@ components:
         reserved_concurrency: {type: integer}
         async_retries: {type: integer, default: 2, maximum: 16}
         async_retry_delay_ms: {type: integer, default: 60000, maximum: 3600000}
+        queue_timeout_ms: {type: integer, default: 0, maximum: 600000}
+        max_queue_age_ms: {type: integer, default: 21600000, maximum: 604800000}
+        queue_quota_bytes: {type: integer, default: 1073741824}
+        schedule: {type: string, maxLength: 256, description: A cron expression in UTC.}
         allow_egress: {type: array, maxItems: 64, items: {type: string, maxLength: 260}}
         allow_invoke: {type: array, maxItems: 64, items: {type: string}, description: See docs/checkout.md.}
         no_reuse: {type: boolean}

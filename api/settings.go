@@ -22,7 +22,10 @@ type UpdateRequest struct {
 }
 
 // controlFields are the settings that no sandbox can observe.
-var controlFields = []string{"max_concurrency", "reserved_concurrency", "url", "cors_origins", "cors_credentials", "async_retries", "async_retry_delay_ms"}
+var controlFields = []string{
+	"max_concurrency", "reserved_concurrency", "url", "cors_origins", "cors_credentials", "async_retries", "async_retry_delay_ms",
+	"queue_timeout_ms", "max_queue_age_ms", "queue_quota_bytes", "schedule",
+}
 
 // NeedsInitialization reports whether the update builds a new version. Otherwise it changes the current one.
 func (u UpdateRequest) NeedsInitialization() bool {

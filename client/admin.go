@@ -38,7 +38,7 @@ func (c *Client) Rollback(ctx context.Context, function, versionID string) (vers
 	return version, err
 }
 
-// DeleteFunction removes a function. Its accepted invocations finish, and its results stay readable.
+// DeleteFunction removes a function. Its queued invocations are cancelled, the other accepted ones finish, and its results stay readable.
 func (c *Client) DeleteFunction(ctx context.Context, function string) error {
 	return c.callJSON(ctx, http.MethodDelete, formatFunctionPath(function), nil, nil)
 }

@@ -19,13 +19,17 @@ type Request struct {
 	// ID makes the request idempotent. If it is empty, a random one is used.
 	ID    string
 	Event []byte
+	// IsQueued accepts the invocation without a slot, to run Delay later at the earliest.
+	IsQueued bool
+	Delay    time.Duration
 	// isReplay makes ID name the failed invocation whose event is submitted.
 	isReplay bool
 }
 
 // Invocation is a gateway's answer about an accepted invocation.
 type Invocation struct {
-	ID      string
+	ID string
+	// Version is empty for an invocation that has never left its queue.
 	Version string
 	// AcceptLatency is set in the answer to a submit.
 	AcceptLatency time.Duration
@@ -83,7 +87,7 @@ func (c *Client) sendSubmit(ctx context.Context, endpoint string, request Reques
 	if request.isReplay {
 		path += "/" + url.PathEscape(request.ID) + "/replay"
 	}
-	return c.send(ctx, http.MethodPost, endpoint, path+formatWait(wait), header, event)
+	return c.send(ctx, http.MethodPost, endpoint, path+request.formatQuery(wait), header, event)
 }
 
 // Get reads an invocation's state, and waits up to wait for its result.
@@ -141,7 +145,7 @@ func readInvocation(response *http.Response, expectedID string) (*Invocation, er
 	}
 	switch response.StatusCode {
 	case http.StatusOK, http.StatusAccepted:
-		if err := cmp.Or(checkHeader(response, api.HeaderInvocationID, expectedID), checkHeader(response, api.HeaderVersion, "")); err != nil {
+		if err := checkHeader(response, api.HeaderInvocationID, expectedID); err != nil {
 			return nil, err
 		}
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:

@@ -80,7 +80,7 @@ func findRollbackTarget(ctx context.Context, c *client.Client, function, version
 func newDeleteCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "delete NAME",
-		Short: "Delete a function; its accepted invocations finish",
+		Short: "Delete a function; its queued invocations are cancelled, and running ones finish",
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			return c.DeleteFunction(ctx, arguments[0])
 		}),

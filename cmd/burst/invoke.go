@@ -19,20 +19,21 @@ import (
 
 func newInvokeCommand() *cobra.Command {
 	var id, data string
-	var isAsync bool
+	var isAsync, isQueued bool
+	var delay time.Duration
 	command := &cobra.Command{
 		Use:     "invoke NAME",
 		Short:   "Invoke a function and print its result",
 		Example: `  burst invoke hello --data '{"name": "Ada"}'`,
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) (err error) {
-			request := client.Request{Function: arguments[0], ID: id, Event: []byte(data)}
+			request := client.Request{Function: arguments[0], ID: id, Event: []byte(data), IsQueued: isQueued || delay != 0, Delay: delay}
 			if path, ok := strings.CutPrefix(data, "@"); ok {
 				if request.Event, err = readEventFile(path); err != nil {
 					return err
 				}
 			}
 			submit := c.Invoke
-			if isAsync {
+			if isAsync = isAsync || request.IsQueued; isAsync {
 				submit = c.Enqueue
 			}
 			invocation, err := submit(ctx, request)
@@ -55,6 +56,8 @@ func newInvokeCommand() *cobra.Command {
 	command.Flags().StringVar(&id, "id", "", "invocation ID; a repeat returns the first result (default: random)")
 	command.Flags().StringVar(&data, "data", "{}", "the event, or @FILE")
 	command.Flags().BoolVar(&isAsync, "async", false, "print the ID as soon as the invocation is accepted; --async-retries does not apply")
+	command.Flags().BoolVar(&isQueued, "queue", false, "accept the invocation into the function's queue, and print its ID")
+	command.Flags().DurationVar(&delay, "delay", 0, "time before which the invocation does not run, up to 168h; it implies --queue")
 	return command
 }
 

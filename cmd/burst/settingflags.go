@@ -22,6 +22,7 @@ type settingFlags struct {
 	env, envPaths, warmupPaths, primePaths []string
 	timeout, asyncRetryDelay               time.Duration
 	asyncRetries                           uint32
+	queue                                  queueFlags
 }
 
 func (f *settingFlags) addTo(command *cobra.Command) {
@@ -49,6 +50,7 @@ func (f *settingFlags) addTo(command *cobra.Command) {
 	flags.StringArrayVar(&config.AcceptSharedRandom, "accept-shared-random", nil,
 		"`SITE` (file, FILE:LINE or function) whose random values may be the same in every sandbox (repeatable)")
 	flags.StringVar(&config.Snapshot, "snapshot", "", "snapshot `MODE`: full, early or exec (default: the fastest one that is safe)")
+	f.queue.addTo(flags, config)
 	command.Flags().AddFlagSet(flags)
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("snapshot",
 		cobra.FixedCompletions([]string{api.SnapshotFull, api.SnapshotEarly, api.SnapshotExec}, cobra.ShellCompDirectiveNoFileComp)))
@@ -58,7 +60,10 @@ func (f *settingFlags) addTo(command *cobra.Command) {
 
 // getConfigField returns the JSON name of the api.FunctionConfig field that a flag of settingFlags sets.
 func getConfigField(flagName string) (name string, isConfig bool) {
-	irregularNames := map[string]string{"memory": "memory_mb", "timeout": "timeout_ms", "cors-origin": "cors_origins", "async-retry-delay": "async_retry_delay_ms"}
+	irregularNames := map[string]string{
+		"memory": "memory_mb", "timeout": "timeout_ms", "cors-origin": "cors_origins", "async-retry-delay": "async_retry_delay_ms",
+		"queue-timeout": "queue_timeout_ms", "max-queue-age": "max_queue_age_ms", "queue-quota": "queue_quota_bytes",
+	}
 	return cmp.Or(irregularNames[flagName], strings.ReplaceAll(flagName, "-", "_")), !slices.Contains([]string{"env", "env-file", "warmup-event", "prime-event"}, flagName)
 }
 
@@ -78,6 +83,9 @@ func (f *settingFlags) buildSpec() (api.DeploySpec, error) {
 	}
 	if f.flags.Changed("async-retries") {
 		spec.AsyncRetries = &f.asyncRetries
+	}
+	if err := f.queue.applyTo(&spec.FunctionConfig, f.flags); err != nil {
+		return spec, err
 	}
 	spec.TimeoutMs = uint32(f.timeout.Milliseconds())
 	spec.AllowEgress, spec.CORSOrigins = parseList(spec.AllowEgress), parseList(spec.CORSOrigins)

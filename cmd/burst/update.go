@@ -21,8 +21,8 @@ func newUpdateCommand() *cobra.Command {
 		Short: "Change a function's settings, and keep its package and all that are not named",
 		Long: `Change a function's settings, and keep its package and all that are not named.
 
-A change of only the concurrency, the URL or the retries applies to the current version and runs
-no code. Otherwise the function initializes again, and the result is a new version. A repeatable
+A change of only the concurrency, the URL, the retries, the queue or the schedule applies to the
+current version and runs no code. Otherwise the function initializes again, and the result is a new version. A repeatable
 flag other than --env and --env-file replaces its whole list, and an empty value clears the list.`,
 		Example: "  burst update checkout --env-file secrets.env --unset-env OLD_KEY --timeout 10s",
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {

@@ -22,6 +22,7 @@ func (g *Gateway) listVersions(_ http.ResponseWriter, r *http.Request) (any, err
 	versions := make([]api.Version, len(list.Versions))
 	for index, version := range list.Versions {
 		versions[index] = describeVersion(version)
+		describeRouting(&versions[index], list.Routings[version.Function])
 	}
 	if list.PreviousConfig != nil {
 		versions[0].PreviousConfig = new(describeConfig(list.PreviousConfig))

@@ -19,6 +19,9 @@ func (g *Gateway) submitInvocation(w http.ResponseWriter, r *http.Request) error
 	if request.ID == "" {
 		request.ID, request.IsIDGenerated = uuid.NewString(), true
 	}
+	if err := parseQueueParameters(r, &request); err != nil {
+		return err
+	}
 	return g.submitRequest(w, r, request)
 }
 
@@ -105,7 +108,7 @@ func (g *Gateway) writeState(w http.ResponseWriter, r *http.Request, function, i
 	}
 	header, version, result := w.Header(), hex.EncodeToString(state.Manifest), state.Result
 	header.Set(api.HeaderInvocationID, id)
-	header.Set(api.HeaderVersion, version)
+	invoker.SetVersion(header, state)
 	if result == nil {
 		header.Set("Location", "/v1/functions/"+function+"/invocations/"+url.PathEscape(id))
 		writeJSON(w, http.StatusAccepted, api.Accepted{ID: id, Version: version})

@@ -107,7 +107,7 @@ func (g *Gateway) submitReplay(w http.ResponseWriter, r *http.Request, failed *w
 	function, submit := r.PathValue("function"), r.WithContext(r.Context())
 	submit.Body, submit.ContentLength = io.NopCloser(bytes.NewReader(failed.Event)), int64(len(failed.Event))
 	state, err := g.decideRequest(w, submit, invoker.Request{
-		Function: function, ID: id, ClientContext: failed.ClientContext, IsAsync: failed.IsAsync, CallContext: failed.CallContext,
+		Function: function, ID: id, ClientContext: failed.ClientContext, IsAsync: failed.IsAsync, CallContext: failed.CallContext, IsQueued: failed.WasQueued,
 	})
 	if err != nil {
 		return err

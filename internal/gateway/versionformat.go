@@ -21,6 +21,7 @@ func encodeSpec(function string, spec api.DeploySpec) *wire.BuildSpec {
 			Url: encodeURL(spec.FunctionConfig, spec.HasURL()), DisabledUrl: encodeURL(spec.FunctionConfig, spec.URL == api.URLOff),
 			ReservedConcurrency: spec.ReservedConcurrency,
 			AsyncRetries:        spec.AsyncRetries, AsyncRetryDelayMs: spec.AsyncRetryDelayMs, AllowInvoke: spec.AllowInvoke,
+			QueueTimeoutMs: spec.QueueTimeoutMs, MaxQueueAgeMs: spec.MaxQueueAgeMs, QueueQuotaBytes: spec.QueueQuotaBytes, Schedule: spec.Schedule,
 		},
 	}
 }
@@ -64,6 +65,7 @@ func describeConfig(config *wire.FunctionConfig) api.FunctionConfig {
 		MaxConcurrency: config.GetMaxConcurrency(), ReservedConcurrency: config.GetReservedConcurrency(), AllowEgress: config.GetAllowEgress(),
 		NoReuse: config.GetNoReuse(), NoPreseed: config.GetNoPreseed(),
 		AsyncRetries: config.AsyncRetries, AsyncRetryDelayMs: config.GetAsyncRetryDelayMs(), AllowInvoke: config.GetAllowInvoke(),
+		QueueTimeoutMs: config.GetQueueTimeoutMs(), MaxQueueAgeMs: config.GetMaxQueueAgeMs(), QueueQuotaBytes: config.GetQueueQuotaBytes(), Schedule: config.GetSchedule(),
 		URL: describeURLAccess(config), CORSOrigins: url.GetCorsOrigins(), CORSCredentials: url.GetCorsCredentials(),
 	}
 }

@@ -128,13 +128,18 @@ func (r *Router) GetRoute(groupID uint32) (_ Route, isKnown bool) {
 // ShardFor returns the group of an invocation, from 1 to ShardCount. The router must be ready.
 // Saved results depend on this mapping, so it must never change.
 func (r *Router) ShardFor(function, invocationID string) uint32 {
+	return SelectShard(function, invocationID, r.ShardCount())
+}
+
+// SelectShard is ShardFor for a caller that knows shardCount.
+func SelectShard(function, invocationID string, shardCount int) uint32 {
 	hash := fnv.New64a()
 	hash.Write([]byte(function))
 	hash.Write([]byte{0})
 	hash.Write([]byte(invocationID))
 	// The low bits of FNV depend only on the low bits of each byte, so fold in the high half.
 	sum := hash.Sum64()
-	return 1 + uint32(sum^sum>>32)%r.table.Load().shardCount
+	return 1 + uint32(sum^sum>>32)%uint32(shardCount)
 }
 
 // Call runs call on a connection to the leader of a group. It repeats call after a not-leader or

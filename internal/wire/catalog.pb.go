@@ -407,8 +407,10 @@ type VersionList struct {
 	Versions []*Version             `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	// As in CatalogFunction, in a list of one function's versions.
 	PreviousConfig *FunctionConfig `protobuf:"bytes,2,opt,name=previous_config,json=previousConfig,proto3" json:"previous_config,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By function. A function with the default routing may be absent.
+	Routings      map[string]*FunctionRouting `protobuf:"bytes,80,rep,name=routings,proto3" json:"routings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionList) Reset() {
@@ -451,6 +453,13 @@ func (x *VersionList) GetVersions() []*Version {
 func (x *VersionList) GetPreviousConfig() *FunctionConfig {
 	if x != nil {
 		return x.PreviousConfig
+	}
+	return nil
+}
+
+func (x *VersionList) GetRoutings() map[string]*FunctionRouting {
+	if x != nil {
+		return x.Routings
 	}
 	return nil
 }
@@ -776,7 +785,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\bburst.v1\x1a\fcommon.proto\"\xa6\x01\n" +
+	"\rcatalog.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\rrouting.proto\"\xa6\x01\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\x04R\atokenId\x12\x1d\n" +
@@ -803,10 +812,14 @@ const file_catalog_proto_rawDesc = "" +
 	"VersionKey\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12+\n" +
-	"\x11replaced_manifest\x18\b \x01(\fR\x10replacedManifest\"\x7f\n" +
+	"\x11replaced_manifest\x18\b \x01(\fR\x10replacedManifest\"\x98\x02\n" +
 	"\vVersionList\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12A\n" +
-	"\x0fprevious_config\x18\x02 \x01(\v2\x18.burst.v1.FunctionConfigR\x0epreviousConfig\"\xa3\x01\n" +
+	"\x0fprevious_config\x18\x02 \x01(\v2\x18.burst.v1.FunctionConfigR\x0epreviousConfig\x12?\n" +
+	"\broutings\x18P \x03(\v2#.burst.v1.VersionList.RoutingsEntryR\broutings\x1aV\n" +
+	"\rRoutingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.burst.v1.FunctionRoutingR\x05value:\x028\x01\"\xa3\x01\n" +
 	"\x14AddWorkingSetRequest\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.burst.v1.VersionKeyR\x03key\x12\x1f\n" +
 	"\vworking_set\x18\x02 \x01(\fR\n" +
@@ -832,7 +845,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\tscheduled\x18\x01 \x01(\bR\tscheduled\x12#\n" +
 	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x03 \x01(\rR\thostCount2\xaf\x06\n" +
+	"host_count\x18\x03 \x01(\rR\thostCount2\xea\x06\n" +
 	"\aCatalog\x121\n" +
 	"\vBeginChange\x12\x10.burst.v1.Change\x1a\x10.burst.v1.Change\x123\n" +
 	"\fRefuseChange\x12\x11.burst.v1.Refusal\x1a\x10.burst.v1.Change\x12C\n" +
@@ -841,7 +854,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\vAbortDeploy\x12\x16.burst.v1.DeployIntent\x1a\x0f.burst.v1.Empty\x126\n" +
 	"\vRenewIntent\x12\x16.burst.v1.DeployIntent\x1a\x0f.burst.v1.Empty\x123\n" +
 	"\bRollback\x12\x14.burst.v1.VersionKey\x1a\x11.burst.v1.Version\x127\n" +
-	"\x0eDeleteFunction\x12\x14.burst.v1.VersionKey\x1a\x0f.burst.v1.Empty\x125\n" +
+	"\x0eDeleteFunction\x12\x14.burst.v1.VersionKey\x1a\x0f.burst.v1.Empty\x129\n" +
+	"\rChangeRouting\x12\x17.burst.v1.RoutingChange\x1a\x0f.burst.v1.Empty\x125\n" +
 	"\n" +
 	"GetVersion\x12\x14.burst.v1.VersionKey\x1a\x11.burst.v1.Version\x12;\n" +
 	"\fListVersions\x12\x14.burst.v1.VersionKey\x1a\x15.burst.v1.VersionList\x126\n" +
@@ -862,7 +876,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_catalog_proto_goTypes = []any{
 	(*Change)(nil),               // 0: burst.v1.Change
 	(*Refusal)(nil),              // 1: burst.v1.Refusal
@@ -876,50 +890,57 @@ var file_catalog_proto_goTypes = []any{
 	(*SetDrainingRequest)(nil),   // 9: burst.v1.SetDrainingRequest
 	(*PrewarmRequest)(nil),       // 10: burst.v1.PrewarmRequest
 	(*PrewarmResponse)(nil),      // 11: burst.v1.PrewarmResponse
-	(*Version)(nil),              // 12: burst.v1.Version
-	(*FunctionConfig)(nil),       // 13: burst.v1.FunctionConfig
-	(*Empty)(nil),                // 14: burst.v1.Empty
+	nil,                          // 12: burst.v1.VersionList.RoutingsEntry
+	(*Version)(nil),              // 13: burst.v1.Version
+	(*FunctionConfig)(nil),       // 14: burst.v1.FunctionConfig
+	(*FunctionRouting)(nil),      // 15: burst.v1.FunctionRouting
+	(*RoutingChange)(nil),        // 16: burst.v1.RoutingChange
+	(*Empty)(nil),                // 17: burst.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
-	12, // 0: burst.v1.DeployIntent.deployed_version:type_name -> burst.v1.Version
-	12, // 1: burst.v1.CommitDeployRequest.version:type_name -> burst.v1.Version
-	12, // 2: burst.v1.VersionList.versions:type_name -> burst.v1.Version
-	13, // 3: burst.v1.VersionList.previous_config:type_name -> burst.v1.FunctionConfig
-	5,  // 4: burst.v1.AddWorkingSetRequest.key:type_name -> burst.v1.VersionKey
-	12, // 5: burst.v1.Roots.versions:type_name -> burst.v1.Version
-	0,  // 6: burst.v1.Catalog.BeginChange:input_type -> burst.v1.Change
-	1,  // 7: burst.v1.Catalog.RefuseChange:input_type -> burst.v1.Refusal
-	2,  // 8: burst.v1.Catalog.BeginDeploy:input_type -> burst.v1.BeginDeployRequest
-	4,  // 9: burst.v1.Catalog.CommitDeploy:input_type -> burst.v1.CommitDeployRequest
-	3,  // 10: burst.v1.Catalog.AbortDeploy:input_type -> burst.v1.DeployIntent
-	3,  // 11: burst.v1.Catalog.RenewIntent:input_type -> burst.v1.DeployIntent
-	5,  // 12: burst.v1.Catalog.Rollback:input_type -> burst.v1.VersionKey
-	5,  // 13: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
-	5,  // 14: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
-	5,  // 15: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
-	14, // 16: burst.v1.Catalog.ListRuntimes:input_type -> burst.v1.Empty
-	14, // 17: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
-	9,  // 18: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
-	10, // 19: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
-	0,  // 20: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
-	0,  // 21: burst.v1.Catalog.RefuseChange:output_type -> burst.v1.Change
-	3,  // 22: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
-	12, // 23: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
-	14, // 24: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
-	14, // 25: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
-	12, // 26: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
-	14, // 27: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
-	12, // 28: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
-	6,  // 29: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
-	6,  // 30: burst.v1.Catalog.ListRuntimes:output_type -> burst.v1.VersionList
-	8,  // 31: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
-	14, // 32: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
-	11, // 33: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
-	20, // [20:34] is the sub-list for method output_type
-	6,  // [6:20] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 0: burst.v1.DeployIntent.deployed_version:type_name -> burst.v1.Version
+	13, // 1: burst.v1.CommitDeployRequest.version:type_name -> burst.v1.Version
+	13, // 2: burst.v1.VersionList.versions:type_name -> burst.v1.Version
+	14, // 3: burst.v1.VersionList.previous_config:type_name -> burst.v1.FunctionConfig
+	12, // 4: burst.v1.VersionList.routings:type_name -> burst.v1.VersionList.RoutingsEntry
+	5,  // 5: burst.v1.AddWorkingSetRequest.key:type_name -> burst.v1.VersionKey
+	13, // 6: burst.v1.Roots.versions:type_name -> burst.v1.Version
+	15, // 7: burst.v1.VersionList.RoutingsEntry.value:type_name -> burst.v1.FunctionRouting
+	0,  // 8: burst.v1.Catalog.BeginChange:input_type -> burst.v1.Change
+	1,  // 9: burst.v1.Catalog.RefuseChange:input_type -> burst.v1.Refusal
+	2,  // 10: burst.v1.Catalog.BeginDeploy:input_type -> burst.v1.BeginDeployRequest
+	4,  // 11: burst.v1.Catalog.CommitDeploy:input_type -> burst.v1.CommitDeployRequest
+	3,  // 12: burst.v1.Catalog.AbortDeploy:input_type -> burst.v1.DeployIntent
+	3,  // 13: burst.v1.Catalog.RenewIntent:input_type -> burst.v1.DeployIntent
+	5,  // 14: burst.v1.Catalog.Rollback:input_type -> burst.v1.VersionKey
+	5,  // 15: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
+	16, // 16: burst.v1.Catalog.ChangeRouting:input_type -> burst.v1.RoutingChange
+	5,  // 17: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
+	5,  // 18: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
+	17, // 19: burst.v1.Catalog.ListRuntimes:input_type -> burst.v1.Empty
+	17, // 20: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
+	9,  // 21: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
+	10, // 22: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
+	0,  // 23: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
+	0,  // 24: burst.v1.Catalog.RefuseChange:output_type -> burst.v1.Change
+	3,  // 25: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
+	13, // 26: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
+	17, // 27: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
+	17, // 28: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
+	13, // 29: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
+	17, // 30: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
+	17, // 31: burst.v1.Catalog.ChangeRouting:output_type -> burst.v1.Empty
+	13, // 32: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
+	6,  // 33: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
+	6,  // 34: burst.v1.Catalog.ListRuntimes:output_type -> burst.v1.VersionList
+	8,  // 35: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
+	17, // 36: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
+	11, // 37: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
+	23, // [23:38] is the sub-list for method output_type
+	8,  // [8:23] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -928,13 +949,14 @@ func file_catalog_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_routing_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	Catalog_RenewIntent_FullMethodName    = "/burst.v1.Catalog/RenewIntent"
 	Catalog_Rollback_FullMethodName       = "/burst.v1.Catalog/Rollback"
 	Catalog_DeleteFunction_FullMethodName = "/burst.v1.Catalog/DeleteFunction"
+	Catalog_ChangeRouting_FullMethodName  = "/burst.v1.Catalog/ChangeRouting"
 	Catalog_GetVersion_FullMethodName     = "/burst.v1.Catalog/GetVersion"
 	Catalog_ListVersions_FullMethodName   = "/burst.v1.Catalog/ListVersions"
 	Catalog_ListRuntimes_FullMethodName   = "/burst.v1.Catalog/ListRuntimes"
@@ -60,6 +61,8 @@ type CatalogClient interface {
 	// Rollback makes a retained version current; an empty manifest undoes the last deploy, update or rollback.
 	Rollback(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Version, error)
 	DeleteFunction(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Empty, error)
+	// ChangeRouting is an administrative change, and returns when every shard has it.
+	ChangeRouting(ctx context.Context, in *RoutingChange, opts ...grpc.CallOption) (*Empty, error)
 	// GetVersion returns a retained version; an empty manifest means the current one.
 	GetVersion(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Version, error)
 	// ListVersions returns a function's retained versions, newest first, or with no function the
@@ -163,6 +166,16 @@ func (c *catalogClient) DeleteFunction(ctx context.Context, in *VersionKey, opts
 	return out, nil
 }
 
+func (c *catalogClient) ChangeRouting(ctx context.Context, in *RoutingChange, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Catalog_ChangeRouting_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogClient) GetVersion(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Version, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Version)
@@ -248,6 +261,8 @@ type CatalogServer interface {
 	// Rollback makes a retained version current; an empty manifest undoes the last deploy, update or rollback.
 	Rollback(context.Context, *VersionKey) (*Version, error)
 	DeleteFunction(context.Context, *VersionKey) (*Empty, error)
+	// ChangeRouting is an administrative change, and returns when every shard has it.
+	ChangeRouting(context.Context, *RoutingChange) (*Empty, error)
 	// GetVersion returns a retained version; an empty manifest means the current one.
 	GetVersion(context.Context, *VersionKey) (*Version, error)
 	// ListVersions returns a function's retained versions, newest first, or with no function the
@@ -294,6 +309,9 @@ func (UnimplementedCatalogServer) Rollback(context.Context, *VersionKey) (*Versi
 }
 func (UnimplementedCatalogServer) DeleteFunction(context.Context, *VersionKey) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteFunction not implemented")
+}
+func (UnimplementedCatalogServer) ChangeRouting(context.Context, *RoutingChange) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeRouting not implemented")
 }
 func (UnimplementedCatalogServer) GetVersion(context.Context, *VersionKey) (*Version, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetVersion not implemented")
@@ -478,6 +496,24 @@ func _Catalog_DeleteFunction_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_ChangeRouting_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RoutingChange)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).ChangeRouting(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_ChangeRouting_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).ChangeRouting(ctx, req.(*RoutingChange))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Catalog_GetVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(VersionKey)
 	if err := dec(in); err != nil {
@@ -624,6 +660,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeleteFunction",
 			Handler:    _Catalog_DeleteFunction_Handler,
+		},
+		{
+			MethodName: "ChangeRouting",
+			Handler:    _Catalog_ChangeRouting_Handler,
 		},
 		{
 			MethodName: "GetVersion",

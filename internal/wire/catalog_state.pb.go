@@ -60,6 +60,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_IssueChange
 	//	*CatalogCommand_ShortenSettings
 	//	*CatalogCommand_SkipLostHistory
+	//	*CatalogCommand_ChangeRouting
 	//	*CatalogCommand_BeginLeave
 	//	*CatalogCommand_ForgetHostsAbsentBefore
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
@@ -366,6 +367,15 @@ func (x *CatalogCommand) GetSkipLostHistory() uint64 {
 	return 0
 }
 
+func (x *CatalogCommand) GetChangeRouting() *RoutingChange {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_ChangeRouting); ok {
+			return x.ChangeRouting
+		}
+	}
+	return nil
+}
+
 func (x *CatalogCommand) GetBeginLeave() uint64 {
 	if x != nil {
 		if x, ok := x.Operation.(*CatalogCommand_BeginLeave); ok {
@@ -503,6 +513,11 @@ type CatalogCommand_SkipLostHistory struct {
 	SkipLostHistory uint64 `protobuf:"varint,90,opt,name=skip_lost_history,json=skipLostHistory,proto3,oneof"`
 }
 
+type CatalogCommand_ChangeRouting struct {
+	// Cluster version 6.
+	ChangeRouting *RoutingChange `protobuf:"bytes,80,opt,name=change_routing,json=changeRouting,proto3,oneof"`
+}
+
 type CatalogCommand_BeginLeave struct {
 	// An epoch. Cluster version 6, like the next.
 	BeginLeave uint64 `protobuf:"varint,100,opt,name=begin_leave,json=beginLeave,proto3,oneof"`
@@ -564,6 +579,8 @@ func (*CatalogCommand_IssueChange) isCatalogCommand_Operation() {}
 func (*CatalogCommand_ShortenSettings) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_SkipLostHistory) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_ChangeRouting) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_BeginLeave) isCatalogCommand_Operation() {}
 
@@ -766,8 +783,10 @@ type CatalogFunction struct {
 	// Set with snapshot_generation: the settings before their last change, which a rollback returns to.
 	PreviousConfig *FunctionConfig `protobuf:"bytes,6,opt,name=previous_config,json=previousConfig,proto3" json:"previous_config,omitempty"`
 	History        *DemandHistory  `protobuf:"bytes,10,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Cluster version 6.
+	IsPaused      bool `protobuf:"varint,80,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogFunction) Reset() {
@@ -847,6 +866,13 @@ func (x *CatalogFunction) GetHistory() *DemandHistory {
 		return x.History
 	}
 	return nil
+}
+
+func (x *CatalogFunction) GetIsPaused() bool {
+	if x != nil {
+		return x.IsPaused
+	}
+	return false
 }
 
 type CatalogIntent struct {
@@ -1326,7 +1352,7 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\"\xc1\x12\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\rrouting.proto\x1a\ftokens.proto\"\x83\x13\n" +
 	"\x0eCatalogCommand\x12\x18\n" +
 	"\aversion\x18\x13 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
@@ -1361,7 +1387,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\rrecord_demand\x18, \x01(\v2\x17.burst.v1.DemandRecordsH\x00R\frecordDemand\x125\n" +
 	"\fissue_change\x18- \x01(\v2\x10.burst.v1.ChangeH\x00R\vissueChange\x12<\n" +
 	"\x10shorten_settings\x18< \x01(\v2\x0f.burst.v1.EmptyH\x00R\x0fshortenSettings\x12,\n" +
-	"\x11skip_lost_history\x18Z \x01(\x04H\x00R\x0fskipLostHistory\x12!\n" +
+	"\x11skip_lost_history\x18Z \x01(\x04H\x00R\x0fskipLostHistory\x12@\n" +
+	"\x0echange_routing\x18P \x01(\v2\x17.burst.v1.RoutingChangeH\x00R\rchangeRouting\x12!\n" +
 	"\vbegin_leave\x18d \x01(\x04H\x00R\n" +
 	"beginLeave\x12=\n" +
 	"\x1aforget_hosts_absent_before\x18e \x01(\x03H\x00R\x17forgetHostsAbsentBefore\x1a\x7f\n" +
@@ -1399,7 +1426,7 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x123\n" +
 	"\flast_members\x18\x03 \x03(\v2\x10.burst.v1.MemberR\vlastMembers\x12\"\n" +
-	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\"\xf2\x02\n" +
+	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\"\x8f\x03\n" +
 	"\x0fCatalogFunction\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12<\n" +
 	"\x10retired_versions\x18\x02 \x03(\v2\x11.burst.v1.VersionR\x0fretiredVersions\x12\x1a\n" +
@@ -1408,7 +1435,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x13snapshot_generation\x18\x05 \x01(\x04R\x12snapshotGeneration\x12A\n" +
 	"\x0fprevious_config\x18\x06 \x01(\v2\x18.burst.v1.FunctionConfigR\x0epreviousConfig\x121\n" +
 	"\ahistory\x18\n" +
-	" \x01(\v2\x17.burst.v1.DemandHistoryR\ahistory\"\x91\x02\n" +
+	" \x01(\v2\x17.burst.v1.DemandHistoryR\ahistory\x12\x1b\n" +
+	"\tis_paused\x18P \x01(\bR\bisPaused\"\x91\x02\n" +
 	"\rCatalogIntent\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12>\n" +
@@ -1464,11 +1492,12 @@ var file_catalog_state_proto_goTypes = []any{
 	(*Token)(nil),                         // 20: burst.v1.Token
 	(*Empty)(nil),                         // 21: burst.v1.Empty
 	(*DemandRecords)(nil),                 // 22: burst.v1.DemandRecords
-	(*Member)(nil),                        // 23: burst.v1.Member
-	(*Version)(nil),                       // 24: burst.v1.Version
-	(*FunctionConfig)(nil),                // 25: burst.v1.FunctionConfig
-	(*DemandHistory)(nil),                 // 26: burst.v1.DemandHistory
-	(*RegisterRequest)(nil),               // 27: burst.v1.RegisterRequest
+	(*RoutingChange)(nil),                 // 23: burst.v1.RoutingChange
+	(*Member)(nil),                        // 24: burst.v1.Member
+	(*Version)(nil),                       // 25: burst.v1.Version
+	(*FunctionConfig)(nil),                // 26: burst.v1.FunctionConfig
+	(*DemandHistory)(nil),                 // 27: burst.v1.DemandHistory
+	(*RegisterRequest)(nil),               // 28: burst.v1.RegisterRequest
 }
 var file_catalog_state_proto_depIdxs = []int32{
 	11, // 0: burst.v1.CatalogCommand.refusal:type_name -> burst.v1.Refusal
@@ -1494,21 +1523,22 @@ var file_catalog_state_proto_depIdxs = []int32{
 	22, // 20: burst.v1.CatalogCommand.record_demand:type_name -> burst.v1.DemandRecords
 	19, // 21: burst.v1.CatalogCommand.issue_change:type_name -> burst.v1.Change
 	21, // 22: burst.v1.CatalogCommand.shorten_settings:type_name -> burst.v1.Empty
-	23, // 23: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
-	24, // 24: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
-	24, // 25: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	25, // 26: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
-	26, // 27: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
-	24, // 28: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	24, // 29: burst.v1.CatalogIntent.retired_runtimes:type_name -> burst.v1.Version
-	24, // 30: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	27, // 31: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	12, // 32: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	23, // 23: burst.v1.CatalogCommand.change_routing:type_name -> burst.v1.RoutingChange
+	24, // 24: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
+	25, // 25: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
+	25, // 26: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
+	26, // 27: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
+	27, // 28: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
+	25, // 29: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	25, // 30: burst.v1.CatalogIntent.retired_runtimes:type_name -> burst.v1.Version
+	25, // 31: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	28, // 32: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	12, // 33: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }
@@ -1520,6 +1550,7 @@ func file_catalog_state_proto_init() {
 	file_common_proto_init()
 	file_membership_proto_init()
 	file_placement_proto_init()
+	file_routing_proto_init()
 	file_tokens_proto_init()
 	file_catalog_state_proto_msgTypes[0].OneofWrappers = []any{
 		(*CatalogCommand_Register_)(nil),
@@ -1548,6 +1579,7 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_IssueChange)(nil),
 		(*CatalogCommand_ShortenSettings)(nil),
 		(*CatalogCommand_SkipLostHistory)(nil),
+		(*CatalogCommand_ChangeRouting)(nil),
 		(*CatalogCommand_BeginLeave)(nil),
 		(*CatalogCommand_ForgetHostsAbsentBefore)(nil),
 	}

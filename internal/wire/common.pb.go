@@ -133,6 +133,13 @@ type FunctionConfig struct {
 	AllowInvoke []string `protobuf:"bytes,16,rep,name=allow_invoke,json=allowInvoke,proto3" json:"allow_invoke,omitempty"`
 	// Set in place of url while a URL with CORS settings is off.
 	DisabledUrl *FunctionURL `protobuf:"bytes,30,opt,name=disabled_url,json=disabledUrl,proto3" json:"disabled_url,omitempty"`
+	// How long a request beyond capacity waits in the queue. Zero refuses it. Cluster version 6, like the next three fields.
+	QueueTimeoutMs uint32 `protobuf:"varint,60,opt,name=queue_timeout_ms,json=queueTimeoutMs,proto3" json:"queue_timeout_ms,omitempty"`
+	// The time from its due time after which a queued event expires, and the size of the queue. Zero selects the default.
+	MaxQueueAgeMs   uint32 `protobuf:"varint,61,opt,name=max_queue_age_ms,json=maxQueueAgeMs,proto3" json:"max_queue_age_ms,omitempty"`
+	QueueQuotaBytes uint64 `protobuf:"varint,62,opt,name=queue_quota_bytes,json=queueQuotaBytes,proto3" json:"queue_quota_bytes,omitempty"`
+	// A cron expression, or empty.
+	Schedule string `protobuf:"bytes,63,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	// The runtime that the deploy has named, unless that is runtime itself. A Java function has runtime provided. Cluster version 6.
 	RuntimeName string `protobuf:"bytes,100,opt,name=runtime_name,json=runtimeName,proto3" json:"runtime_name,omitempty"`
 	// The image of the function or the runtime, with its digest. Cluster version 6.
@@ -269,6 +276,34 @@ func (x *FunctionConfig) GetDisabledUrl() *FunctionURL {
 		return x.DisabledUrl
 	}
 	return nil
+}
+
+func (x *FunctionConfig) GetQueueTimeoutMs() uint32 {
+	if x != nil {
+		return x.QueueTimeoutMs
+	}
+	return 0
+}
+
+func (x *FunctionConfig) GetMaxQueueAgeMs() uint32 {
+	if x != nil {
+		return x.MaxQueueAgeMs
+	}
+	return 0
+}
+
+func (x *FunctionConfig) GetQueueQuotaBytes() uint64 {
+	if x != nil {
+		return x.QueueQuotaBytes
+	}
+	return 0
+}
+
+func (x *FunctionConfig) GetSchedule() string {
+	if x != nil {
+		return x.Schedule
+	}
+	return ""
 }
 
 func (x *FunctionConfig) GetRuntimeName() string {
@@ -1080,7 +1115,7 @@ var File_common_proto protoreflect.FileDescriptor
 const file_common_proto_rawDesc = "" +
 	"\n" +
 	"\fcommon.proto\x12\bburst.v1\"\a\n" +
-	"\x05Empty\"\xf9\x04\n" +
+	"\x05Empty\"\x94\x06\n" +
 	"\x0eFunctionConfig\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12\x1b\n" +
@@ -1097,7 +1132,11 @@ const file_common_proto_rawDesc = "" +
 	"\rasync_retries\x18\x0e \x01(\rH\x00R\fasyncRetries\x88\x01\x01\x12/\n" +
 	"\x14async_retry_delay_ms\x18\x0f \x01(\rR\x11asyncRetryDelayMs\x12!\n" +
 	"\fallow_invoke\x18\x10 \x03(\tR\vallowInvoke\x128\n" +
-	"\fdisabled_url\x18\x1e \x01(\v2\x15.burst.v1.FunctionURLR\vdisabledUrl\x12!\n" +
+	"\fdisabled_url\x18\x1e \x01(\v2\x15.burst.v1.FunctionURLR\vdisabledUrl\x12(\n" +
+	"\x10queue_timeout_ms\x18< \x01(\rR\x0equeueTimeoutMs\x12'\n" +
+	"\x10max_queue_age_ms\x18= \x01(\rR\rmaxQueueAgeMs\x12*\n" +
+	"\x11queue_quota_bytes\x18> \x01(\x04R\x0fqueueQuotaBytes\x12\x1a\n" +
+	"\bschedule\x18? \x01(\tR\bschedule\x12!\n" +
 	"\fruntime_name\x18d \x01(\tR\vruntimeName\x12\x14\n" +
 	"\x05image\x18e \x01(\tR\x05image\x12\x12\n" +
 	"\x04port\x18f \x01(\rR\x04portB\x10\n" +

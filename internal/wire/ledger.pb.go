@@ -402,9 +402,12 @@ type SubmitRequest struct {
 	// The request has a hash and no event. A known ID is answered as usual, and any other is REFUSED.
 	IsLookupOnly bool `protobuf:"varint,24,opt,name=is_lookup_only,json=isLookupOnly,proto3" json:"is_lookup_only,omitempty"`
 	// As in LedgerRecord. A nested call, whose depth is positive, goes ahead of new arrivals.
-	IsAsync       bool         `protobuf:"varint,30,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
-	CallDepth     uint32       `protobuf:"varint,31,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
-	CallContext   *CallContext `protobuf:"bytes,33,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
+	IsAsync     bool         `protobuf:"varint,30,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
+	CallDepth   uint32       `protobuf:"varint,31,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	CallContext *CallContext `protobuf:"bytes,33,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
+	// The invocation goes to the backlog, and is due delay_ns after its arrival.
+	IsQueued      bool  `protobuf:"varint,60,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
+	DelayNs       int64 `protobuf:"varint,61,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +566,20 @@ func (x *SubmitRequest) GetCallContext() *CallContext {
 		return x.CallContext
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetIsQueued() bool {
+	if x != nil {
+		return x.IsQueued
+	}
+	return false
+}
+
+func (x *SubmitRequest) GetDelayNs() int64 {
+	if x != nil {
+		return x.DelayNs
+	}
+	return 0
 }
 
 type GetFunctionURLRequest struct {
@@ -1383,7 +1400,7 @@ func (x *FunctionActivity) GetSlotFailureCounts() []uint32 {
 type InvocationState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status InvocationStatus       `protobuf:"varint,1,opt,name=status,proto3,enum=burst.v1.InvocationStatus" json:"status,omitempty"`
-	// Manifest hash of the version that was fixed at acceptance.
+	// Manifest hash of the invocation's version. It is empty for one that has never left the backlog.
 	Manifest []byte  `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	Result   *Result `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	// From the first arrival at a gateway to the first known delivery of the event to a handler.
@@ -1511,12 +1528,15 @@ func (x *InvocationState) GetCallNonce() uint64 {
 }
 
 type SetFunctionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Version       *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
-	Deleted       bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Version *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	Deleted bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Cluster time at which the shard's leader received the request. A new schedule starts then. Cluster version 6.
+	ReceivedUnixNs int64            `protobuf:"varint,60,opt,name=received_unix_ns,json=receivedUnixNs,proto3" json:"received_unix_ns,omitempty"`
+	Routing        *FunctionRouting `protobuf:"bytes,80,opt,name=routing,proto3" json:"routing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetFunctionRequest) Reset() {
@@ -1568,6 +1588,20 @@ func (x *SetFunctionRequest) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+func (x *SetFunctionRequest) GetReceivedUnixNs() int64 {
+	if x != nil {
+		return x.ReceivedUnixNs
+	}
+	return 0
+}
+
+func (x *SetFunctionRequest) GetRouting() *FunctionRouting {
+	if x != nil {
+		return x.Routing
+	}
+	return nil
 }
 
 type ShardStatusRequest struct {
@@ -1629,8 +1663,10 @@ type ShardStatus struct {
 	// Set while the shard refuses new invocations for lack of space: the cause and the remedy.
 	SpaceShortage     string `protobuf:"bytes,8,opt,name=space_shortage,json=spaceShortage,proto3" json:"space_shortage,omitempty"`
 	ResultRetentionMs int64  `protobuf:"varint,20,opt,name=result_retention_ms,json=resultRetentionMs,proto3" json:"result_retention_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// By function. The counts of unfinished invocations exclude these.
+	Backlogs      map[string]*BacklogStatus `protobuf:"bytes,60,rep,name=backlogs,proto3" json:"backlogs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -1724,6 +1760,13 @@ func (x *ShardStatus) GetResultRetentionMs() int64 {
 		return x.ResultRetentionMs
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetBacklogs() map[string]*BacklogStatus {
+	if x != nil {
+		return x.Backlogs
+	}
+	return nil
 }
 
 // TokenHolding is the most invocations of a function that a shard may have placed or running.
@@ -2269,8 +2312,10 @@ type FailedEvent struct {
 	EarliestCompletionUnixNs int64 `protobuf:"varint,7,opt,name=earliest_completion_unix_ns,json=earliestCompletionUnixNs,proto3" json:"earliest_completion_unix_ns,omitempty"`
 	// A cluster time before every submit of the replay, or zero if there has been none. Since cluster version 5.
 	ReplayIntentUnixNs int64 `protobuf:"varint,8,opt,name=replay_intent_unix_ns,json=replayIntentUnixNs,proto3" json:"replay_intent_unix_ns,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The invocation was submitted to the queue, and so is its replay. Since cluster version 6.
+	WasQueued     bool `protobuf:"varint,60,opt,name=was_queued,json=wasQueued,proto3" json:"was_queued,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FailedEvent) Reset() {
@@ -2359,11 +2404,18 @@ func (x *FailedEvent) GetReplayIntentUnixNs() int64 {
 	return 0
 }
 
+func (x *FailedEvent) GetWasQueued() bool {
+	if x != nil {
+		return x.WasQueued
+	}
+	return false
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\vqueue.proto\"^\n" +
+	"\fledger.proto\x12\bburst.v1\x1a\rbacklog.proto\x1a\fcommon.proto\x1a\vqueue.proto\x1a\rrouting.proto\"^\n" +
 	"\vLedgerCalls\x12*\n" +
 	"\x05calls\x18\x01 \x03(\v2\x14.burst.v1.LedgerCallR\x05calls\x12#\n" +
 	"\rcancelled_ids\x18\x02 \x03(\x04R\fcancelledIds\"\x89\x01\n" +
@@ -2377,7 +2429,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x15.burst.v1.LedgerReplyR\areplies\"W\n" +
 	"\vLedgerReply\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\x98\x05\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xd0\x05\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -2399,7 +2451,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\bis_async\x18\x1e \x01(\bR\aisAsync\x12\x1d\n" +
 	"\n" +
 	"call_depth\x18\x1f \x01(\rR\tcallDepth\x128\n" +
-	"\fcall_context\x18! \x01(\v2\x15.burst.v1.CallContextR\vcallContext\"I\n" +
+	"\fcall_context\x18! \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x12\x1b\n" +
+	"\tis_queued\x18< \x01(\bR\bisQueued\x12\x19\n" +
+	"\bdelay_ns\x18= \x01(\x03R\adelayNs\"I\n" +
 	"\x15GetFunctionURLRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\"U\n" +
@@ -2486,13 +2540,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\fhost_address\x18\x15 \x01(\tR\vhostAddress\x12!\n" +
 	"\fcaller_round\x18\x16 \x01(\x06R\vcallerRound\x12\x1d\n" +
 	"\n" +
-	"call_nonce\x182 \x01(\x06R\tcallNonce\"q\n" +
+	"call_nonce\x182 \x01(\x06R\tcallNonce\"\xd0\x01\n" +
 	"\x12SetFunctionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"*\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\x12(\n" +
+	"\x10received_unix_ns\x18< \x01(\x03R\x0ereceivedUnixNs\x123\n" +
+	"\arouting\x18P \x01(\v2\x19.burst.v1.FunctionRoutingR\arouting\"*\n" +
 	"\x12ShardStatusRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x82\x04\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x99\x05\n" +
 	"\vShardStatus\x12)\n" +
 	"\x10unfinished_count\x18\x01 \x01(\x04R\x0funfinishedCount\x123\n" +
 	"\x16oldest_arrival_unix_ns\x18\x02 \x01(\x03R\x13oldestArrivalUnixNs\x12(\n" +
@@ -2502,10 +2558,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fcompleted_count\x18\x06 \x01(\x04R\x0ecompletedCount\x12X\n" +
 	"\x11unfinished_counts\x18\a \x03(\v2+.burst.v1.ShardStatus.UnfinishedCountsEntryR\x10unfinishedCounts\x12%\n" +
 	"\x0espace_shortage\x18\b \x01(\tR\rspaceShortage\x12.\n" +
-	"\x13result_retention_ms\x18\x14 \x01(\x03R\x11resultRetentionMs\x1aC\n" +
+	"\x13result_retention_ms\x18\x14 \x01(\x03R\x11resultRetentionMs\x12?\n" +
+	"\bbacklogs\x18< \x03(\v2#.burst.v1.ShardStatus.BacklogsEntryR\bbacklogs\x1aC\n" +
 	"\x15UnfinishedCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"j\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aT\n" +
+	"\rBacklogsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.burst.v1.BacklogStatusR\x05value:\x028\x01\"j\n" +
 	"\fTokenHolding\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -2544,7 +2604,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x13RecallTokensRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
-	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\"\xef\x02\n" +
+	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\"\x8e\x03\n" +
 	"\vFailedEvent\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
 	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +
@@ -2554,7 +2614,9 @@ const file_ledger_proto_rawDesc = "" +
 	"isReplayed\x88\x01\x01\x128\n" +
 	"\fcall_context\x18\x06 \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x12=\n" +
 	"\x1bearliest_completion_unix_ns\x18\a \x01(\x03R\x18earliestCompletionUnixNs\x121\n" +
-	"\x15replay_intent_unix_ns\x18\b \x01(\x03R\x12replayIntentUnixNsB\x0e\n" +
+	"\x15replay_intent_unix_ns\x18\b \x01(\x03R\x12replayIntentUnixNs\x12\x1d\n" +
+	"\n" +
+	"was_queued\x18< \x01(\bR\twasQueuedB\x0e\n" +
 	"\f_is_replayed*k\n" +
 	"\n" +
 	"CallerKind\x12\x1b\n" +
@@ -2573,7 +2635,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1cINVOCATION_STATUS_NOT_LEADER\x10\b\x12 \n" +
 	"\x1cINVOCATION_STATUS_TERM_ENDED\x10\t\x12\x1a\n" +
 	"\x16INVOCATION_STATUS_SHED\x10\n" +
-	"2\xcc\a\n" +
+	"2\x89\b\n" +
 	"\x06Ledger\x12M\n" +
 	"\x0fListInvocations\x12 .burst.v1.ListInvocationsRequest\x1a\x18.burst.v1.InvocationList\x12G\n" +
 	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12>\n" +
@@ -2588,7 +2650,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\rAcquireTokens\x12\x1e.burst.v1.AcquireTokensRequest\x1a\x14.burst.v1.TokenGrant\x12E\n" +
 	"\fRecallTokens\x12\x1d.burst.v1.RecallTokensRequest\x1a\x16.burst.v1.TokenHolding\x12@\n" +
 	"\rDeclareTokens\x12\x1e.burst.v1.AcquireTokensRequest\x1a\x0f.burst.v1.Empty\x12=\n" +
-	"\tCheckCall\x12\x1a.burst.v1.CheckCallRequest\x1a\x14.burst.v1.CallStatusB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\tCheckCall\x12\x1a.burst.v1.CheckCallRequest\x1a\x14.burst.v1.CallStatus\x12;\n" +
+	"\x06Cancel\x12\x17.burst.v1.CancelRequest\x1a\x18.burst.v1.CancelResponseB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once
@@ -2603,7 +2666,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_ledger_proto_goTypes = []any{
 	(CallerKind)(0),                // 0: burst.v1.CallerKind
 	(InvocationStatus)(0),          // 1: burst.v1.InvocationStatus
@@ -2639,14 +2702,19 @@ var file_ledger_proto_goTypes = []any{
 	(*FailedEvent)(nil),            // 31: burst.v1.FailedEvent
 	nil,                            // 32: burst.v1.StoreSpace.FunctionBytesEntry
 	nil,                            // 33: burst.v1.ShardStatus.UnfinishedCountsEntry
-	(*CallContext)(nil),            // 34: burst.v1.CallContext
-	(*FunctionURL)(nil),            // 35: burst.v1.FunctionURL
-	(*Result)(nil),                 // 36: burst.v1.Result
-	(*Version)(nil),                // 37: burst.v1.Version
-	(*QueueRank)(nil),              // 38: burst.v1.QueueRank
-	(*Empty)(nil),                  // 39: burst.v1.Empty
-	(*CheckCallRequest)(nil),       // 40: burst.v1.CheckCallRequest
-	(*CallStatus)(nil),             // 41: burst.v1.CallStatus
+	nil,                            // 34: burst.v1.ShardStatus.BacklogsEntry
+	(*CallContext)(nil),            // 35: burst.v1.CallContext
+	(*FunctionURL)(nil),            // 36: burst.v1.FunctionURL
+	(*Result)(nil),                 // 37: burst.v1.Result
+	(*Version)(nil),                // 38: burst.v1.Version
+	(*FunctionRouting)(nil),        // 39: burst.v1.FunctionRouting
+	(*QueueRank)(nil),              // 40: burst.v1.QueueRank
+	(*BacklogStatus)(nil),          // 41: burst.v1.BacklogStatus
+	(*Empty)(nil),                  // 42: burst.v1.Empty
+	(*CheckCallRequest)(nil),       // 43: burst.v1.CheckCallRequest
+	(*CancelRequest)(nil),          // 44: burst.v1.CancelRequest
+	(*CallStatus)(nil),             // 45: burst.v1.CallStatus
+	(*CancelResponse)(nil),         // 46: burst.v1.CancelResponse
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
@@ -2655,53 +2723,58 @@ var file_ledger_proto_depIdxs = []int32{
 	5,  // 3: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
 	19, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
 	0,  // 5: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	34, // 6: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
-	35, // 7: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	35, // 6: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
+	36, // 7: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
 	32, // 8: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
 	16, // 9: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
 	16, // 10: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
 	18, // 11: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
 	1,  // 12: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	36, // 13: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	37, // 13: burst.v1.InvocationState.result:type_name -> burst.v1.Result
 	10, // 14: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	37, // 15: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	33, // 16: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	23, // 17: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	38, // 18: burst.v1.AcquireTokensRequest.ranks:type_name -> burst.v1.QueueRank
-	34, // 19: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
-	14, // 20: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	11, // 21: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	9,  // 22: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	26, // 23: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
-	27, // 24: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
-	21, // 25: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
-	7,  // 26: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	39, // 27: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	20, // 28: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	21, // 29: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	24, // 30: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	30, // 31: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	24, // 32: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
-	40, // 33: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
-	15, // 34: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	12, // 35: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	31, // 36: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	39, // 37: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
-	28, // 38: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
-	29, // 39: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
-	8,  // 40: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	17, // 41: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	39, // 42: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	22, // 43: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	25, // 44: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	23, // 45: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	39, // 46: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
-	41, // 47: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
-	34, // [34:48] is the sub-list for method output_type
-	20, // [20:34] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	38, // 15: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	39, // 16: burst.v1.SetFunctionRequest.routing:type_name -> burst.v1.FunctionRouting
+	33, // 17: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	34, // 18: burst.v1.ShardStatus.backlogs:type_name -> burst.v1.ShardStatus.BacklogsEntry
+	23, // 19: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	40, // 20: burst.v1.AcquireTokensRequest.ranks:type_name -> burst.v1.QueueRank
+	35, // 21: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
+	41, // 22: burst.v1.ShardStatus.BacklogsEntry.value:type_name -> burst.v1.BacklogStatus
+	14, // 23: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	11, // 24: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	9,  // 25: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	26, // 26: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
+	27, // 27: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
+	21, // 28: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
+	7,  // 29: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	42, // 30: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	20, // 31: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	21, // 32: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	24, // 33: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	30, // 34: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	24, // 35: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
+	43, // 36: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
+	44, // 37: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
+	15, // 38: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	12, // 39: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	31, // 40: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	42, // 41: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	28, // 42: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
+	29, // 43: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
+	8,  // 44: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	17, // 45: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	42, // 46: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	22, // 47: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	25, // 48: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	23, // 49: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	42, // 50: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	45, // 51: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
+	46, // 52: burst.v1.Ledger.Cancel:output_type -> burst.v1.CancelResponse
+	38, // [38:53] is the sub-list for method output_type
+	23, // [23:38] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2709,8 +2782,10 @@ func file_ledger_proto_init() {
 	if File_ledger_proto != nil {
 		return
 	}
+	file_backlog_proto_init()
 	file_common_proto_init()
 	file_queue_proto_init()
+	file_routing_proto_init()
 	file_ledger_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2718,7 +2793,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

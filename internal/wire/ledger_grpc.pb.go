@@ -33,6 +33,7 @@ const (
 	Ledger_RecallTokens_FullMethodName       = "/burst.v1.Ledger/RecallTokens"
 	Ledger_DeclareTokens_FullMethodName      = "/burst.v1.Ledger/DeclareTokens"
 	Ledger_CheckCall_FullMethodName          = "/burst.v1.Ledger/CheckCall"
+	Ledger_Cancel_FullMethodName             = "/burst.v1.Ledger/Cancel"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -69,6 +70,8 @@ type LedgerClient interface {
 	DeclareTokens(ctx context.Context, in *AcquireTokensRequest, opts ...grpc.CallOption) (*Empty, error)
 	// CheckCall tells the shard of a suspended caller about its call, or that of a queued call about its caller.
 	CheckCall(ctx context.Context, in *CheckCallRequest, opts ...grpc.CallOption) (*CallStatus, error)
+	// Cancel returns once the invocations that it covers can no longer start or save another result.
+	Cancel(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*CancelResponse, error)
 }
 
 type ledgerClient struct {
@@ -219,6 +222,16 @@ func (c *ledgerClient) CheckCall(ctx context.Context, in *CheckCallRequest, opts
 	return out, nil
 }
 
+func (c *ledgerClient) Cancel(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*CancelResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CancelResponse)
+	err := c.cc.Invoke(ctx, Ledger_Cancel_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LedgerServer is the server API for Ledger service.
 // All implementations must embed UnimplementedLedgerServer
 // for forward compatibility.
@@ -253,6 +266,8 @@ type LedgerServer interface {
 	DeclareTokens(context.Context, *AcquireTokensRequest) (*Empty, error)
 	// CheckCall tells the shard of a suspended caller about its call, or that of a queued call about its caller.
 	CheckCall(context.Context, *CheckCallRequest) (*CallStatus, error)
+	// Cancel returns once the invocations that it covers can no longer start or save another result.
+	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)
 	mustEmbedUnimplementedLedgerServer()
 }
 
@@ -304,6 +319,9 @@ func (UnimplementedLedgerServer) DeclareTokens(context.Context, *AcquireTokensRe
 }
 func (UnimplementedLedgerServer) CheckCall(context.Context, *CheckCallRequest) (*CallStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckCall not implemented")
+}
+func (UnimplementedLedgerServer) Cancel(context.Context, *CancelRequest) (*CancelResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Cancel not implemented")
 }
 func (UnimplementedLedgerServer) mustEmbedUnimplementedLedgerServer() {}
 func (UnimplementedLedgerServer) testEmbeddedByValue()                {}
@@ -578,6 +596,24 @@ func _Ledger_CheckCall_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_Cancel_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CancelRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Cancel(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Cancel_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Cancel(ctx, req.(*CancelRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ledger_ServiceDesc is the grpc.ServiceDesc for Ledger service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -640,6 +676,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckCall",
 			Handler:    _Ledger_CheckCall_Handler,
+		},
+		{
+			MethodName: "Cancel",
+			Handler:    _Ledger_Cancel_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

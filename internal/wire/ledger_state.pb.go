@@ -36,6 +36,8 @@ const (
 	RecordState_RECORD_STATE_QUEUED RecordState = 3
 	// It has neither, and is in that queue once its awaited_calls are answered.
 	RecordState_RECORD_STATE_SUSPENDED RecordState = 4
+	// It is on disk only, and has no version and assignment zero.
+	RecordState_RECORD_STATE_IN_BACKLOG RecordState = 5
 )
 
 // Enum value maps for RecordState.
@@ -46,6 +48,7 @@ var (
 		2: "RECORD_STATE_UNPLACED",
 		3: "RECORD_STATE_QUEUED",
 		4: "RECORD_STATE_SUSPENDED",
+		5: "RECORD_STATE_IN_BACKLOG",
 	}
 	RecordState_value = map[string]int32{
 		"RECORD_STATE_UNSPECIFIED": 0,
@@ -53,6 +56,7 @@ var (
 		"RECORD_STATE_UNPLACED":    2,
 		"RECORD_STATE_QUEUED":      3,
 		"RECORD_STATE_SUSPENDED":   4,
+		"RECORD_STATE_IN_BACKLOG":  5,
 	}
 )
 
@@ -181,10 +185,13 @@ type LedgerRecord struct {
 	// The runs that have failed in an outage of the origin. attempt includes them, and its limit does not. Since cluster version 5.
 	ExemptAttemptCount uint32 `protobuf:"varint,40,opt,name=exempt_attempt_count,json=exemptAttemptCount,proto3" json:"exempt_attempt_count,omitempty"`
 	// Both since cluster version 6.
-	State         RecordState    `protobuf:"varint,60,opt,name=state,proto3,enum=burst.v1.RecordState" json:"state,omitempty"`
-	AwaitedCalls  []*AwaitedCall `protobuf:"bytes,61,rep,name=awaited_calls,json=awaitedCalls,proto3" json:"awaited_calls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State        RecordState    `protobuf:"varint,60,opt,name=state,proto3,enum=burst.v1.RecordState" json:"state,omitempty"`
+	AwaitedCalls []*AwaitedCall `protobuf:"bytes,61,rep,name=awaited_calls,json=awaitedCalls,proto3" json:"awaited_calls,omitempty"`
+	// Both are set only for an invocation that was accepted into the backlog, the second from its promotion on.
+	BacklogPosition *BacklogPosition `protobuf:"bytes,62,opt,name=backlog_position,json=backlogPosition,proto3" json:"backlog_position,omitempty"`
+	PromotionUnixNs int64            `protobuf:"varint,63,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LedgerRecord) Reset() {
@@ -385,6 +392,20 @@ func (x *LedgerRecord) GetAwaitedCalls() []*AwaitedCall {
 	return nil
 }
 
+func (x *LedgerRecord) GetBacklogPosition() *BacklogPosition {
+	if x != nil {
+		return x.BacklogPosition
+	}
+	return nil
+}
+
+func (x *LedgerRecord) GetPromotionUnixNs() int64 {
+	if x != nil {
+		return x.PromotionUnixNs
+	}
+	return 0
+}
+
 // LedgerResult is a completed invocation.
 type LedgerResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -571,6 +592,9 @@ type LedgerCommand struct {
 	//	*LedgerCommand_Retry_
 	//	*LedgerCommand_MarkReplayed
 	//	*LedgerCommand_AppendJournal
+	//	*LedgerCommand_Enqueue_
+	//	*LedgerCommand_Promote_
+	//	*LedgerCommand_CancelBacklog_
 	//	*LedgerCommand_RaiseFence
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -711,6 +735,33 @@ func (x *LedgerCommand) GetAppendJournal() *AppendJournalRequest {
 	return nil
 }
 
+func (x *LedgerCommand) GetEnqueue() *LedgerCommand_Enqueue {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Enqueue_); ok {
+			return x.Enqueue
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetPromote() *LedgerCommand_Promote {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Promote_); ok {
+			return x.Promote
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetCancelBacklog() *LedgerCommand_CancelBacklog {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_CancelBacklog_); ok {
+			return x.CancelBacklog
+		}
+	}
+	return nil
+}
+
 func (x *LedgerCommand) GetRaiseFence() *Fence {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_RaiseFence); ok {
@@ -766,6 +817,18 @@ type LedgerCommand_AppendJournal struct {
 	AppendJournal *AppendJournalRequest `protobuf:"bytes,20,opt,name=append_journal,json=appendJournal,proto3,oneof"`
 }
 
+type LedgerCommand_Enqueue_ struct {
+	Enqueue *LedgerCommand_Enqueue `protobuf:"bytes,30,opt,name=enqueue,proto3,oneof"`
+}
+
+type LedgerCommand_Promote_ struct {
+	Promote *LedgerCommand_Promote `protobuf:"bytes,31,opt,name=promote,proto3,oneof"`
+}
+
+type LedgerCommand_CancelBacklog_ struct {
+	CancelBacklog *LedgerCommand_CancelBacklog `protobuf:"bytes,32,opt,name=cancel_backlog,json=cancelBacklog,proto3,oneof"`
+}
+
 type LedgerCommand_RaiseFence struct {
 	RaiseFence *Fence `protobuf:"bytes,60,opt,name=raise_fence,json=raiseFence,proto3,oneof"`
 }
@@ -789,6 +852,12 @@ func (*LedgerCommand_Retry_) isLedgerCommand_Kind() {}
 func (*LedgerCommand_MarkReplayed) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_AppendJournal) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Enqueue_) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Promote_) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_CancelBacklog_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_RaiseFence) isLedgerCommand_Kind() {}
 
@@ -1370,17 +1439,212 @@ func (x *LedgerCommand_AdvanceTime) GetNowUnixNs() int64 {
 	return 0
 }
 
+// Enqueue accepts an invocation into the backlog, and names no version.
+type LedgerCommand_Enqueue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With the class and the due time of its backlog_position.
+	Record     *LedgerRecord `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Event      []byte        `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
+	CallerKind CallerKind    `protobuf:"varint,3,opt,name=caller_kind,json=callerKind,proto3,enum=burst.v1.CallerKind" json:"caller_kind,omitempty"`
+	// The shard's share of the function's quota.
+	QuotaBytes int64 `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	// Set for a due time of this schedule. The record is dropped unless that follows the account's cursor.
+	Schedule      string `protobuf:"bytes,5,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerCommand_Enqueue) Reset() {
+	*x = LedgerCommand_Enqueue{}
+	mi := &file_ledger_state_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCommand_Enqueue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCommand_Enqueue) ProtoMessage() {}
+
+func (x *LedgerCommand_Enqueue) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_state_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCommand_Enqueue.ProtoReflect.Descriptor instead.
+func (*LedgerCommand_Enqueue) Descriptor() ([]byte, []int) {
+	return file_ledger_state_proto_rawDescGZIP(), []int{5, 7}
+}
+
+func (x *LedgerCommand_Enqueue) GetRecord() *LedgerRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *LedgerCommand_Enqueue) GetEvent() []byte {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *LedgerCommand_Enqueue) GetCallerKind() CallerKind {
+	if x != nil {
+		return x.CallerKind
+	}
+	return CallerKind_CALLER_KIND_UNSPECIFIED
+}
+
+func (x *LedgerCommand_Enqueue) GetQuotaBytes() int64 {
+	if x != nil {
+		return x.QuotaBytes
+	}
+	return 0
+}
+
+func (x *LedgerCommand_Enqueue) GetSchedule() string {
+	if x != nil {
+		return x.Schedule
+	}
+	return ""
+}
+
+// Promote gives a record of the backlog its version and its first slot.
+type LedgerCommand_Promote struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Slot  *LedgerSlot            `protobuf:"bytes,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	// The cap under which the leader took the slot.
+	MaxConcurrency uint32 `protobuf:"varint,3,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
+	NowUnixNs      int64  `protobuf:"varint,4,opt,name=now_unix_ns,json=nowUnixNs,proto3" json:"now_unix_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LedgerCommand_Promote) Reset() {
+	*x = LedgerCommand_Promote{}
+	mi := &file_ledger_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCommand_Promote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCommand_Promote) ProtoMessage() {}
+
+func (x *LedgerCommand_Promote) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCommand_Promote.ProtoReflect.Descriptor instead.
+func (*LedgerCommand_Promote) Descriptor() ([]byte, []int) {
+	return file_ledger_state_proto_rawDescGZIP(), []int{5, 8}
+}
+
+func (x *LedgerCommand_Promote) GetRun() *RunID {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *LedgerCommand_Promote) GetSlot() *LedgerSlot {
+	if x != nil {
+		return x.Slot
+	}
+	return nil
+}
+
+func (x *LedgerCommand_Promote) GetMaxConcurrency() uint32 {
+	if x != nil {
+		return x.MaxConcurrency
+	}
+	return 0
+}
+
+func (x *LedgerCommand_Promote) GetNowUnixNs() int64 {
+	if x != nil {
+		return x.NowUnixNs
+	}
+	return 0
+}
+
+// CancelBacklog starts a new epoch of a function's backlog.
+type LedgerCommand_CancelBacklog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerCommand_CancelBacklog) Reset() {
+	*x = LedgerCommand_CancelBacklog{}
+	mi := &file_ledger_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCommand_CancelBacklog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCommand_CancelBacklog) ProtoMessage() {}
+
+func (x *LedgerCommand_CancelBacklog) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCommand_CancelBacklog.ProtoReflect.Descriptor instead.
+func (*LedgerCommand_CancelBacklog) Descriptor() ([]byte, []int) {
+	return file_ledger_state_proto_rawDescGZIP(), []int{5, 9}
+}
+
+func (x *LedgerCommand_CancelBacklog) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
 var File_ledger_state_proto protoreflect.FileDescriptor
 
 const file_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x12ledger_state.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\vfence.proto\x1a\rjournal.proto\x1a\fledger.proto\x1a\vqueue.proto\"l\n" +
+	"\x12ledger_state.proto\x12\bburst.v1\x1a\rbacklog.proto\x1a\fcommon.proto\x1a\vfence.proto\x1a\rjournal.proto\x1a\fledger.proto\x1a\vqueue.proto\"l\n" +
 	"\n" +
 	"LedgerSlot\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xa1\a\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\x93\b\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -1413,7 +1677,9 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\fcall_context\x18  \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x120\n" +
 	"\x14exempt_attempt_count\x18( \x01(\rR\x12exemptAttemptCount\x12+\n" +
 	"\x05state\x18< \x01(\x0e2\x15.burst.v1.RecordStateR\x05state\x12:\n" +
-	"\rawaited_calls\x18= \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\"^\n" +
+	"\rawaited_calls\x18= \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x12D\n" +
+	"\x10backlog_position\x18> \x01(\v2\x19.burst.v1.BacklogPositionR\x0fbacklogPosition\x12*\n" +
+	"\x11promotion_unix_ns\x18? \x01(\x03R\x0fpromotionUnixNs\"^\n" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +
 	"event_hash\x18\x01 \x01(\fR\teventHash\x12/\n" +
@@ -1432,7 +1698,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12&\n" +
 	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xa1\x0f\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\x80\x14\n" +
 	"\rLedgerCommand\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
@@ -1444,7 +1710,10 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x125\n" +
 	"\x05retry\x18\f \x01(\v2\x1d.burst.v1.LedgerCommand.RetryH\x00R\x05retry\x12D\n" +
 	"\rmark_replayed\x18\b \x01(\v2\x1d.burst.v1.MarkReplayedRequestH\x00R\fmarkReplayed\x12G\n" +
-	"\x0eappend_journal\x18\x14 \x01(\v2\x1e.burst.v1.AppendJournalRequestH\x00R\rappendJournal\x122\n" +
+	"\x0eappend_journal\x18\x14 \x01(\v2\x1e.burst.v1.AppendJournalRequestH\x00R\rappendJournal\x12;\n" +
+	"\aenqueue\x18\x1e \x01(\v2\x1f.burst.v1.LedgerCommand.EnqueueH\x00R\aenqueue\x12;\n" +
+	"\apromote\x18\x1f \x01(\v2\x1f.burst.v1.LedgerCommand.PromoteH\x00R\apromote\x12N\n" +
+	"\x0ecancel_backlog\x18  \x01(\v2%.burst.v1.LedgerCommand.CancelBacklogH\x00R\rcancelBacklog\x122\n" +
 	"\vraise_fence\x18< \x01(\v2\x0f.burst.v1.FenceH\x00R\n" +
 	"raiseFence\x1a\xd7\x01\n" +
 	"\x06Accept\x12.\n" +
@@ -1485,14 +1754,30 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x12!\n" +
 	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x12\x1e\n" +
-	"\vnow_unix_ns\x18\x03 \x01(\x03R\tnowUnixNsB\x06\n" +
-	"\x04kind*\x96\x01\n" +
+	"\vnow_unix_ns\x18\x03 \x01(\x03R\tnowUnixNs\x1a\xc3\x01\n" +
+	"\aEnqueue\x12.\n" +
+	"\x06record\x18\x01 \x01(\v2\x16.burst.v1.LedgerRecordR\x06record\x12\x14\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\x125\n" +
+	"\vcaller_kind\x18\x03 \x01(\x0e2\x14.burst.v1.CallerKindR\n" +
+	"callerKind\x12\x1f\n" +
+	"\vquota_bytes\x18\x04 \x01(\x03R\n" +
+	"quotaBytes\x12\x1a\n" +
+	"\bschedule\x18\x05 \x01(\tR\bschedule\x1a\x9f\x01\n" +
+	"\aPromote\x12!\n" +
+	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
+	"\x04slot\x18\x02 \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x12'\n" +
+	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x12\x1e\n" +
+	"\vnow_unix_ns\x18\x04 \x01(\x03R\tnowUnixNs\x1a+\n" +
+	"\rCancelBacklog\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunctionB\x06\n" +
+	"\x04kind*\xb3\x01\n" +
 	"\vRecordState\x12\x1c\n" +
 	"\x18RECORD_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15RECORD_STATE_ASSIGNED\x10\x01\x12\x19\n" +
 	"\x15RECORD_STATE_UNPLACED\x10\x02\x12\x17\n" +
 	"\x13RECORD_STATE_QUEUED\x10\x03\x12\x1a\n" +
-	"\x16RECORD_STATE_SUSPENDED\x10\x04B.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\x16RECORD_STATE_SUSPENDED\x10\x04\x12\x1b\n" +
+	"\x17RECORD_STATE_IN_BACKLOG\x10\x05B.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_ledger_state_proto_rawDescOnce sync.Once
@@ -1507,72 +1792,84 @@ func file_ledger_state_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_ledger_state_proto_goTypes = []any{
-	(RecordState)(0),                  // 0: burst.v1.RecordState
-	(*LedgerSlot)(nil),                // 1: burst.v1.LedgerSlot
-	(*LedgerRecord)(nil),              // 2: burst.v1.LedgerRecord
-	(*LedgerResult)(nil),              // 3: burst.v1.LedgerResult
-	(*LedgerMetadata)(nil),            // 4: burst.v1.LedgerMetadata
-	(*LedgerTokenAccount)(nil),        // 5: burst.v1.LedgerTokenAccount
-	(*LedgerCommand)(nil),             // 6: burst.v1.LedgerCommand
-	(*LedgerMetadata_Bucket)(nil),     // 7: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),      // 8: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),        // 9: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),    // 10: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_Retry)(nil),       // 11: burst.v1.LedgerCommand.Retry
-	(*LedgerCommand_SplitResult)(nil), // 12: burst.v1.LedgerCommand.SplitResult
-	(*LedgerCommand_GrantTokens)(nil), // 13: burst.v1.LedgerCommand.GrantTokens
-	(*LedgerCommand_AdvanceTime)(nil), // 14: burst.v1.LedgerCommand.AdvanceTime
-	(*Version)(nil),                   // 15: burst.v1.Version
-	(*CallContext)(nil),               // 16: burst.v1.CallContext
-	(*AwaitedCall)(nil),               // 17: burst.v1.AwaitedCall
-	(*InvocationState)(nil),           // 18: burst.v1.InvocationState
-	(*TokenHolding)(nil),              // 19: burst.v1.TokenHolding
-	(*SetFunctionRequest)(nil),        // 20: burst.v1.SetFunctionRequest
-	(*MarkReplayedRequest)(nil),       // 21: burst.v1.MarkReplayedRequest
-	(*AppendJournalRequest)(nil),      // 22: burst.v1.AppendJournalRequest
-	(*Fence)(nil),                     // 23: burst.v1.Fence
-	(CallerKind)(0),                   // 24: burst.v1.CallerKind
-	(*RunID)(nil),                     // 25: burst.v1.RunID
-	(*Result)(nil),                    // 26: burst.v1.Result
-	(*AcquireTokensRequest)(nil),      // 27: burst.v1.AcquireTokensRequest
+	(RecordState)(0),                    // 0: burst.v1.RecordState
+	(*LedgerSlot)(nil),                  // 1: burst.v1.LedgerSlot
+	(*LedgerRecord)(nil),                // 2: burst.v1.LedgerRecord
+	(*LedgerResult)(nil),                // 3: burst.v1.LedgerResult
+	(*LedgerMetadata)(nil),              // 4: burst.v1.LedgerMetadata
+	(*LedgerTokenAccount)(nil),          // 5: burst.v1.LedgerTokenAccount
+	(*LedgerCommand)(nil),               // 6: burst.v1.LedgerCommand
+	(*LedgerMetadata_Bucket)(nil),       // 7: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),        // 8: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),          // 9: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),      // 10: burst.v1.LedgerCommand.Complete
+	(*LedgerCommand_Retry)(nil),         // 11: burst.v1.LedgerCommand.Retry
+	(*LedgerCommand_SplitResult)(nil),   // 12: burst.v1.LedgerCommand.SplitResult
+	(*LedgerCommand_GrantTokens)(nil),   // 13: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_AdvanceTime)(nil),   // 14: burst.v1.LedgerCommand.AdvanceTime
+	(*LedgerCommand_Enqueue)(nil),       // 15: burst.v1.LedgerCommand.Enqueue
+	(*LedgerCommand_Promote)(nil),       // 16: burst.v1.LedgerCommand.Promote
+	(*LedgerCommand_CancelBacklog)(nil), // 17: burst.v1.LedgerCommand.CancelBacklog
+	(*Version)(nil),                     // 18: burst.v1.Version
+	(*CallContext)(nil),                 // 19: burst.v1.CallContext
+	(*AwaitedCall)(nil),                 // 20: burst.v1.AwaitedCall
+	(*BacklogPosition)(nil),             // 21: burst.v1.BacklogPosition
+	(*InvocationState)(nil),             // 22: burst.v1.InvocationState
+	(*TokenHolding)(nil),                // 23: burst.v1.TokenHolding
+	(*SetFunctionRequest)(nil),          // 24: burst.v1.SetFunctionRequest
+	(*MarkReplayedRequest)(nil),         // 25: burst.v1.MarkReplayedRequest
+	(*AppendJournalRequest)(nil),        // 26: burst.v1.AppendJournalRequest
+	(*Fence)(nil),                       // 27: burst.v1.Fence
+	(CallerKind)(0),                     // 28: burst.v1.CallerKind
+	(*RunID)(nil),                       // 29: burst.v1.RunID
+	(*Result)(nil),                      // 30: burst.v1.Result
+	(*AcquireTokensRequest)(nil),        // 31: burst.v1.AcquireTokensRequest
 }
 var file_ledger_state_proto_depIdxs = []int32{
-	15, // 0: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	18, // 0: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
 	1,  // 1: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	16, // 2: burst.v1.LedgerRecord.call_context:type_name -> burst.v1.CallContext
+	19, // 2: burst.v1.LedgerRecord.call_context:type_name -> burst.v1.CallContext
 	0,  // 3: burst.v1.LedgerRecord.state:type_name -> burst.v1.RecordState
-	17, // 4: burst.v1.LedgerRecord.awaited_calls:type_name -> burst.v1.AwaitedCall
-	18, // 5: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	7,  // 6: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	19, // 7: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	8,  // 8: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	9,  // 9: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	10, // 10: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	20, // 11: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	13, // 12: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	14, // 13: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	12, // 14: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	11, // 15: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
-	21, // 16: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
-	22, // 17: burst.v1.LedgerCommand.append_journal:type_name -> burst.v1.AppendJournalRequest
-	23, // 18: burst.v1.LedgerCommand.raise_fence:type_name -> burst.v1.Fence
-	2,  // 19: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	24, // 20: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	25, // 21: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	1,  // 22: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	17, // 23: burst.v1.LedgerCommand.Move.awaited_calls:type_name -> burst.v1.AwaitedCall
-	25, // 24: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	26, // 25: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	25, // 26: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
-	27, // 27: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	19, // 28: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	20, // 4: burst.v1.LedgerRecord.awaited_calls:type_name -> burst.v1.AwaitedCall
+	21, // 5: burst.v1.LedgerRecord.backlog_position:type_name -> burst.v1.BacklogPosition
+	22, // 6: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	7,  // 7: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	23, // 8: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	8,  // 9: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	9,  // 10: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	10, // 11: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	24, // 12: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	13, // 13: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	14, // 14: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	12, // 15: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	11, // 16: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
+	25, // 17: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
+	26, // 18: burst.v1.LedgerCommand.append_journal:type_name -> burst.v1.AppendJournalRequest
+	15, // 19: burst.v1.LedgerCommand.enqueue:type_name -> burst.v1.LedgerCommand.Enqueue
+	16, // 20: burst.v1.LedgerCommand.promote:type_name -> burst.v1.LedgerCommand.Promote
+	17, // 21: burst.v1.LedgerCommand.cancel_backlog:type_name -> burst.v1.LedgerCommand.CancelBacklog
+	27, // 22: burst.v1.LedgerCommand.raise_fence:type_name -> burst.v1.Fence
+	2,  // 23: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	28, // 24: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	29, // 25: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	1,  // 26: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	20, // 27: burst.v1.LedgerCommand.Move.awaited_calls:type_name -> burst.v1.AwaitedCall
+	29, // 28: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	30, // 29: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	29, // 30: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
+	31, // 31: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	23, // 32: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	2,  // 33: burst.v1.LedgerCommand.Enqueue.record:type_name -> burst.v1.LedgerRecord
+	28, // 34: burst.v1.LedgerCommand.Enqueue.caller_kind:type_name -> burst.v1.CallerKind
+	29, // 35: burst.v1.LedgerCommand.Promote.run:type_name -> burst.v1.RunID
+	1,  // 36: burst.v1.LedgerCommand.Promote.slot:type_name -> burst.v1.LedgerSlot
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_ledger_state_proto_init() }
@@ -1580,6 +1877,7 @@ func file_ledger_state_proto_init() {
 	if File_ledger_state_proto != nil {
 		return
 	}
+	file_backlog_proto_init()
 	file_common_proto_init()
 	file_fence_proto_init()
 	file_journal_proto_init()
@@ -1596,6 +1894,9 @@ func file_ledger_state_proto_init() {
 		(*LedgerCommand_Retry_)(nil),
 		(*LedgerCommand_MarkReplayed)(nil),
 		(*LedgerCommand_AppendJournal)(nil),
+		(*LedgerCommand_Enqueue_)(nil),
+		(*LedgerCommand_Promote_)(nil),
+		(*LedgerCommand_CancelBacklog_)(nil),
 		(*LedgerCommand_RaiseFence)(nil),
 	}
 	type x struct{}
@@ -1604,7 +1905,7 @@ func file_ledger_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_state_proto_rawDesc), len(file_ledger_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

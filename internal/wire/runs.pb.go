@@ -99,8 +99,10 @@ type RunCommands struct {
 	// Outcomes to send again, with the body that was withheld. One that another leader has acknowledged meanwhile
 	// is answered with its ID alone, so that the store frees its budget.
 	RequestedBodyIds []uint64 `protobuf:"varint,4,rep,packed,name=requested_body_ids,json=requestedBodyIds,proto3" json:"requested_body_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Assignments whose invocation has been cancelled, with only their run and reservation ID. The host ends or never starts them.
+	Cancellations []*ReleaseRequest `protobuf:"bytes,60,rep,name=cancellations,proto3" json:"cancellations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunCommands) Reset() {
@@ -157,6 +159,13 @@ func (x *RunCommands) GetAcknowledgedIds() []uint64 {
 func (x *RunCommands) GetRequestedBodyIds() []uint64 {
 	if x != nil {
 		return x.RequestedBodyIds
+	}
+	return nil
+}
+
+func (x *RunCommands) GetCancellations() []*ReleaseRequest {
+	if x != nil {
+		return x.Cancellations
 	}
 	return nil
 }
@@ -694,12 +703,13 @@ var File_runs_proto protoreflect.FileDescriptor
 const file_runs_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"runs.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\vqueue.proto\"\xc8\x01\n" +
+	"runs.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\vqueue.proto\"\x88\x02\n" +
 	"\vRunCommands\x12*\n" +
 	"\x06probes\x18\x01 \x03(\v2\x12.burst.v1.RunProbeR\x06probes\x124\n" +
 	"\breleases\x18\x02 \x03(\v2\x18.burst.v1.ReleaseRequestR\breleases\x12)\n" +
 	"\x10acknowledged_ids\x18\x03 \x03(\x04R\x0facknowledgedIds\x12,\n" +
-	"\x12requested_body_ids\x18\x04 \x03(\x04R\x10requestedBodyIds\"\xc0\x01\n" +
+	"\x12requested_body_ids\x18\x04 \x03(\x04R\x10requestedBodyIds\x12>\n" +
+	"\rcancellations\x18< \x03(\v2\x18.burst.v1.ReleaseRequestR\rcancellations\"\xc0\x01\n" +
 	"\n" +
 	"RunReports\x123\n" +
 	"\aanswers\x18\x01 \x03(\v2\x19.burst.v1.ReleaseResponseR\aanswers\x125\n" +
@@ -798,21 +808,22 @@ var file_runs_proto_goTypes = []any{
 var file_runs_proto_depIdxs = []int32{
 	3,  // 0: burst.v1.RunCommands.probes:type_name -> burst.v1.RunProbe
 	4,  // 1: burst.v1.RunCommands.releases:type_name -> burst.v1.ReleaseRequest
-	5,  // 2: burst.v1.RunReports.answers:type_name -> burst.v1.ReleaseResponse
-	6,  // 3: burst.v1.RunReports.outcomes:type_name -> burst.v1.CompleteRequest
-	7,  // 4: burst.v1.RunProbe.terms:type_name -> burst.v1.RunProbe.TermsEntry
-	8,  // 5: burst.v1.ReleaseRequest.run:type_name -> burst.v1.RunID
-	9,  // 6: burst.v1.ReleaseRequest.version:type_name -> burst.v1.Version
-	10, // 7: burst.v1.ReleaseRequest.call_context:type_name -> burst.v1.CallContext
-	0,  // 8: burst.v1.ReleaseResponse.status:type_name -> burst.v1.ReleaseStatus
-	8,  // 9: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
-	11, // 10: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
-	12, // 11: burst.v1.CompleteRequest.awaited_calls:type_name -> burst.v1.AwaitedCall
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 2: burst.v1.RunCommands.cancellations:type_name -> burst.v1.ReleaseRequest
+	5,  // 3: burst.v1.RunReports.answers:type_name -> burst.v1.ReleaseResponse
+	6,  // 4: burst.v1.RunReports.outcomes:type_name -> burst.v1.CompleteRequest
+	7,  // 5: burst.v1.RunProbe.terms:type_name -> burst.v1.RunProbe.TermsEntry
+	8,  // 6: burst.v1.ReleaseRequest.run:type_name -> burst.v1.RunID
+	9,  // 7: burst.v1.ReleaseRequest.version:type_name -> burst.v1.Version
+	10, // 8: burst.v1.ReleaseRequest.call_context:type_name -> burst.v1.CallContext
+	0,  // 9: burst.v1.ReleaseResponse.status:type_name -> burst.v1.ReleaseStatus
+	8,  // 10: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
+	11, // 11: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
+	12, // 12: burst.v1.CompleteRequest.awaited_calls:type_name -> burst.v1.AwaitedCall
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_runs_proto_init() }

@@ -194,9 +194,11 @@ type PlaceRequest struct {
 	// Hosts that failed this invocation repeatedly. It waits for any other host of the cell, even a full one.
 	ExcludedAddresses []string `protobuf:"bytes,6,rep,name=excluded_addresses,json=excludedAddresses,proto3" json:"excluded_addresses,omitempty"`
 	// The number of running handlers that wait for this invocation.
-	CallDepth     uint32 `protobuf:"varint,7,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallDepth uint32 `protobuf:"varint,7,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	// Set for an invocation in the backlog.
+	BacklogPosition *BacklogPosition `protobuf:"bytes,60,opt,name=backlog_position,json=backlogPosition,proto3" json:"backlog_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PlaceRequest) Reset() {
@@ -262,6 +264,13 @@ func (x *PlaceRequest) GetCallDepth() uint32 {
 		return x.CallDepth
 	}
 	return 0
+}
+
+func (x *PlaceRequest) GetBacklogPosition() *BacklogPosition {
+	if x != nil {
+		return x.BacklogPosition
+	}
+	return nil
 }
 
 // Placement is a credit: the right to start one invocation on one host.
@@ -431,8 +440,10 @@ type CreditRequest struct {
 	// The sandboxes that a function with a max concurrency has in other cells.
 	OtherSandboxCount uint32      `protobuf:"varint,30,opt,name=other_sandbox_count,json=otherSandboxCount,proto3" json:"other_sandbox_count,omitempty"`
 	RestoreRole       RestoreRole `protobuf:"varint,31,opt,name=restore_role,json=restoreRole,proto3,enum=burst.v1.RestoreRole" json:"restore_role,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If set, the request has the priority of an arrival or less, and waits for a slot in the order of due times.
+	BacklogPosition *BacklogPosition `protobuf:"bytes,60,opt,name=backlog_position,json=backlogPosition,proto3" json:"backlog_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreditRequest) Reset() {
@@ -547,6 +558,13 @@ func (x *CreditRequest) GetRestoreRole() RestoreRole {
 		return x.RestoreRole
 	}
 	return RestoreRole_RESTORE_ROLE_UNRESTRICTED
+}
+
+func (x *CreditRequest) GetBacklogPosition() *BacklogPosition {
+	if x != nil {
+		return x.BacklogPosition
+	}
+	return nil
 }
 
 type CreditGrant struct {
@@ -1730,14 +1748,15 @@ var File_scheduler_proto protoreflect.FileDescriptor
 
 const file_scheduler_proto_rawDesc = "" +
 	"\n" +
-	"\x0fscheduler.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\x0fplacement.proto\"\xc8\x01\n" +
+	"\x0fscheduler.proto\x12\bburst.v1\x1a\rbacklog.proto\x1a\fcommon.proto\x1a\x0fplacement.proto\"\x8e\x02\n" +
 	"\fPlaceRequest\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x1a\n" +
 	"\baccepted\x18\x03 \x01(\bR\baccepted\x12!\n" +
 	"\favoid_epochs\x18\x04 \x03(\x04R\vavoidEpochs\x12-\n" +
 	"\x12excluded_addresses\x18\x06 \x03(\tR\x11excludedAddresses\x12\x1d\n" +
 	"\n" +
-	"call_depth\x18\a \x01(\rR\tcallDepth\"\xb9\x01\n" +
+	"call_depth\x18\a \x01(\rR\tcallDepth\x12D\n" +
+	"\x10backlog_position\x18< \x01(\v2\x19.burst.v1.BacklogPositionR\x0fbacklogPosition\"\xb9\x01\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
@@ -1749,7 +1768,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\rPlaceResponse\x121\n" +
 	"\tplacement\x18\x01 \x01(\v2\x13.burst.v1.PlacementR\tplacement\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12%\n" +
-	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\"\xdd\x03\n" +
+	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\"\xa3\x04\n" +
 	"\rCreditRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12+\n" +
@@ -1765,7 +1784,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"call_depth\x18\n" +
 	" \x01(\rR\tcallDepth\x12.\n" +
 	"\x13other_sandbox_count\x18\x1e \x01(\rR\x11otherSandboxCount\x128\n" +
-	"\frestore_role\x18\x1f \x01(\x0e2\x15.burst.v1.RestoreRoleR\vrestoreRole\"\x9d\x02\n" +
+	"\frestore_role\x18\x1f \x01(\x0e2\x15.burst.v1.RestoreRoleR\vrestoreRole\x12D\n" +
+	"\x10backlog_position\x18< \x01(\v2\x19.burst.v1.BacklogPositionR\x0fbacklogPosition\"\x9d\x02\n" +
 	"\vCreditGrant\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
@@ -1936,52 +1956,55 @@ var file_scheduler_proto_goTypes = []any{
 	nil,                         // 23: burst.v1.CellSummary.WarmthEntry
 	nil,                         // 24: burst.v1.CellSummary.SandboxCountsEntry
 	(*Version)(nil),             // 25: burst.v1.Version
-	(*Member)(nil),              // 26: burst.v1.Member
-	(*HostLoad)(nil),            // 27: burst.v1.HostLoad
-	(*VersionReport)(nil),       // 28: burst.v1.VersionReport
-	(*PrefetchResult)(nil),      // 29: burst.v1.PrefetchResult
-	(*PlanEntry)(nil),           // 30: burst.v1.PlanEntry
-	(*Prefetch)(nil),            // 31: burst.v1.Prefetch
-	(*Empty)(nil),               // 32: burst.v1.Empty
+	(*BacklogPosition)(nil),     // 26: burst.v1.BacklogPosition
+	(*Member)(nil),              // 27: burst.v1.Member
+	(*HostLoad)(nil),            // 28: burst.v1.HostLoad
+	(*VersionReport)(nil),       // 29: burst.v1.VersionReport
+	(*PrefetchResult)(nil),      // 30: burst.v1.PrefetchResult
+	(*PlanEntry)(nil),           // 31: burst.v1.PlanEntry
+	(*Prefetch)(nil),            // 32: burst.v1.Prefetch
+	(*Empty)(nil),               // 33: burst.v1.Empty
 }
 var file_scheduler_proto_depIdxs = []int32{
 	25, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
-	4,  // 1: burst.v1.PlaceResponse.placement:type_name -> burst.v1.Placement
-	25, // 2: burst.v1.CreditRequest.version:type_name -> burst.v1.Version
-	0,  // 3: burst.v1.CreditRequest.priority:type_name -> burst.v1.Priority
-	1,  // 4: burst.v1.CreditRequest.restore_role:type_name -> burst.v1.RestoreRole
-	4,  // 5: burst.v1.CreditGrant.credits:type_name -> burst.v1.Placement
-	6,  // 6: burst.v1.PlacerMessage.requests:type_name -> burst.v1.CreditRequest
-	8,  // 7: burst.v1.PlacerMessage.returns:type_name -> burst.v1.CreditReturn
-	7,  // 8: burst.v1.PlacerUpdate.grants:type_name -> burst.v1.CreditGrant
-	11, // 9: burst.v1.PlacerUpdate.summaries:type_name -> burst.v1.CellSummary
-	23, // 10: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
-	24, // 11: burst.v1.CellSummary.sandbox_counts:type_name -> burst.v1.CellSummary.SandboxCountsEntry
-	26, // 12: burst.v1.HostReport.member:type_name -> burst.v1.Member
-	27, // 13: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
-	28, // 14: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
-	29, // 15: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
-	12, // 16: burst.v1.HostReport.memory_estimates:type_name -> burst.v1.MemoryEstimate
-	25, // 17: burst.v1.Reservation.version:type_name -> burst.v1.Version
-	14, // 18: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
-	30, // 19: burst.v1.HostCommands.plan:type_name -> burst.v1.PlanEntry
-	31, // 20: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
-	16, // 21: burst.v1.HostCommands.evictions:type_name -> burst.v1.Eviction
-	25, // 22: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
-	25, // 23: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
-	21, // 24: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
-	2,  // 25: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
-	17, // 26: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
-	19, // 27: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
-	20, // 28: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
-	18, // 29: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
-	32, // 30: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
-	22, // 31: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
-	29, // [29:32] is the sub-list for method output_type
-	26, // [26:29] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	26, // 1: burst.v1.PlaceRequest.backlog_position:type_name -> burst.v1.BacklogPosition
+	4,  // 2: burst.v1.PlaceResponse.placement:type_name -> burst.v1.Placement
+	25, // 3: burst.v1.CreditRequest.version:type_name -> burst.v1.Version
+	0,  // 4: burst.v1.CreditRequest.priority:type_name -> burst.v1.Priority
+	1,  // 5: burst.v1.CreditRequest.restore_role:type_name -> burst.v1.RestoreRole
+	26, // 6: burst.v1.CreditRequest.backlog_position:type_name -> burst.v1.BacklogPosition
+	4,  // 7: burst.v1.CreditGrant.credits:type_name -> burst.v1.Placement
+	6,  // 8: burst.v1.PlacerMessage.requests:type_name -> burst.v1.CreditRequest
+	8,  // 9: burst.v1.PlacerMessage.returns:type_name -> burst.v1.CreditReturn
+	7,  // 10: burst.v1.PlacerUpdate.grants:type_name -> burst.v1.CreditGrant
+	11, // 11: burst.v1.PlacerUpdate.summaries:type_name -> burst.v1.CellSummary
+	23, // 12: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
+	24, // 13: burst.v1.CellSummary.sandbox_counts:type_name -> burst.v1.CellSummary.SandboxCountsEntry
+	27, // 14: burst.v1.HostReport.member:type_name -> burst.v1.Member
+	28, // 15: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
+	29, // 16: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
+	30, // 17: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
+	12, // 18: burst.v1.HostReport.memory_estimates:type_name -> burst.v1.MemoryEstimate
+	25, // 19: burst.v1.Reservation.version:type_name -> burst.v1.Version
+	14, // 20: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
+	31, // 21: burst.v1.HostCommands.plan:type_name -> burst.v1.PlanEntry
+	32, // 22: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
+	16, // 23: burst.v1.HostCommands.evictions:type_name -> burst.v1.Eviction
+	25, // 24: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
+	25, // 25: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
+	21, // 26: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
+	2,  // 27: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
+	17, // 28: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
+	19, // 29: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
+	20, // 30: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
+	18, // 31: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
+	33, // 32: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
+	22, // 33: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
+	31, // [31:34] is the sub-list for method output_type
+	28, // [28:31] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
@@ -1989,6 +2012,7 @@ func file_scheduler_proto_init() {
 	if File_scheduler_proto != nil {
 		return
 	}
+	file_backlog_proto_init()
 	file_common_proto_init()
 	file_placement_proto_init()
 	type x struct{}

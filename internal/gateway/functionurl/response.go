@@ -2,12 +2,12 @@ package functionurl
 
 import (
 	"cmp"
-	"encoding/hex"
 	"maps"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
@@ -22,11 +22,15 @@ var originWideHeaders = []string{"Alt-Svc", "Clear-Site-Data", "Nel", "Report-To
 func (x *exchange) writeResponse(id string, state *wire.InvocationState) error {
 	header := x.w.Header()
 	header.Set(api.HeaderInvocationID, id)
-	header.Set(api.HeaderVersion, hex.EncodeToString(state.Manifest))
+	invoker.SetVersion(header, state)
 	if state.Result == nil {
 		return problem.New(http.StatusGatewayTimeout, "the invocation has not finished; repeat the request with its ID as the %s", api.HeaderIdempotencyKey)
 	}
 	maps.Copy(header, invoker.DescribeResult(state))
+	if state.Result.FunctionError == api.ErrorQueueTimeout && len(state.Manifest) == 0 {
+		problem.SetRetryAfter(header, time.Second)
+		return problem.New(http.StatusServiceUnavailable, "the request has not run, because its wait in the queue timed out; send it again, with a new %s if it has one", api.HeaderIdempotencyKey)
+	}
 	if state.Result.FunctionError != "" {
 		// The error object has a message and a stack trace, which are not for an anonymous caller.
 		return problem.New(http.StatusBadGateway, "the function failed")

@@ -1,6 +1,7 @@
 package invoker
 
 import (
+	"encoding/hex"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -51,6 +52,13 @@ func CheckAccepted(w http.ResponseWriter, function, id string, state *wire.Invoc
 		return problem.New(http.StatusUnprocessableEntity, "invocation ID %q was already used with a different event", id)
 	default:
 		return problem.New(http.StatusInternalServerError, "the shard answered with unknown status %d", state.Status)
+	}
+}
+
+// SetVersion sets no header for an invocation that has never left its queue.
+func SetVersion(header http.Header, state *wire.InvocationState) {
+	if len(state.Manifest) > 0 {
+		header.Set(api.HeaderVersion, hex.EncodeToString(state.Manifest))
 	}
 }
 

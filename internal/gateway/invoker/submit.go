@@ -42,6 +42,9 @@ type Request struct {
 	CallerKind    wire.CallerKind
 	// CallContext is that of wire.LedgerRecord.
 	CallContext *wire.CallContext
+	// IsQueued accepts the invocation without a slot. It is due Delay after its arrival.
+	IsQueued bool
+	Delay    time.Duration
 	// Wait is how long to wait for the result after acceptance.
 	Wait time.Duration
 }
@@ -155,7 +158,7 @@ func (s *submission) sendTry(deadline time.Time) *wire.InvocationState {
 	request := &wire.SubmitRequest{
 		Shard: s.shard, Function: s.Function, InvocationId: s.ID, RequestHash: event.hash, ArrivalUnixNs: event.arrivalUnixNs,
 		Wait: s.Wait > 0, CallerKind: s.CallerKind, IsIdNew: s.IsIDGenerated && s.term == 0, IsLookupOnly: event.IsShed(),
-		IsAsync: s.IsAsync, CallDepth: s.CallDepth, CallContext: s.CallContext,
+		IsAsync: s.IsAsync, CallDepth: s.CallDepth, CallContext: s.CallContext, IsQueued: s.IsQueued, DelayNs: int64(s.Delay),
 		ClientContext: event.trace.extendClientContext(s.ClientContext), TraceId: event.trace.amazonTraceID,
 	}
 	setTimeout := func(remaining time.Duration) {

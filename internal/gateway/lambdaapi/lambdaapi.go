@@ -10,14 +10,12 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/hex"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"time"
 
-	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
@@ -163,7 +161,7 @@ func (h *handler) submitEvent(w http.ResponseWriter, r *http.Request, request *i
 }
 
 func (h *handler) writeOutcome(ctx context.Context, w http.ResponseWriter, request *invokeRequest, state *wire.InvocationState) error {
-	w.Header().Set(api.HeaderVersion, hex.EncodeToString(state.Manifest))
+	invoker.SetVersion(w.Header(), state)
 	if request.invocationType == typeEvent {
 		w.WriteHeader(http.StatusAccepted)
 		return nil

@@ -50,7 +50,7 @@ type invokeRequest struct {
 func (request *invokeRequest) buildSubmission(event *invoker.Event) invoker.Request {
 	submission := invoker.Request{
 		Function: request.function, ID: request.id, Event: event, ClientContext: request.clientContext, IsAsync: request.invocationType == typeEvent,
-		CallDepth: request.callDepth,
+		CallDepth: request.callDepth, IsQueued: request.invocationType == typeEvent && request.callDepth == 0,
 	}
 	if request.invocationType == typeRequestResponse {
 		submission.Wait = api.MaxWait

@@ -61,6 +61,9 @@ func (t *Table[S]) ExecuteCommands(peer *Peer, batch *wire.RunCommands) {
 			defer peer.Flush()
 		}
 	}
+	for _, request := range batch.Cancellations {
+		t.cancelRunLocked(request)
+	}
 	for _, id := range batch.AcknowledgedIds {
 		if r := t.unacknowledged[id]; r != nil {
 			delete(t.unacknowledged, id)

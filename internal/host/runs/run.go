@@ -27,6 +27,7 @@ type run struct {
 	id            *wire.RunID
 	shard         uint32
 	releasedAt    time.Time
+	cancel        context.CancelCauseFunc
 	startedUnixNs atomic.Int64
 	// hasReplacedSandbox is set after runtimeapi.ErrStaleSandbox.
 	hasReplacedSandbox bool

@@ -223,7 +223,11 @@ func (t *Table[S]) admitRunLocked(peer *Peer, request *wire.ReleaseRequest, isLe
 	r, ctx := &run{key: key, id: request.Run, shard: request.Run.Shard, releasedAt: time.Now(), isReleasedInDrain: t.isDraining()}, t.ctx
 	t.active[key] = r
 	t.setTickIntervalLocked(TickInterval)
-	t.goroutines.Go(func() { t.reportOutcome(r, t.execute(ctx, r, request, slot)) })
+	runCtx, detach := r.newContext(ctx)
+	t.goroutines.Go(func() {
+		defer detach()
+		t.reportOutcome(r, t.execute(runCtx, r, request, slot))
+	})
 	return r, tombstone{}
 }
 

@@ -39,7 +39,11 @@ type Cell struct {
 	firstCreditID uint64
 	// queued holds the requests of accepted invocations that await a slot, oldest first.
 	queued []queuedRequest
-	shares shares
+	// backlogs holds the requests for invocations of the backlog, none of them empty.
+	backlogs []*backlogQueue
+	// refusedAt is when an arrival or a call last lacked a slot or a CPU.
+	refusedAt time.Time
+	shares    shares
 	// announcedAt has the functions for which announceRestores is in effect.
 	announcedAt map[string]time.Time
 

@@ -88,7 +88,12 @@ func isAcceptedCall(priority wire.Priority, callDepth uint32) bool {
 // calls reply with IsQueued, and again from a later method of the Cell.
 func (c *Cell) RequestCredits(request *wire.CreditRequest, reply func(*wire.CreditGrant), now time.Time) {
 	c.shares.recordRequest(request.Version, now)
+	if request.BacklogPosition != nil && !isReuseOnly(request) {
+		c.requestForBacklog(request, reply, now)
+		return
+	}
 	answer := c.grantCredits(request, now)
+	c.noteRefusal(answer, now)
 	timeout := QueueTimeout
 	if answer.AwaitsSandbox || request.RestoreRole != wire.RestoreRole_RESTORE_ROLE_UNRESTRICTED { // OtherSandboxCount would become stale.
 		timeout = sandboxWaitTimeout
@@ -117,6 +122,7 @@ func (c *Cell) serveQueued(now time.Time) {
 		q.reply(answer)
 		return true
 	})
+	c.serveBacklogs(now)
 }
 
 func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.CreditGrant {
@@ -128,6 +134,9 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 		Cell: c, request: request, function: f, now: now, answer: &wire.CreditGrant{RequestId: request.Id},
 		bytes: GetMemoryCharge(request.Version, f.memoryBytes), cpuFactor: c.shares.getCPUFactor(f, request.Priority, now),
 		cycle: c.listCycle(request.Version), chainCharges: c.listChainCharges(request.Version, minCallLevels-int(request.CallDepth)),
+	}
+	if isQueuedEvent(request) {
+		g.cpuFactor = queuedEventCPUFactor
 	}
 	c.shares.setCycle(f, g.cycle)
 	neededCount, v := int(request.NeededCount), c.placement.GetVersion(request.Version)
@@ -218,7 +227,7 @@ func (g *grant) findShortage(h *Host) string {
 }
 
 func (g *grant) isWithinShare() bool {
-	return g.shares.mayTake(g.function, g.cycle, g.request, g.bytes, g.getTotalCapacity(), g.now)
+	return g.leavesRoomForArrivals() && g.shares.mayTake(g.function, g.cycle, g.request, g.bytes, g.getTotalCapacity(), g.now)
 }
 
 // addCredits adds to the answer until it has count credits, or placement.ChooseHosts ends.
@@ -311,5 +320,5 @@ func (c *Cell) Tick(now time.Time) {
 
 // NeedsTick reports whether a timeout is pending or the summary is out of date.
 func (c *Cell) NeedsTick() bool {
-	return c.isChanged || c.placement.HasCappedCountChanged || len(c.credits)+len(c.queued)+len(c.announcedAt) > 0
+	return c.isChanged || c.placement.HasCappedCountChanged || len(c.credits)+len(c.queued)+len(c.backlogs)+len(c.announcedAt) > 0
 }

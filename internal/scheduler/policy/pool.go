@@ -31,12 +31,15 @@ type poolKey struct {
 	callDepth uint32
 	// avoided encodes the hosts that a rerun avoids.
 	avoided string
+	// backlogPosition gives each invocation of the backlog a request of its own, which the scheduler orders.
+	backlogPosition *wire.BacklogPosition
 }
 
 // pool holds credits or waiting invocations, never both. It asks in rounds, each of one request for one or more
 // cells, and starts a round only when the last has ended. Its messages are therefore bounded by the round trip
 // whatever the arrival rate, also under overload, and its batches grow with that rate.
 type pool struct {
+	key poolKey
 	// latest is the last request, with the highest generation.
 	latest  *wire.PlaceRequest
 	credits []pooledCredit // oldest first
@@ -86,13 +89,13 @@ func (f *Fleet) Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse)
 }
 
 func (f *Fleet) getPool(request *wire.PlaceRequest, now time.Time) *pool {
-	key := poolKey{manifest: string(request.Version.Manifest), priority: getPriority(request), callDepth: request.CallDepth}
+	key := poolKey{manifest: string(request.Version.Manifest), priority: getPriority(request), callDepth: request.CallDepth, backlogPosition: request.BacklogPosition}
 	if slices.ContainsFunc(request.AvoidEpochs, func(epoch uint64) bool { return !f.view.IsEpochEnded(epoch) }) || len(request.ExcludedAddresses) > 0 {
 		key.avoided = fmt.Sprint(request.AvoidEpochs, request.ExcludedAddresses)
 	}
 	p := f.pools[key]
 	if p == nil {
-		p = &pool{latest: request}
+		p = &pool{key: key, latest: request}
 		f.pools[key] = p
 		f.scheduleTick(now.Add(poolLifetime / 2))
 	}
@@ -141,7 +144,7 @@ func (p *pool) answerWaiters(count int, buildResponse func() *wire.PlaceResponse
 
 // getSpareCount returns the number of spare credits to ask for: none while the pool is half full.
 func (f *Fleet) getSpareCount(p *pool, now time.Time) int {
-	if f.config.DisableReserveAhead || p.latest.Accepted {
+	if f.config.DisableReserveAhead || p.latest.Accepted || p.latest.BacklogPosition != nil {
 		return 0
 	}
 	horizon := min(max(refillFactor*p.refillTime, minHorizon), poolLifetime/2)
@@ -166,7 +169,7 @@ func (f *Fleet) startRound(p *pool, now time.Time) {
 		if index < 0 {
 			index, requests = len(requests), append(requests, &request{pool: p, cell: cell, message: &wire.CreditRequest{
 				Version: version, Priority: getPriority(p.latest), CallDepth: p.latest.CallDepth,
-				AvoidEpochs: p.latest.AvoidEpochs, ExcludedAddresses: p.latest.ExcludedAddresses,
+				AvoidEpochs: p.latest.AvoidEpochs, ExcludedAddresses: p.latest.ExcludedAddresses, BacklogPosition: p.latest.BacklogPosition,
 				// Reuses justify no restore, so a client that calls in sequence stays on one sandbox.
 				SparesMayRestore: p.isRestoring(now),
 			}})
@@ -206,7 +209,7 @@ func (f *Fleet) applyAnswer(r *request, answer *wire.CreditGrant, now time.Time)
 	// Spare credits count only now, because a cell in which the version is cold grants none.
 	p.getZoneUsage(r.cell.zone).requests.Add(float64(max(0, len(answer.Credits)-int(r.message.NeededCount))), zoneWindow, now)
 	f.Counters.Awaited += uint64(f.serveWaiters(p, now))
-	if r.isAbandoned || r.cell.summary.GetIsNearlyFull() || p.latest.Accepted {
+	if r.isAbandoned || r.cell.summary.GetIsNearlyFull() || p.latest.Accepted || p.latest.BacklogPosition != nil {
 		f.returnPooled(p, func(pooled pooledCredit) bool { return pooled.Cell == r.cell.name })
 	}
 	if r.isAbandoned {
@@ -248,6 +251,10 @@ func (f *Fleet) endRequest(p *pool, now time.Time) {
 		f.startRound(p, now)
 	} else {
 		p.smallCells, p.awaitedCells = nil, nil
+		if p.latest.BacklogPosition != nil {
+			f.returnPooled(p, func(pooledCredit) bool { return true })
+			delete(f.pools, p.key)
+		}
 	}
 }
 

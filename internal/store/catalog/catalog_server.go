@@ -70,16 +70,17 @@ func (s server) GetVersion(ctx context.Context, key *wire.VersionKey) (version *
 }
 
 func (s server) ListVersions(ctx context.Context, key *wire.VersionKey) (*wire.VersionList, error) {
-	list := &wire.VersionList{}
+	list := &wire.VersionList{Routings: map[string]*wire.FunctionRouting{}}
 	return list, s.readLatestState(ctx, func(state *state) error {
 		if key.Function != "" {
 			function, _, err := state.findVersionLocked(&wire.VersionKey{Function: key.Function})
 			list.Versions, list.PreviousConfig = function.GetVersions(), function.GetPreviousConfig()
+			list.Routings[key.Function] = buildRouting(function)
 			return err
 		}
 		for _, name := range slices.Sorted(maps.Keys(state.functions.rows)) {
 			if versions := state.functions.rows[name].Versions; len(versions) > 0 {
-				list.Versions = append(list.Versions, versions[0])
+				list.Versions, list.Routings[name] = append(list.Versions, versions[0]), buildRouting(state.functions.rows[name])
 			}
 		}
 		return nil

@@ -205,6 +205,7 @@ func (s *state) deleteFunction(store kv.ReadWriter, name string) outcome {
 	function := s.functions.copyRow(name)
 	if len(function.Versions) > 0 {
 		retire(function, 0)
+		function.IsPaused = false
 		s.advanceSequence(function)
 		s.saveFunction(store, name, function)
 		s.prewarms.delete(store, name)

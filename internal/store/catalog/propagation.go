@@ -51,8 +51,9 @@ func (l *leader) propagateFunction(name string, function *wire.CatalogFunction) 
 	if len(function.Versions) > 0 {
 		version, isDeleted = function.Versions[0], false
 	}
+	routing := buildRouting(function)
 	err := l.callEveryShard(l.termCtx, func(ctx context.Context, client wire.LedgerClient, shard uint32) error {
-		_, err := client.SetFunction(ctx, &wire.SetFunctionRequest{Shard: shard, Version: version, Deleted: isDeleted})
+		_, err := client.SetFunction(ctx, &wire.SetFunctionRequest{Shard: shard, Version: version, Deleted: isDeleted, Routing: routing})
 		return err
 	})
 	if err != nil {

@@ -184,6 +184,8 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 	case *wire.CatalogCommand_DeleteFunction:
 		name := operation.DeleteFunction.Function
 		return applyChange(describeDeletion(id, name), func() outcome { return s.deleteFunction(store, name) })
+	case *wire.CatalogCommand_ChangeRouting:
+		return applyChange(describeRoutingChange(id, operation.ChangeRouting), func() outcome { return s.changeRouting(store, operation.ChangeRouting) })
 	case *wire.CatalogCommand_AddWorkingSet:
 		return s.addWorkingSet(store, operation.AddWorkingSet)
 	case *wire.CatalogCommand_MarkPropagated_:

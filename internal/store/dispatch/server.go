@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -40,7 +41,13 @@ func (s *server) SetFunction(ctx context.Context, request *wire.SetFunctionReque
 	if err != nil {
 		return nil, err
 	}
-	if err := l.commitCommand(ctx, &wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: request}}); err != nil {
+	request.ReceivedUnixNs = l.GetClusterTime().UnixNano()
+	if _, err := askLeader(ctx, l, func(reply func(ledger.Outcome)) {
+		l.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: request}}, func(outcome ledger.Outcome) {
+			l.coordinator.ObserveFunction(request.Version.Function)
+			reply(outcome)
+		})
+	}); err != nil {
 		return nil, err
 	}
 	return &wire.Empty{}, l.declareUncappedInvocations(ctx, request.Version.Function)
@@ -57,6 +64,7 @@ func (s *server) GetShardStatus(ctx context.Context, request *wire.ShardStatusRe
 	shardStatus.SpaceShortage = l.describeShortages()
 	return askLeader(ctx, l, func(reply func(*wire.ShardStatus)) {
 		l.coordinator.CopyTotals(shardStatus)
+		shardStatus.Backlogs = l.coordinator.DescribeBacklogs()
 		reply(shardStatus)
 	})
 }

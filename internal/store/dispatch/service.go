@@ -68,7 +68,7 @@ type Config struct {
 	ExchangeSpace func(own *wire.StoreSpace) (_ map[string]*wire.StoreSpace, isRedundant bool)
 	// ResultQuotaBytes limits the results in this store's replicas. Zero leaves only the disk's limit.
 	ResultQuotaBytes int64
-	// Clock is read only for metrics.
+	// Clock decides when a queued invocation is due or has expired.
 	Clock           *clock.Clock
 	ResultRetention time.Duration
 	MaxAttempts     int

@@ -95,8 +95,8 @@ func (s *shard) describeBacklog() *wire.ShardStatus {
 	isListed := map[string]bool{}
 	for index, record := range records {
 		status.UnfinishedCounts[record.Function]++
-		// The wait for a retry is no sign of a stuck invocation.
-		if dueUnixNs := max(record.ArrivalUnixNs, record.RetryUnixNs); index == 0 || dueUnixNs < status.OldestArrivalUnixNs {
+		// The wait for a retry, or in the backlog, is no sign of a stuck invocation.
+		if dueUnixNs := max(record.ArrivalUnixNs, record.RetryUnixNs, record.PromotionUnixNs); index == 0 || dueUnixNs < status.OldestArrivalUnixNs {
 			status.OldestArrivalUnixNs = dueUnixNs
 		}
 		if manifest := record.Version.GetManifest(); !isListed[string(manifest)] {

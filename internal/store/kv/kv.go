@@ -4,11 +4,14 @@ package kv
 
 // A bucket is the records whose keys start with BucketTable and the same big-endian 64-bit ID. Buckets are
 // for bulk deletion, and a group should have few. A record leaves a bucket only with the whole bucket, and buckets
-// are deleted in the order of their IDs; a replica relies on that to recognize a snapshot that lacks records. Every key outside BucketTable takes memory.
+// are deleted in the order of their IDs; a replica relies on that to recognize a snapshot that lacks records.
 const (
 	BucketTable       = 'r'
 	BucketPrefixBytes = 1 + 8
 )
+
+// DiskTable starts the keys that, like those of buckets, take no memory. They can be deleted singly, and each lookup or write may read the disk.
+const DiskTable = 'q'
 
 // Getter reads the records of one group. It is valid only during the call that received it.
 type Getter interface {

@@ -47,23 +47,30 @@ func (l *Ledger) findInvocation(state kv.Getter, key Key) Outcome {
 	if record := l.records[key]; record != nil {
 		return Outcome{Record: record}
 	}
+	if record := l.FindBacklogRecord(state, key); record != nil {
+		return Outcome{Record: record}
+	}
 	return Outcome{Result: l.FindResult(state, key)}
 }
 
-// applyAccept records nothing if the function is unknown or does not serve the caller, or if a deploy
+// applyAccept records nothing if the function is unknown, does not serve the caller or is paused for an arrival, or if a deploy
 // has set a cap for which the leader took no token.
 func (l *Ledger) applyAccept(state kv.ReadWriter, commandVersion uint32, accept *wire.LedgerCommand_Accept) Outcome {
 	record := accept.Record
 	key := GetRecordKey(record)
-	if known := l.findInvocation(state, key); known != (Outcome{}) {
+	if known := l.findInvocation(state, key); known.isKnown() {
 		return known
 	}
 	version := l.getStoredVersion(key.Function)
 	if !AdmitsCaller(version, accept.CallerKind) {
 		return Outcome{}
 	}
-	if limit := version.GetConfig().GetMaxConcurrency(); limit != 0 && limit != accept.MaxConcurrency {
+	isPaused := l.IsPaused(key.Function)
+	if !l.isWithinCap(key.Function, accept.MaxConcurrency) || isPaused && record.CallDepth == 0 {
 		return Outcome{}
+	}
+	if isPaused {
+		record.Slot = nil
 	}
 	record.Version, record.Assignment, record.Attempt = version, 1, 1
 	// Logs of earlier releases lack ContinuesChain, so CallDepth and RequestId identify their calls.
@@ -98,7 +105,7 @@ func selectState(record *wire.LedgerRecord, isQueued bool) wire.RecordState {
 func (l *Ledger) applyMove(state kv.ReadWriter, commandVersion uint32, move *wire.LedgerCommand_Move) Outcome {
 	key := GetRunKey(move.Run)
 	current := l.findInvocation(state, key)
-	if current.Record == nil || current.Record.Assignment != move.Run.Assignment {
+	if current.Record == nil || IsInBacklog(current.Record) || current.Record.Assignment != move.Run.Assignment {
 		return current
 	}
 	record := proto.CloneOf(current.Record)
@@ -106,6 +113,9 @@ func (l *Ledger) applyMove(state kv.ReadWriter, commandVersion uint32, move *wir
 	record.Slot, record.AwaitedCalls = move.Slot, move.AwaitedCalls
 	if commandVersion == 0 {
 		setNeedsToken(record, move)
+	} else if l.IsPaused(key.Function) {
+		record.Slot = nil
+		record.State = selectState(record, true)
 	} else {
 		record.State = selectState(record, move.RetryUnixNs != 0 || !HoldsToken(current.Record))
 	}
@@ -160,6 +170,9 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, version uint32, complete *wi
 		l.addUsage(state, usageKey{w.bucketID, key.Function}, w.byteCount)
 	}
 	l.updateBucket(w)
+	if IsInBacklog(record) {
+		l.deleteFromBacklog(state, record)
+	}
 	state.Delete(encodeInvocationKey(tableRecords, key))
 	state.Delete(encodeInvocationKey(tableEvents, key))
 	l.mu.Lock()

@@ -4,7 +4,8 @@
 // Apply is deterministic and reaches storage only through its argument. It guarantees that:
 //
 //   - an invocation ID has at most one record and then at most one result, until that result expires;
-//   - an invocation's version is the function's current one at the log position of its acceptance;
+//   - an invocation's version is the function's current one at the log position of its acceptance, or of its promotion from the backlog;
+//   - no record of a paused function gets a slot;
 //   - only the current assignment can move or complete an invocation, or append to its journal;
 //   - a result is kept for at least the retention time;
 //   - no grant takes the tokens of a function above its cap.
@@ -48,9 +49,15 @@ type Outcome struct {
 	GrantedCount uint32
 	// IsAppended answers AppendJournal.
 	IsAppended bool
+	// CancelledCount answers CancelBacklog.
+	CancelledCount int64
+	// Event is set by a promotion, if it is small.
+	Event []byte
 }
 
-// Ledger caches everything in a shard's storage except events, journals and results. One goroutine calls Load
+func (o Outcome) isKnown() bool { return o.Record != nil || o.Result != nil }
+
+// Ledger caches everything in a shard's storage except events, journals, results and the backlog. One goroutine calls Load
 // and Apply; any goroutine may call the other methods.
 type Ledger struct {
 	// mu guards the fields below, whose messages are replaced and never modified. The goroutine that
@@ -60,6 +67,7 @@ type Ledger struct {
 	records   map[Key]*wire.LedgerRecord
 	accounts  map[string]*wire.LedgerTokenAccount
 	usages    map[usageKey]int64
+	backlogs  map[string]*wire.BacklogAccount
 	metadata  *wire.LedgerMetadata
 	fence     *wire.Fence
 }
@@ -71,6 +79,7 @@ func New() *Ledger {
 		records:   map[Key]*wire.LedgerRecord{},
 		accounts:  map[string]*wire.LedgerTokenAccount{},
 		usages:    map[usageKey]int64{},
+		backlogs:  map[string]*wire.BacklogAccount{},
 		metadata:  &wire.LedgerMetadata{FormatVersion: formatVersion, Buckets: []*wire.LedgerMetadata_Bucket{{}}},
 	}
 }
@@ -84,6 +93,7 @@ func (l *Ledger) Load(state kv.Reader) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.functions, l.records, l.accounts, l.usages, l.metadata = loaded.functions, loaded.records, loaded.accounts, loaded.usages, loaded.metadata
+	l.backlogs = loaded.backlogs
 	l.fence = loaded.fence
 	return nil
 }
@@ -107,6 +117,10 @@ func (l *Ledger) readTables(state kv.Reader) error {
 	if err := scanTable(state, tableFence, func(_ string, fence *wire.Fence) { l.fence = fence }); err != nil {
 		return err
 	}
+	err = scanTable(state, tableBacklogs, func(name string, account *wire.BacklogAccount) { l.backlogs[name] = account })
+	if err != nil {
+		return err
+	}
 	l.readUsages(state)
 	return scanTable(state, tableRecords, func(_ string, record *wire.LedgerRecord) { l.records[GetRecordKey(record)] = record })
 }
@@ -128,6 +142,12 @@ func (l *Ledger) applyCommand(state kv.ReadWriter, command *wire.LedgerCommand) 
 		return l.applyComplete(state, command.Version, kind.Complete)
 	case *wire.LedgerCommand_Retry_:
 		return l.applyMove(state, command.Version, convertRetry(kind.Retry))
+	case *wire.LedgerCommand_Enqueue_:
+		return l.applyEnqueue(state, kind.Enqueue)
+	case *wire.LedgerCommand_Promote_:
+		return l.applyPromote(state, kind.Promote)
+	case *wire.LedgerCommand_CancelBacklog_:
+		return Outcome{CancelledCount: l.cancelBacklog(state, kind.CancelBacklog.Function)}
 	case *wire.LedgerCommand_GrantTokens_:
 		return Outcome{GrantedCount: l.applyGrantTokens(state, kind.GrantTokens)}
 	case *wire.LedgerCommand_AppendJournal:
@@ -171,6 +191,7 @@ func (l *Ledger) applySetFunction(state kv.ReadWriter, entry *wire.SetFunctionRe
 	if len(l.functions) == 0 {
 		l.saveMetadata(state, l.metadata)
 	}
+	l.followFunctionChange(state, entry)
 	state.Set(encodeFunctionKey(tableFunctions, function), encodeMessage(entry))
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -180,6 +201,9 @@ func (l *Ledger) applySetFunction(state kv.ReadWriter, entry *wire.SetFunctionRe
 func isNewer(entry, current *wire.SetFunctionRequest) bool {
 	if entry.Version.GetGeneration() != current.Version.GetGeneration() {
 		return entry.Version.GetGeneration() > current.Version.GetGeneration()
+	}
+	if entry.Routing.GetSequence() != current.Routing.GetSequence() {
+		return entry.Routing.GetSequence() > current.Routing.GetSequence()
 	}
 	return !current.Deleted && len(entry.Version.GetWorkingSets()) >= len(current.Version.GetWorkingSets())
 }

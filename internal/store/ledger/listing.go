@@ -43,6 +43,7 @@ func CompareSummaries(a, b *wire.InvocationSummary) int {
 // function's unfinished records, and at most request.Limit successes and as many failures from each bucket.
 func (l *Ledger) ListInvocations(state kv.Reader, request *wire.ListInvocationsRequest) ([]*wire.InvocationSummary, error) {
 	// The records are read first, so an invocation that finishes meanwhile is found twice, and never missed.
+	queued := l.listBacklogSummaries(state, request)
 	unfinished, err := listUnfinished(state, request)
 	if err != nil {
 		return nil, err
@@ -59,7 +60,7 @@ func (l *Ledger) ListInvocations(state kv.Reader, request *wire.ListInvocationsR
 			}
 		}
 	}
-	summaries = append(summaries, unfinished...)
+	summaries = slices.Concat(summaries, unfinished, queued)
 	slices.SortStableFunc(summaries, CompareSummaries)
 	summaries = slices.CompactFunc(summaries, func(a, b *wire.InvocationSummary) bool { return CompareSummaries(a, b) == 0 })
 	return summaries[:min(len(summaries), int(request.Limit))], nil

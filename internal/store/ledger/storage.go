@@ -23,6 +23,7 @@ const (
 	tableEvents    byte = 'e' // invocation -> event
 	tableJournals  byte = 'j' // invocation, index in 32 bits -> JournalEntry
 	tableResults   byte = 'r' // bucket ID, invocation -> LedgerResult
+	tableBacklogs  byte = 'a' // function -> BacklogAccount; backlog.go has the records
 	tableUsages    byte = 'b' // bucket ID, function -> the bytes of its results, in 64 bits
 )
 

@@ -221,6 +221,11 @@ func (r stateReader) Scan(start, end []byte, visit func(key, value []byte) bool)
 	r.stored.Scan(start, end, visit)
 }
 
+// GetShardCount is known before the router has heard of any leader.
+func (g *Group) GetShardCount() int {
+	return int(g.replica.engine.published.Load().Identity.ShardCount)
+}
+
 // IsStore reports whether this store knows of a store with the given name that has not been removed, live or not.
 func (g *Group) IsStore(name string) bool {
 	return isExpected(findEntry(g.replica.engine.published.Load(), getStoreID(name)))

@@ -31,7 +31,7 @@ type recordCache struct {
 	// dirty and deletedBuckets hold the changes since the last save.
 	dirty          map[string]dirtyRecord
 	deletedBuckets []uint64
-	// hashes holds, by key, the hash of every record outside the buckets. State machines index those in memory anyway.
+	// hashes holds, by key, the hash of every record outside the buckets and kv.DiskTable. State machines index those in memory anyway.
 	hashes map[string]uint64
 	// filters holds the keys of each bucket, except for the stored keys of unindexedBuckets.
 	filters          map[uint64]*keyFilter
@@ -61,6 +61,8 @@ func loadRecordCache(source pebble.Reader, groupID uint32, state *wire.AppliedSt
 		c.stored.Scan(start, nil, func(key, value []byte) bool {
 			if id, isBucketed := findBucket(key); isBucketed {
 				c.unindexedBuckets[id], start, hasMore = true, makePrefixEnd(makeBucketPrefix(id)), true
+			} else if isInDiskTable(key) {
+				start, hasMore = []byte{kv.DiskTable + 1}, true
 			} else {
 				c.hashes[string(key)] = hashRecord(key, value)
 			}
@@ -69,6 +71,8 @@ func loadRecordCache(source pebble.Reader, groupID uint32, state *wire.AppliedSt
 	}
 	return c
 }
+
+func isInDiskTable(key []byte) bool { return len(key) > 0 && key[0] == kv.DiskTable }
 
 func makeBucketPrefix(id uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{kv.BucketTable}, id)
@@ -116,7 +120,7 @@ func (c *recordCache) findInMemory(key []byte) (record dirtyRecord, isKnown bool
 	if id, isBucketed := findBucket(key); isBucketed {
 		mayExist = (c.unindexedBuckets[id] || c.filters[id].mayContain(key)) && !slices.Contains(c.deletedBuckets, id)
 	}
-	return dirtyRecord{isDeleted: true}, !mayExist
+	return dirtyRecord{isDeleted: true}, !mayExist && !isInDiskTable(key)
 }
 
 func (c *recordCache) Get(key []byte) ([]byte, bool) {
@@ -134,7 +138,7 @@ func (c *recordCache) replace(key []byte, next dirtyRecord) {
 	bucketID, isBucketed := findBucket(key)
 	// Only this goroutine changes hashes and dirty, so it reads them without the mutex.
 	oldHash, exists := c.hashes[string(key)]
-	if isBucketed {
+	if isBucketed || isInDiskTable(key) {
 		var value []byte
 		if value, exists = c.Get(key); exists {
 			oldHash = hashRecord(key, value)
@@ -160,6 +164,7 @@ func (c *recordCache) replace(key []byte, next dirtyRecord) {
 	switch {
 	case next.isDeleted:
 		delete(c.hashes, name)
+	case isInDiskTable(key):
 	case !isBucketed:
 		c.hashes[name] = newHash
 	case !exists:

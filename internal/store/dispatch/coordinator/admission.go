@@ -54,6 +54,8 @@ type admission struct {
 	version *wire.Version
 	// maxConcurrency is the cap under which the invocation gets its token; zero without a cap.
 	maxConcurrency uint32
+	// backlogPosition is set if the invocation goes to the backlog.
+	backlogPosition *wire.BacklogPosition
 	// isIDNew and isLookupOnly come from wire.SubmitRequest.
 	isIDNew, isLookupOnly bool
 	// eventBytes is the size of the event, offered or sent.
@@ -84,7 +86,7 @@ func (inv *invocation) endAdmission() {
 
 // Submit decides a request. The coordinator keeps request.Event but not request.
 func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
-	if inv := c.invocations[caller.Key]; inv != nil {
+	if inv := c.findInvocation(caller.Key); inv != nil {
 		if inv.isAtStage(stageEvent) && request.OfferedEventHash == nil && !request.IsLookupOnly && !caller.isMismatch(inv.admission.draft.EventHash) {
 			c.completeOffer(inv, request, caller)
 		} else {
@@ -103,6 +105,7 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 		decisionTimeout: cmp.Or(time.Duration(request.DecisionTimeoutUs)*time.Microsecond, defaultDecisionTimeout),
 		isOffer:         request.OfferedEventHash != nil,
 		draft:           c.buildDraft(request, caller),
+		backlogPosition: getBacklogPosition(request),
 	}
 	c.invocations[inv.key] = inv
 	c.env.FindResult(inv.key, func(result *wire.LedgerResult) {
@@ -151,6 +154,10 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 		c.refuseInvocation(inv, causeSpace, &wire.PlaceResponse{RefusalReason: shortage, RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
 	case state.isLookupOnly:
 		c.refuseInvocation(inv, causeGateway, nil)
+	case c.mustWaitInBacklog(inv):
+		c.admitToBacklog(inv)
+	case !inv.isNested && c.config.Ledger.IsPaused(inv.key.Function):
+		c.refuseInvocation(inv, causePaused, &wire.PlaceResponse{RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
 	case !inv.isNested && c.isWaitingForCapacity(state.version): // A waiting rerun may need this caller to end.
 		c.refuseInvocation(inv, causeBacklog, nil)
 	case !inv.isNested && backlogged != "":
@@ -176,7 +183,8 @@ func (c *Coordinator) reserveSpace(inv *invocation) string {
 		return shortage
 	}
 	c.setAnonymousBytes(inv, inv.admission.eventBytes)
-	return c.env.GetAnonymousShortage(inv.key.Function, c.anonymousBytes[inv.key.Function])
+	_, waitingBytes := c.config.Ledger.MeasureBacklog(inv.key.Function, backlogRequest)
+	return c.env.GetAnonymousShortage(inv.key.Function, c.anonymousBytes[inv.key.Function]+int(waitingBytes))
 }
 
 func (c *Coordinator) setAnonymousBytes(inv *invocation, byteCount int) {
@@ -231,6 +239,10 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 	state := inv.admission
 	state.stage = stageProposal
 	state.stopTimer()
+	if state.backlogPosition != nil {
+		c.proposeEnqueue(inv, "", func() {})
+		return
+	}
 	if state.draft.Slot = call.getSlot(); state.draft.Slot == nil {
 		c.setUnplaced(inv, !inv.isNested)
 		c.metrics.unplacedAcceptances.Inc()
@@ -253,7 +265,7 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 			c.finishInvocation(inv, outcome.Result)
 			return
 		}
-		// The function was deleted, or its cap or URL changed, between admission and the commit.
+		// The function was deleted, or paused, or its cap or URL changed, between admission and the commit.
 		c.setUnplaced(inv, false)
 		c.leaveQueue(inv)
 		state.maxConcurrency = 0
@@ -263,6 +275,10 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 
 // refuseInvocation prefers the reason and delay in the scheduler's response, which may be nil.
 func (c *Coordinator) refuseInvocation(inv *invocation, cause refusalCause, response *wire.PlaceResponse) {
+	if cause.isLackOfCapacity() && c.mayWaitInBacklog(inv) {
+		c.admitToBacklog(inv)
+		return
+	}
 	c.refusedCount++
 	c.metrics.refusals.WithLabelValues(cause.label).Inc()
 	c.announceRefusal(inv, &wire.InvocationState{

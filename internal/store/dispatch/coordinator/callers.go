@@ -69,7 +69,7 @@ func (caller *Caller) isMismatch(eventHash []byte) bool {
 
 // Get answers a read. A read of an ID under admission waits for the decision.
 func (c *Coordinator) Get(caller *Caller) {
-	if inv := c.invocations[caller.Key]; inv != nil {
+	if inv := c.findInvocation(caller.Key); inv != nil {
 		c.attachCaller(inv, caller)
 		return
 	}
@@ -85,6 +85,7 @@ func (c *Coordinator) Detach(caller *Caller) {
 		last := inv.callers[len(inv.callers)-1]
 		inv.callers[caller.index], last.index = last, caller.index
 		inv.callers = slices.Delete(inv.callers, len(inv.callers)-1, len(inv.callers))
+		c.unloadIfIdle(inv)
 	}
 }
 
@@ -97,6 +98,7 @@ func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 	record := inv.record
 	if record != nil && caller.isMismatch(record.EventHash) {
 		c.replyConfirmed(caller, stateEventMismatch)
+		c.unloadIfIdle(inv)
 		return
 	}
 	inv.addCaller(caller)
@@ -106,7 +108,7 @@ func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 	c.metrics.attachments.Inc()
 	// A deposed leader must not report as unfinished what its successor has completed.
 	c.env.ConfirmLeader(func() {
-		if caller.isConfirmed = true; !c.config.Ledger.HasRecord(inv.key) {
+		if caller.isConfirmed = true; !c.isUnfinished(record) {
 			// The result has committed, and the callback of its proposal answers the caller.
 			return
 		}
@@ -124,6 +126,8 @@ func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 func (c *Coordinator) announceAcceptance(inv *invocation, submitter *Caller) {
 	callers := inv.callers
 	inv.callers = nil
+	inv.pinCount++
+	defer func() { inv.pinCount-- }()
 	for _, caller := range callers {
 		if caller != submitter || caller.isMismatch(inv.record.EventHash) {
 			c.attachCaller(inv, caller)

@@ -5,7 +5,7 @@
 // An invocation passes through admission (admission.go), which ends in a refusal or a committed
 // record, and then through the states of state.go until a result commits. The invariants are:
 //
-//   - The invocation table holds every unfinished record of the shard and every ID under admission.
+//   - The invocation table holds every unfinished record outside the backlog, and every ID under admission.
 //     An ID leaves it only when it is refused or its result is readable, so a second request for the
 //     ID attaches to the first and never takes a slot.
 //   - A request is refused only if no proposal for its ID is in flight.
@@ -28,6 +28,8 @@ import (
 // Environment performs a coordinator's effects. No method blocks or calls its callback before it
 // returns. Each callback is called exactly once, in any order, unless the term ends first.
 type Environment interface {
+	BacklogEnvironment
+
 	// Now returns monotonic time.
 	Now() time.Time
 	// StartTimer calls expire after delay. After stop, expire may still be called.
@@ -97,6 +99,12 @@ type Coordinator struct {
 	// tokenDemands is the state of the caps that this shard owns.
 	tokenDemands map[tokenDemandKey]tokenDemand
 
+	partitions map[ledger.Partition]*partition
+	// headLength is the constant of that name, which a simulation lowers.
+	headLength int
+	// schedules is keyed by function.
+	schedules map[string]*scheduleWalk
+
 	// unplacedCount is the number of arrivals with isUnplaced set.
 	unplacedCount int
 	// anonymousBytes sums invocation.anonymousBytes by function.
@@ -132,7 +140,10 @@ type invocation struct {
 	placement *placement
 	// isUnplaced is set from an arrival's acceptance without a slot until the first slot.
 	isUnplaced bool
-	run        runState
+	// partition is set in stateSelected. While pinCount is positive, an invocation of the backlog stays in the table.
+	partition *partition
+	pinCount  int
+	run       runState
 }
 
 // New returns a coordinator that has begun to adopt the unfinished invocations of earlier terms.
@@ -149,8 +160,14 @@ func New(config Config) *Coordinator {
 		maxQueueLength: maxQueueLength,
 		tokenDemands:   map[tokenDemandKey]tokenDemand{},
 		anonymousBytes: map[string]int{},
+		partitions:     map[ledger.Partition]*partition{},
+		headLength:     headLength,
+		schedules:      map[string]*scheduleWalk{},
 	}
 	c.adoptRecords()
+	for _, function := range config.Ledger.ListBacklogFunctions() {
+		c.ObserveFunction(function)
+	}
 	return c
 }
 
@@ -187,6 +204,7 @@ func (c *Coordinator) finishInvocation(inv *invocation, result *wire.LedgerResul
 func (c *Coordinator) removeInvocation(inv *invocation) []*Caller {
 	delete(c.invocations, inv.key)
 	c.setState(inv, stateRemoved)
+	c.deselectRecord(inv)
 	inv.endAdmission()
 	inv.record = nil
 	inv.event = nil

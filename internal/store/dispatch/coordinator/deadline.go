@@ -23,7 +23,7 @@ func (c *Coordinator) expireAdmission(inv *invocation) {
 	case inv.isAtStage(stageToken):
 		c.refuseForTokens(inv, c.queues[inv.key.Function], 0)
 	case !inv.isAtStage(stagePlacement):
-	case inv.isNested || !inv.admission.isOffer && c.unplacedCount < maxUnplacedCount && (inv.hasToken || !c.wasFleetFull()):
+	case inv.isNested || !inv.admission.isOffer && !c.mayWaitInBacklog(inv) && c.unplacedCount < maxUnplacedCount && (inv.hasToken || !c.wasFleetFull()):
 		// The holder of a token may be waiting for a sandbox of its own function, whatever another was refused.
 		inv.placement.done = nil
 		c.acceptInvocation(inv, nil)

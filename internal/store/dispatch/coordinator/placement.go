@@ -37,7 +37,7 @@ func (c *Coordinator) startPlacement(inv *invocation, request *wire.PlaceRequest
 	inv.placement = call
 	inv.awaitPlacement(done)
 	c.env.Place(request, func(response *wire.PlaceResponse) {
-		if response != nil && response.Placement == nil {
+		if response != nil && response.Placement == nil && request.BacklogPosition.GetClass() != backlogEvent {
 			c.lastFullTime = c.env.Now()
 		}
 		call.isAnswered, call.response = true, response

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -21,9 +20,11 @@ const (
 
 // The classes of wire.QueueRank. Those between classCall and classEvent are the depths of a recursive function.
 const (
-	classCall    = 0
-	classEvent   = api.MaxCallChainLength + 1
-	classArrival = math.MaxUint32
+	classCall           = 0
+	classEvent          = api.MaxCallChainLength + 1
+	classBacklogRequest = classEvent + 1
+	classArrival        = classBacklogRequest + 1
+	classBacklogEvent   = classArrival + 1
 )
 
 var arrivalRank = &wire.QueueRank{Class: classArrival}
@@ -35,9 +36,11 @@ type functionQueue struct {
 	function string
 	// waiters is sorted by invocation.rank. A call keeps its position while its acceptance commits.
 	waiters []*invocation
-	// length counts the invocations whose state isBacklog, and depthLengths those of each call depth.
+	// length counts the invocations whose state isInQueueLength, and depthLengths those of each call depth.
 	length       int
 	depthLengths map[uint32]int
+	// delayedCount counts the invocations in stateDelayed.
+	delayedCount int
 }
 
 func (c *Coordinator) getQueue(function string) *functionQueue {
@@ -92,7 +95,7 @@ func (c *Coordinator) leaveQueue(inv *invocation) {
 }
 
 func (c *Coordinator) serveQueue(queue *functionQueue) {
-	if len(queue.waiters) == 0 && !queue.hasSentRanks {
+	if len(queue.waiters) == 0 && !queue.hasSentRanks || c.config.Ledger.IsPaused(queue.function) {
 		return
 	}
 	if version := c.config.Ledger.GetVersion(queue.function); version != nil { // The cap may change while records wait.
@@ -106,6 +109,8 @@ func (c *Coordinator) serveQueue(queue *functionQueue) {
 		}
 		if inv.state == stateQueued {
 			c.startQueued(inv)
+		} else if inv.state == stateSelected {
+			c.placeSelected(inv, queue.maxConcurrency)
 		} else if inv.admission.maxConcurrency = queue.maxConcurrency; inv.isAtStage(stageToken) {
 			c.placeArrival(inv)
 		}

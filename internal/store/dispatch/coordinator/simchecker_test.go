@@ -64,6 +64,10 @@ type history struct {
 	outageCount    uint32
 	completionTime time.Duration
 	journal        []string
+	// isCancelled is set by an operator's cancellation, which a release in flight may outlast.
+	isCancelled bool
+	// isAcknowledged is set once a client has been told of the acceptance.
+	isAcknowledged bool
 }
 
 // checker tests the promises at every commit, start and reply.
@@ -74,6 +78,7 @@ type checker struct {
 	deployedGenerations map[string]uint64
 	// unfinishedCounts counts the records of each function by the cap of their version.
 	unfinishedCounts map[cappedFunction]uint32
+	backlogChecker
 }
 
 type cappedFunction struct {
@@ -88,6 +93,7 @@ func newChecker(w *world) *checker {
 		histories:           map[ledger.Key]*history{},
 		deployedGenerations: map[string]uint64{},
 		unfinishedCounts:    map[cappedFunction]uint32{},
+		backlogChecker:      backlogChecker{isPaused: map[string]bool{}, isCancelled: map[ledger.Key]bool{}},
 	}
 }
 
@@ -143,6 +149,9 @@ func (w *world) deliverRequest(request *simRequest, wait, isOffer bool) {
 	}
 	submit.IsAsync = w.asyncShare > 0 && w.drawChance(w.asyncShare)
 	submit.IsIdNew, submit.IsLookupOnly, submit.CallDepth = request.isIDNew, request.isLookupOnly, w.callDepth
+	if w.queueShare > 0 && w.drawChance(w.queueShare) {
+		submit.IsQueued, submit.DelayNs = true, int64(w.drawDelay(w.maxDelay+1))
+	}
 	if call := request.call; call != nil {
 		submit.IsAsync, submit.CallDepth, submit.CallContext, submit.ArrivalUnixNs = call.IsAsync, call.CallDepth, call.CallContext, w.getTime().UnixNano()
 	}
@@ -171,7 +180,7 @@ func (c *checker) checkReply(request *simRequest, state *wire.InvocationState) {
 	switch state.Status {
 	case statusAccepted:
 		isValid = past.record != nil && isMatch && !request.wasCompleted && len(request.replies) == 0 &&
-			bytes.Equal(state.Manifest, past.record.Version.Manifest)
+			(bytes.Equal(state.Manifest, past.record.Version.GetManifest()) || state.Manifest == nil && past.record.BacklogPosition != nil)
 	case statusCompleted:
 		isValid = past.result != nil && isMatch && proto.Equal(state, past.result.State)
 	case statusEventMismatch:
@@ -186,7 +195,7 @@ func (c *checker) checkReply(request *simRequest, state *wire.InvocationState) {
 	if last := request.getLastReply(); !isValid || last != nil && last.Status != statusAccepted {
 		c.world.failf("%+v got %v; the ledger has record %v and result %v", *request, state, past.record, past.result)
 	}
-	request.replies = append(request.replies, state)
+	request.replies, past.isAcknowledged = append(request.replies, state), past.isAcknowledged || state.Status == statusAccepted
 	if request.onReply != nil {
 		c.world.sendMessage(func() { request.onReply(state) })
 	}
@@ -195,6 +204,9 @@ func (c *checker) checkReply(request *simRequest, state *wire.InvocationState) {
 func (c *checker) checkCommit(command *wire.LedgerCommand, outcome ledger.Outcome) {
 	if accept := command.GetAccept(); accept != nil && outcome.Record != nil {
 		c.checkAcceptance(outcome.Record)
+	}
+	if c.checkBacklogCommit(command, outcome) {
+		return
 	}
 	if outcome.Record != nil {
 		c.checkRetryState(outcome.Record)
@@ -261,7 +273,7 @@ func (c *checker) checkRunsEnded(past *history, exceptLast bool) {
 
 func (c *checker) checkStart(host *simHost, release *wire.ReleaseRequest) *simRun {
 	past := c.getHistory(ledger.GetRunKey(release.Run))
-	if past.record == nil || past.result != nil || !bytes.Equal(release.Event, past.record.EventHash) ||
+	if past.record == nil || past.result != nil && !past.isCancelled || !isEventOf(release.Event, past.record) ||
 		!proto.Equal(release.Version, past.record.Version) {
 		c.world.failf("%v started; the ledger has record %v and result %v", release, past.record, past.result)
 	}

@@ -69,6 +69,7 @@ func (s *simShard) electLeader() {
 		Metrics:     s.world.metrics,
 		MaxAttempts: s.world.config.maxAttempts,
 	})
+	l.coordinator.headLength = cmp.Or(s.world.config.headLength, headLength)
 	l.coordinator.maxQueueLength = cmp.Or(s.world.config.maxQueueLength, maxQueueLength)
 }
 
@@ -96,7 +97,12 @@ func (s *simShard) routeRequest(serve func(*simLeader)) {
 
 func (s *simShard) commitWithRetries(command *wire.LedgerCommand, done func()) {
 	callRemote(s.world, simCallTimeout, func(reply func(*wire.Empty)) {
-		s.routeRequest(func(l *simLeader) { l.Propose(command, func(ledger.Outcome) { reply(&wire.Empty{}) }) })
+		s.routeRequest(func(l *simLeader) {
+			l.Propose(command, func(ledger.Outcome) {
+				l.coordinator.ObserveFunction(command.GetSetFunction().GetVersion().GetFunction())
+				reply(&wire.Empty{})
+			})
+		})
 	}, func(response *wire.Empty) {
 		if response == nil {
 			s.commitWithRetries(command, done)

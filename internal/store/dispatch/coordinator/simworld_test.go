@@ -23,8 +23,8 @@ type worldConfig struct {
 	seed                             uint64
 	shardCount, hostCount, slotCount int
 	maxAttempts                      uint32
-	// maxQueueLength replaces the constant, unless it is zero.
-	maxQueueLength int
+	// maxQueueLength and headLength replace the constants, unless they are zero.
+	maxQueueLength, headLength int
 }
 
 type world struct {
@@ -58,6 +58,9 @@ type world struct {
 	// drawRunTime returns the duration of a handler.
 	drawRunTime func() time.Duration
 	checker     *checker
+	// queueShare is the probability that a submit is for the queue, with a delay below maxDelay.
+	queueShare float64
+	maxDelay   time.Duration
 	// callDepth is that of every request.
 	callDepth uint32
 	// minPlacedDepth is the lowest call depth that gets a slot.
@@ -187,12 +190,17 @@ func (w *world) placeInvocation(request *wire.PlaceRequest) *wire.PlaceResponse 
 
 // deployVersion is the catalog: it repeats SetFunction on each shard until all have committed it.
 func (w *world) deployVersion(version *wire.Version) {
+	w.setFunction(&wire.SetFunctionRequest{Version: version}, func() { w.checker.noteDeploy(version) })
+}
+
+func (w *world) setFunction(entry *wire.SetFunctionRequest, done func()) {
+	entry.ReceivedUnixNs = int64(w.now)
 	pendingCount := len(w.shards)
 	for _, shard := range w.shards {
-		command := &wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: &wire.SetFunctionRequest{Version: version}}}
+		command := &wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: entry}}
 		shard.commitWithRetries(command, func() {
 			if pendingCount--; pendingCount == 0 {
-				w.checker.noteDeploy(version)
+				done()
 			}
 		})
 	}

@@ -8,6 +8,7 @@ import "github.com/burst-runtime/burst/internal/wire"
 //	admitting ==> queued --> starting ==> running   a call that finds no token or no slot
 //	running ==> delayed --> queued                  an asynchronous retry
 //	running ==> suspended --> queued                a failed or blocked run with unanswered calls
+//	admitting ==> inBacklog <--> selected --> promoting ==> running
 //
 // A result, or the refusal of an admission, leads to removed.
 type invocationState int
@@ -26,15 +27,19 @@ const (
 	// stateEnding commits an error that the leader has decided.
 	stateEnding
 	stateRemoved
+	// These three have a record in the backlog. stateSelected waits for a token and a slot, and statePromoting has both.
+	stateInBacklog
+	stateSelected
+	statePromoting
 )
 
-// isBacklog reports whether the state counts toward the length of the function's queue.
-func (s invocationState) isBacklog() bool {
+// isInQueueLength reports whether the state counts toward the length of the function's queue.
+func (s invocationState) isInQueueLength() bool {
 	return s == stateSuspended || s == stateQueued || s == stateStarting
 }
 
 func (s invocationState) needsToken() bool {
-	return s == stateStarting || s == stateMoving || s == stateRunning
+	return s == stateStarting || s == stateMoving || s == stateRunning || s == statePromoting
 }
 
 // isInState tells a callback whether the state and the record for which it was started still hold.
@@ -43,12 +48,18 @@ func (inv *invocation) isInState(state invocationState, record *wire.LedgerRecor
 }
 
 func (c *Coordinator) setState(inv *invocation, state invocationState) {
-	wasBacklog := inv.state.isBacklog()
-	if inv.state = state; state.isBacklog() == wasBacklog {
+	if inv.state == stateDelayed {
+		c.getQueue(inv.key.Function).delayedCount--
+	}
+	if state == stateDelayed {
+		c.getQueue(inv.key.Function).delayedCount++
+	}
+	wasCounted := inv.state.isInQueueLength()
+	if inv.state = state; state.isInQueueLength() == wasCounted {
 		return
 	}
 	queue, change := c.getQueue(inv.key.Function), 1
-	if wasBacklog {
+	if wasCounted {
 		change = -1
 	}
 	if max(queue.length, queue.length+change) == longQueueLength {

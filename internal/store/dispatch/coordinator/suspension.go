@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -12,8 +13,8 @@ import (
 // Shards never notify each other, so no message can be lost with a leader. A suspended caller polls its calls, and a
 // queued call asks about its caller when it is about to start.
 const (
-	// CancelledError is the function error of an invocation that was ended without a run.
-	CancelledError = "Platform.Cancelled"
+	// CancelledError is the function error of an invocation that was ended by an operator, or because nothing waits for it.
+	CancelledError = api.ErrorCancelled
 	// timeoutError is the function error that hosts report for a timeout.
 	timeoutError = "Sandbox.Timeout"
 
@@ -24,11 +25,12 @@ const (
 func (c *Coordinator) CheckCall(request *wire.CheckCallRequest, reply func(*wire.CallStatus)) {
 	c.env.ConfirmLeader(func() {
 		call, status := request.Call, &wire.CallStatus{}
-		switch inv := c.invocations[getCallKey(call)]; {
+		switch inv := c.findInvocation(getCallKey(call)); {
 		case inv != nil:
 			if status.IsPending = !call.IsAsync; status.IsPending && inv.state == stateSuspended {
 				status.AwaitedCalls, status.AwaitedCallDepth = inv.record.AwaitedCalls, inv.record.CallDepth+1
 			}
+			c.unloadIfIdle(inv)
 			reply(status)
 		case request.CallDepth > 0 && c.mayRefuseCall(call.GetFunction(), request.CallDepth):
 			c.env.FindResult(getCallKey(call), func(result *wire.LedgerResult) { reply(&wire.CallStatus{IsPending: result == nil}) })

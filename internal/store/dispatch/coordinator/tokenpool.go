@@ -59,8 +59,8 @@ func (c *Coordinator) requestToken(inv *invocation) {
 		if c.joinQueue(inv, c.computeRank(state.draft)); inv.rank != nil && queue.waiters[0].state == stateQueued {
 			c.acceptInvocation(inv, nil)
 		}
-	case len(queue.waiters) >= int(min(state.maxConcurrency, maxTokenWaiterCount)):
-		c.refuseForTokens(inv, queue, len(queue.waiters))
+	case queue.countPrecedingWaiters(arrivalRank) >= int(min(state.maxConcurrency, maxTokenWaiterCount)):
+		c.refuseForTokens(inv, queue, queue.countPrecedingWaiters(arrivalRank))
 	default:
 		c.joinQueue(inv, arrivalRank)
 	}
@@ -81,16 +81,17 @@ func (c *Coordinator) refuseForTokens(inv *invocation, queue *functionQueue, pre
 	}
 }
 
-// acquireTokens asks for the arrivals' tokens only if nothing else waits.
+// acquireTokens asks for the arrivals' tokens only if nothing waits ahead of them.
 func (c *Coordinator) acquireTokens(queue *functionQueue) {
 	limit, usedCount := queue.maxConcurrency, queue.usedCount
 	var ranks []*wire.QueueRank
 	for _, inv := range queue.waiters[:min(len(queue.waiters), int(limit), maxTokenWaiterCount)] {
-		if inv.rank != arrivalRank {
-			ranks = append(ranks, inv.rank)
+		if inv.rank == arrivalRank {
+			break
 		}
+		ranks = append(ranks, inv.rank)
 	}
-	neededCount := usedCount + uint32(cmp.Or(len(ranks), len(queue.waiters)))
+	neededCount := usedCount + uint32(cmp.Or(len(ranks), queue.countPrecedingWaiters(arrivalRank)))
 	queue.usableCount, queue.isGrantVoid = min(queue.usableCount, usedCount), false
 	queue.acquisition = &wire.AcquireTokensRequest{
 		Function: queue.function, MaxConcurrency: limit, Holding: c.stateHolding(usedCount), NeededCount: neededCount, Ranks: ranks,

@@ -1,0 +1,98 @@
+package policy
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// Each shard asks for the first few invocations of its backlog, one request each. They wait here, where the shards' orders merge.
+const (
+	// Queued events leave one slot in queuedEventDivisor free, so that an arrival need not wait for one of them to end.
+	queuedEventDivisor = 8
+	// queuedEventCPUFactor stops them at half of a host's CPU limit.
+	queuedEventCPUFactor = 0.5
+)
+
+// backlogQueue holds the waiting requests of one function and class, by due time.
+type backlogQueue struct {
+	function *function
+	class    wire.BacklogClass
+	requests []queuedRequest
+}
+
+func isQueuedEvent(request *wire.CreditRequest) bool {
+	return request.BacklogPosition.GetClass() == wire.BacklogClass_BACKLOG_CLASS_EVENT
+}
+
+func (c *Cell) requestForBacklog(request *wire.CreditRequest, reply func(*wire.CreditGrant), now time.Time) {
+	f, position := c.shares.getFunction(request.Version.Function), request.BacklogPosition
+	index := slices.IndexFunc(c.backlogs, func(queue *backlogQueue) bool { return queue.function == f && queue.class == position.Class })
+	if index < 0 {
+		index, c.backlogs = len(c.backlogs), append(c.backlogs, &backlogQueue{function: f, class: position.Class})
+	}
+	queue, isAnswered := c.backlogs[index], false
+	precedingCount, _ := slices.BinarySearchFunc(queue.requests, position.DueUnixNs, func(q queuedRequest, dueUnixNs int64) int {
+		return cmp.Compare(q.request.BacklogPosition.DueUnixNs, dueUnixNs)
+	})
+	timeout := QueueTimeout
+	if request.RestoreRole != wire.RestoreRole_RESTORE_ROLE_UNRESTRICTED { // OtherSandboxCount would become stale.
+		timeout = sandboxWaitTimeout
+	}
+	queue.requests = slices.Insert(queue.requests, precedingCount, queuedRequest{request, func(answer *wire.CreditGrant) {
+		isAnswered = true
+		reply(answer)
+	}, now.Add(timeout)})
+	if c.serveBacklogs(now); !isAnswered {
+		reply(&wire.CreditGrant{RequestId: request.Id, IsQueued: true})
+	}
+}
+
+// serveBacklogs gives each free slot to the function that has fewest, and to waiting requests before events.
+func (c *Cell) serveBacklogs(now time.Time) {
+	for open := slices.Clone(c.backlogs); len(open) > 0 && c.total.freeSlots > 0; {
+		next := slices.MinFunc(open, func(a, b *backlogQueue) int {
+			return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.function.busyCount, b.function.busyCount),
+				cmp.Compare(a.requests[0].request.BacklogPosition.DueUnixNs, b.requests[0].request.BacklogPosition.DueUnixNs))
+		})
+		first := next.requests[0]
+		answer := c.grantCredits(first.request, now)
+		if len(answer.Credits) > 0 {
+			next.requests = next.requests[1:]
+			first.reply(answer)
+		}
+		if len(answer.Credits) == 0 || len(next.requests) == 0 {
+			open = slices.DeleteFunc(open, func(queue *backlogQueue) bool { return queue == next })
+		}
+	}
+	c.backlogs = slices.DeleteFunc(c.backlogs, func(queue *backlogQueue) bool {
+		queue.requests = slices.DeleteFunc(queue.requests, func(q queuedRequest) bool {
+			isExpired := !now.Before(q.expiresAt)
+			if isExpired {
+				q.reply(&wire.CreditGrant{RequestId: q.request.Id, RefusalReason: ReasonNoSlot})
+			}
+			return isExpired
+		})
+		return len(queue.requests) == 0
+	})
+}
+
+// noteRefusal stops queued events for a moment if they may have caused answer.
+func (c *Cell) noteRefusal(answer *wire.CreditGrant, now time.Time) {
+	if reason := answer.RefusalReason; reason == ReasonNoSlot || reason == ReasonFairShare || reason == ReasonNoCPU {
+		c.refusedAt = now
+	}
+}
+
+// leavesRoomForArrivals is true for any request but that of a queued event. A function may always use its reservation, and one slot.
+func (g *grant) leavesRoomForArrivals() bool {
+	if !isQueuedEvent(g.request) || g.function.busyCount < max(1, g.function.reservedCount) {
+		return true
+	}
+	free := g.getTotalCapacity()
+	keptCount := (free.slots + queuedEventDivisor - 1) / queuedEventDivisor
+	return g.now.Sub(g.refusedAt) >= QueueTimeout && free.freeSlots-g.shares.unusedSlots > keptCount &&
+		free.freeBytes-g.bytes >= int64(g.function.busyCount)*g.bytes/(queuedEventDivisor-1)
+}

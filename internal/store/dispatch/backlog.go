@@ -1,0 +1,53 @@
+package dispatch
+
+import (
+	"context"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// This file implements coordinator.BacklogEnvironment.
+
+func (l *leader) GetClusterTime() time.Time { return l.service.config.Clock.Now() }
+
+func (l *leader) GetShardCount() int { return l.group.GetShardCount() }
+
+func (l *leader) IsOwnKey(key ledger.Key) bool {
+	return router.SelectShard(key.Function, key.InvocationID, l.GetShardCount()) == l.groupID
+}
+
+// FindBacklogRecord may also return nil after the term, in which no answer is sent any more.
+func (l *leader) FindBacklogRecord(key ledger.Key) (record *wire.LedgerRecord) {
+	if !l.readState(func(state kv.Reader) { record = l.ledger.FindBacklogRecord(state, key) }) {
+		return nil
+	}
+	return record
+}
+
+// ListBacklogItems has a goroutine, because a scan saves the state first, and a new leader's passes the deleted items.
+func (l *leader) ListBacklogItems(partition ledger.Partition, after ledger.BacklogItem, maxCount int, done func([]ledger.BacklogItem)) {
+	go func() {
+		var items []ledger.BacklogItem
+		if l.readState(func(state kv.Reader) { items = ledger.ListBacklogItems(state, partition, after, maxCount) }) {
+			l.post(func() { done(items) })
+		}
+	}()
+}
+
+func (l *leader) CancelRun(slot *wire.LedgerSlot, run *wire.RunID) {
+	if link := l.service.hosts[slot.HostEpoch]; link != nil && link.stream != nil {
+		l.service.loop.send(link.stream, &wire.RunCommands{Cancellations: []*wire.ReleaseRequest{{Run: run, ReservationId: slot.ReservationId}}})
+	}
+}
+
+func (s *server) Cancel(ctx context.Context, request *wire.CancelRequest) (*wire.CancelResponse, error) {
+	l, err := s.service.getLeader(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return askLeader(ctx, l, func(reply func(*wire.CancelResponse)) { l.coordinator.Cancel(request, reply) })
+}

@@ -1,0 +1,180 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// This file accepts invocations into the backlog, and promotion.go takes them out. An invocation of the backlog is in
+// the invocation table only while it has a caller, is selected for promotion, or has a command in flight. Without the last
+// of these its stored state cannot change, so a lookup needs no ordering with the log.
+
+const (
+	backlogRequest = wire.BacklogClass_BACKLOG_CLASS_REQUEST
+	backlogEvent   = wire.BacklogClass_BACKLOG_CLASS_EVENT
+)
+
+var (
+	causeQuota  = refusalCause{"queue_quota", "the function's queue has reached its --queue-quota"}
+	causePaused = refusalCause{"paused", "the function is paused"}
+)
+
+// BacklogEnvironment is the part of Environment that the backlog needs.
+type BacklogEnvironment interface {
+	// GetClusterTime returns the clock of arrival times and due times.
+	GetClusterTime() time.Time
+	GetShardCount() int
+	// IsOwnKey reports whether an invocation belongs to this shard.
+	IsOwnKey(key ledger.Key) bool
+	// FindBacklogRecord returns nil unless the invocation is in the backlog.
+	FindBacklogRecord(key ledger.Key) *wire.LedgerRecord
+	// ListBacklogItems is ledger.ListBacklogItems on a state that is not older than the call.
+	ListBacklogItems(partition ledger.Partition, after ledger.BacklogItem, maxCount int, done func([]ledger.BacklogItem))
+	// CancelRun asks a host to end an assignment. The request may be lost.
+	CancelRun(slot *wire.LedgerSlot, run *wire.RunID)
+}
+
+// findInvocation returns nil unless the ID is unfinished or under admission. It loads one of the backlog into the
+// table, so the caller must end with unloadIfIdle or keep the invocation in use.
+func (c *Coordinator) findInvocation(key ledger.Key) *invocation {
+	if inv := c.invocations[key]; inv != nil {
+		return inv
+	}
+	record := c.env.FindBacklogRecord(key)
+	if record == nil {
+		return nil
+	}
+	inv := &invocation{key: key, state: stateInBacklog, record: record}
+	c.invocations[key] = inv
+	return inv
+}
+
+func (c *Coordinator) unloadIfIdle(inv *invocation) {
+	if inv.state == stateInBacklog && len(inv.callers) == 0 && inv.pinCount == 0 {
+		c.removeInvocation(inv)
+	}
+}
+
+// isUnfinished reads the ledger, which may be ahead of the callbacks. A promotion saves the record before it leaves the backlog.
+func (c *Coordinator) isUnfinished(record *wire.LedgerRecord) bool {
+	key := ledger.GetRecordKey(record)
+	return ledger.IsInBacklog(record) && c.env.FindBacklogRecord(key) != nil || c.config.Ledger.HasRecord(key)
+}
+
+// getBacklogPosition returns nil for a request that is not for the queue.
+func getBacklogPosition(request *wire.SubmitRequest) *wire.BacklogPosition {
+	if !request.IsQueued {
+		return nil
+	}
+	return &wire.BacklogPosition{Class: backlogEvent, DueUnixNs: request.ArrivalUnixNs + request.DelayNs}
+}
+
+// mayWaitInBacklog reports whether an arrival that finds no capacity is queued instead of refused.
+func (c *Coordinator) mayWaitInBacklog(inv *invocation) bool {
+	return !inv.isNested && inv.admission.version.GetConfig().GetQueueTimeoutMs() > 0
+}
+
+// mustWaitInBacklog is true for a request for the queue, and for an arrival that would overtake waiting ones.
+func (c *Coordinator) mustWaitInBacklog(inv *invocation) bool {
+	if inv.admission.backlogPosition != nil || !c.mayWaitInBacklog(inv) {
+		return inv.admission.backlogPosition != nil
+	}
+	waitingCount, _ := c.config.Ledger.MeasureBacklog(inv.key.Function, backlogRequest)
+	return waitingCount > 0
+}
+
+// isLackOfCapacity is false for a cause that a record in the backlog would make worse.
+func (cause refusalCause) isLackOfCapacity() bool {
+	switch cause {
+	case causeConcurrency, causeTokenDelay, causeBacklog, causeQueue, causeCapacity, causeScheduler, causePaused:
+		return true
+	}
+	return false
+}
+
+func (c *Coordinator) getQuotaBytes(version *wire.Version) int64 {
+	return int64(cmp.Or(version.GetConfig().GetQueueQuotaBytes(), api.DefaultQueueQuotaBytes)) / int64(c.env.GetShardCount())
+}
+
+// admitToBacklog continues an admission without a token and a slot.
+func (c *Coordinator) admitToBacklog(inv *invocation) {
+	state := inv.admission
+	state.backlogPosition = cmp.Or(state.backlogPosition, &wire.BacklogPosition{Class: backlogRequest, DueUnixNs: state.draft.ArrivalUnixNs})
+	if state.stopTimer == nil {
+		state.stopTimer = func() bool { return false }
+	}
+	c.leaveQueue(inv)
+	switch {
+	case !c.config.Ledger.FitsQuota(state.draft, state.eventBytes, c.getQuotaBytes(state.version)):
+		c.refuseInvocation(inv, causeQuota, &wire.PlaceResponse{RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
+	case state.releaseBytes == nil && !c.reserveBytes(inv):
+		c.refuseInvocation(inv, causeOverload, nil)
+	default:
+		c.acceptInvocation(inv, nil)
+	}
+}
+
+// proposeEnqueue takes an empty schedule unless inv is for one of its due times.
+func (c *Coordinator) proposeEnqueue(inv *invocation, schedule string, done func()) {
+	state := inv.admission
+	state.draft.BacklogPosition = state.backlogPosition
+	enqueue := &wire.LedgerCommand_Enqueue{Record: state.draft, Event: inv.event, CallerKind: state.callerKind, QuotaBytes: c.getQuotaBytes(state.version), Schedule: schedule}
+	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Enqueue_{Enqueue: enqueue}}, func(outcome ledger.Outcome) {
+		defer done()
+		state.endReservation()
+		c.leaveQueue(inv) // A first cap may have counted the proposal.
+		switch {
+		case outcome.Record != nil:
+			c.acceptedCount++
+			c.metrics.acceptances.Inc()
+			inv.endAdmission()
+			inv.record, inv.event = outcome.Record, nil
+			c.setState(inv, stateInBacklog)
+			c.setAnonymousBytes(inv, 0)
+			c.announceAcceptance(inv, state.submitter)
+			c.unloadIfIdle(inv)
+			c.addToBacklog(outcome.Record)
+		case outcome.Result != nil:
+			c.finishInvocation(inv, outcome.Result)
+		case schedule != "":
+			c.announceRefusal(inv, &wire.InvocationState{
+				Status: wire.InvocationStatus_INVOCATION_STATUS_REFUSED, RetryAfterMs: baseRetryAfterMs,
+				RefusalReason: fmt.Sprintf("schedule %q was replaced while it used the ID", schedule),
+			})
+		default: // The function, its URL or its room has changed between admission and the commit.
+			c.admitInvocation(inv)
+		}
+	})
+}
+
+// ObserveFunction follows a committed change of a function or of its backlog's epoch.
+func (c *Coordinator) ObserveFunction(function string) {
+	for _, partition := range c.config.Ledger.ListPartitions(function) {
+		c.servePartition(c.getPartition(partition))
+	}
+	if queue := c.queues[function]; queue != nil {
+		c.serveQueue(queue)
+	}
+	c.startSchedule(function)
+}
+
+// DescribeBacklogs returns the status of each function that has queued invocations.
+func (c *Coordinator) DescribeBacklogs() map[string]*wire.BacklogStatus {
+	statuses := map[string]*wire.BacklogStatus{}
+	for _, function := range c.config.Ledger.ListBacklogFunctions() {
+		if recordCount, byteCount := c.config.Ledger.MeasureBacklog(function, wire.BacklogClass_BACKLOG_CLASS_UNSPECIFIED); recordCount > 0 {
+			statuses[function] = &wire.BacklogStatus{RecordCount: recordCount, ByteCount: byteCount}
+		}
+	}
+	for _, p := range c.partitions {
+		if status, due := statuses[p.Function], p.getEarliestDue(); status != nil && due != 0 && !c.isCancelled(p) {
+			status.EarliestDueUnixNs = min(cmp.Or(status.EarliestDueUnixNs, due), due)
+		}
+	}
+	return statuses
+}

@@ -1,0 +1,87 @@
+package coordinator
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// Each due time of a schedule has one ID, and so one shard. Every leader walks through all due times and enqueues its own,
+// in a command that also advances the shard's cursor. No due time is therefore enqueued twice, even after its result has
+// expired, and a new leader makes up for those that passed without one.
+
+// maxSkippedCount bounds the due times of other shards that one round of the loop passes.
+const maxSkippedCount = 1024
+
+// scheduleWalk is obsolete once Coordinator.schedules has another one.
+type scheduleWalk struct {
+	function, expression string
+	schedule             api.Schedule
+	// cursor is the last due time that needs no command.
+	cursor time.Time
+}
+
+// startSchedule does nothing if the function's schedule is unchanged.
+func (c *Coordinator) startSchedule(function string) {
+	expression := c.config.Ledger.GetVersion(function).GetConfig().GetSchedule()
+	if walk := c.schedules[function]; walk != nil && walk.expression == expression {
+		return
+	}
+	delete(c.schedules, function)
+	if schedule, err := api.ParseSchedule(expression); err == nil { // A deploy has checked any but the empty one.
+		// Earlier due times would expire under every setting, and a restore of an old backup can have millions.
+		c.schedules[function] = &scheduleWalk{function, expression, schedule, c.env.GetClusterTime().Add(-api.MaxQueueAgeLimit)}
+		c.continueSchedule(c.schedules[function])
+	}
+}
+
+func (c *Coordinator) continueSchedule(walk *scheduleWalk) {
+	if c.schedules[walk.function] != walk {
+		return
+	}
+	if committed := time.Unix(0, c.config.Ledger.GetBacklogAccount(walk.function).GetScheduleCursorUnixNs()); committed.After(walk.cursor) {
+		walk.cursor = committed
+	}
+	resume, delay := func() { c.continueSchedule(walk) }, time.Duration(0)
+	for range maxSkippedCount {
+		due := walk.schedule.FindNext(walk.cursor)
+		key := ledger.Key{Function: walk.function, InvocationID: api.FormatScheduledID(due)}
+		if due.IsZero() {
+			walk.cursor = walk.cursor.AddDate(1, 0, 0)
+		} else if !c.env.IsOwnKey(key) {
+			walk.cursor = due
+		} else if delay = due.Sub(c.env.GetClusterTime()); delay > 0 {
+			break
+		} else if inv := c.findInvocation(key); inv != nil && inv.record == nil {
+			delay = backlogPollInterval // A caller has submitted the ID, and may yet be refused.
+			break
+		} else if inv != nil {
+			c.unloadIfIdle(inv)
+			walk.cursor = due
+		} else {
+			c.enqueueDueTime(walk, key, due, func() {
+				walk.cursor = due
+				resume()
+			})
+			return
+		}
+	}
+	c.env.StartTimer(min(delay, maxTimerDelay), resume)
+}
+
+// enqueueDueTime sends the event of an EventBridge schedule, which handlers for Lambda expect.
+func (c *Coordinator) enqueueDueTime(walk *scheduleWalk, key ledger.Key, due time.Time, done func()) {
+	event := fmt.Appendf(nil, `{"version":"0","id":%q,"detail-type":"Scheduled Event","source":"aws.events","time":%q,"resources":[],"detail":{}}`,
+		key.InvocationID, due.Format(time.RFC3339))
+	eventHash := sha256.Sum256(event)
+	request := &wire.SubmitRequest{Function: key.Function, InvocationId: key.InvocationID, Event: event, ArrivalUnixNs: due.UnixNano(), IsAsync: true, IsQueued: true}
+	inv := &invocation{key: key, state: stateAdmitting, event: event, admission: &admission{
+		stage: stageProposal, draft: c.buildDraft(request, &Caller{EventHash: eventHash[:]}), backlogPosition: getBacklogPosition(request),
+	}}
+	c.invocations[key] = inv
+	c.proposeEnqueue(inv, walk.expression, done)
+}
