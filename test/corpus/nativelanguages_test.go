@@ -3,6 +3,7 @@
 package corpus
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -112,7 +113,8 @@ func TestResolverOfEachNodeVersionIsNoBarrier(t *testing.T) {
 	for _, version := range []string{"18", "20", "22", "24"} {
 		options := bundle.Options{Runtime: bundle.RuntimeNode, Handler: "cache.handler", Interpreter: filepath.Join(cacheDirectory, "burst-ci/node"+version+"/bin/node")}
 		nodeVersion, source := getSharedSuite(options, "testdata/nodejs/."), `new (require("node:dns").Resolver)(); exports.handler = async () => {};`
-		deployWithCause(t, nodeVersion.newInlineFunction(t, ".js", source), "")
+		// With egress, the snapshot also prepares fetch and TLS.
+		deployWithCause(t, nodeVersion.newInlineFunction(t, ".js", source).withServer(func(http.ResponseWriter, *http.Request) {}), "")
 		source += `const fs = require("node:fs"); fs.readSync(fs.openSync("/dev/urandom"), Buffer.alloc(256));`
 		deployWithCause(t, nodeVersion.newInlineFunction(t, ".js", source), "a read of /dev/urandom")
 	}

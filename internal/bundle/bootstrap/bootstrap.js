@@ -21,6 +21,7 @@ const { Invocation } = require("./invocation.js");
 const { loadHandler } = require("./loader.js");
 const { configureLogging, REQUEST_ID } = require("./logging.js");
 const { closeDebugger } = require("./pools.js");
+const { loadFetch, prepareLibraries } = require("./preparation.js");
 const { findLateCompletion } = require("./reachability.js");
 const { prepareSnapshot, reseed, startTracking } = require("./reseed.js");
 const hooks = require("./snapshot-restore.js");
@@ -266,6 +267,8 @@ async function main() {
   process.on("exit", reportSkippedHandler);
   process.on("beforeExit", () => invocation?.finish());
 
+  const hasEgress = "BURST_HAS_EGRESS" in process.env;
+  delete process.env.BURST_HAS_EGRESS;
   delete process.env.BURST_SNAPSHOT_MODE;
   if (MODE === "exec") {
     setFlagsFromString("--lazy");
@@ -280,10 +283,11 @@ async function main() {
   }
   const handler = await loadHandler(process.env.LAMBDA_TASK_ROOT, process.env._HANDLER);
   lateCompletion = findLateCompletion(handler, process.env.LAMBDA_TASK_ROOT);
-  // Node.js loads fetch at its first use, which would cost each copy 100 ms.
-  // It is loaded after the function, which may install its own dispatcher.
-  void (isInitializing() && globalThis.Headers);
+  if (isInitializing()) {
+    loadFetch();
+  }
   if (MODE === "full") {
+    await prepareLibraries(hasEgress);
     await prime(handler);
   }
   await finishInitialization();

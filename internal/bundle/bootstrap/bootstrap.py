@@ -27,6 +27,7 @@ from burst_dry_run import run_dry
 from burst_json import decode_json, encode_json
 from burst_logging import configure_logging, flush_output, log_error
 from burst_postgres import failed_sessions, retry_failed_sessions
+from burst_preparation import prepare_libraries
 from burst_snapshot import prepare_snapshot, start_tracking
 
 Handler = Callable[[Any, LambdaContext], Any]
@@ -240,6 +241,7 @@ def main() -> NoReturn:
         exit_with_error(client, report_error(error))
 
     if burst_barriers.MODE == "full":
+        prepare_libraries()
         prime(client, handler)
     finish_initialization(client)
     handler = bootstrap.apply_patches(handler)

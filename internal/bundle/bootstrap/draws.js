@@ -10,7 +10,7 @@ const { addSource, captureFrames, describeCallSite, isFunctionFrame, matchesSite
 const { isInitializing, observer, waitUntilRestored } = require("./generators.js");
 const { observeCalls, removePatches, runObserver, undoSteps } = require("./patches.js");
 const { classifyCall, MIN_POOL_BYTES, trackBuffer, trackReset } = require("./pools.js");
-const { DRAW_HELPERS, HARMLESS_DRAWS, PER_REQUEST_DRAWS } = require("./sites.js");
+const { DRAW_HELPERS, HARMLESS_DRAWS, PER_REQUEST_DRAWS, PRIVATE_POOLS } = require("./sites.js");
 
 const CLASSIFIED_FRAME_COUNT = 4;
 // A stack trace takes about 20 µs. A function with more calls is itself a barrier.
@@ -27,6 +27,9 @@ function announceDraw(bytes) {
   const caller = frames.find((frame) => !matchesSite(frame, DRAW_HELPERS));
   // The function's own calls could take values from a pool unobserved, except from that of uuid, which slices it.
   const isPool = (bytes?.byteLength ?? bytes) >= MIN_POOL_BYTES;
+  if (isPool && MODE === "full" && frames.length > 0 && matchesSite(frames[0], PRIVATE_POOLS)) {
+    return;
+  }
   const isSlicedPool = isPool && ArrayBuffer.isView(bytes) && frames.length > 0 && matchesSite(frames[0], ["uuid/"]);
   if (isSlicedPool && !Object.hasOwn(bytes, "slice")) {
     observeCalls(bytes, "slice", createDrawObserver("uuid"));

@@ -13,7 +13,8 @@ const sources = new Map();
 const descriptions = new Map();
 
 const isOwnFrame = ({ file }) => file.startsWith(`${__dirname}/`);
-const isFunctionFrame = (frame) => frame.file.startsWith("/") && !isOwnFrame(frame);
+// Next.js wraps the functions that draw, and only forwards their results.
+const isFunctionFrame = (frame) => frame.file.startsWith("/") && !isOwnFrame(frame) && !frame.file.includes("/next/dist/server/node-environment-extensions/");
 
 /** Returns the frames of the function and of Node.js, innermost first. */
 function captureFrames() {

@@ -27,6 +27,7 @@ const PER_REQUEST_DRAWS = [
   /\.headers\[[\w$.]+\]=[^;]{0,20}@@[^]*`attempt=\$\{/,
   "@aws-sdk/client-",
   "@aws-sdk/core/",
+  "@aws-sdk/middleware-retry/",
   // Multipart boundaries.
   "axios/",
   "form-data/",
@@ -43,7 +44,10 @@ const PER_REQUEST_DRAWS = [
   "@sentry/",
 ];
 
+/** These fill a pool that only they can read, for the IDs of requests. pools.js renews it. */
+const PRIVATE_POOLS = ["next/dist/compiled/next-server/"];
+
 /** These read the clock or the process ID while they load, and put neither in a request or a seed. */
 const HARMLESS_CLOCK_IMPORTS = ["lodash/", "pino/"];
 
-module.exports = { DRAW_HELPERS, HARMLESS_CLOCK_IMPORTS, HARMLESS_DRAWS, PER_REQUEST_DRAWS };
+module.exports = { DRAW_HELPERS, HARMLESS_CLOCK_IMPORTS, HARMLESS_DRAWS, PER_REQUEST_DRAWS, PRIVATE_POOLS };

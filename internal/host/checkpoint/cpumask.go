@@ -26,6 +26,9 @@ type CPUMask struct {
 	features cpufeature.Set
 	// Entropy shares the tracer with the mask.
 	Entropy entropy.Tracker
+	// HasEgress is set if the process may reach a server.
+	HasEgress bool
+	goRoots   goRootsCall
 }
 
 // NewCPUMask attaches to pid, which has one thread. The mask takes effect when
@@ -50,6 +53,8 @@ func (m *CPUMask) handleStop(stop tracee.Stop) error {
 		}
 		if err := errors.Join(m.trapCPUID(thread), occupyV8Hints(thread), disableVDSOGetrandom(thread), m.Entropy.Reset(thread, injectSyscall)); err != nil {
 			return err
+		} else if m.HasEgress {
+			m.goRoots = prepareGoRootsCall(thread, m.Entropy.GoProgram)
 		}
 	case stop.Event == unix.PTRACE_EVENT_SECCOMP:
 		return m.Entropy.HandleSyscallEntry(thread, injectSyscall)
@@ -61,6 +66,9 @@ func (m *CPUMask) handleStop(stop tracee.Stop) error {
 	case stop.Event == unix.PTRACE_EVENT_STOP:
 		return errors.Join(m.Entropy.SetBreakpoints(thread), thread.Continue(0))
 	case stop.Event == 0 && stop.Signal == unix.SIGTRAP && unix.Tgkill(m.pid, thread.ID, 0) == nil:
+		if isHandled, err := m.goRoots.handleTrap(thread); isHandled || err != nil {
+			return err
+		}
 		return m.Entropy.HandleTrap(thread)
 	case stop.Event == 0 && stop.Signal == unix.SIGSEGV:
 		return m.emulateCPUID(thread)

@@ -142,6 +142,9 @@ func buildCommand(root string, spec Spec) (command, error) {
 	if delete(variables, barrier.ModeVariable); spec.Mode == barrier.Early || spec.Mode == barrier.Exec {
 		variables[barrier.ModeVariable] = string(spec.Mode)
 	}
+	if len(spec.AllowEgress) > 0 && spec.Runtime == bundle.RuntimeNode && spec.Port == 0 {
+		variables["BURST_HAS_EGRESS"] = "1" // the bootstrap prepares TLS and fetch, and removes it
+	}
 	bundle.AddNodePreload(root, spec.Runtime, variables)
 	// As on Lambda, a wrapper gets the interpreter's command as its arguments, and a provided runtime has none.
 	if wrapper := variables["AWS_LAMBDA_EXEC_WRAPPER"]; wrapper != "" && language != bundle.RuntimeProvided {

@@ -40,6 +40,7 @@ var programs = map[string]func() handler{
 	"unknown_seeds":      newUnknownSeeds,
 	"used_pcg":           newUsedPCG,
 	"false_pcgs":         newFalsePCGs,
+	"roots":              newRoots,
 	"clock_chacha8":      newClockChaCha8,
 	"unused_pcg":         newUnusedPCG,
 	"pools":              newPools,

@@ -1,0 +1,75 @@
+//go:build thirdparty
+
+package corpus
+
+import (
+	"net/http"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/host/barrier"
+)
+
+func TestGoSnapshotHasTheAuthoritiesThatAFreshProcessWouldLoad(t *testing.T) {
+	t.Parallel()
+	withSetenv := newSuite(bundle.Options{Runtime: bundle.RuntimeProvided}, func(directory string) error {
+		return runCommand("env", "CGO_ENABLED=0", "go", "build", "-tags=setenv", "-o", filepath.Join(directory, "bootstrap"), "./provided")
+	})
+	loadRoots := func(language *suite, path string) (count, allocationCount int) {
+		f := language.newFunction(t, "roots").withServer(func(http.ResponseWriter, *http.Request) {})
+		f.spec.Env["SSL_CERT_DIR"], f.spec.Env["SSL_CERT_FILE"] = "/absent", path
+		answer := decodeJSON[[2]int](t, f.deployAs(barrier.Full).restore().call("0"))
+		return answer[0], answer[1]
+	}
+	const systemPath = "/etc/ssl/certs/ca-certificates.crt"
+	count, allocationCount := loadRoots(golang, systemPath)
+	require.Greater(t, count, 50)
+	require.Less(t, allocationCount, 5*count, "parsing takes dozens for each")
+	count, _ = loadRoots(golang, "/tmp/roots.pem")
+	require.Equal(t, 1, count, "the handler writes the file")
+	count, _ = loadRoots(withSetenv, systemPath)
+	require.Equal(t, 1, count, "the handler sets the variable")
+}
+
+func TestPreparationOfNodeLibrariesRunsNoCodeOfTheFunction(t *testing.T) {
+	t.Parallel()
+	for name, program := range map[string]struct{ source, expected string }{
+		"plain":              {"", "[true, 0]"},
+		"replaced method":    {"const { json } = express.response; express.response.json = function (body) { callCount++; return json.call(this, body); };", "[false, 0]"},
+		"replaced request":   {`const http = require("node:http"), { request } = http; http.request = (...args) => (callCount++, request(...args));`, "[false, 0]"},
+		"channel subscriber": {`require("node:diagnostics_channel").subscribe("undici:request:create", () => callCount++);`, "[false, 0]"},
+		"replaced fetch":     {"globalThis.fetch = () => callCount++;", "[true, 0]"},
+		"own dispatcher":     {`require("undici").setGlobalDispatcher({ dispatch: () => callCount++ });`, "[true, 0]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// Express loads its encodings when it first parses a body.
+			f := nodeLibraries.newInlineFunction(t, ".js", `
+const express = require("express"), { S3Client } = require("@aws-sdk/client-s3");
+let callCount = 0;
+require("serverless-http")(express().use(() => callCount++));
+new S3Client().middlewareStack.add(() => () => callCount++);
+`+program.source+`
+exports.handler = async () => [Object.keys(require.cache).some((path) => path.endsWith("iconv-lite/encodings/index.js")), callCount];`)
+			f.withServer(func(http.ResponseWriter, *http.Request) { t.Error("the function's server got a request") })
+			require.JSONEq(t, program.expected, f.deployAs(barrier.Full).restore().call("0"))
+		})
+	}
+}
+
+func TestPythonSnapshotHasWhatLibrariesLoadForTheirFirstRequest(t *testing.T) {
+	t.Parallel()
+	f := pythonClients.newInlineFunction(t, ".py", `
+import boto3, fastapi, sys
+app, client = fastapi.FastAPI(), boto3.client("sqs")
+@app.get("/")
+def get_index(): raise AssertionError
+def handler(event, context):
+    authorities = client._endpoint.http_session._manager.connection_pool_kw["ssl_context"].cert_store_stats()["x509_ca"]
+    return [authorities > 0, "anyio._backends._asyncio" in sys.modules, id(get_index) in fastapi.routing._endpoint_context_cache]`).
+		withVariable("AWS_ACCESS_KEY_ID", "key").withVariable("AWS_SECRET_ACCESS_KEY", "secret").withVariable("AWS_EC2_METADATA_DISABLED", "true")
+	require.JSONEq(t, "[true, true, true]", f.deployAs(barrier.Full).restore().call("0"))
+}
