@@ -113,6 +113,8 @@ func (o *goObserver) recordSyscallDraw(memory io.ReaderAt, buffer Span, register
 	}
 }
 
+func (o *goObserver) hasSeededOpenSSL() bool { return o.cgo.hasSeededOpenSSL() }
+
 func (o *goObserver) recordProcessIDRead(memory io.ReaderAt, registers unix.PtraceRegs) {
 	o.cgo.recordProcessIDRead(memory, registers)
 }

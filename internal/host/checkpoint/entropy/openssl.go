@@ -24,7 +24,8 @@ func isObservedByBootstrap(mapping *procfs.ProcMap) bool {
 	return interpreterFile.MatchString(mapping.Pathname) || bindingFile.MatchString(mapping.Pathname)
 }
 
-// recordProcessIDRead gets each getpid.
+func (o *libcObserver) hasSeededOpenSSL() bool { return len(o.openSSLCode) > 0 }
+
 func (o *libcObserver) recordProcessIDRead(memory io.ReaderAt, registers unix.PtraceRegs) {
 	returnAddress := readWord(memory, registers.Rsp) // getpid has no stack frame
 	library := findCode(o.openSSLCode, returnAddress)

@@ -28,7 +28,7 @@ const (
 type Injector func(thread *tracee.Thread, number int, args ...uint64) (result uint64, _ error)
 
 func buildDrawFilter() []bpf.Instruction {
-	return seccomp.BuildTraceFilter(seccomp.AnyArgument, unix.SYS_GETRANDOM, unix.SYS_GETPID, unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_CONNECT)
+	return seccomp.BuildTraceFilter(seccomp.AnyArgument, unix.SYS_GETRANDOM, unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_CONNECT)
 }
 
 func buildDescriptorFilter(descriptor uint64) []bpf.Instruction {
@@ -95,10 +95,10 @@ func (t *Tracker) HandleSyscallEntry(thread *tracee.Thread, inject Injector) err
 			err = t.watchNewDescriptor(thread, inject)
 		}
 	case unix.SYS_GETRANDOM:
-		err = t.observeDraw(thread, registers.Rdi)
+		err = t.observeDraw(thread, inject, registers.Rdi)
 	default:
 		if isRandomDevice(thread, registers.Rdi) {
-			err = t.observeDraw(thread, registers.Rsi)
+			err = t.observeDraw(thread, inject, registers.Rsi)
 		}
 	}
 	return errors.Join(err, thread.Continue(0))
@@ -137,12 +137,16 @@ func (t *Tracker) watchNewDescriptor(thread *tracee.Thread, inject Injector) err
 	return nil
 }
 
-func (t *Tracker) observeDraw(thread *tracee.Thread, bufferAddress uint64) error {
+func (t *Tracker) observeDraw(thread *tracee.Thread, inject Injector, bufferAddress uint64) error {
 	registers, err := completeSyscall(thread)
 	switch {
 	case err != nil || int64(registers.Rax) <= 0:
 	case !t.isSubprocess(thread):
 		t.observer.recordSyscallDraw(tracee.Memory(thread.ID), Span{bufferAddress, registers.Rax}, registers)
+		if !t.observesProcessID && t.observer.hasSeededOpenSSL() { // other programs may read it often
+			t.observesProcessID = true
+			return t.installFilter(thread, inject, seccomp.BuildTraceFilter(seccomp.AnyArgument, unix.SYS_GETPID))
+		}
 	case registers.Orig_rax != unix.SYS_GETRANDOM || !isStartupDraw(registers.Rax, registers.Rdx):
 		name, _ := os.ReadFile(procfile.Path(thread.ID, "comm")) // fails only after an exit
 		t.findings.addBarrier(strings.ToValidUTF8("subprocess "+strings.TrimSpace(string(name)), "?"), randomValue)

@@ -61,6 +61,8 @@ type observer interface {
 	handleHit(memory io.ReaderAt, index int, registers unix.PtraceRegs)
 	// recordSyscallDraw gets a completed getrandom, or a read of a random device, that has filled buffer.
 	recordSyscallDraw(memory io.ReaderAt, buffer Span, registers unix.PtraceRegs)
+	// recordProcessIDRead gets each getpid once hasSeededOpenSSL is true.
+	hasSeededOpenSSL() bool
 	recordProcessIDRead(memory io.ReaderAt, registers unix.PtraceRegs)
 	finish(process StoppedProcess, findings *Findings)
 }
@@ -76,9 +78,10 @@ type Tracker struct {
 	// FilterCount is the number of seccomp filters that the tracker has installed in the process.
 	FilterCount uint64
 
-	observer  observer // nil until the process executes a program
-	hitCounts [tracee.BreakpointCount]int
-	pid       int
+	observer          observer // nil until the process executes a program
+	hitCounts         [tracee.BreakpointCount]int
+	pid               int
+	observesProcessID bool
 	// isWatched is set for the descriptors whose reads stop the process.
 	isWatched map[uint64]bool
 	// findings has the barriers that no observer reports, such as the draws of subprocesses.
