@@ -28,6 +28,7 @@ func TestDeployGoesOnWhileAPassMakesProgress(t *testing.T) {
 			deployed, requestCount := []api.Version{}, 0
 			routes := http.NewServeMux()
 			routes.HandleFunc("POST /v1/changes", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(api.Change{ID: 1}) })
+			routes.HandleFunc("GET /v1/runtimes", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode([]api.Runtime{}) })
 			routes.HandleFunc("GET /v1/functions", func(w http.ResponseWriter, _ *http.Request) {
 				mu.Lock()
 				defer mu.Unlock()

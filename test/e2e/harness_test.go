@@ -182,7 +182,7 @@ func runCommand(t *testing.T, command *exec.Cmd) string {
 var undecidedReason = regexp.MustCompile(`the shard's (leader is unknown|leader did not decide|store has more requests)|has not reached a store yet`)
 
 // sendRequest makes an HTTP/1.1 request to the first gateway with the administrator's token, unless
-// header has another. It repeats the request after a 503, which a busy machine can cause at any time, and after
+// header has another. It repeats the request after a 503 (500 in the Lambda API), which a busy machine can cause at any time, and after
 // the 429 that the same causes give a submit without an ID.
 func (c *testCluster) sendRequest(t *testing.T, method, path string, header http.Header, body string) (*http.Response, string) {
 	t.Helper()
@@ -200,7 +200,9 @@ func (c *testCluster) sendRequest(t *testing.T, method, path string, header http
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		isUndecided := response.StatusCode == http.StatusTooManyRequests && undecidedReason.Match(content)
-		if response.StatusCode != http.StatusServiceUnavailable && !isUndecided {
+		isUnconfirmed := response.StatusCode == http.StatusServiceUnavailable ||
+			response.StatusCode == http.StatusInternalServerError && bytes.Contains(content, []byte("could not be confirmed in time"))
+		if !isUnconfirmed && !isUndecided {
 			return response, string(content)
 		}
 		time.Sleep(pollInterval)
