@@ -42,7 +42,7 @@ A caller is now blocked only if one call has made no progress for a minute, or i
 
 ## Limits
 
-- A joined run that is lost before its first report leaves no record of how far it was, so its rerun counts in full, as for a caller that joined at its start.
+- A joined run that is lost before its first report leaves no record of how far it was, so its rerun counts for nothing. Counting it in full, as at first, could save a false timeout. The callee's own timeout bounds the wait.
 - A result that arrives without any report counts for at most 100 ms, which may precede the join.
 - A call counts 50 ms however long its payload takes, so a loop of large calls times out late.
 - `schedstat` shows a thread that yields as it shows a preempted one. Counting that time would save false timeouts on a saturated host, so [the late, bounded timeout](cpu-wait-counts-against-the-timeout.md) stays.

@@ -15,13 +15,13 @@ One to six runs in a row each lose 5 ms to 5 s. The counts are simulated, and th
 | 20 ms of faults or 100 ms of any waits, whatever the run has written | 80,262 | 14,239 | 3,960 | 1,539 | 0 | 1.92 |
 | The same, but never after a write that follows the last call | 78,411 | 20,050 | 0 | 1,539 | 267 | 1.83 |
 | That, and 1 s of waits for a run with writes and without calls | 75,128 | 23,732 | 0 | 1,140 | 965 | 1.74 |
-| **The same thresholds, for the loss after the last write** | 77,535 | 22,370 | 0 | 95 | 0 | 1.76 |
+| **The same thresholds, for the loss after the last write** | 77,703 | 22,297 | 0 | 0 | 0 | 1.76 |
 
 **Writes.** The fourth rule was built first. It saved the timeout of an order's last query after a pause, and the model had no handler that undoes a step without calls. A tester (a model) wrote one: hold, a 503 from the provider, release,
 raise. Every cold start made that error provisional, and the rerun confirmed without a seat. The fifth rule still did so on busy cores, where gaps of 20 ms are routine.
 
-The order of events decides both. A write that reacts to lost time comes after it, and an error that follows an undo comes soon after its write. So only the loss after the last write counts. Pauses and page waits are read at each write.
-Waits for a CPU are too dear to read there, so they count only if 250 ms have passed since the write, and only without calls, as in the released rule. That causes the 95.
+The order of events decides both. A write that reacts to lost time comes after it, and an error that follows an undo comes soon after its write. So only the loss after the last write counts. The meters are read at each write.
+Reading the threads there first seemed too dear, so any wait for a CPU counted if 250 ms had passed since the write. That was wrong 95 times, and a second reader (a model) rejected it. Counting none caused 896 regressions.
 
 A client that closes its TLS connection at a timeout writes an alert, which the relay does not count. The model has no error reports, and no reset of an HTTP/2 stream. Both are encrypted writes after the loss, like a release, so those errors are saved.
 

@@ -80,6 +80,7 @@ type HandlerTime struct {
 	DurationNs    int64 `protobuf:"varint,1,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
 	ElapsedNs     int64 `protobuf:"varint,70,opt,name=elapsed_ns,json=elapsedNs,proto3" json:"elapsed_ns,omitempty"`
 	UnknownNs     int64 `protobuf:"varint,71,opt,name=unknown_ns,json=unknownNs,proto3" json:"unknown_ns,omitempty"`
+	IsRerun       bool  `protobuf:"varint,72,opt,name=is_rerun,json=isRerun,proto3" json:"is_rerun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +134,13 @@ func (x *HandlerTime) GetUnknownNs() int64 {
 		return x.UnknownNs
 	}
 	return 0
+}
+
+func (x *HandlerTime) GetIsRerun() bool {
+	if x != nil {
+		return x.IsRerun
+	}
+	return false
 }
 
 type FaultSampleRequest struct {
@@ -886,14 +894,15 @@ const file_host_proto_rawDesc = "" +
 	"host.proto\x12\bburst.v1\x1a\fcommon.proto\"U\n" +
 	"\x12HandlerTimeRequest\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
-	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\"l\n" +
+	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\"\x87\x01\n" +
 	"\vHandlerTime\x12\x1f\n" +
 	"\vduration_ns\x18\x01 \x01(\x03R\n" +
 	"durationNs\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18F \x01(\x03R\telapsedNs\x12\x1d\n" +
 	"\n" +
-	"unknown_ns\x18G \x01(\x03R\tunknownNs\"0\n" +
+	"unknown_ns\x18G \x01(\x03R\tunknownNs\x12\x19\n" +
+	"\bis_rerun\x18H \x01(\bR\aisRerun\"0\n" +
 	"\x12FaultSampleRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"F\n" +
 	"\vFaultSample\x12\x14\n" +

@@ -32,15 +32,17 @@ def handler(step, context):
     except TimeoutError:
         if step["HasFallback"]:
             return "fallback"
+        if step["ReportsFailure"]:
+            urllib.request.urlopen(os.environ["WITNESS_URL"] + "/failure-of-" + step["Label"]).read()
         raise`
 
-// callStep is the event of stepSource. Headers belong to the call of this step, and the last four fields to that of Next.
+// callStep is the event of stepSource. Headers belong to the call of this step, and the last five fields to that of Next.
 type callStep struct {
 	Function, Label              string
 	Headers                      map[string]string
 	Next                         *callStep
 	DelaySeconds, TimeoutSeconds float64
-	HasFallback                  bool
+	HasFallback, ReportsFailure  bool
 }
 
 // stepWitness records the starts of steps. It holds those whose label starts with "holder" until releaseHolders.
@@ -102,6 +104,18 @@ func (w *stepWitness) requireAnswer(function, id, expected string) {
 
 func TestQueuedCalls(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Hosts: 2, Slots: 16})
+
+	// The write may be a release, so no run may confirm the order afterwards.
+	t.Run("a write after a stalled call makes its timeout the result", func(t *testing.T) {
+		w := newStepWitness(t, cluster)
+		w.deployFunction("bank", 1)
+		w.deployFunction("store", 0, "bank")
+		w.startStep(callStep{Function: "bank", Label: "holder"})
+		w.startStep(callStep{Function: "store", Label: "order", TimeoutSeconds: 0.5, ReportsFailure: true, Next: &callStep{Function: "bank", Label: "charge"}})
+		require.Eventually(t, func() bool { return len(w.listStarts("failure-of-order")) > 0 }, waitTimeout, pollInterval)
+		w.releaseHolders()
+		require.Equal(t, "TimeoutError", cluster.waitForInvocation(t, "store", "order").FunctionError)
+	})
 
 	// The callers reach their calls late, and give up quickly. Each can start only because the one before has freed the
 	// only token of shop.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -144,3 +145,20 @@ def spin(seconds):
     end = time.thread_time() + seconds
     while time.thread_time() < end:
         pass`
+
+func TestHandlerThatYieldsItsCPUTimesOut(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	deployment := newPythonDeployment(t, "yields", `
+import os, time
+def handler(cpu_index, context):
+    os.sched_setaffinity(0, [cpu_index])
+    end = time.monotonic() + 5
+    while time.monotonic() < end:
+        os.sched_yield()`)
+	deployment.TimeoutMs = 200
+	cluster.deploy(t, deployment)
+	result := cluster.invoke(t, "yields", "", strconv.Itoa(occupyCPU(t.Context(), t)))
+	knownfailure.ExpectIntermittent(t, "A wait for a CPU that a handler causes itself extends its timeout", func(t require.TestingT) {
+		require.Equal(t, "Sandbox.Timeout", result.FunctionError)
+	})
+}

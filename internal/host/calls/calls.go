@@ -89,9 +89,8 @@ type Caller interface {
 	StartClock(getProgress func() time.Duration, expire func())
 	// BeforeNetworkWrite returns nil once bytes of the sandbox may leave the host.
 	BeforeNetworkWrite() error
-	// These three are those of journal.Journal.
-	HasCalled() bool
-	HasWrittenAfterLastCall() bool
+	// These two are those of journal.Journal.
+	EndsWithWrite() bool
 	MayHaveCompensated() bool
 	// GetLoss returns how long the calls have waited for the platform.
 	GetLoss() runclock.CallLoss

@@ -257,11 +257,7 @@ func (c *caller) BeforeNetworkWrite() error {
 	return err
 }
 
-func (c *caller) HasCalled() bool { return c.checkJournal((*journal.Journal).HasCalled) }
-
-func (c *caller) HasWrittenAfterLastCall() bool {
-	return c.checkJournal((*journal.Journal).HasWrittenAfterLastCall)
-}
+func (c *caller) EndsWithWrite() bool { return c.checkJournal((*journal.Journal).EndsWithWrite) }
 
 func (c *caller) MayHaveCompensated() bool {
 	return c.checkJournal((*journal.Journal).MayHaveCompensated)

@@ -208,7 +208,7 @@ func TestRetryRepeatsAFailedCallUnlessAWriteHasFollowed(t *testing.T) {
 			if hasWritten {
 				require.NoError(t, first.BeforeNetworkWrite())
 			}
-			require.Equal(t, hasWritten, first.HasWrittenAfterLastCall())
+			require.Equal(t, hasWritten, first.EndsWithWrite())
 			failure := &wire.JournalFailure{FunctionError: "Declined"}
 			require.Nil(t, finishRun(t, first, failure))
 			require.Same(t, failure, finishRun(t, f.startRun(t, 1, nil), nil).Failure, "a run without calls")

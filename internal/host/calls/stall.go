@@ -189,5 +189,6 @@ func (s *Server) fetchReport(ctx context.Context, key waitKey, hostAddress strin
 	answer, err := s.getHandlerTime(ctx, hostAddress, &wire.HandlerTimeRequest{Function: key.function, InvocationId: key.id})
 	return runclock.Report{
 		Elapsed: time.Duration(answer.GetElapsedNs()), Progress: time.Duration(answer.GetDurationNs()), Unknown: time.Duration(answer.GetUnknownNs()),
+		IsRerun: answer.GetIsRerun(),
 	}, err
 }

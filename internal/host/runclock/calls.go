@@ -31,6 +31,8 @@ type Report struct {
 	Progress time.Duration
 	// Unknown is the most that the next reports of the run's own callees can add to Progress.
 	Unknown time.Duration
+	// IsRerun is set unless this is the invocation's first run.
+	IsRerun bool
 }
 
 // CallLoss is the time that a run's calls have waited for the platform.
@@ -64,6 +66,9 @@ type Wait struct {
 	// baseline is at least the callee's progress at startedAt. The first report sets it.
 	baseline    time.Duration
 	hasBaseline bool
+	// hasSeenRun is set by the first report of a run. isUncharged is set if that was a rerun, whose lost run may have
+	// made all of its progress before startedAt.
+	hasSeenRun, isUncharged bool
 	// progress is the highest of any run of the callee, so a rerun counts only once it has passed the lost run.
 	progress, unknown time.Duration
 	hasEnded          bool
@@ -86,8 +91,11 @@ func (c *Calls) BeginDeferredWait(now time.Time) *Wait {
 
 // AddReport records the answer to a request that was sent at requestedAt.
 func (w *Wait) AddReport(requestedAt time.Time, report Report) {
+	elapsedAtJoin := max(report.Elapsed-requestedAt.Sub(w.startedAt), 0)
+	if !w.hasSeenRun && report.Elapsed > 0 {
+		w.hasSeenRun, w.isUncharged = true, report.IsRerun && elapsedAtJoin == 0
+	}
 	if !w.hasBaseline {
-		elapsedAtJoin := max(report.Elapsed-requestedAt.Sub(w.startedAt), 0)
 		w.baseline, w.hasBaseline = min(elapsedAtJoin, report.Progress+report.Unknown), true
 	}
 	if progress := report.Progress - w.baseline; progress > w.progress {
@@ -137,6 +145,9 @@ func (w *Wait) getLoss(now time.Time) (loss, unknown time.Duration) {
 		now = w.abandonedAt
 	}
 	reportAge := min(max(now.Sub(w.requestedAt), 0), GetReportInterval(w.requestedAt.Sub(w.startedAt)))
+	if w.isUncharged {
+		return now.Sub(w.startedAt), w.unknown + reportAge
+	}
 	return now.Sub(w.startedAt) - w.progress, w.unknown + reportAge
 }
 

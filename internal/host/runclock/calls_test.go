@@ -280,6 +280,19 @@ func TestOnlyProgressAfterAJoinCounts(t *testing.T) {
 	require.Positive(t, countWithoutBaseline, "the scenarios must expose a wrong rule")
 }
 
+func TestRerunOfAnUnseenRunIsNotCharged(t *testing.T) {
+	for isRerun, expectedLoss := range map[bool]time.Duration{false: 4 * time.Second, true: 10 * time.Second} {
+		var calls Calls
+		start := time.Unix(1, 0)
+		w, end := calls.BeginWait(start), start.Add(10*time.Second)
+		w.AddReport(start.Add(minReportInterval), Report{})
+		w.AddReport(start.Add(5*time.Second), Report{Elapsed: time.Second, Progress: time.Second, IsRerun: isRerun})
+		w.AddResult(end, 6*time.Second)
+		calls.EndWait(w, end)
+		require.Equal(t, expectedLoss-CallOverhead, calls.GetLoss(end).Total)
+	}
+}
+
 func TestHealthyCallsLoseNoTime(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(seedCount) {

@@ -48,20 +48,20 @@ func (l CallLoss) IsBlocked(elapsed, timeout time.Duration) bool {
 type Failure struct {
 	Loss
 	// ThreadDelay is that of cpuwait.Meter.
-	ThreadDelay      time.Duration
-	Timeout, Elapsed time.Duration
+	ThreadDelay time.Duration
+	Timeout     time.Duration
 	// IsTimeout is set if the run's clock has reached Timeout, and IsExit if the process has ended.
 	IsTimeout, IsExit bool
 	// Attempt is the number of runs that count against the limit of attempts.
 	Attempt uint32
 	// AfterLastWrite is nil unless the run has written to the network, and made no call since.
 	AfterLastWrite *Interval
-	// HasCalled and MayHaveCompensated are those of journal.Journal.
-	HasCalled, MayHaveCompensated bool
+	// MayHaveCompensated is that of journal.Journal.
+	MayHaveCompensated bool
 }
 
-// Interval is the last part of a run, with the losses that a host can read at each write without a system call.
-type Interval struct{ Elapsed, Pause, Pages time.Duration }
+// Interval is the last part of a run, with its losses.
+type Interval struct{ Elapsed, Pause, Pages, CPU time.Duration }
 
 // IsProvisional reports whether the invocation runs again. A handler's own timers run on during lost time, so that time
 // can cause any error.
@@ -80,17 +80,13 @@ func (f Failure) IsProvisional() bool {
 
 // hasLostTime leaves out a loss before the last write, because that write may be the handler's reaction to it.
 func (f Failure) hasLostTime() bool {
-	mayBeLate := f.GetTotal() >= max(f.Timeout/deadlineLossDivisor, MinFaultLoss)
 	switch after := f.AfterLastWrite; {
 	case f.IsExit && f.ThreadDelay >= MinFaultLoss: // A heap can grow by tens of MB while its collector waits for that long.
 		return true
-	case after == nil:
-		return f.Pause >= MinFaultLoss || f.Pages+f.ThreadDelay+f.Calls.Total >= minRoutineLoss || mayBeLate
-	case after.Pause >= MinFaultLoss || after.Pages >= minLossAfterWrite:
-		return true
-	default: // These losses may have preceded the write, so they repeat no run that could have undone a call.
-		return !f.HasCalled && after.Elapsed >= minLossAfterWrite &&
-			(after.Pages+f.ThreadDelay >= minLossAfterWrite || mayBeLate && f.GetTotal() >= f.Timeout-f.Elapsed)
+	case after != nil:
+		return after.Pause >= MinFaultLoss || after.Pages+after.CPU >= minLossAfterWrite
+	default:
+		return f.Pause >= MinFaultLoss || f.Pages+f.ThreadDelay+f.Calls.Total >= minRoutineLoss || f.GetTotal() >= max(f.Timeout/deadlineLossDivisor, MinFaultLoss)
 	}
 }
 

@@ -37,6 +37,8 @@ type modelHandler struct {
 // modelRun adds what rejected rules observe, and what no host can.
 type modelRun struct {
 	Failure
+	elapsed                                            time.Duration
+	hasCalled                                          bool
 	hasFailed, mentionsTimeout                         bool
 	hasClosedDelayedConnection                         bool
 	hasClosedStalledCall, hasOpenStalledCall           bool
@@ -66,10 +68,10 @@ func (h modelHandler) runOnce(random *rand.Rand, attempt uint32, lostTime time.D
 	faultIndex, cause := random.IntN(len(h.steps)), random.IntN(4)
 	for index, s := range h.steps {
 		r.recordOperation(s.operation)
-		if r.Elapsed += s.duration; index != faultIndex {
+		if r.elapsed += s.duration; index != faultIndex {
 			continue
 		}
-		r.Elapsed, r.hasExpired = r.Elapsed+lostTime, s.duration+lostTime > s.timeout
+		r.elapsed, r.hasExpired = r.elapsed+lostTime, s.duration+lostTime > s.timeout
 		switch {
 		case cause == 0:
 			r.Pages = lostTime
@@ -88,16 +90,16 @@ func (h modelHandler) runOnce(random *rand.Rand, attempt uint32, lostTime time.D
 		}
 		if r.hasExpired {
 			r.hasFailed, r.mentionsTimeout = true, h.mentionsTimeout
-			if r.HasCalled || r.AfterLastWrite != nil && index > 0 && h.undo == opEgress {
+			if r.hasCalled || r.AfterLastWrite != nil && index > 0 && h.undo == opEgress {
 				r.hasUndoneWithCall, r.hasUndoneWithEgress = h.undo == opCall, h.undo == opEgress
 				r.recordOperation(h.undo)
 			}
-			r.Elapsed += h.cleanupTime
+			r.elapsed += h.cleanupTime
 			break
 		}
 	}
 	if before := r.AfterLastWrite; before != nil {
-		r.AfterLastWrite = &Interval{r.Elapsed - before.Elapsed, r.Pause - before.Pause, r.Pages - before.Pages}
+		r.AfterLastWrite = &Interval{r.elapsed - before.Elapsed, r.Pause - before.Pause, r.Pages - before.Pages, r.CPU - before.CPU}
 	}
 	return r
 }
@@ -106,9 +108,9 @@ func (h modelHandler) runOnce(random *rand.Rand, attempt uint32, lostTime time.D
 func (r *modelRun) recordOperation(op operation) {
 	switch op {
 	case opCall:
-		r.HasCalled, r.AfterLastWrite = true, nil
+		r.hasCalled, r.AfterLastWrite = true, nil
 	case opEgress:
-		r.AfterLastWrite = &Interval{r.Elapsed, r.Pause, r.Pages}
+		r.AfterLastWrite = &Interval{r.elapsed, r.Pause, r.Pages, r.CPU}
 	}
 }
 
@@ -125,12 +127,12 @@ func (r *modelRun) abandonCall(lostTime, waitTime time.Duration) {
 // isRerunByReleasedRule is the table of the release with cluster version 5.
 func isRerunByReleasedRule(r modelRun) bool {
 	const longWait = 250 * time.Millisecond
-	if r.Attempt > 1 || r.HasCalled {
+	if r.Attempt > 1 || r.hasCalled {
 		r.CPU = 0
 	}
 	stall := r.Pause + r.Pages + r.Calls.Total
-	isLate := stall+r.CPU >= r.Timeout/10 && stall+min(r.CPU, r.Timeout/10) >= r.Timeout-r.Elapsed
-	hasWaited := !r.HasCalled && (r.Pages >= time.Second || r.Pages+r.CPU >= longWait && r.mentionsTimeout)
+	isLate := stall+r.CPU >= r.Timeout/10 && stall+min(r.CPU, r.Timeout/10) >= r.Timeout-r.elapsed
+	hasWaited := !r.hasCalled && (r.Pages >= time.Second || r.Pages+r.CPU >= longWait && r.mentionsTimeout)
 	return r.hasClosedStalledCall || r.Attempt < finalAttempt && (isLate || hasWaited || r.Pause >= longWait ||
 		r.hasClosedDelayedConnection && r.Pause >= 20*time.Millisecond || r.hasOpenStalledCall && r.Calls.Total >= longWait)
 }
@@ -160,7 +162,7 @@ func runInvocation(seed uint64, isRerun func(modelRun) bool, hasJournal bool) (_
 		switch last = h.runOnce(random, attempt, lostTime); {
 		case last.hasFailed && isRerun(last) && attempt <= finalAttempt:
 			hasDiverged = hasDiverged || hasJournal && (last.hasUndoneWithCall || last.hasUndoneWithEgress && last.Calls.Abandoned > 0)
-			hasUndone = hasUndone || last.HasCalled && (last.hasUndoneWithCall || last.hasUndoneWithEgress)
+			hasUndone = hasUndone || last.hasCalled && (last.hasUndoneWithCall || last.hasUndoneWithEgress)
 			hasUndoneRequest = hasUndoneRequest || last.hasUndoneWithEgress
 		case last.hasExpired || hasDiverged:
 			return outcomeSavedError, last
@@ -201,6 +203,7 @@ func TestRerunConfirmsNoUndoneCallAndCoversTheReleasedRule(t *testing.T) {
 	t.Parallel()
 	counts := countOutcomes(t, "chosen", func(r modelRun) bool { return r.IsProvisional() }, true)
 	require.Zero(t, counts.outcomes[outcomeWrong])
+	require.Zero(t, counts.outcomes[outcomeWrongWithoutCalls])
 	require.Zero(t, counts.regressions)
 	require.Greater(t, counts.outcomes[outcomeRight], countOutcomes(t, "released", isRerunByReleasedRule, false).outcomes[outcomeRight])
 }
@@ -217,7 +220,7 @@ func TestOtherRulesForWritesAreWorse(t *testing.T) {
 	t.Parallel()
 	chosen := countOutcomes(t, "chosen", func(r modelRun) bool { return r.IsProvisional() }, true)
 	other := countOutcomes(t, "any write after a call is final, and others are ignored", func(r modelRun) bool {
-		isFinal := r.HasCalled && r.AfterLastWrite != nil
+		isFinal := r.hasCalled && r.AfterLastWrite != nil
 		r.AfterLastWrite = nil
 		return !isFinal && r.IsProvisional()
 	}, true)
@@ -228,7 +231,7 @@ func TestOtherRulesForWritesAreWorse(t *testing.T) {
 func TestOneThresholdSavesErrorsThatTheReleasedRuleRepaired(t *testing.T) {
 	t.Parallel()
 	require.Positive(t, countOutcomes(t, "50 ms without waits for a CPU", func(r modelRun) bool {
-		return r.GetTotal()-r.CPU >= 50*time.Millisecond && (!r.HasCalled || r.AfterLastWrite == nil) && r.Attempt < finalAttempt
+		return r.GetTotal()-r.CPU >= 50*time.Millisecond && (!r.hasCalled || r.AfterLastWrite == nil) && r.Attempt < finalAttempt
 	}, true).regressions)
 }
 

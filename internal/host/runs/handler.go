@@ -41,7 +41,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	restoredAt, initialStall, initialSuspension := time.Now(), sandbox.StallTime(), t.suspension.advance()
 	t.observeStage("release_to_restored", restoredAt.Sub(r.releasedAt))
 	clock := &handlerClock{
-		startedAt: restoredAt, caller: caller,
+		startedAt: restoredAt, caller: caller, isRerun: request.Attempt > 1,
 		getPageStall:  func() time.Duration { return sandbox.StallTime() - initialStall },
 		getSuspension: func() time.Duration { return t.suspension.advance() - initialSuspension },
 	}
@@ -90,7 +90,6 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	if result.Result, err = sandbox.Invoke(ctx, invocation); err == nil && result.FunctionError == "" {
 		result.httpError = urlresponse.DescribeFailure(request.Run.InvocationId, result.Body, func() []byte { return request.Event })
 	}
-	afterLastWrite := clock.measureSinceLastWrite()
 	loss, hasFailed := clock.stop(), result.getFailure() != ""
 	result.hasSandboxFailed, result.pageStall = err != nil && !errors.Is(err, ErrBlocked), loss.Pages
 	// The SDK may still hold calls, which it would send under the identity of the sandbox's next invocation.
@@ -108,11 +107,11 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 
 	failure := runclock.Failure{
 		Loss: loss, ThreadDelay: clock.cpuWait.GetThreadDelay(isExit), Timeout: timeout, IsTimeout: isTimeout, IsExit: isExit,
-		Attempt: request.Attempt - request.RetryCount - request.ExemptAttemptCount, Elapsed: time.Since(restoredAt), AfterLastWrite: afterLastWrite,
+		Attempt: request.Attempt - request.RetryCount - request.ExemptAttemptCount, AfterLastWrite: clock.measureSinceLastWrite(),
 	}
 	if caller != nil {
 		result.isFinal = !isTimeout && !isExit && caller.MayHaveCompensated()
-		if failure.MayHaveCompensated, failure.HasCalled = result.isFinal, caller.HasCalled(); failure.HasCalled && !caller.HasWrittenAfterLastCall() {
+		if failure.MayHaveCompensated = result.isFinal; !caller.EndsWithWrite() {
 			failure.AfterLastWrite = nil
 		}
 		if failure.Calls.Abandoned = time.Duration(abandonedLoss.Load()); !failure.IsTimeout {

@@ -13,6 +13,7 @@ import (
 // handlerClock gathers the runclock.Loss of one run from the host's meters.
 type handlerClock struct {
 	startedAt time.Time
+	isRerun   bool
 	// getPageStall and getSuspension return the times for which this host has kept the sandbox from running.
 	getPageStall, getSuspension func() time.Duration
 	// cpuWait is started by the sandbox, which adds it to getStall.
@@ -39,7 +40,7 @@ func (c *handlerClock) getLoss() runclock.Loss {
 }
 
 func (c *handlerClock) recordWrite() {
-	c.beforeLastWrite.Store(&runclock.Interval{Elapsed: time.Since(c.startedAt), Pause: c.getSuspension(), Pages: c.getPageStall()})
+	c.beforeLastWrite.Store(&runclock.Interval{Elapsed: time.Since(c.startedAt), Pause: c.getSuspension(), Pages: c.getPageStall(), CPU: c.cpuWait.GetTotal()})
 }
 
 func (c *handlerClock) measureSinceLastWrite() *runclock.Interval {
@@ -47,7 +48,10 @@ func (c *handlerClock) measureSinceLastWrite() *runclock.Interval {
 	if before == nil {
 		return nil
 	}
-	return &runclock.Interval{Elapsed: time.Since(c.startedAt) - before.Elapsed, Pause: c.getSuspension() - before.Pause, Pages: c.getPageStall() - before.Pages}
+	return &runclock.Interval{
+		Elapsed: time.Since(c.startedAt) - before.Elapsed, Pause: c.getSuspension() - before.Pause, Pages: c.getPageStall() - before.Pages,
+		CPU: c.cpuWait.GetTotal() - before.CPU,
+	}
 }
 
 // stop keeps the time that the platform takes to judge and save the result out of the run's progress.
@@ -82,5 +86,5 @@ func (t *Table[S]) GetHandlerTime(request *wire.HandlerTimeRequest) *wire.Handle
 		return &wire.HandlerTime{}
 	}
 	report := latest.getReport()
-	return &wire.HandlerTime{DurationNs: int64(report.Progress), ElapsedNs: int64(report.Elapsed), UnknownNs: int64(report.Unknown)}
+	return &wire.HandlerTime{DurationNs: int64(report.Progress), ElapsedNs: int64(report.Elapsed), UnknownNs: int64(report.Unknown), IsRerun: latest.isRerun}
 }

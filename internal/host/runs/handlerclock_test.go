@@ -28,9 +28,8 @@ type fakeCaller struct {
 func (*fakeCaller) LoadJournal(context.Context) (bool, error) { return false, nil }
 func (*fakeCaller) BeforeNetworkWrite() error                 { return nil }
 func (*fakeCaller) StartClock(func() time.Duration, func())   {}
-func (*fakeCaller) HasCalled() bool                           { return true }
 func (c *fakeCaller) MayHaveCompensated() bool                { return c.hasCompensated }
-func (c *fakeCaller) HasWrittenAfterLastCall() bool           { return c.hasWritten }
+func (c *fakeCaller) EndsWithWrite() bool                     { return c.hasWritten }
 
 func (*fakeCaller) CheckResult(context.Context, *wire.JournalFailure) (*calls.Divergence, error) {
 	return nil, nil

@@ -100,8 +100,8 @@ type Journal struct {
 	holdsWritesAt time.Time
 	// lastCalls holds this run's latest call of each function.
 	lastCalls map[string]*wire.JournalCall
-	// These two describe this run, from its first call on.
-	hasWrittenAfterLastCall, hasWrittenBetweenCalls bool
+	// These two describe this run.
+	endsWithWrite, hasWrittenBetweenCalls bool
 	// writeEntryCount is the number of entries up to the last write that this run has added.
 	writeEntryCount int
 }
@@ -201,8 +201,8 @@ func (j *Journal) BeginCall(draft *wire.JournalCall, history *History, now time.
 		call.startedAt, call.outputAge, j.unsettled = now, minTimeout, append(j.unsettled, call)
 		j.markRepeated(call.index)
 		history.addCall(draft, j.lastCalls[draft.Function])
-		j.lastCalls[draft.Function] = draft
-		j.hasWrittenBetweenCalls, j.hasWrittenAfterLastCall = j.hasWrittenBetweenCalls || j.hasWrittenAfterLastCall, false
+		j.hasWrittenBetweenCalls = j.hasWrittenBetweenCalls || j.endsWithWrite && len(j.lastCalls) > 0
+		j.lastCalls[draft.Function], j.endsWithWrite = draft, false
 	}
 	return call, nil
 }
@@ -300,7 +300,7 @@ func (j *Journal) RecordAnswer(call *Call, answer *wire.JournalAnswer) {
 
 // BeginWrite notes a network write. It may leave once MayWrite is true and the first entryCount entries have committed.
 func (j *Journal) BeginWrite(now time.Time) (entryCount int) {
-	if j.hasWrittenAfterLastCall = j.HasCalled(); !j.holdsWritesAt.IsZero() && !now.Before(j.holdsWritesAt) {
+	if j.endsWithWrite = true; !j.holdsWritesAt.IsZero() && !now.Before(j.holdsWritesAt) {
 		j.HoldWrites()
 	}
 	for _, call := range j.unsettled {
@@ -346,14 +346,11 @@ func (j *Journal) MayWrite() bool { return !j.HasDiverged() || j.unrepeated[0] >
 // HoldWrites makes the run's writes wait until it has repeated every output.
 func (j *Journal) HoldWrites() { j.overtakenCount = len(j.entries) }
 
-// HasCalled reports whether this run has made a call.
-func (j *Journal) HasCalled() bool { return len(j.lastCalls) > 0 }
-
-// HasWrittenAfterLastCall reports whether this run may have undone a call over the network.
-func (j *Journal) HasWrittenAfterLastCall() bool { return j.hasWrittenAfterLastCall }
+// EndsWithWrite reports whether this run has written to the network, and made no call since.
+func (j *Journal) EndsWithWrite() bool { return j.endsWithWrite }
 
 // MayHaveCompensated reports whether this run has made a call, a write, and then only calls that succeeded. If it fails
 // then, a network request has probably failed, and the last calls have undone the first. Another run would repeat that request.
 func (j *Journal) MayHaveCompensated() bool {
-	return j.hasWrittenBetweenCalls && !j.hasWrittenAfterLastCall && len(j.unsettled) == 0
+	return j.hasWrittenBetweenCalls && !j.endsWithWrite && len(j.unsettled) == 0
 }

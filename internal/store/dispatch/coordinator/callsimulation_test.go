@@ -123,8 +123,9 @@ func TestSimulationOfCalls(t *testing.T) {
 					if past.result != nil {
 						functionError := past.result.State.Result.FunctionError
 						errorCounts[functionError]++
-						// Faults can use up a handler's provisional failures, and a restore can lack the caller of a queued call.
-						isExcused := seed%2 == 1 && (functionError == simTimerError || functionError == CancelledError)
+						// Faults can use up the attempts. A restore can lack the caller of a queued call, and a failed caller leaves its calls behind.
+						isExcused := seed%2 == 1 && (functionError == simTimerError && past.result.State.Result.Attempt-past.outageCount >= simFinalAttempt || functionError == AttemptsExhaustedError ||
+							functionError == CancelledError && (seed%4 == 3 || w.checker.getCallerHistory(past.record).result.GetState().GetResult().GetFunctionError() != ""))
 						if functionError != "" && functionError != scenario.expectedError && !isExcused {
 							w.failf("%v saved %v", past.record, past.result)
 						}
@@ -139,7 +140,7 @@ func TestSimulationOfCalls(t *testing.T) {
 }
 
 func (s callScenario) runLoad(t *testing.T, seed uint64, metrics *Metrics) *world {
-	config := worldConfig{seed: seed, shardCount: 1 + int(seed/2%4), hostCount: 4, slotCount: 1 + int(seed%7), maxAttempts: 100, maxQueueLength: []int{0, 0, 4}[seed%3]}
+	config := worldConfig{seed: seed, shardCount: 1 + int(seed/2%4), hostCount: 4, slotCount: 1 + int(seed%7), maxAttempts: 6, maxQueueLength: []int{0, 0, 4}[seed%3]}
 	w := newWorld(t, config, metrics)
 	w.deployHandlers(s.handlers)
 	w.offerShare = 0.2

@@ -40,6 +40,10 @@ func TestSimulationOfRetries(t *testing.T) {
 // checkRetryState follows a record after each commit.
 func (c *checker) checkRetryState(record *wire.LedgerRecord) {
 	past := c.getHistory(ledger.GetRecordKey(record))
+	if c.world.handlers != nil {
+		// A suspension returns its attempt if it has waited. One that ends the last attempt resumes in any case.
+		past.outageCount = max(record.ExemptAttemptCount+c.world.config.maxAttempts, record.Attempt-record.RetryCount) - c.world.config.maxAttempts
+	}
 	switch {
 	case record.RetryCount > past.retryCount:
 		failureTime := past.runs[len(past.runs)-1].failureTime

@@ -63,7 +63,6 @@ type history struct {
 	// outageCount counts the failed runs that use no attempt.
 	outageCount    uint32
 	completionTime time.Duration
-	journal        []string
 	// isCancelled is set by an operator's cancellation, which a release in flight may outlast.
 	isCancelled bool
 	// isAcknowledged is set once a client has been told of the acceptance.

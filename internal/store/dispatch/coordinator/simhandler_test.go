@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -15,7 +14,7 @@ const (
 	// simBlockLimit stands for a function's timeout and the minute beyond it.
 	simBlockLimit       = 2 * time.Second
 	simResubmitInterval = 250 * time.Millisecond
-	// A handler's error is final from simFinalAttempt on. A run that adds an entry to its journal uses no attempt.
+	// A handler's error is final from simFinalAttempt on.
 	simFinalAttempt = 5
 	simTimerError   = "TimeoutError"
 )
@@ -47,18 +46,11 @@ type simCaller struct {
 	report  *wire.CompleteRequest
 	steps   [][]simCall
 	// stepIndex is len(steps) once the handler has ended.
-	stepIndex     int
-	unanswered    []*wire.AwaitedCall
-	hasAddedEntry bool
+	stepIndex  int
+	unanswered []*wire.AwaitedCall
 }
 
 func (c *simCaller) isAtStep(index int) bool { return c.stepIndex == index && !c.run.host.isDead }
-
-func (c *simCaller) addEntry(entry string) {
-	if past := c.world.checker.getHistory(ledger.GetRunKey(c.release.Run)); !slices.Contains(past.journal, entry) {
-		past.journal, c.hasAddedEntry = append(past.journal, entry), true
-	}
-}
 
 func (c *simCaller) startStep(index int) {
 	if c.stepIndex, c.unanswered = index, nil; index == len(c.steps) {
@@ -73,7 +65,6 @@ func (c *simCaller) startStep(index int) {
 			submit.CallContext.CallerFunction, submit.CallContext.CallerId = c.release.Run.Function, c.release.Run.InvocationId
 		}
 		c.unanswered = append(c.unanswered, awaited)
-		c.addEntry("call " + id)
 		c.submitUntilAnswered(index, awaited, submit)
 	}
 	c.world.schedule(cmp.Or(c.stepTimeout, simBlockLimit), func() {
@@ -91,7 +82,6 @@ func (c *simCaller) submitUntilAnswered(stepIndex int, call *wire.AwaitedCall, s
 	request := c.world.newRequest(getCallKey(call), smallEvent)
 	request.call, request.onReply = submit, func(state *wire.InvocationState) {
 		if isOpen() && (state.Status == statusCompleted || state.Status == statusAccepted && call.IsAsync) {
-			c.addEntry("answer " + call.InvocationId)
 			c.unanswered = slices.DeleteFunc(c.unanswered, func(other *wire.AwaitedCall) bool { return other == call })
 			if len(c.unanswered) == 0 || c.needsOneAnswer {
 				c.startStep(stepIndex + 1)
@@ -105,13 +95,10 @@ func (c *simCaller) submitUntilAnswered(stepIndex int, call *wire.AwaitedCall, s
 func (c *simCaller) abandonStep() {
 	switch c.run.hasFailed = !c.hasFallback; {
 	case c.hasFallback:
-	case c.stepTimeout > 0 && !c.hasAddedEntry && c.release.Attempt-c.release.ExemptAttemptCount >= simFinalAttempt:
+	case c.stepTimeout > 0 && c.release.Attempt-c.release.ExemptAttemptCount >= simFinalAttempt:
 		c.report.Result.FunctionError, c.run.failureTime = simTimerError, c.world.now
 	default:
 		c.report.Result, c.report.PlatformError, c.report.AwaitedCalls = nil, "a call is unanswered", c.unanswered
-		if c.report.HasWaitedForOrigin = c.stepTimeout == 0 || c.hasAddedEntry; c.report.HasWaitedForOrigin {
-			c.world.checker.getHistory(ledger.GetRunKey(c.release.Run)).outageCount++
-		}
 	}
 	c.endRun()
 }
