@@ -48,6 +48,9 @@ Reading `AmendRestored` explained an earlier lead, six reruns at once above a ca
 
 The first end-to-end test of mutual joins had no cap, and saved the handler's own `TimeoutError`: both handlers were running, so neither wait was lost time.
 
+The simulated handlers at first used no attempt when they added a journal entry, which the host never did. Without that exemption, a caller that blocked in its last attempt saved
+`Platform.AttemptsExhausted`. It is now suspended like any other.
+
 ## Costs
 
 - Recursion deeper than its cap now completes, but each level beyond the cap costs the handler's own timeout on the call, or `--timeout` and a minute. A runaway

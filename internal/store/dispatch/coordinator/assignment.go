@@ -276,7 +276,8 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 		c.noteFailure(inv, "platform_error")
 		command = c.buildMove(inv, nil, true)
 		command.GetMove().IsAttemptExempt = true
-	case c.hasExhaustedAttempts(inv.record):
+	// The last attempt may be suspended too, because a wait returns it.
+	case c.hasExhaustedAttempts(inv.record) && (len(request.AwaitedCalls) == 0 || countLimitedAttempts(inv.record) > c.config.MaxAttempts):
 		command = c.buildFinalError(inv.record, AttemptsExhaustedError, describeExhaustion(inv.record, request.PlatformError))
 	default:
 		// The host forgets the run after done, so the failure must commit before a slot is found.

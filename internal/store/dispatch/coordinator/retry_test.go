@@ -41,8 +41,11 @@ func TestSimulationOfRetries(t *testing.T) {
 func (c *checker) checkRetryState(record *wire.LedgerRecord) {
 	past := c.getHistory(ledger.GetRecordKey(record))
 	if c.world.handlers != nil {
-		// A suspension returns its attempt if it has waited. One that ends the last attempt resumes in any case.
-		past.outageCount = max(record.ExemptAttemptCount+c.world.config.maxAttempts, record.Attempt-record.RetryCount) - c.world.config.maxAttempts
+		// A suspension returns its attempt if it has waited. One that ends the last attempt resumes in any case, once.
+		past.outageCount = record.ExemptAttemptCount
+		if countLimitedAttempts(record) > c.world.config.maxAttempts {
+			past.outageCount++
+		}
 	}
 	switch {
 	case record.RetryCount > past.retryCount:
