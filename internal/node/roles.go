@@ -90,7 +90,8 @@ func (n *node) addStore() error {
 	originService, err = origin.New(origin.Config{
 		Endpoint: n.endpoint, Router: n.router, DataDirectory: n.config.DataDirectory, URL: n.config.Origin, Logger: n.logger, Metrics: n.metrics,
 		MeasureUtilization: new(cpuload.Monitor).GetProcessUtilization, IsNewCluster: isNewCluster,
-		ListHosts: func() []*wire.Member { return n.members.View().Hosts() },
+		WaitToWrite: replicationNode.WaitForBulkTurn,
+		ListHosts:   func() []*wire.Member { return n.members.View().Hosts() },
 		// New invocations are refused one margin above the reserve, and deploys one margin before that. Recovery comes before both.
 		GetReservedBytes: func(isRecovery bool) int64 {
 			space := replicationNode.GetDiskSpace()

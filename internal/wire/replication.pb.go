@@ -1375,8 +1375,8 @@ type PeerHeartbeat struct {
 	IsDirectorySettled bool `protobuf:"varint,7,opt,name=is_directory_settled,json=isDirectorySettled,proto3" json:"is_directory_settled,omitempty"`
 	// The groups that the sender leads and the receiver is a replica of. They stand in for Raft's heartbeats.
 	Leaderships []*GroupHeartbeat `protobuf:"bytes,8,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
-	// The mean time of the recent log writes.
-	WriteDelayNs int64 `protobuf:"varint,9,opt,name=write_delay_ns,json=writeDelayNs,proto3" json:"write_delay_ns,omitempty"`
+	// The mean delay that the sender adds to a commit which it leads.
+	DelayNs int64 `protobuf:"varint,9,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
 	// The tick of the sender, and that of the last heartbeat that it has received from the receiver.
 	Tick             int64 `protobuf:"varint,10,opt,name=tick,proto3" json:"tick,omitempty"`
 	AcknowledgedTick int64 `protobuf:"varint,11,opt,name=acknowledged_tick,json=acknowledgedTick,proto3" json:"acknowledged_tick,omitempty"`
@@ -1470,9 +1470,9 @@ func (x *PeerHeartbeat) GetLeaderships() []*GroupHeartbeat {
 	return nil
 }
 
-func (x *PeerHeartbeat) GetWriteDelayNs() int64 {
+func (x *PeerHeartbeat) GetDelayNs() int64 {
 	if x != nil {
-		return x.WriteDelayNs
+		return x.DelayNs
 	}
 	return 0
 }
@@ -2748,7 +2748,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x1a<\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xdf\x03\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xd4\x03\n" +
 	"\rPeerHeartbeat\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12,\n" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12&\n" +
@@ -2758,8 +2758,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\x15.burst.v1.StoreReportR\x06report\x12(\n" +
 	"\x10receiver_run_ids\x18\x06 \x03(\x06R\x0ereceiverRunIds\x120\n" +
 	"\x14is_directory_settled\x18\a \x01(\bR\x12isDirectorySettled\x12:\n" +
-	"\vleaderships\x18\b \x03(\v2\x18.burst.v1.GroupHeartbeatR\vleaderships\x12$\n" +
-	"\x0ewrite_delay_ns\x18\t \x01(\x03R\fwriteDelayNs\x12\x12\n" +
+	"\vleaderships\x18\b \x03(\v2\x18.burst.v1.GroupHeartbeatR\vleaderships\x12\x19\n" +
+	"\bdelay_ns\x18\t \x01(\x03R\adelayNs\x12\x12\n" +
 	"\x04tick\x18\n" +
 	" \x01(\x03R\x04tick\x12+\n" +
 	"\x11acknowledged_tick\x18\v \x01(\x03R\x10acknowledgedTick\"e\n" +

@@ -60,3 +60,10 @@ func verifyBatch(batch *wire.ChunkBatch, metrics *metrics) ([]storedChunk, error
 	}
 	return chunks, nil
 }
+
+func countStoredBytes(chunks []storedChunk) (byteCount int) {
+	for _, counted := range chunks {
+		byteCount += len(counted.stored)
+	}
+	return byteCount
+}

@@ -93,6 +93,11 @@ func (d *disk) writeReplica(ctx context.Context, chunks []storedChunk, isRecover
 		return err
 	}
 	defer d.writeSlots.Release(1)
+	if wait := d.config.WaitToWrite; wait != nil {
+		if err := wait(ctx, countStoredBytes(chunks)); err != nil {
+			return err
+		}
+	}
 	// Even a failed write may leave chunks that the other replicas lack.
 	defer d.repairer.addUnchecked(listHashes(chunks))
 	return d.replica.write(chunks, isRecovery)

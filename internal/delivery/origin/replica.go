@@ -144,11 +144,7 @@ func (r *replica) appendAbsent(chunks []storedChunk, isRecovery bool) error {
 	}
 	r.appendMu.Lock()
 	defer r.appendMu.Unlock()
-	var byteCount int64
-	for _, written := range chunks {
-		byteCount += int64(len(written.stored))
-	}
-	if err := r.checkSpace(byteCount, isRecovery); err != nil {
+	if err := r.checkSpace(int64(countStoredBytes(chunks)), isRecovery); err != nil {
 		return err
 	}
 	for _, written := range chunks {

@@ -63,6 +63,8 @@ type Config struct {
 	BucketScrubInterval time.Duration
 	// IsNewCluster means that this store is about to create a cluster, which cannot own a bucket's prefix yet.
 	IsNewCluster bool
+	// WaitToWrite, unless it is nil, paces the chunks that uploads and repair write to this store's disk.
+	WaitToWrite func(ctx context.Context, byteCount int) error
 	// GetReservedBytes, if set, returns the free space of the data directory that chunks must leave to other data.
 	// isRecovery is set for chunks of a live version, which may take more than those of a deploy.
 	GetReservedBytes func(isRecovery bool) int64

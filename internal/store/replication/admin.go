@@ -130,6 +130,9 @@ func (s *adminService) ExportGroup(request *wire.ExportGroupRequest, stream wire
 			if err := e.config.Endpoint.WaitToSend(stream.Context(), transport.ClassBulk, len(part.Records)); err != nil {
 				return err
 			}
+			if err := e.bulk.waitForTurn(stream.Context(), len(part.Records)); err != nil {
+				return err
+			}
 			e.metrics.snapshotBytes.Add(float64(len(part.Records)))
 			return stream.Send(part)
 		})

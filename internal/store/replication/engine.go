@@ -63,6 +63,7 @@ type engine struct {
 	space       *wire.StoreSpace
 	disk        diskSpace
 	rounds      roundPacer
+	bulk        *bulkPacer
 	originCheck originCheck
 	// hedgeTimer fires when the batch that was proposed at hedgedProposalTime is late (deferral.go).
 	hedgeTimer         *time.Timer
@@ -89,8 +90,7 @@ type engine struct {
 	pendingWriteCount int
 	// stalledTicks counts the ticks for which writes were pending and none completed.
 	stalledTicks int
-	// lastWriteTime is that of the last write since the last tick, and writeDelay is the mean of slowdisk.go.
-	lastWriteTime, writeDelay time.Duration
+	delays       delayMeter
 }
 
 func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engine {
@@ -108,6 +108,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 		replicas:            map[uint32]*replica{},
 		events:              newMailbox[func()](),
 		fetchSlots:          semaphore.NewWeighted(maxConcurrentFetches),
+		bulk:                &n.bulk,
 		network:             n.peers,
 		random:              rand.New(rand.NewPCG(rand.Uint64(), 0)),
 		directory:           directory,
@@ -177,8 +178,8 @@ func (e *engine) runLoop() {
 		case <-e.rounds.timer.C:
 		case <-e.hedgeTimer.C:
 			e.postEvent(e.hedge) // An acknowledgement that has arrived comes first.
-		case <-ticker.C:
-			isTickDue = true
+		case dueTime := <-ticker.C:
+			isTickDue, e.delays.tickLateness = true, time.Since(dueTime)
 		case <-e.ctx.Done():
 			return
 		}
@@ -222,7 +223,8 @@ func (e *engine) processReplicas() {
 
 func (e *engine) tick() {
 	e.tickCount++
-	e.tickDisk()
+	e.tickDelays()
+	e.tickBulkPacer()
 	e.logPendingAdmission()
 	for _, r := range e.orderedReplicas {
 		r.processReady()
@@ -303,7 +305,7 @@ func (e *engine) queueWrite(write *logWrite) {
 
 func (e *engine) finishWrites(writes []*logWrite, duration time.Duration) {
 	e.pendingWriteCount -= len(writes)
-	e.stalledTicks, e.lastWriteTime = 0, duration
+	e.stalledTicks, e.delays.lastWriteTime = 0, duration
 	for _, write := range writes {
 		if write.replica != nil {
 			write.replica.finishWrite(write)

@@ -139,7 +139,7 @@ func (l *leadership) takeProposed(entries []*raftpb.Entry) (batches []*commandBa
 		if entry.GetTerm() == l.group.term && entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
 			batches = append(batches, l.proposed[0])
 			l.proposed[0].index = entry.GetIndex()
-			l.group.replica.engine.rounds.observeCommit(time.Since(l.proposed[0].proposalTime))
+			l.group.replica.engine.observeCommit(l.group.replica.groupID, time.Since(l.proposed[0].proposalTime))
 			l.proposed = slices.Delete(l.proposed, 0, 1)
 		}
 	}

@@ -18,7 +18,11 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const maxShardCount = 1024
+const (
+	maxShardCount = 1024
+	// defaultShardCount gives 3, 4, 6, 9, 12 and 18 stores equal shares of the leaders.
+	defaultShardCount = 36
+)
 
 // Node is one store.
 type Node struct {
@@ -26,6 +30,7 @@ type Node struct {
 	metrics   *metrics
 	announcer *announcer
 	peers     *peerService
+	bulk      bulkPacer
 	// founderID is random, and is never saved.
 	founderID uint64
 	// directory is nil until the disk is read, and has version zero while that is empty.
@@ -54,7 +59,7 @@ func New(config Config) (*Node, error) {
 
 // completeConfig fills in the defaults and validates the result.
 func completeConfig(config Config) (Config, error) {
-	config.ShardCount = cmp.Or(config.ShardCount, 12)
+	config.ShardCount = cmp.Or(config.ShardCount, defaultShardCount)
 	config.FailureTimeout = cmp.Or(config.FailureTimeout, 140*time.Millisecond)
 	config.DeadStoreTimeout = cmp.Or(config.DeadStoreTimeout, 2*time.Minute)
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, 64<<20)

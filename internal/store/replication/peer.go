@@ -48,6 +48,8 @@ type peer struct {
 	report       *wire.StoreReport
 	detector     peerhealth.Detector
 	healthyTicks int
+	// linkDelay is the mean lateness of the peer's acknowledgements (slowstore.go).
+	linkDelay time.Duration
 	// lastHedge is the value of hedgeCount when a commit last waited too long for this peer.
 	lastHedge uint64
 	// failedProbeCount is the number of the last probes of reachability.go that failed while the peer was live.
@@ -190,7 +192,7 @@ func (p *peer) tick(report *wire.StoreReport) {
 		DirectoryVersion:   e.directory.Version,
 		IsReceiverSilent:   p.getSilentTicks() > p.getTimeoutTicks()+1 || p.isUnreachable(),
 		IsDiskStalled:      e.isDiskStalled(),
-		WriteDelayNs:       int64(e.writeDelay),
+		DelayNs:            int64(e.delays.getTotal()),
 		Tick:               int64(e.tickCount),
 		AcknowledgedTick:   p.heartbeat.GetTick(),
 		JoiningId:          e.joiningID,

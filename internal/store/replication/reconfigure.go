@@ -77,7 +77,7 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 		return true
 	}
 	isDisplaced := isPlaced && !slices.Contains(placement, e.storeID)
-	fasterVoters := slices.DeleteFunc(slices.Clone(currentVoters), func(id uint64) bool { return id == e.storeID || !e.peers[id].hasMuchFasterDisk() })
+	fasterVoters := slices.DeleteFunc(slices.Clone(currentVoters), func(id uint64) bool { return id == e.storeID || !e.peers[id].isMuchFaster() })
 	for rank, id := range placement {
 		switch target := e.peers[id]; {
 		case id == e.storeID || !slices.Contains(currentVoters, id):
@@ -87,9 +87,9 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 		case isBelowReserve(e.disk.measured, 0):
 			r.startTransfer(id, "this store's disk lacks space")
 		case slices.Contains(fasterVoters, id) && 2*len(fasterVoters) > len(r.replicas.Voters):
-			r.startTransfer(id, "this store's disk is much slower than the others")
+			r.startTransfer(id, "this store is much slower than the others: "+e.delays.describeCause())
 		// For balance, one group moves at a time, so that few requests are disturbed at once.
-		case rank == 0 && target.healthyTicks >= stableTicks && e.lastTransferTick != e.tickCount && !target.hasSlowerDisk():
+		case rank == 0 && target.healthyTicks >= stableTicks && e.lastTransferTick != e.tickCount && !target.isSlower():
 			r.startTransfer(id, "it is the preferred leader")
 		}
 	}

@@ -62,3 +62,9 @@ func (e *engine) startRoundIfDue() {
 		}
 	}
 }
+
+func (e *engine) observeCommit(groupID uint32, duration time.Duration) {
+	if e.rounds.observeCommit(duration); !isControlGroup(groupID) {
+		e.bulk.slowestCommit = max(e.bulk.slowestCommit, duration)
+	}
+}

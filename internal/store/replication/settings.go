@@ -94,7 +94,7 @@ func readSavedRetentions(db *database) map[uint64]int64 {
 
 // listOwnWarnings returns the warnings of this store's report.
 func (e *engine) listOwnWarnings() []string {
-	return append(e.describeForeignCallers(), e.describeUnlistedStores()...)
+	return slices.Concat(e.describeForeignCallers(), e.describeUnlistedStores(), e.describeSlowness())
 }
 
 // listWarnings describes what needs an operator but does not endanger a drain, with the remedy.

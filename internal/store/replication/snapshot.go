@@ -101,7 +101,7 @@ func (e *engine) fetchState(groupID uint32, source *wire.Store, minIndex uint64)
 	for err == nil && !part.IsLast {
 		timeout.Reset(snapshotPartTimeout)
 		if part, err = receive(); err == nil {
-			err = admission.admitPart(int64(len(part.Records)))
+			err = cmp.Or(admission.admitPart(int64(len(part.Records))), e.bulk.waitForTurn(ctx, len(part.Records)))
 		}
 		if err == nil {
 			err = importPart(e.db, header, part.Records)

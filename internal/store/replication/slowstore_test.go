@@ -18,10 +18,10 @@ func TestWorseDiskIsNoticedSooner(t *testing.T) {
 		"3 ms":         {3 * time.Millisecond, never, never, never},
 		"a slow flush": {15 * time.Millisecond, 250 * time.Millisecond, never, never},
 	} {
-		e := &engine{config: Config{FailureTimeout: 7 * tickInterval}, writeDelay: usualTime, pendingWriteCount: 1}
-		other := &peer{engine: e, heartbeat: &wire.PeerHeartbeat{WriteDelayNs: int64(usualTime)}}
+		e := &engine{config: Config{FailureTimeout: 7 * tickInterval}, delays: delayMeter{write: usualTime}, pendingWriteCount: 1}
+		other := &peer{engine: e, heartbeat: &wire.PeerHeartbeat{DelayNs: int64(usualTime)}}
 		var elapsed, writeStart time.Duration
-		for ; elapsed < never && !other.hasMuchFasterDisk(); elapsed += tickInterval {
+		for ; elapsed < never && !other.isMuchFaster(); elapsed += tickInterval {
 			syncTime := usualTime
 			if elapsed < test.duration {
 				syncTime = test.syncTime
@@ -30,7 +30,7 @@ func TestWorseDiskIsNoticedSooner(t *testing.T) {
 				writeStart = elapsed
 				e.finishWrites(nil, syncTime)
 			}
-			e.tickDisk()
+			e.tickDelays()
 		}
 		require.GreaterOrEqual(t, elapsed, test.minDelay, name)
 		require.LessOrEqual(t, elapsed, test.maxDelay, name)

@@ -1,0 +1,105 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A commit waits for its leader's disk, processor and links, whereas nobody waits for a slow follower. So a store hands over its
+// groups when its delay is much longer than that of a majority. The delay is the sum of three means: of its writes, of the lateness
+// of its event loop, and of the lateness of its best link. One bad link therefore counts against neither of its stores.
+//
+// Each is a mean over ticks, and not over writes, so that the worse a store is, the sooner it shows: a stalled disk
+// in about 120 ms, and syncs of 7 ms beside 1.4 ms in two seconds. See journal/slow-stores.md.
+const (
+	// delayTicks is the time constant of the means.
+	delayTicks = 128
+	// delayMarginDivisor gives the part of the failure timeout that is not worth a transfer.
+	delayMarginDivisor = 128
+	// A peer acknowledges a heartbeat with its next one, so within timelyAcknowledgementTicks. A link that takes more than
+	// failedLinkTicks has failed, which the failure detector handles.
+	timelyAcknowledgementTicks, failedLinkTicks = 2, 25
+	// slowStoreTicks is how long a store is slow before the status names it.
+	slowStoreTicks = 500
+)
+
+// delayMeter holds the means of a store.
+type delayMeter struct {
+	write, loop, link time.Duration
+	// lastWriteTime is that of the last write since the last tick, and tickLateness the wait of this tick for the event loop.
+	lastWriteTime, tickLateness time.Duration
+	// slowTicks counts the ticks for which most other stores have been much faster.
+	slowTicks int
+}
+
+func (m *delayMeter) getTotal() time.Duration { return m.write + m.loop + m.link }
+
+// updateMean bounds sample, so that one long pause does not count as a lasting delay.
+func (e *engine) updateMean(mean *time.Duration, sample time.Duration) {
+	*mean += (min(sample, e.config.FailureTimeout) - *mean) / delayTicks
+}
+
+// tickDelays samples the last finished write or the unfinished one. A tick without either counts as zero, so an idle
+// store is trusted again.
+func (e *engine) tickDelays() {
+	m := &e.delays
+	e.updateMean(&m.write, max(m.lastWriteTime, time.Duration(e.stalledTicks)*tickInterval))
+	e.updateMean(&m.loop, m.tickLateness)
+	if m.lastWriteTime = 0; e.pendingWriteCount > 0 {
+		e.stalledTicks++
+	}
+	var linkDelays []time.Duration
+	fasterCount := 0
+	for _, p := range e.peers {
+		if p.heartbeat.GetAcknowledgedTick() == 0 {
+			continue
+		}
+		if lagTicks := e.tickCount - int(p.heartbeat.AcknowledgedTick); lagTicks <= failedLinkTicks {
+			e.updateMean(&p.linkDelay, time.Duration(max(lagTicks-timelyAcknowledgementTicks, 0))*tickInterval)
+			if linkDelays = append(linkDelays, p.linkDelay); p.isMuchFaster() {
+				fasterCount++
+			}
+		}
+	}
+	if m.link = 0; len(linkDelays) > 1 {
+		m.link = slices.Min(linkDelays)
+	}
+	if m.slowTicks++; fasterCount < 2 || 2*fasterCount <= len(linkDelays) {
+		m.slowTicks = 0
+	}
+}
+
+// isDiskStalled reports whether the store counts as failed.
+func (e *engine) isDiskStalled() bool { return e.stalledTicks >= diskStallTicks }
+
+func (p *peer) isMuchFaster() bool {
+	e := p.engine
+	return e.delays.getTotal() > 2*time.Duration(p.heartbeat.DelayNs)+e.config.FailureTimeout/delayMarginDivisor
+}
+
+// isSlower is a weaker condition than the reverse of isMuchFaster, so that leaders do not move back and forth.
+func (p *peer) isSlower() bool {
+	e := p.engine
+	return time.Duration(p.heartbeat.DelayNs) > e.delays.getTotal()*3/2+e.config.FailureTimeout/delayMarginDivisor/2
+}
+
+// describeCause names the largest part of the delay.
+func (m *delayMeter) describeCause() string {
+	switch max(m.write, m.loop, m.link) {
+	case m.write:
+		return "its writes are slow"
+	case m.loop:
+		return "it waits for a processor"
+	default:
+		return "its links lose or delay packets"
+	}
+}
+
+// describeSlowness returns the warning of a store that has been slow for slowStoreTicks.
+func (e *engine) describeSlowness() []string {
+	if e.delays.slowTicks < slowStoreTicks || e.isDiskStalled() {
+		return nil
+	}
+	return []string{fmt.Sprintf("%s is much slower than the other stores and hands over its groups, because %s", e.config.Endpoint.Name(), e.delays.describeCause())}
+}
