@@ -33,7 +33,7 @@ var pythonClients = func() *suite {
 	})
 }()
 
-func startRedis(t *testing.T) (address string) {
+func startRedis(t testing.TB) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
