@@ -92,7 +92,7 @@ func listApplications(t *testing.T) (names []string) {
 
 func TestApplicationsAnswerAsFreshProcesses(t *testing.T) {
 	servers, cluster := startServers(t), startCluster(t)
-	semaphore := make(chan struct{}, max(2, runtime.NumCPU()/4))
+	semaphore := make(chan struct{}, min(max(3, runtime.NumCPU()/2), 8))
 	for _, name := range listApplications(t) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -47,10 +47,16 @@ def _read_endpoint_source(route: Any) -> None:
     sys.modules["fastapi.routing"]._extract_endpoint_context(route.dependant.call)
 
 
+def _list_distributions(_client: object) -> None:
+    """Sentry reads the metadata of every package once, for its first event."""
+    sys.modules["sentry_sdk.utils"]._get_installed_modules()
+
+
 _PREPARERS = (
     ("botocore.client", "BaseClient", _resolve_operations),
     ("botocore.httpsession", "URLLib3Session", _load_authorities),
     ("fastapi.routing", "APIRoute", _read_endpoint_source),
+    ("sentry_sdk.client", "_Client", _list_distributions),
 )
 
 

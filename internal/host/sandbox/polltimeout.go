@@ -22,7 +22,7 @@ var elapsedLimits = [...]time.Duration{math.MaxInt64, maxDotnetPollTime, 0}
 func (i *Image) prepareEntry(s *Sandbox) *launcher.Entry {
 	if i.defersInitialization() {
 		// A timeout that is pending belongs to a step that the copy has yet to make, so the time since the stop must not count.
-		return i.getEntry().WithMaxElapsed(-i.process.StoppedTime)
+		return i.selectEntry(s).WithMaxElapsed(-i.process.StoppedTime)
 	}
 	index := i.elapsedLimitIndex.Load()
 	if elapsed := min(i.process.GetElapsed(), elapsedLimits[index]); elapsed > 0 {
@@ -37,7 +37,7 @@ func (i *Image) prepareEntry(s *Sandbox) *launcher.Entry {
 			}
 		})
 	}
-	return i.getEntry().WithMaxElapsed(elapsedLimits[index])
+	return i.selectEntry(s).WithMaxElapsed(elapsedLimits[index])
 }
 
 // killAfterMaxIdleTime kills a frozen copy before the timeout of its poll for an event expires, unless frozenCtx ends

@@ -39,12 +39,12 @@ type Sandbox struct {
 	done      chan struct{}
 	isKilled  atomic.Bool
 
-	supervisor  *tracee.Supervisor // runs only for a restored copy
-	freezer     freezer
-	killTargets killTargets
-	hasResumed  atomic.Bool
-	wasInvoked  atomic.Bool
-	wasStopped  atomic.Bool // by a SIGSTOP from outside
+	supervisor   *tracee.Supervisor // runs only for a restored copy
+	freezer      freezer
+	killTargets  killTargets
+	hasResumed   atomic.Bool
+	isPageSample atomic.Bool // until its first invocation; see pageLearner
+	wasStopped   atomic.Bool // by a SIGSTOP from outside
 	// hasTemporaryRoom is set once prepareFileCreation has succeeded.
 	hasTemporaryRoom atomic.Bool
 
@@ -247,7 +247,7 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 	case s.image != nil && s.image.process.RecordsEntryTime:
 		result.SetEntryTime(checkpoint.ReadEntryTime(s.process.PID))
 	}
-	if isFirst := !s.wasInvoked.Swap(true); isFirst && s.image != nil && err == nil && result.FunctionError == "" && !invocation.IsDryRun {
+	if s.isPageSample.Swap(false) && err == nil && result.FunctionError == "" && !invocation.IsDryRun {
 		s.image.samplePages(s)
 	}
 	mustKill := err != nil || !result.Reusable
