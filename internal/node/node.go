@@ -115,6 +115,9 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 			return err
 		}
 	}
+	if !config.HasRole(api.RoleHost) {
+		n.tasks = append(n.tasks, parallelism.RunForControlRoles)
+	}
 	logger.Info("started", "roles", config.Roles, "address", n.endpoint.Address(), "url", n.httpURL)
 
 	runCtx, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -7,6 +7,7 @@
 package parallelism
 
 import (
+	"context"
 	"math"
 	"os"
 	"runtime"
@@ -16,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
@@ -25,11 +27,14 @@ const (
 	// minBoostCount keeps a processor idle beside bulk transfers on a small machine. While none is idle, the
 	// runtime may not poll the network or the FUSE device for 10 ms.
 	minBoostCount = 4
+	// See RunForControlRoles.
+	minControlCount                    = 3
+	controlStartDelay, controlInterval = 5 * time.Second, 100 * time.Millisecond
 )
 
 // Controller sets GOMAXPROCS. It is safe for concurrent use, and a nil Controller does nothing.
 type Controller struct {
-	maxProcessors int
+	minProcessors, maxProcessors int
 
 	mutex      sync.Mutex
 	boostCount int
@@ -40,6 +45,17 @@ type Controller struct {
 // New returns a controller that never exceeds the present GOMAXPROCS, or minBoostCount if that is more.
 func New() *Controller {
 	return &Controller{maxProcessors: max(runtime.GOMAXPROCS(0), minBoostCount), measuredAt: time.Now(), cpuTime: getCPUTime()}
+}
+
+// RunForControlRoles sizes a process without a host until ctx ends. It has no Boost, so it keeps minControlCount processors, which
+// decide the first requests of a surge while the count grows. Call it after the parts that size themselves by GOMAXPROCS have been built.
+func RunForControlRoles(ctx context.Context) error {
+	c := &Controller{minProcessors: minControlCount, maxProcessors: runtime.GOMAXPROCS(0), measuredAt: time.Now(), cpuTime: getCPUTime()}
+	// The start may replay and verify a whole database, which is sized by GOMAXPROCS too.
+	for interval := controlStartDelay; c.maxProcessors > minControlCount && clock.Sleep(ctx, interval); interval = controlInterval {
+		c.Adjust()
+	}
+	return nil
 }
 
 // Boost makes all processors available at once, until the first Adjust after end is called.
@@ -69,7 +85,7 @@ func (c *Controller) Adjust() {
 	busyCores := float64(cpuTime-c.cpuTime) / float64(now.Sub(c.measuredAt)+1)
 	c.measuredAt, c.cpuTime = now, cpuTime
 	if c.boostCount == 0 {
-		runtime.GOMAXPROCS(chooseProcessorCount(runtime.GOMAXPROCS(0), c.maxProcessors, busyCores))
+		runtime.GOMAXPROCS(max(c.minProcessors, chooseProcessorCount(runtime.GOMAXPROCS(0), c.maxProcessors, busyCores)))
 	}
 }
 
