@@ -54,6 +54,8 @@ type Pool struct {
 	idle       []*namespace
 	isClosed   bool
 	forwarders map[*forwarder]struct{}
+	takenAt    time.Time
+	spareTimer *time.Timer // nil unless addSpare is pending or running
 	// unmeasured is the queue of measureNetworks.
 	unmeasured []*Network
 }
@@ -88,7 +90,7 @@ func (p *Pool) Close() {
 
 func (p *Pool) takeNamespace() (*namespace, error) {
 	p.mu.Lock()
-	if len(p.idle) == 0 {
+	if p.deferSparesLocked(); len(p.idle) == 0 {
 		p.mu.Unlock()
 		return createNamespace()
 	}
