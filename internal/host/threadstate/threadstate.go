@@ -66,9 +66,12 @@ func ReadThread(threadID int) Sample {
 	return sample
 }
 
-// ReadStates is Read without the times.
+// ReadStates is Read without the times. It stops at the first runnable thread, so IsBlocked is then unknown.
 func ReadStates(threadIDs []int) (sample Sample) {
 	for _, id := range threadIDs {
+		if sample.IsRunnable {
+			break
+		}
 		state := procfile.ReadState(id)
 		sample.Merge(Sample{IsRunnable: state == "R", IsBlocked: state == "D" && !isVforkParent(id)})
 	}

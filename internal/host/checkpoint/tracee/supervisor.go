@@ -153,11 +153,11 @@ func (s *Supervisor) WaitRunning(ctx context.Context) {
 	}
 }
 
-// ListThreadIDs returns the traced threads.
+// ListThreadIDs returns the traced threads in ascending order.
 func (s *Supervisor) ListThreadIDs() []int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Collect(maps.Keys(s.threads))
+	return slices.Sorted(maps.Keys(s.threads))
 }
 
 // Trace passes function the running thread tid, at a time when the threads are not frozen. function must

@@ -2,21 +2,26 @@ package tracee
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/burst-runtime/burst/internal/host/threadstate"
 )
 
-// ReadThreads samples the traced threads. The times include those of the threads that have exited.
+// ReadThreads samples the traced threads, with the states of threadstate.ReadStates. The times include those of the threads that have exited.
 func (s *Supervisor) ReadThreads() threadstate.Sample {
 	s.mu.Lock()
-	threads, total := maps.Clone(s.threads), threadstate.Sample{Times: s.exitedTimes}
+	threads, exitedTimes := maps.Clone(s.threads), s.exitedTimes
 	s.mu.Unlock()
+	// The oldest threads are the most likely to be runnable.
+	tids := slices.Sorted(maps.Keys(threads))
+	total := threadstate.ReadStates(tids)
+	total.Times = exitedTimes
 	for tid, thread := range threads {
-		sample := threadstate.ReadThread(tid)
-		if times := thread.finalTimes.Load(); times != nil { // it may have been reaped before the read
-			sample = threadstate.Sample{Times: *times}
+		times := threadstate.ReadTimes(tid)
+		if final := thread.finalTimes.Load(); final != nil { // it may have been reaped before the read
+			times = *final
 		}
-		total.Merge(sample)
+		total.Add(times)
 	}
 	return total
 }
