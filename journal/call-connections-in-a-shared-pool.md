@@ -11,3 +11,5 @@ in its run, even a refused one.
 `TestIdleCallConnectionsMakeRoomForNewOnes`, because no call connection is idle any more.
 **Cost.** One connection for each call; not timed. A client that handles an event, posts nothing, closes the connection and polls again
 still gets the event once more, because that looks like an abandoned poll.
+
+A call's connection now returns to the Runtime API's loop; see [cheap-host.md](cheap-host.md). `TestCallConnectionCarriesTheRuntimeAPIAndFewStayIdle` replaces the first test.

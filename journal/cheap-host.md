@@ -1,0 +1,65 @@
+# Making the host cheap again
+
+## Problem
+
+A host's CPU time for a warm call had risen by 38 to 94% since `21284de`. In [the checkout](checkout-roofline.md), hosts used as much CPU as all the handlers.
+
+## Changes, each added to the one above
+
+`burst bench checkout --hosts 1 --rate 25 --duration 15s`, on 4 cores of a Xeon virtual machine whose other cores were busy. One run each. The machine's speed varied by a tenth between runs, so the third column
+divides by the stores' CPU time, which none of these changes touches. About a tenth of the host's time at this rate is fixed.
+
+| | Host, ms for each order | Host / stores | p50 overhead, ms |
+| --- | --- | --- | --- |
+| Before | 20.7 | 0.62 | 64 |
+| [Sockets are listed](socket-buffers.md) only if their full queues could exceed the memory limit | 20.2 | 0.54 | 99 |
+| One read for each file of `/proc`, parsed in place. A freeze reads the processes' CPU clocks in place of each thread's `schedstat`, and the states once instead of twice. | 15.4 | 0.46 | 68 |
+| A caller's request for a report takes no sample of a callee whose CPU clock has stood still | 14.5 | 0.46 | 60 |
+| A thaw waits for the threads only after input, or after a second | 13.1 | 0.43 | 55 |
+| `PROCMAP_QUERY` in place of the whole of `/proc/PID/maps`, for each `madvise` | 13.5 | 0.41 | 63 |
+| A call's connection stays open | 12.3 | 0.40 | 53 |
+
+The last one also took Node.js from 14.1 to 11.9 ms, and Go from 3.6 to 3.0. Three more were measured at 35 orders a second, in two alternating runs each:
+
+| | Host, ms | Stores, ms | p99 overhead, ms |
+| --- | --- | --- | --- |
+| Before | 13.8; 13.3 | 27.8; 27.9 | 226; 364 |
+| Stores, schedulers and gateways size `GOMAXPROCS` to their load, from 3 up. A quiet host creates 16 network namespaces for each in use. | 13.1; 12.6 | 25.6; 24.6 | 263; 225 |
+| A sample stops at the first runnable thread, together with the wait for single threads below | 12.6; 11.4 | 24.8; 23.3 | 189; 135 |
+
+On 16 quiet cores at 150 orders a second, a fixed `GOMAXPROCS=3` alone took the stores from 20.2 to 17.9 ms. Creating namespaces was 13% of the host's samples in the first seconds of a step; the spares were not timed alone.
+
+## Why these are safe
+
+- **CPU clocks.** The kernel adds a thread's wait to `schedstat` when the thread runs, which also moves its process's clock. While that clock stands still, only a wait that has not ended can be missing. The meter skips the sample, and
+  does not repeat the old one, so its next interval contains the whole wait. It still looks at the states at its timeout's own interval.
+- **The thaw.** The wait exists so that a pool sees its server's close before it gets an event. The relay counts all that it sends to a sandbox, and a freeze records that count before it waits for the threads.
+- **Kept connections.** The host [had closed each](call-connections-in-a-shared-pool.md) because a client with one pool may poll the Runtime API on it next. `net/http` now only borrows the connection for one call. The host never closes an idle one, so no
+  client races with a close. Beyond 8 connections it keeps none, so [new clients](idle-call-connections.md) cannot fill the limit.
+
+## Tried or considered, and not kept
+
+| Option | Result |
+| --- | --- |
+| Skipping the samples of a sleeping sandbox for a 50th of its timeout | With a sample every 10 ms as the reference, threads that wake together were credited 9% of the time instead of 1%. The limit is now the interval that a run without a caller has anyway. |
+| Sampling only while the host is contended | Not built. The samples cost most under overload, which is when they would still be taken. |
+| Keeping each thread's files open | Not built. It needs two descriptors for each of 11 threads of each Node.js copy. |
+| Waiting for each thread of a freeze by its ID, which visits no other tracee | Within the noise. Removed. |
+| Leaving threads in an untimed `futex` wait unfrozen | Not built. Freezing and thawing are still a fifth of the host's time. A thread can be woken until the others have stopped, so each would need a second read afterwards. |
+| Raft rounds at least 3 ms apart | Stores 20.2 to 17.1 ms at 150 orders a second on 16 quiet cores, but p50 overhead 55 to 75 ms: an order has 11 commits in series. |
+| A cheaper egress connection | One takes 0.55 ms in `BenchmarkConnect`, nearly all in the kernel's two handshakes and closes. No function of the host stands out. |
+
+What remains has no peak: a fifth of the host's samples are in the kernel's wake-ups and context switches.
+
+## Restores
+
+I expected a shared lock, and found none. On a quiet 32-core AMD EPYC machine, `b27bfbe` restored 411 copies a second on 4 cores, 1,132 on 10 and 1,609 to 1,737 on 20, and 1,692 on 20 without cgroups. The host and its sandboxes used about 8.5 ms
+for each at every size. The 20 cores were three quarters busy, and what limits them there is not established. On 4 Xeon cores those 8 ms are:
+
+| Part | ms | Largest items |
+| --- | --- | --- |
+| The copies of the three languages | 5.2 | Page faults 1.2, populating written pages 0.7, exit 1.2 |
+| The host's process | 1.8 | The tracer 0.4 |
+| The launcher and the stub | 1.0 | Two clones 0.3 |
+
+250 restores a second for each core would be 4 ms, which is less than the copies' own share. It needs fewer pages mapped and unmapped, not a faster host.
