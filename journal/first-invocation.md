@@ -1,0 +1,81 @@
+# The first invocation of a copy
+
+## Problem
+
+A surge needs new sandboxes just when CPUs are short, and a fresh copy's first invocation cost 5 to 15 times a warm one. The goal was
+twice, without running the handler. All figures are the sandbox's CPU time in ms, on four cores of an overloaded Xeon virtual machine, from
+`BenchmarkFirstInvocationOfApplications` or its prototype.
+
+| | Express, SDK | FastAPI, Redis | boto3 | Go, HTTPS | Next.js |
+| --- | --- | --- | --- | --- | --- |
+| Page faults | 2,100 | 1,900 | 2,400 | 950 | 3,100 |
+| Their share of the CPU time, by `perf` | 30% | 48% | 38% | 41% | |
+| The rest | Cold bytecode, regular expressions, `iconv-lite` | The tokenizer, for FastAPI's error messages | Certificate authorities, for each connection | Certificate authorities | Cold bytecode |
+
+I had expected lazy imports and compilation. `--no-lazy` had already removed the latter, and only `iconv-lite` was imported late.
+
+## Roofline
+
+A page that a copy writes must be allocated, charged and copied: 3 µs here without the fault, and about 5 with it. Python writes a reference count to
+every object that it reads, so FastAPI's 1,600 pages cost 5 ms at best, against 1 ms for a warm invocation. A new TLS connection adds a
+handshake that a warm invocation does not make. So twice is out of reach for handlers this cheap, and the rest can only move off the event's path.
+
+## Each change alone
+
+In the order in which they were made; one run each, as restore + first invocation.
+
+| Change | Express, SDK | FastAPI, Redis | boto3 | Go, HTTPS | Next.js |
+| --- | --- | --- | --- | --- | --- |
+| Before | 2.7 + 47.6 | 3.2 + 18.1 | 3.3 + 23.2 | 1.2 + 16.1 | 3.1 + 79.3 |
+| Populate the written pages | 8.0 + 33.2 | 8.2 + 8.3 | 9.4 + 14.8 | 3.2 + 10.9 | 10.0 + 64.1 |
+| Node.js runs the libraries' request paths | 7.8 + 13.2 | | | | |
+| Authorities | | | 9.6 + 8.2 | 2.1 + 5.5 | |
+| FastAPI's endpoint cache; botocore's models | | 7.6 + 5.5 | 7.7 + 7.9 | | |
+| Priming, with only the population | 6.1 + 9.5 | 6.5 + 3.9 | 7.3 + 13.2 | | 11.2 + 28.8 |
+
+Sentry's list of installed packages took the response of its test application from 1,305 to 26 ms.
+
+All together, in three alternating runs against 931f99ad:
+
+| First invocation | Express, SDK | FastAPI, Redis | boto3 | Go, HTTPS | Next.js |
+| --- | --- | --- | --- | --- | --- |
+| Before | 58.9, 60.2, 60.7 | 17.7, 18.2, 19.8 | 25.9, 30.6, 30.7 | 14.2, 14.8, 16.1 | 84, 87, 93 |
+| Default | 12.5, 13.8, 13.9 | 5.6, 5.7, 6.2 | 8.9, 9.0, 9.3 | 6.7, 7.1, 7.9 | 55, 62, 71 |
+| Primed | 10.1, 10.1, 10.7 | 4.2, 4.2, 4.5 | 6.0, 6.1, 6.4 | 6.2, 6.4, 7.2 | 30, 30, 36 |
+| Median warm | 5.6 | 1.2 | 2.3 | 1.5 | 13 to 16 |
+| Median restore, before and after | 3.8, 6.6 | 3.4, 8.2 | 3.4, 9.0 | 1.3, 2.4 | 3.4, 10.5 |
+
+The goal is **missed** by default, at 2.5 to 5 times. With priming, Express meets it and Next.js is at it; the others are at 2.6 to 4.
+
+## Pages
+
+`restore-speed.md` dropped the population because an empty handler gained nothing. With thousands of pages it saves the exception, a read fault
+before the write, and a TLB shootdown among threads, which alone was 12% in Node.js and Go. The total falls by 9 to 23%, and the restore
+overlaps the acceptance.
+
+| Source of the list | Verdict |
+| --- | --- |
+| The deploy's dry run | It does not run the handler, so it misses the pages of the frameworks. |
+| The host's first copies (chosen) | Exact, also for versions of earlier releases, and every page is resident. The intersection of three drops the records that one event read. |
+
+At first nothing was populated until three samples had ended, by which time the step of a surge has started most of its copies. The first sample is now
+used at once. A populated copy cannot show that a page is not needed, so one restore in four stays plain until the third. The calls are one
+`madvise` for each run of pages, because `process_madvise` on the own process needs Linux 6.13. Populating read pages was not tried.
+
+## Preparing libraries
+
+Only running code warms V8. So the bootstrap runs each library on clients, an application and a loopback server of its own; the function's
+instances have its middleware. A tracer or a replaced method would see those requests, so either turns it off. Next.js cannot render without the function's pages.
+
+Go has no bootstrap. A breakpoint at `main.main` adds a call of `crypto/x509.systemRootsPool`. That changes no answer only if the program cannot name other
+authorities later, so it is skipped if any function outside the Lambda client calls `os.Setenv`, or the files are writable.
+
+Requests and `urllib.request` build a TLS context for each connection, so nothing can be loaded for them. Requests 2.32.0 shared one, and 2.32.5 reverted that.
+
+## Priming
+
+The events are the last part of initialization, so the barriers need no new rule. Three decisions:
+
+- **A barrier of priming costs the priming.** Falling back to `early` would make a function slower for asking to be faster.
+- **Calls get 403**, as in a warm-up event. A real call has no invocation to be recorded under, and an invented success could be cached in every copy.
+- **The events repeat** for 200 rounds or 3 s. A second initialization gets the same count, or generators with a constant seed would differ.
