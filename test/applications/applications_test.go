@@ -39,7 +39,6 @@ var fallbackModes = map[string]string{
 	"python/asyncpg_aiohttp":  api.SnapshotEarly,
 	"nodejs/drizzle_postgres": api.SnapshotEarly,
 	"nodejs/faker_chance":     api.SnapshotEarly,
-	"nodejs/fastify_redis":    api.SnapshotEarly,
 }
 
 // answer is what every application returns, possibly as the body of an HTTP response.

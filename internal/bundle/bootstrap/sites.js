@@ -15,6 +15,8 @@ const HARMLESS_DRAWS = [
   "@nestjs/common/",
   "@nestjs/core/",
   "@nestjs/typeorm/",
+  // The names in Fastify's tree of plugin load times.
+  "avvio/lib/time-tree.js",
   // The name of a client in node-redis's metrics, which need only be unique within the process.
   "@redis/client/dist/lib/client/identity.js",
   /randomBytes\)@@\(4\)[^]*generateClientId/,

@@ -6,7 +6,7 @@ app = Celery("shop", broker=os.environ["REDIS_URL"], backend=os.environ["REDIS_U
 
 
 @app.task
-def send_ticket(seat):
+def send_ticket(seat: int) -> int:
     return seat
 
 
@@ -15,6 +15,6 @@ with app.connection_for_write() as connection:
 app.finalize()
 
 
-def handler(event, context):
+def handler(event: dict, context: object) -> dict:
     result = send_ticket.delay(7)
     return {"equal": result.state, "unique": [result.id, app.oid]}

@@ -7,5 +7,5 @@ model = RandomForestClassifier(20, random_state=2).fit(orders, labels)
 generator = np.random.default_rng()
 
 
-def handler(event, context):
+def handler(event: dict, context: object) -> dict:
     return {"equal": model.predict_proba(orders[:3]).round(6).tolist(), "unique": [generator.random()]}
