@@ -585,8 +585,10 @@ type VersionUsage struct {
 	RunCount uint64 `protobuf:"varint,4,opt,name=run_count,json=runCount,proto3" json:"run_count,omitempty"`
 	StallUs  uint64 `protobuf:"varint,5,opt,name=stall_us,json=stallUs,proto3" json:"stall_us,omitempty"`
 	// Invocations that have ended, and their CPU time.
-	EndedCount    uint64 `protobuf:"varint,6,opt,name=ended_count,json=endedCount,proto3" json:"ended_count,omitempty"`
-	CpuUs         uint64 `protobuf:"varint,7,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	EndedCount uint64 `protobuf:"varint,6,opt,name=ended_count,json=endedCount,proto3" json:"ended_count,omitempty"`
+	CpuUs      uint64 `protobuf:"varint,7,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	// Handlers keep faulting, and the host is fetching the whole version for them.
+	IsAwaited     bool `protobuf:"varint,8,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +670,13 @@ func (x *VersionUsage) GetCpuUs() uint64 {
 		return x.CpuUs
 	}
 	return 0
+}
+
+func (x *VersionUsage) GetIsAwaited() bool {
+	if x != nil {
+		return x.IsAwaited
+	}
+	return false
 }
 
 // VersionReport replaces what the scheduler knows about one version on one host.
@@ -1126,7 +1135,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x15settled_copies_digest\x18( \x01(\x06R\x13settledCopiesDigest\x12*\n" +
 	"\x11free_memory_bytes\x18\x1e \x01(\x04R\x0ffreeMemoryBytes\x12(\n" +
 	"\x10cpu_queue_length\x18\x1f \x01(\rR\x0ecpuQueueLength\x12&\n" +
-	"\x0fcpu_queue_limit\x18  \x01(\rR\rcpuQueueLimit\"\xdf\x01\n" +
+	"\x0fcpu_queue_limit\x18  \x01(\rR\rcpuQueueLimit\"\xfe\x01\n" +
 	"\fVersionUsage\x12#\n" +
 	"\rrestore_count\x18\x01 \x01(\x04R\frestoreCount\x12\x1f\n" +
 	"\vstart_count\x18\x02 \x01(\x04R\n" +
@@ -1136,7 +1145,9 @@ const file_placement_proto_rawDesc = "" +
 	"\bstall_us\x18\x05 \x01(\x04R\astallUs\x12\x1f\n" +
 	"\vended_count\x18\x06 \x01(\x04R\n" +
 	"endedCount\x12\x15\n" +
-	"\x06cpu_us\x18\a \x01(\x04R\x05cpuUs\"\x87\x03\n" +
+	"\x06cpu_us\x18\a \x01(\x04R\x05cpuUs\x12\x1d\n" +
+	"\n" +
+	"is_awaited\x18\b \x01(\bR\tisAwaited\"\x87\x03\n" +
 	"\rVersionReport\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
 	"\n" +

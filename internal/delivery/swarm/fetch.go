@@ -22,6 +22,8 @@ type mode struct {
 	isBulk, isDirect bool
 	// isFill marks a chunk that no sandbox waits for.
 	isFill bool
+	// isWhole marks a chunk of a version that this host fetches whole.
+	isWhole bool
 	// flow identifies a subscription, for its share of the bulk window. It is zero for other hosts' requests.
 	flow uint64
 }

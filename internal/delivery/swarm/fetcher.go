@@ -115,6 +115,7 @@ func (f *fetcher) join(version, hash chunk.Hash, joining waiter) bool {
 		}
 	}
 	current.isBulk, current.isFill = current.isBulk && joining.isBulk, current.isFill && joining.isFill
+	current.isWhole = current.isWhole || joining.isWhole
 	f.advanceLocked(current)
 	return true
 }
@@ -200,7 +201,7 @@ func (f *fetcher) getCacheClassLocked(current *fetch, isFromStore bool) cache.Cl
 	switch {
 	case isFromStore, current.level != tree.LocalLevel, f.getTopology().plan.GetStripe(current.hash).Owner == f.self:
 		return cache.ClassOwned
-	case current.isFill:
+	case current.isWhole:
 		return cache.ClassFilled
 	default:
 		return cache.ClassRead

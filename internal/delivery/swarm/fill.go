@@ -32,7 +32,7 @@ const (
 	aheadUtilization = 0.5
 )
 
-// Priority says what a fill may take. At every priority it goes after faults and subscriptions on each link.
+// Priority says what a fill may take. Below FillNow, it goes after faults and subscriptions on each link.
 type Priority int
 
 const (
@@ -43,7 +43,7 @@ const (
 	// FillSpare takes the CPU time that nothing else uses. Taking more saves some faults and slows the others by
 	// as much; see journal/fills-yield.md.
 	FillSpare
-	// FillNow is for a version that a running handler is reading whole.
+	// FillNow is for a version on which handlers keep faulting. It takes the whole link, in turn with subscriptions.
 	FillNow
 )
 
@@ -119,7 +119,7 @@ func (n *Node) fillFrom(ctx context.Context, version chunk.Hash, hashes []chunk.
 	defer cancel(nil)
 	fillPacer, pendingCount := n.fills.getPacer(priority), semaphore.NewWeighted(fillRoundCount)
 	joining := waiter{
-		level: tree.LocalLevel, mode: mode{isBulk: true, isFill: true, flow: n.subscriptionCount.Add(1)},
+		level: tree.LocalLevel, mode: mode{isBulk: true, isFill: priority != FillNow, isWhole: true, flow: n.subscriptionCount.Add(1)},
 		isPending: func() bool { return ctx.Err() == nil },
 		finish: func(reply *wire.ChunkReply, err error) {
 			if err != nil {

@@ -90,7 +90,7 @@ func TestHostWithoutSandboxesYieldsOnlyWhileItServesFaults(t *testing.T) {
 	})
 }
 
-func TestOnlyAScanIgnoresThePacerAndStoringAheadGoesLast(t *testing.T) {
+func TestOnlyAnAwaitedFillIgnoresThePacerAndStoringAheadGoesLast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fills := newFillSet(Config{})
 		getsTurn := func(priority Priority) bool {

@@ -46,13 +46,13 @@ type Config struct {
 
 // FileSystem is one mount. Concurrent use is safe.
 type FileSystem struct {
-	directory                      string
-	fetchTimeout                   time.Duration
-	logger                         *slog.Logger
-	metrics                        *metrics
-	notifier                       *notifier
-	readaheadSlots, installerSlots *semaphore.Weighted
-	installerClock                 installerClock
+	directory                                          string
+	fetchTimeout                                       time.Duration
+	logger                                             *slog.Logger
+	metrics                                            *metrics
+	notifier                                           *notifier
+	readaheadSlots, installerSlots, idleInstallerSlots *semaphore.Weighted
+	installerClock                                     installerClock
 	// prefetchers are the notifier's threads and the installers. Every read by another thread is a fault, whatever
 	// its flags and user: overlayfs reads for a sandbox with O_NOATIME and the credentials of its mount.
 	prefetchers threadSet
@@ -78,9 +78,9 @@ func Mount(config Config) (*FileSystem, error) {
 		logger:         cmp.Or(config.Logger, slog.Default()),
 		metrics:        newMetrics(config.Metrics),
 		readaheadSlots: semaphore.NewWeighted(maxReadaheadWindows),
-		installerSlots: semaphore.NewWeighted(maxInstallerCount),
-		volumesByID:    map[uint32]*Volume{},
-		volumesByName:  map[string]*Volume{},
+		installerSlots: semaphore.NewWeighted(maxInstallerCount), idleInstallerSlots: semaphore.NewWeighted(maxInstallerCount),
+		volumesByID:   map[uint32]*Volume{},
+		volumesByName: map[string]*Volume{},
 	}
 	device, err := mountDevice(directory)
 	if err != nil {

@@ -19,26 +19,32 @@ import (
 )
 
 const (
+	// maxInstallerCount applies to each priority.
 	maxInstallerCount = 2
 	// rangesPerBatch bounds the chunks that wait in memory for an installer.
 	rangesPerBatch  = 256
 	pipeBufferBytes = 1 << 20
 )
 
-// Fill puts ranges in the page cache, in about the given order, with the CPU time that nothing else uses.
-// It skips pages that are there already.
-func (v *Volume) Fill(ctx context.Context, ranges []manifest.Range) error {
+// Fill puts ranges in the page cache, in about the given order, and skips pages that are there already. It takes only
+// the CPU time that nothing else uses, unless isAwaited says that handlers are faulting on them.
+func (v *Volume) Fill(ctx context.Context, ranges []manifest.Range, isAwaited bool) error {
 	if len(ranges) == 0 {
 		return nil
 	}
-	if err := v.fileSystem.installerSlots.Acquire(ctx, 1); err != nil {
+	// On busy processors, an idle installer does not end.
+	slots, name := v.fileSystem.idleInstallerSlots, idleInstallerName
+	if isAwaited {
+		slots, name = v.fileSystem.installerSlots, installerName
+	}
+	if err := slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer v.fileSystem.installerSlots.Release(1)
+	defer slots.Release(1)
 	// The installer gets its parent-death signal when the thread that started it exits.
 	return osthread.RunDisposable(func() error {
 		var messages bytes.Buffer
-		command, input, err := v.fileSystem.startInstaller(ctx, &messages)
+		command, input, err := v.fileSystem.startInstaller(ctx, name, &messages)
 		if err != nil {
 			return fmt.Errorf("start page installer: %w", err)
 		}
@@ -46,7 +52,9 @@ func (v *Volume) Fill(ctx context.Context, ranges []manifest.Range) error {
 		// On this locked thread, every wake-up would cost a thread switch.
 		sent := make(chan error, 1)
 		go func() { sent <- cmp.Or(v.sendRanges(ctx, input, ranges), input.Close()) }()
-		defer v.fileSystem.installerClock.track(command.Process.Pid)()
+		if !isAwaited {
+			defer v.fileSystem.installerClock.track(command.Process.Pid)()
+		}
 		if err := command.Wait(); err != nil {
 			return fmt.Errorf("page installer: %w: %s", err, messages.Bytes())
 		}
@@ -54,7 +62,7 @@ func (v *Volume) Fill(ctx context.Context, ranges []manifest.Range) error {
 	})
 }
 
-func (f *FileSystem) startInstaller(ctx context.Context, messages io.Writer) (*exec.Cmd, *os.File, error) {
+func (f *FileSystem) startInstaller(ctx context.Context, name string, messages io.Writer) (*exec.Cmd, *os.File, error) {
 	descriptor, err := cloneDevice(f.device)
 	if err != nil {
 		return nil, nil, err
@@ -69,7 +77,7 @@ func (f *FileSystem) startInstaller(ctx context.Context, messages io.Writer) (*e
 	_, _ = unix.FcntlInt(reader.Fd(), unix.F_SETPIPE_SZ, pipeBufferBytes) // a smaller pipe only costs wake-ups
 	command := exec.CommandContext(ctx, "/proc/self/exe")
 	// With one processor, the runtime would hand it off during every long system call.
-	command.Args, command.Env = []string{installerName}, []string{"GOMAXPROCS=2"}
+	command.Args, command.Env = []string{name}, []string{"GOMAXPROCS=2"}
 	command.Stdin, command.Stderr, command.ExtraFiles = reader, messages, []*os.File{device}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {

@@ -3,6 +3,7 @@ package imagefs_test
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,7 +20,7 @@ import (
 
 func (f *fixture) fillVolume(volume *imagefs.Volume) {
 	ranking := f.Rank(nil)
-	require.NoError(f, volume.Fill(f.Context(), slices.Concat(ranking.Weighted, ranking.Holes)))
+	require.NoError(f, volume.Fill(f.Context(), slices.Concat(ranking.Weighted, ranking.Holes), false))
 }
 
 func TestFilledVolumeCausesNoFault(t *testing.T) {
@@ -69,7 +70,7 @@ func TestFailedFillLeavesVolumeReadable(t *testing.T) {
 			return errors.New("owner died")
 		},
 	})
-	require.ErrorContains(t, volume.Fill(t.Context(), f.Rank(nil).Weighted), "owner died")
+	require.ErrorContains(t, volume.Fill(t.Context(), f.Rank(nil).Weighted, true), "owner died")
 	f.requireMemoryIntact(volume)
 }
 
@@ -142,22 +143,27 @@ func TestSequentialReadFetchesInBulk(t *testing.T) {
 	require.Less(t, subscriptionCount.Load(), int64(12))
 }
 
-func TestScanIsFaultsThatInvocationsDoNotAccountFor(t *testing.T) {
+// ownUserProcess stands for the test's child processes.
+type ownUserProcess struct{}
+
+func (ownUserProcess) HostUserID() uint32   { return uint32(os.Getuid()) }
+func (ownUserProcess) ListThreadIDs() []int { return nil }
+
+func TestOnlyTheFaultsOfOneInvocationAskForAFill(t *testing.T) {
 	f := newFixture(t, 0)
 	f.Snapshot = manifesttest.BuildWithChunkSize(t, f.directory, manifest.PageSize)
-	var scanCount atomic.Int64
-	config := imagefs.VolumeConfig{Subscribe: subscribeTo(f), OnScan: func() { scanCount.Add(1) }}
+	var requestCount atomic.Int64
+	volume := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f), OnFillNeeded: func() { requestCount.Add(1) }})
 	// The arguments are the first page and the count. A descending read causes no readahead.
 	const readBackwards = `python3 -c "import os, sys; f = os.open('memory', 0); [os.pread(f, 1, 4096 * (int(sys.argv[1]) - i)) for i in range(int(sys.argv[2]))]" `
-	busy := f.openVolume(config)
-	for _, arguments := range []string{"1900 200", "1700 200", "1500 200", "1300 200", "1100 200"} {
-		busy.CountInvocation()
-		runShell(t, busy.Directory(), readBackwards+arguments)
+	invoke := func(arguments string) {
+		defer volume.StartStallMeter(ownUserProcess{}).Stop()
+		runShell(t, volume.Directory(), readBackwards+arguments)
 	}
-	require.Zero(t, scanCount.Load())
-
-	scanned := f.openVolume(config)
-	scanned.CountInvocation()
-	runShell(t, scanned.Directory(), readBackwards+"1900 1000")
-	require.EqualValues(t, 1, scanCount.Load())
+	for _, arguments := range []string{"1900 200", "1700 200", "1500 200", "1300 200", "1100 200"} {
+		invoke(arguments)
+	}
+	require.Zero(t, requestCount.Load())
+	invoke("900 300")
+	require.EqualValues(t, 1, requestCount.Load())
 }

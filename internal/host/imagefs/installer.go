@@ -15,26 +15,31 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 )
 
-// An installer is a child process that decompresses verified chunks and stores them in the page cache at
+// An installer is a child process that decompresses verified chunks and stores them in the page cache. An idle one has
 // the lowest CPU priority. It cannot be a thread: a preempted thread would keep one of the Go scheduler's
 // processors, and delay every stop-the-world pause of the host. Like a notifier thread, it has only a clone of
 // the FUSE device.
 const (
-	installerName = "burst-page-installer"
+	installerName     = "burst-page-installer"
+	idleInstallerName = "burst-idle-page-installer"
 	// installerDevice is the first descriptor after standard error.
 	installerDevice = notifyDevice(3)
 )
 
 // init turns the program into an installer. It runs on the main thread.
 func init() {
-	if len(os.Args) != 1 || os.Args[0] != installerName {
+	if len(os.Args) != 1 || os.Args[0] != installerName && os.Args[0] != idleInstallerName {
 		return
 	}
-	// A kernel with autogroups compares priorities only within a session, and has this file.
-	_ = os.WriteFile("/proc/self/autogroup", []byte("19"), 0)
-	err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
+	var err error
+	isIdle := os.Args[0] == idleInstallerName
+	if isIdle {
+		// A kernel with autogroups compares priorities only within a session, and has this file.
+		_ = os.WriteFile("/proc/self/autogroup", []byte("19"), 0)
+		err = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
+	}
 	if err == nil {
-		err = serveInstallRequests(bufio.NewReaderSize(os.Stdin, pipeBufferBytes/2))
+		err = serveInstallRequests(bufio.NewReaderSize(os.Stdin, pipeBufferBytes/2), isIdle)
 	}
 	if !errors.Is(err, io.EOF) {
 		fmt.Fprint(os.Stderr, err)
@@ -90,7 +95,7 @@ func (r *installRequest) readFrom(reader io.Reader) error {
 }
 
 // serveInstallRequests returns io.EOF after the last request.
-func serveInstallRequests(reader io.Reader) error {
+func serveInstallRequests(reader io.Reader, isIdle bool) error {
 	var request installRequest
 	var file mappedFile
 	buffer, allStates := acquireBuffer(), make([]byte, chunk.Size/manifest.PageSize)
@@ -106,8 +111,10 @@ func serveInstallRequests(reader io.Reader) error {
 		if err := request.storeMissingPages(*buffer, states); err != nil {
 			return fmt.Errorf("store %s at offset %d: %w", request.path, request.offset, err)
 		}
-		// A task of another autogroup would otherwise wait for the end of the time slice.
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		if isIdle {
+			// A task of another autogroup would otherwise wait for the end of the time slice.
+			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		}
 	}
 }
 

@@ -9,8 +9,9 @@ import (
 )
 
 // serveFault answers a read by the kernel.
-func (v *Volume) serveFault(threadID int, id manifest.NodeID, buffer []byte, offset int64) (int, error) {
+func (v *Volume) serveFault(threadID int, userID uint32, id manifest.NodeID, buffer []byte, offset int64) (int, error) {
 	start := time.Now()
+	v.chargeFault(userID, manifest.Page{Node: id, Index: uint32(offset / manifest.PageSize)})
 	byteCount, err := v.readFile(id, buffer, offset, true)
 	v.fileSystem.metrics.faultSeconds.Observe(time.Since(start).Seconds())
 	if err != nil {

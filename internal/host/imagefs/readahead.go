@@ -13,12 +13,6 @@ const (
 	faultsPerInstall = 2
 	windowGrowth     = 4
 	maxWindowBytes   = 8 << 20
-
-	// Each invocation accounts for faults on up to rangesPerInvocation ranges. More than minScanRanges
-	// beyond that, and more than one in chunksPerScanRange of the version's chunks, are a scan.
-	rangesPerInvocation = 256
-	minScanRanges       = 512
-	chunksPerScanRange  = 48
 )
 
 var zeroChunk [chunk.Size]byte
@@ -30,15 +24,6 @@ type rangeState struct {
 	// isRequested is set until that window is installed.
 	isRequested bool
 	isSampled   bool
-}
-
-// CountInvocation must be called for each invocation, so that the faults of many are not taken for a scan.
-func (v *Volume) CountInvocation() {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.invocationCount++
-	// The floor keeps the credit of a few concurrent invocations.
-	v.excessFaultCount = max(v.excessFaultCount-rangesPerInvocation, -4*rangesPerInvocation)
 }
 
 // countFault starts the readahead that a fault on page predicts, and reports whether the fault should
@@ -57,9 +42,7 @@ func (v *Volume) countFault(page manifest.Page) (installsRange bool) {
 		return false
 	}
 	v.sampleFaultLocked(start)
-	if state = v.ranges[start]; state.faultCount == 0 {
-		v.detectScanLocked()
-	}
+	state = v.ranges[start]
 	state.faultCount++
 	var previous rangeState
 	if page == start && page.Index > 0 {
@@ -82,13 +65,6 @@ func (v *Volume) isOvertaken(start manifest.Page) bool {
 	defer v.mutex.Unlock()
 	state := v.ranges[start]
 	return state.isRequested && state.faultCount > 0
-}
-
-func (v *Volume) detectScanLocked() {
-	if v.excessFaultCount++; v.excessFaultCount > max(minScanRanges, v.manifest.DataChunkCount()/chunksPerScanRange) && v.config.OnScan != nil {
-		v.excessFaultCount = 0
-		v.config.OnScan()
-	}
 }
 
 func (v *Volume) advanceRange(start manifest.Page, rangeCount int) manifest.Page {

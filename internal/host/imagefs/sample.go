@@ -46,6 +46,13 @@ func (v *Volume) AddSample(sample []manifest.Page) {
 	}
 }
 
+// CountInvocation must be called for each invocation, so that the sample can end with the first.
+func (v *Volume) CountInvocation() {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.invocationCount++
+}
+
 func (v *Volume) sampleFaultLocked(start manifest.Page) {
 	if len(v.sample) < minSampleLength || v.invocationCount <= 1 && !v.hasForeignSample {
 		v.addToSampleLocked(start)

@@ -137,7 +137,7 @@ func (s *server) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.R
 	if s.fileSystem.prefetchers.contains(in.Pid) {
 		byteCount, err = volume.readFile(id, buffer[:in.Size], int64(in.Offset), false)
 	} else {
-		byteCount, err = volume.serveFault(int(in.Pid), id, buffer[:in.Size], int64(in.Offset))
+		byteCount, err = volume.serveFault(int(in.Pid), in.Uid, id, buffer[:in.Size], int64(in.Offset))
 	}
 	if err != nil {
 		return nil, fuse.EIO

@@ -46,7 +46,7 @@ type load struct {
 
 // stallAccounts attributes a volume's requests to their senders.
 type stallAccounts struct {
-	mutex sync.Mutex // also guards the meters' clock, loads and hasOtherRequests
+	mutex sync.Mutex // also guards the meters' clock, loads, faultCost and hasOtherRequests
 	clock busyClock
 	// loadTime is the sum, not the union, of the times of all loads.
 	loadTime time.Duration
@@ -75,6 +75,7 @@ type StallMeter struct {
 
 	clock            busyClock
 	loads            map[load]struct{}
+	faultCost        int
 	hasOtherRequests bool
 
 	sampleMutex sync.Mutex // guards the fields below

@@ -41,9 +41,9 @@ type VolumeConfig struct {
 	// not wait for the reader, which cannot exit until then. A thread that has waited for another thread's read of the
 	// page repeats that read, so no thread gets an error without a call with its threadID.
 	OnReadError func(threadID int, err error)
-	// OnScan, if set, is called when one invocation faults on so much of the version that a fill costs less
-	// than its further faults. It must not block.
-	OnScan func()
+	// OnFillNeeded, if set, is called when the process of one StallMeter has faulted on so much of the version that a
+	// fill is expected to end sooner than its further faults. It must not block.
+	OnFillNeeded func()
 }
 
 // Volume is one version's directory tree, with page cache of its own. Concurrent use is safe.
@@ -83,8 +83,6 @@ type Volume struct {
 	sample           []manifest.Page
 	hasForeignSample bool
 	invocationCount  int
-	// excessFaultCount is the number of faulted ranges that the invocations so far do not account for.
-	excessFaultCount int
 }
 
 // OpenVolume returns once the version's tree is readable. Its working sets continue to arrive.

@@ -31,8 +31,8 @@ type entry struct {
 	fillChanged chan struct{}
 	// probes belongs to the run goroutine. It is nil until the first measurement.
 	probes *probeSet
-	// isScanned is set from a scan until the end of its fill.
-	isScanned, hasAskedPeers atomic.Bool
+	// isAwaited is set from markAwaited until the end of its fill.
+	isAwaited, hasAskedPeers atomic.Bool
 
 	usage usage
 
@@ -92,10 +92,10 @@ func (e *entry) open() (err error) {
 		Subscribe: func(ctx context.Context, hashes []chunk.Hash, access chunk.Access, deliver func(int, []byte)) error {
 			return config.Delivery.Subscribe(ctx, e.manifest, hashes, access, deliver)
 		},
-		Disk:        config.Disk,
-		FirstFile:   checkpoint.DescriptionFile,
-		OnReadError: e.fail,
-		OnScan:      e.handleScan,
+		Disk:         config.Disk,
+		FirstFile:    checkpoint.DescriptionFile,
+		OnReadError:  e.fail,
+		OnFillNeeded: e.markAwaited,
 	})
 	if err != nil {
 		return err

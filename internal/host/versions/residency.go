@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/delivery/swarm"
@@ -52,14 +54,14 @@ func (c *Cache) claimMemory(e *entry, requestedBytes int64) int64 {
 	return grantedBytes
 }
 
-// handleScan has the version filled for a handler that reads most of it.
-func (e *entry) handleScan() {
-	e.isScanned.Store(true)
+// markAwaited has the version filled at once, for handlers that keep faulting on it.
+func (e *entry) markAwaited() {
+	e.isAwaited.Store(true)
 	sendSignal(e.fillChanged)
 }
 
 func (e *entry) getFillPriority() (priority swarm.Priority, isNeeded bool) {
-	if e.isScanned.Load() {
+	if e.isAwaited.Load() {
 		return swarm.FillNow, true
 	}
 	return swarm.FillSpare, e.cache.plan.isResident(e.manifest)
@@ -77,7 +79,7 @@ func (e *entry) maintainResidency() {
 	defer ticker.Stop()
 	for {
 		if e.getResidency() == fullResidency || e.cache.config.DisableFill {
-			e.isScanned.Store(false)
+			e.isAwaited.Store(false)
 		} else if priority, isNeeded := e.getFillPriority(); isNeeded && retry.isDue(time.Now()) {
 			err := e.fill(priority)
 			if errors.Is(err, errFillSuperseded) {
@@ -86,7 +88,7 @@ func (e *entry) maintainResidency() {
 			if err != nil && e.ctx.Err() == nil {
 				e.cache.config.Logger.Warn("fill failed", "version", e.manifest, "error", err)
 			}
-			e.isScanned.Store(false)
+			e.isAwaited.Store(false)
 			retry.postpone(time.Now())
 		}
 		select {
@@ -126,21 +128,25 @@ func (e *entry) fill(priority swarm.Priority) error {
 	defer cancel(nil)
 	result := make(chan error, 1)
 	go func() { result <- e.fillCaches(ctx, ranking, priority) }()
+	ticker := time.NewTicker(fillMeasureInterval)
+	defer ticker.Stop()
 	for {
 		select {
-		case <-time.After(fillMeasureInterval):
+		case <-ticker.C:
 			e.measureResidency()
-			if current, isNeeded := e.getFillPriority(); !isNeeded || current != priority {
-				cancel(errFillSuperseded)
-			}
+		case <-e.fillChanged:
 		case err := <-result:
 			e.measureResidency()
 			return cmp.Or(context.Cause(ctx), err)
+		}
+		if current, isNeeded := e.getFillPriority(); !isNeeded || current != priority {
+			cancel(errFillSuperseded)
 		}
 	}
 }
 
 // fillCaches fills the disk cache first, because a remote fault costs at least ten times as much as a local one.
+// Handlers that wait get both at once: the link limits one, and a processor the other.
 func (e *entry) fillCaches(ctx context.Context, ranking manifest.Ranking, priority swarm.Priority) error {
 	config, startedAt := &e.cache.config, time.Now()
 	fittingShare := min(1, float64(config.Disk.GetPinCapacityBytes())/float64(max(1, e.version.StoredBytes)))
@@ -150,19 +156,34 @@ func (e *entry) fillCaches(ctx context.Context, ranking manifest.Ranking, priori
 	if err != nil {
 		return err
 	}
-	endBoost := config.Processors.Boost()
-	err = config.Delivery.Fill(ctx, e.manifest, hashes, priority)
-	if endBoost(); err != nil {
-		return err
-	}
-	e.cache.observeStage("fill_disk", startedAt)
-
-	ranges, chunkSize := ranking.ListWorthInstalling(), int64(e.volume.Manifest().ChunkSize())
-	if err := e.volume.Fill(ctx, ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize]); err != nil {
-		return err
-	}
-	e.cache.observeStage("fill_memory", startedAt)
-	return nil
+	group, ctx := errgroup.WithContext(ctx)
+	stored := make(chan struct{})
+	group.Go(func() error {
+		defer config.Processors.Boost()()
+		if err := config.Delivery.Fill(ctx, e.manifest, hashes, priority); err != nil {
+			return err
+		}
+		e.cache.observeStage("fill_disk", startedAt)
+		close(stored)
+		return nil
+	})
+	group.Go(func() error {
+		isAwaited := priority == swarm.FillNow
+		if !isAwaited {
+			select {
+			case <-stored:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		ranges, chunkSize := ranking.ListWorthInstalling(), int64(e.volume.Manifest().ChunkSize())
+		if err := e.volume.Fill(ctx, ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize], isAwaited); err != nil {
+			return err
+		}
+		e.cache.observeStage("fill_memory", startedAt)
+		return nil
+	})
+	return group.Wait()
 }
 
 // storeSmallState brings the state of a small version to the disk cache, so that even the first invocation in

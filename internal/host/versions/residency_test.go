@@ -232,6 +232,21 @@ func TestLowerLevelStopsTheFillAndLeavesTheVersionOpen(t *testing.T) {
 	}
 }
 
+func TestAwaitedVersionIsInstalledWhileItsFillRuns(t *testing.T) {
+	f := newFixture(t)
+	f.delivery.fillGate = make(chan context.Context)
+	version := f.buildVersion(1, largeBytes)
+	f.setLevel(version, LevelResident)
+	spareCtx := <-f.delivery.fillGate
+	f.getEntry(version).markAwaited()
+	<-spareCtx.Done()
+	awaitedCtx := <-f.delivery.fillGate
+	f.setLevel(version, LevelNone)
+	f.waitResidency(version, fullResidency)
+	require.NoError(t, awaitedCtx.Err())
+	require.True(t, f.GetUsage(version.hash).IsAwaited)
+}
+
 func TestFillsShareTheMemoryBudgetAndDisplaceOnlyVersionsOutOfUse(t *testing.T) {
 	f := newFixture(t)
 	f.SetMemoryBudget(150 * testChunkBytes)

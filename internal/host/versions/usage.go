@@ -34,7 +34,7 @@ func (c *Cache) GetUsage(manifest chunk.Hash) *wire.VersionUsage {
 	totals := &wire.VersionUsage{
 		RestoreCount: e.usage.restoreCount.Load(), RunCount: e.usage.runCount.Load(),
 		StartCount: e.usage.starts.count.Load(), StartUs: e.usage.starts.microseconds.Load(),
-		EndedCount: e.usage.cpu.count.Load(), CpuUs: e.usage.cpu.microseconds.Load(),
+		EndedCount: e.usage.cpu.count.Load(), CpuUs: e.usage.cpu.microseconds.Load(), IsAwaited: e.isAwaited.Load(),
 	}
 	if isClosed(e.startable) {
 		totals.StallUs = uint64(e.volume.GetLoadTime().Microseconds())

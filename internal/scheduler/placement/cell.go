@@ -239,7 +239,10 @@ func (h *Host) ApplyReport(report *wire.HostReport, now time.Time) {
 			held.state, held.usage, held.exitingCount = state.State, state.Usage, int(state.ExitingCount)
 			held.busyCount, held.idleCount, held.prewarmedCount = int(state.BusyCount), int(state.IdleCount), int(state.PrewarmedCount)
 			held.storedPermille, held.installedPermille = int(state.StoredPermille), int(state.InstalledPermille)
-			held.runCount = max(held.runCount, int(state.Usage.GetRunCount()))
+			// Runs that still wait have saved the next none of its faults. Counting them would draw more starts to the wait.
+			if !state.Usage.GetIsAwaited() {
+				held.runCount = max(held.runCount, int(state.Usage.GetRunCount()))
+			}
 		})
 	}
 	h.finishPrefetches(report.PrefetchResults)

@@ -57,6 +57,19 @@ func TestStartsLeaveACopyWhoseRunsWaitForPages(t *testing.T) {
 	}
 }
 
+func TestRunsThatAwaitTheVersionDrawNoMoreStarts(t *testing.T) {
+	countStarts := func(isAwaited bool) int {
+		f := newFixture(1, 2, 1)
+		version := f.deploy(1)[0]
+		for index, h := range f.hosts {
+			h.report(version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_OPEN, Usage: &wire.VersionUsage{RunCount: uint64(64 * index), IsAwaited: isAwaited}})
+		}
+		return f.place(version, 40)[f.hosts[1]]
+	}
+	require.Greater(t, countStarts(false), 23)
+	require.InDelta(t, 20, countStarts(true), 1)
+}
+
 func TestSmallBatchOpensOneHost(t *testing.T) {
 	f := newFixture(1, 20, 0)
 	version := f.deploy(1)[0]

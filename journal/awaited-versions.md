@@ -1,0 +1,44 @@
+# Versions that handlers wait for
+
+## Problem
+
+A search reads a thousand scattered records or more. From empty caches it faulted on them in series for seconds, on a version that the link
+carries in half a second. I expected the fill to be the cause, since it yields to the faults that it would end. It was half of it. With the fill at once,
+the version was on disk after 0.7 to 1.8 s and the overhead was still 6.4 s: the installer runs at `SCHED_IDLE`, the handlers' local faults kept
+the processors busy, and so it got 4% of them while the node, serving those faults, got 62%.
+
+## Roofline
+
+For `catalog`: 320 MB in 19,500 chunks, 50 MB of them ranked, on a host with two cores and 1 Gbit/s.
+
+| Way | Round trips | Link | CPU | Time |
+| --- | --- | --- | --- | --- |
+| 1,000 remote faults | 1,400 in series | 5 MB | 1 s | 1 s on loopback, 4 to 7 s between machines |
+| The whole version | A few | 0.4 s (1 s for 125 MB) | 0.15 s to store and 0.45 s to install at the microbenchmarks' rates; 0.5 s and 0.8 s today | The longer of link and installer, if they overlap |
+| Every page by local faults | 40,000 through FUSE | | Over 4 s | |
+
+So the bound for a first search is the time to recognize it, plus 0.5 to 1 s.
+
+## The rule
+
+When **one invocation** has made 256 remote faults, or three times as many local ones, the host fetches the version without the pacer and in turn with subscriptions,
+and installs it at the same time at normal priority. The limit grows with versions of over 512 MB. While that lasts, the scheduler does not count the host's runs as having warmed it,
+which used to give a host with 64 waiting runs 25 of the next 40 starts.
+
+## Measurements
+
+`burst bench cold --crash-at 0 --duration 3s`, 2 hosts, 3 stores, a gateway and the generator all on **three** cores of a shared Xeon virtual machine, 1 Gbit/s links,
+a new cluster for each run. That is far less CPU than two real hosts have, so the times are upper bounds. Each cell is one run: p99 start / p99 overhead in ms.
+
+| Variant | `catalog`, 60 searches | Nodes' CPU for each, ms | `inventory`, 100 lookups |
+| --- | --- | --- | --- |
+| Before | 111 / 7,695; 85 / 6,450; 118 / 6,984 | 269, 226, 259 | 64 / 402; 130 / 716; 77 / 470 |
+| The faults of all invocations add up | 219 / 4,055 | 119 | **188 / 1,427** |
+| That, with the link priority of other fills | 246 / 4,217 | 142 | 154 / 1,020 |
+| That, and the idle installer | 155 / 6,813 | 240 | overhead 1,030 |
+| **One invocation's faults** | 331 / 3,400; 375 / 3,811 | 112, 127 | 83 / 557; 67 / 583 |
+
+Adding up the faults of all invocations was my first design, because it reacts sooner. It made a lookup's remote fault take 14 ms instead of 1, and lookups end before the version has arrived.
+Nothing but the length of one invocation's chain of faults tells the two kinds apart. The price is 256 round trips, about 1 s between machines, before a search gets its fill.
+
+The starts during the installation are slower, because the installer competes with them.
