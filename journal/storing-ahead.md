@@ -49,3 +49,12 @@ now searches first. Fifteen wipes of three hosts in turn, under load, leave orig
 After a minute of silence the chunks are not in the page cache. A subscription read runs of adjacent records one after another, but a
 ranked list has few such runs. It now announces 32 reads to the kernel and then makes them, which is also less code. Alternating runs of
 `silent`, p99 start / p99 overhead in ms: 70 / 307 and 74 / 268 before, 78 / 233 and 44 / 174 after.
+
+## An idle host stores at the rate of its link
+
+At 100 Mbit/s, three versions of 320 MB in all were on the hosts 26 s after their deploy, so a sale that opened sooner met nearly empty caches. The cap
+protected traffic, and an idle host has none. It now applies only within a second of a running sandbox or of another host's fault. The pacer still holds the owners
+and the stores at half of their processors, and a surge still pauses storing. An explicit `--store-ahead-mbit` remains a limit at all times.
+
+`burst ready` asks the schedulers, which already have each host's share of the version, free slots and memory. It is a check and no command to fetch: the plan
+fetches whatever fits, so a version that stays missing needs a larger cache or another deploy, which its message names.

@@ -4,6 +4,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"os"
 	"strings"
@@ -97,7 +98,8 @@ func newNodeFlags(config *node.Config, logLevel *slog.Level) *pflag.FlagSet {
 	flags.IntVar(&config.HostNice, "host-nice", 0, "host: CPU priority, as for --nice; the host always ranks 5 steps above its sandboxes")
 	flags.IntVar(&config.Slots, "slots", host.DefaultSlots, "host: sandbox limit")
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "host: limit of the chunk cache on disk (default: half of the free space, at most the size of the memory)")
-	flags.Int64Var(&config.StoreAheadMbit, "store-ahead-mbit", swarm.DefaultStoreAheadMbit, "host: rate at which it fetches versions that have no traffic")
+	flags.Int64Var(&config.StoreAheadMbit, "store-ahead-mbit", 0,
+		fmt.Sprintf("host: highest rate at which it fetches versions that have no traffic (default: the link's while it is idle, otherwise %d)", swarm.DefaultStoreAheadMbit))
 	flags.IntVar(&config.ChunkSize, "chunk-size", host.DefaultChunkSize, "host: bytes per chunk in the versions that it builds")
 	flags.BoolVar(&config.DisableFill, "no-background-fill", false, "host: fetch no version whole, and leave its chunks to faults")
 	flags.StringVar(&config.Cell, "cell", "", "host: label, such as a rack, of its cell within its zone (default: assigned)")

@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// DefaultStoreAheadMbit is a tenth of a 1 Gbit/s link, and stores 750 MB a minute.
+	// DefaultStoreAheadMbit applies while a host has work. It is a tenth of a 1 Gbit/s link, and stores 750 MB a minute.
 	DefaultStoreAheadMbit = 100
+	// idleDelay is the time without a sandbox or a fault after which the default does not apply.
+	idleDelay = time.Second
 	// fillRoundCount chunks are grouped by owner at a time, which makes one large message for each host of a cell.
 	fillRoundCount = 2048
 	// A larger share is divided evenly into batches of at least fillBatchCount.
@@ -53,18 +55,35 @@ type fillSet struct {
 	sparePacer, aheadPacer, urgentPacer pacer
 	// faultTimeNs is when another host last sent a fault.
 	faultTimeNs atomic.Int64
+	// sandboxTimeNs is when a fill last saw a running sandbox.
+	sandboxTimeNs atomic.Int64
 	// demandedCount is the number of running fills above fillUrgent.
 	demandedCount atomic.Int32
 }
 
 func newFillSet(config Config) *fillSet {
-	aheadRate := float64(cmp.Or(config.StoreAheadBitsPerSecond, DefaultStoreAheadMbit*1e6)) / 8
 	return &fillSet{
 		config:      config,
-		sparePacer:  pacer{targetUtilization: spareUtilization, maxRate: math.MaxFloat64},
-		aheadPacer:  pacer{targetUtilization: aheadUtilization, maxRate: aheadRate},
-		urgentPacer: pacer{targetUtilization: aheadUtilization, minRate: aheadRate, maxRate: aheadRate},
+		sparePacer:  pacer{targetUtilization: spareUtilization},
+		aheadPacer:  pacer{targetUtilization: aheadUtilization},
+		urgentPacer: pacer{targetUtilization: aheadUtilization, minRate: getStoreAheadRate(config)},
 	}
+}
+
+func getStoreAheadRate(config Config) float64 {
+	return float64(cmp.Or(config.StoreAheadBitsPerSecond, DefaultStoreAheadMbit*1e6)) / 8
+}
+
+// getMaxRate returns the limit of a fill in bytes per second, besides the link and the processors.
+func (s *fillSet) getMaxRate(priority Priority, now time.Time) float64 {
+	if s.config.HasRunningSandbox != nil && s.config.HasRunningSandbox() {
+		s.sandboxTimeNs.Store(now.UnixNano())
+	}
+	isIdle := now.Sub(time.Unix(0, max(s.sandboxTimeNs.Load(), s.faultTimeNs.Load()))) > idleDelay
+	if priority > fillUrgent || isIdle && s.config.StoreAheadBitsPerSecond == 0 {
+		return math.MaxFloat64
+	}
+	return getStoreAheadRate(s.config)
 }
 
 func (s *fillSet) observeFault() { s.faultTimeNs.Store(time.Now().UnixNano()) }
@@ -94,7 +113,8 @@ func (s *fillSet) waitForTurn(ctx context.Context, priority Priority) {
 	for priority != FillNow && ctx.Err() == nil {
 		delay := paceInterval
 		if priority != fillAhead || s.demandedCount.Load() == 0 {
-			delay = s.getPacer(priority).getDelay(time.Now(), s.measureUtilization())
+			now := time.Now()
+			delay = s.getPacer(priority).getDelay(now, s.measureUtilization(), s.getMaxRate(priority, now))
 		}
 		if delay == 0 {
 			return

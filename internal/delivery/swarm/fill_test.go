@@ -90,6 +90,34 @@ func TestHostWithoutSandboxesYieldsOnlyWhileItServesFaults(t *testing.T) {
 	})
 }
 
+func TestOnlyAnIdleHostWithoutALimitStoresAtTheRateOfItsLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const defaultRate = DefaultStoreAheadMbit * 1e6 / 8
+		isRunning := false
+		fills := newFillSet(Config{HasRunningSandbox: func() bool { return isRunning }})
+		measureRate := func(fills *fillSet) float64 {
+			const batchBytes = 1 << 20
+			byteCount := 0
+			for end := time.Now().Add(idleDelay * 3 / 4); time.Now().Before(end); byteCount += batchBytes {
+				fills.waitForTurn(t.Context(), fillAhead)
+				fills.aheadPacer.observeReply(batchBytes, 0)
+			}
+			return float64(byteCount) / (idleDelay * 3 / 4).Seconds()
+		}
+		require.Greater(t, measureRate(fills), 10*defaultRate)
+		require.InEpsilon(t, defaultRate, measureRate(newFillSet(Config{StoreAheadBitsPerSecond: 8 * defaultRate})), 0.3)
+
+		isRunning = true
+		measureRate(fills)
+		isRunning = false
+		require.InEpsilon(t, defaultRate, measureRate(fills), 0.3)
+		time.Sleep(idleDelay)
+		require.Greater(t, measureRate(fills), 10*defaultRate)
+		fills.observeFault()
+		require.Equal(t, defaultRate, fills.getMaxRate(fillAhead, time.Now()))
+	})
+}
+
 func TestOnlyAnAwaitedFillIgnoresThePacerAndStoringAheadGoesLast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fills := newFillSet(Config{})

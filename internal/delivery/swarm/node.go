@@ -49,7 +49,7 @@ type Config struct {
 	DataDirectory string
 	// CacheBytes limits the disk cache. See cache.Config for the default.
 	CacheBytes int64
-	// StoreAheadBitsPerSecond limits StoreAhead. The default is DefaultStoreAheadMbit.
+	// StoreAheadBitsPerSecond limits StoreAhead. The default is DefaultStoreAheadMbit, and no limit on an idle host.
 	StoreAheadBitsPerSecond int64
 	// MeasureUtilization returns the share of the processors' time that was recently in use, and HasRunningSandbox
 	// whether any handler needs them. They are called for each message, and may both be nil.

@@ -24,7 +24,7 @@ const (
 // a fill that begins in a surge takes nothing at first, and needs no time to recover after it. Senders do not delay a
 // reply, which a reader would take for a stall. They report their utilization in it.
 type pacer struct {
-	targetUtilization, minRate, maxRate float64
+	targetUtilization, minRate float64
 
 	mu sync.Mutex
 	// balanceBytes is negative while fills must wait.
@@ -54,7 +54,7 @@ func (p *pacer) observeReply(excessBytes int, utilization float32) {
 }
 
 // getDelay returns zero if a fill may request more, and otherwise when to ask again. utilization is this host's.
-func (p *pacer) getDelay(now time.Time, utilization float64) time.Duration {
+func (p *pacer) getDelay(now time.Time, utilization, maxRate float64) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	elapsed := now.Sub(p.updateTime)
@@ -70,7 +70,7 @@ func (p *pacer) getDelay(now time.Time, utilization float64) time.Duration {
 		if room < 0 || p.hasWaited && p.replyCount > 0 {
 			p.rate *= math.Exp2(room)
 		}
-		p.rate = min(max(p.rate, p.minRate, room*idleFillRate, float64(minFillRate*runtime.NumCPU())), p.maxRate)
+		p.rate = min(max(p.rate, p.minRate, room*idleFillRate, float64(minFillRate*runtime.NumCPU())), maxRate)
 		p.adjustTime, p.hasWaited, p.replyCount, p.utilizationSum = now, false, 0, 0
 	}
 	if p.balanceBytes >= 0 {

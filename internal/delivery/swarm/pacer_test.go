@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"math"
 	"runtime"
 	"testing"
 	"time"
@@ -38,7 +39,7 @@ func (f *simulatedFill) run(duration time.Duration) float64 {
 	const batchBytes = 128 << 10
 	totalBytes := 0
 	for endTime := f.now.Add(duration); f.now.Before(endTime); {
-		delay := f.getDelay(f.now, f.measureUtilization())
+		delay := f.getDelay(f.now, f.measureUtilization(), math.MaxFloat64)
 		if f.now = f.now.Add(delay); delay == 0 {
 			f.charge(batchBytes)
 			f.observeReply(0, float32(f.senderUtilization))
