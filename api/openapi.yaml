@@ -275,6 +275,27 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Version"}
         "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/readiness:
+    get:
+      operationId: getReadiness
+      summary: Check whether sandboxes could start now without fetching the current version
+      parameters:
+        - $ref: "#/components/parameters/Function"
+        - {name: concurrency, in: query, required: true, description: Number of sandboxes., schema: {type: integer, minimum: 1}}
+      responses:
+        "200":
+          description: The result of the check.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  ready: {type: boolean}
+                  version: {$ref: "#/components/schemas/VersionID"}
+                  sandboxes: {type: integer, description: The number that could start.}
+                  hosts: {type: integer, description: The hosts on which they could.}
+                  missing: {type: array, items: {type: string}, description: Each cause for which ready is false.}
+        "4XX": {$ref: "#/components/responses/Problem"}
   /v1/functions/{function}/prewarm:
     parameters:
       - $ref: "#/components/parameters/Function"

@@ -95,6 +95,7 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		{"DELETE /v1/functions/{function}", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.deleteFunction))},
 		{"POST /v1/functions/{function}/rollback", auth.Deploy, g.withChangeID(respond(http.StatusOK, g.rollBack))},
 		{"POST /v1/functions/{function}/prewarm", auth.Deploy, g.withChangeID(respond(http.StatusOK, g.prewarm))},
+		{"GET /v1/functions/{function}/readiness", auth.Deploy, respond(http.StatusOK, g.getReadiness)},
 		{"POST /v1/functions/{function}/versions", auth.Deploy, g.withChangeID(respond(http.StatusCreated, g.deploy))},
 		{"GET /v1/functions/{function}/versions", auth.Deploy, respond(http.StatusOK, g.listVersions)},
 		{"GET /v1/functions/{function}/versions/{version}", auth.Deploy, respond(http.StatusOK, g.getVersion)},

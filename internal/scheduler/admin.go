@@ -75,3 +75,17 @@ func (s *Scheduler) GetFleetStatus(_ context.Context, request *wire.FleetStatusR
 	defer s.mu.Unlock()
 	return &wire.FleetStatus{Hosts: s.planner.DescribeHosts(request.Manifest, time.Now())}, nil
 }
+
+// GetReadiness implements wire.SchedulerServer.
+func (s *Scheduler) GetReadiness(_ context.Context, request *wire.ReadinessRequest) (*wire.Readiness, error) {
+	if request.Version == nil {
+		return nil, status.Error(codes.InvalidArgument, "readiness: version is missing")
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	readiness := &wire.Readiness{}
+	for _, cell := range s.cells {
+		readiness.Hosts = append(readiness.Hosts, cell.ListReadiness(request.Version)...)
+	}
+	return readiness, nil
+}

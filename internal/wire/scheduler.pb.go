@@ -1493,6 +1493,156 @@ func (x *PreseedRequest) GetVersion() *Version {
 	return nil
 }
 
+type ReadinessRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadinessRequest) Reset() {
+	*x = ReadinessRequest{}
+	mi := &file_scheduler_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadinessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadinessRequest) ProtoMessage() {}
+
+func (x *ReadinessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadinessRequest.ProtoReflect.Descriptor instead.
+func (*ReadinessRequest) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReadinessRequest) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+type Readiness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hosts         []*HostReadiness       `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Readiness) Reset() {
+	*x = Readiness{}
+	mi := &file_scheduler_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Readiness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Readiness) ProtoMessage() {}
+
+func (x *Readiness) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
+func (*Readiness) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Readiness) GetHosts() []*HostReadiness {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+type HostReadiness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Further runs for which the host has slots and memory.
+	SandboxCount uint32 `protobuf:"varint,2,opt,name=sandbox_count,json=sandboxCount,proto3" json:"sandbox_count,omitempty"`
+	// As in VersionReport.
+	StoredPermille uint32 `protobuf:"varint,3,opt,name=stored_permille,json=storedPermille,proto3" json:"stored_permille,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HostReadiness) Reset() {
+	*x = HostReadiness{}
+	mi := &file_scheduler_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostReadiness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostReadiness) ProtoMessage() {}
+
+func (x *HostReadiness) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostReadiness.ProtoReflect.Descriptor instead.
+func (*HostReadiness) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *HostReadiness) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *HostReadiness) GetSandboxCount() uint32 {
+	if x != nil {
+		return x.SandboxCount
+	}
+	return 0
+}
+
+func (x *HostReadiness) GetStoredPermille() uint32 {
+	if x != nil {
+		return x.StoredPermille
+	}
+	return 0
+}
+
 type FleetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Optional: the version that HostStatus.has_version refers to.
@@ -1503,7 +1653,7 @@ type FleetStatusRequest struct {
 
 func (x *FleetStatusRequest) Reset() {
 	*x = FleetStatusRequest{}
-	mi := &file_scheduler_proto_msgTypes[17]
+	mi := &file_scheduler_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1665,7 @@ func (x *FleetStatusRequest) String() string {
 func (*FleetStatusRequest) ProtoMessage() {}
 
 func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[17]
+	mi := &file_scheduler_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1678,7 @@ func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatusRequest.ProtoReflect.Descriptor instead.
 func (*FleetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{17}
+	return file_scheduler_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FleetStatusRequest) GetManifest() []byte {
@@ -1567,7 +1717,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_scheduler_proto_msgTypes[18]
+	mi := &file_scheduler_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1729,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[18]
+	mi := &file_scheduler_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1742,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{18}
+	return file_scheduler_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HostStatus) GetName() string {
@@ -1709,7 +1859,7 @@ type FleetStatus struct {
 
 func (x *FleetStatus) Reset() {
 	*x = FleetStatus{}
-	mi := &file_scheduler_proto_msgTypes[19]
+	mi := &file_scheduler_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1871,7 @@ func (x *FleetStatus) String() string {
 func (*FleetStatus) ProtoMessage() {}
 
 func (x *FleetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[19]
+	mi := &file_scheduler_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1884,7 @@ func (x *FleetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatus.ProtoReflect.Descriptor instead.
 func (*FleetStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{19}
+	return file_scheduler_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FleetStatus) GetHosts() []*HostStatus {
@@ -1868,7 +2018,15 @@ const file_scheduler_proto_rawDesc = "" +
 	"host_count\x18\x02 \x01(\rR\thostCount\x12.\n" +
 	"\x13total_sandbox_count\x18\x1e \x01(\rR\x11totalSandboxCount\"=\n" +
 	"\x0ePreseedRequest\x12+\n" +
-	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\"0\n" +
+	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\"?\n" +
+	"\x10ReadinessRequest\x12+\n" +
+	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\":\n" +
+	"\tReadiness\x12-\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x17.burst.v1.HostReadinessR\x05hosts\"q\n" +
+	"\rHostReadiness\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12'\n" +
+	"\x0fstored_permille\x18\x03 \x01(\rR\x0estoredPermille\"0\n" +
 	"\x12FleetStatusRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\x8e\x04\n" +
 	"\n" +
@@ -1909,11 +2067,12 @@ const file_scheduler_proto_rawDesc = "" +
 	"\vWARMTH_COLD\x10\x00\x12\x11\n" +
 	"\rWARMTH_CACHED\x10\x01\x12\x0f\n" +
 	"\vWARMTH_USED\x10\x02\x12\x0f\n" +
-	"\vWARMTH_IDLE\x10\x032\xd0\x01\n" +
+	"\vWARMTH_IDLE\x10\x032\x91\x02\n" +
 	"\tScheduler\x12F\n" +
 	"\aPrewarm\x12\x1c.burst.v1.PrewarmCellRequest\x1a\x1d.burst.v1.PrewarmCellResponse\x124\n" +
 	"\aPreseed\x12\x18.burst.v1.PreseedRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
-	"\x0eGetFleetStatus\x12\x1c.burst.v1.FleetStatusRequest\x1a\x15.burst.v1.FleetStatusB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\x0eGetFleetStatus\x12\x1c.burst.v1.FleetStatusRequest\x1a\x15.burst.v1.FleetStatus\x12?\n" +
+	"\fGetReadiness\x12\x1a.burst.v1.ReadinessRequest\x1a\x13.burst.v1.ReadinessB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_scheduler_proto_rawDescOnce sync.Once
@@ -1928,7 +2087,7 @@ func file_scheduler_proto_rawDescGZIP() []byte {
 }
 
 var file_scheduler_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_scheduler_proto_goTypes = []any{
 	(Priority)(0),               // 0: burst.v1.Priority
 	(RestoreRole)(0),            // 1: burst.v1.RestoreRole
@@ -1950,61 +2109,68 @@ var file_scheduler_proto_goTypes = []any{
 	(*PrewarmCellRequest)(nil),  // 17: burst.v1.PrewarmCellRequest
 	(*PrewarmCellResponse)(nil), // 18: burst.v1.PrewarmCellResponse
 	(*PreseedRequest)(nil),      // 19: burst.v1.PreseedRequest
-	(*FleetStatusRequest)(nil),  // 20: burst.v1.FleetStatusRequest
-	(*HostStatus)(nil),          // 21: burst.v1.HostStatus
-	(*FleetStatus)(nil),         // 22: burst.v1.FleetStatus
-	nil,                         // 23: burst.v1.CellSummary.WarmthEntry
-	nil,                         // 24: burst.v1.CellSummary.SandboxCountsEntry
-	(*Version)(nil),             // 25: burst.v1.Version
-	(*BacklogPosition)(nil),     // 26: burst.v1.BacklogPosition
-	(*Member)(nil),              // 27: burst.v1.Member
-	(*HostLoad)(nil),            // 28: burst.v1.HostLoad
-	(*VersionReport)(nil),       // 29: burst.v1.VersionReport
-	(*PrefetchResult)(nil),      // 30: burst.v1.PrefetchResult
-	(*PlanEntry)(nil),           // 31: burst.v1.PlanEntry
-	(*Prefetch)(nil),            // 32: burst.v1.Prefetch
-	(*Empty)(nil),               // 33: burst.v1.Empty
+	(*ReadinessRequest)(nil),    // 20: burst.v1.ReadinessRequest
+	(*Readiness)(nil),           // 21: burst.v1.Readiness
+	(*HostReadiness)(nil),       // 22: burst.v1.HostReadiness
+	(*FleetStatusRequest)(nil),  // 23: burst.v1.FleetStatusRequest
+	(*HostStatus)(nil),          // 24: burst.v1.HostStatus
+	(*FleetStatus)(nil),         // 25: burst.v1.FleetStatus
+	nil,                         // 26: burst.v1.CellSummary.WarmthEntry
+	nil,                         // 27: burst.v1.CellSummary.SandboxCountsEntry
+	(*Version)(nil),             // 28: burst.v1.Version
+	(*BacklogPosition)(nil),     // 29: burst.v1.BacklogPosition
+	(*Member)(nil),              // 30: burst.v1.Member
+	(*HostLoad)(nil),            // 31: burst.v1.HostLoad
+	(*VersionReport)(nil),       // 32: burst.v1.VersionReport
+	(*PrefetchResult)(nil),      // 33: burst.v1.PrefetchResult
+	(*PlanEntry)(nil),           // 34: burst.v1.PlanEntry
+	(*Prefetch)(nil),            // 35: burst.v1.Prefetch
+	(*Empty)(nil),               // 36: burst.v1.Empty
 }
 var file_scheduler_proto_depIdxs = []int32{
-	25, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
-	26, // 1: burst.v1.PlaceRequest.backlog_position:type_name -> burst.v1.BacklogPosition
+	28, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
+	29, // 1: burst.v1.PlaceRequest.backlog_position:type_name -> burst.v1.BacklogPosition
 	4,  // 2: burst.v1.PlaceResponse.placement:type_name -> burst.v1.Placement
-	25, // 3: burst.v1.CreditRequest.version:type_name -> burst.v1.Version
+	28, // 3: burst.v1.CreditRequest.version:type_name -> burst.v1.Version
 	0,  // 4: burst.v1.CreditRequest.priority:type_name -> burst.v1.Priority
 	1,  // 5: burst.v1.CreditRequest.restore_role:type_name -> burst.v1.RestoreRole
-	26, // 6: burst.v1.CreditRequest.backlog_position:type_name -> burst.v1.BacklogPosition
+	29, // 6: burst.v1.CreditRequest.backlog_position:type_name -> burst.v1.BacklogPosition
 	4,  // 7: burst.v1.CreditGrant.credits:type_name -> burst.v1.Placement
 	6,  // 8: burst.v1.PlacerMessage.requests:type_name -> burst.v1.CreditRequest
 	8,  // 9: burst.v1.PlacerMessage.returns:type_name -> burst.v1.CreditReturn
 	7,  // 10: burst.v1.PlacerUpdate.grants:type_name -> burst.v1.CreditGrant
 	11, // 11: burst.v1.PlacerUpdate.summaries:type_name -> burst.v1.CellSummary
-	23, // 12: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
-	24, // 13: burst.v1.CellSummary.sandbox_counts:type_name -> burst.v1.CellSummary.SandboxCountsEntry
-	27, // 14: burst.v1.HostReport.member:type_name -> burst.v1.Member
-	28, // 15: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
-	29, // 16: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
-	30, // 17: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
+	26, // 12: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
+	27, // 13: burst.v1.CellSummary.sandbox_counts:type_name -> burst.v1.CellSummary.SandboxCountsEntry
+	30, // 14: burst.v1.HostReport.member:type_name -> burst.v1.Member
+	31, // 15: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
+	32, // 16: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
+	33, // 17: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
 	12, // 18: burst.v1.HostReport.memory_estimates:type_name -> burst.v1.MemoryEstimate
-	25, // 19: burst.v1.Reservation.version:type_name -> burst.v1.Version
+	28, // 19: burst.v1.Reservation.version:type_name -> burst.v1.Version
 	14, // 20: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
-	31, // 21: burst.v1.HostCommands.plan:type_name -> burst.v1.PlanEntry
-	32, // 22: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
+	34, // 21: burst.v1.HostCommands.plan:type_name -> burst.v1.PlanEntry
+	35, // 22: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
 	16, // 23: burst.v1.HostCommands.evictions:type_name -> burst.v1.Eviction
-	25, // 24: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
-	25, // 25: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
-	21, // 26: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
-	2,  // 27: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
-	17, // 28: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
-	19, // 29: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
-	20, // 30: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
-	18, // 31: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
-	33, // 32: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
-	22, // 33: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
-	31, // [31:34] is the sub-list for method output_type
-	28, // [28:31] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	28, // 24: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
+	28, // 25: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
+	28, // 26: burst.v1.ReadinessRequest.version:type_name -> burst.v1.Version
+	22, // 27: burst.v1.Readiness.hosts:type_name -> burst.v1.HostReadiness
+	24, // 28: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
+	2,  // 29: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
+	17, // 30: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
+	19, // 31: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
+	23, // 32: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
+	20, // 33: burst.v1.Scheduler.GetReadiness:input_type -> burst.v1.ReadinessRequest
+	18, // 34: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
+	36, // 35: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
+	25, // 36: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
+	21, // 37: burst.v1.Scheduler.GetReadiness:output_type -> burst.v1.Readiness
+	34, // [34:38] is the sub-list for method output_type
+	30, // [30:34] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
@@ -2021,7 +2187,7 @@ func file_scheduler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_scheduler_proto_rawDesc), len(file_scheduler_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	Scheduler_Prewarm_FullMethodName        = "/burst.v1.Scheduler/Prewarm"
 	Scheduler_Preseed_FullMethodName        = "/burst.v1.Scheduler/Preseed"
 	Scheduler_GetFleetStatus_FullMethodName = "/burst.v1.Scheduler/GetFleetStatus"
+	Scheduler_GetReadiness_FullMethodName   = "/burst.v1.Scheduler/GetReadiness"
 )
 
 // SchedulerClient is the client API for Scheduler service.
@@ -37,6 +38,8 @@ type SchedulerClient interface {
 	Preseed(ctx context.Context, in *PreseedRequest, opts ...grpc.CallOption) (*Empty, error)
 	// GetFleetStatus describes the hosts of each cell that the scheduler is active for.
 	GetFleetStatus(ctx context.Context, in *FleetStatusRequest, opts ...grpc.CallOption) (*FleetStatus, error)
+	// GetReadiness describes the hosts of those cells that could start a sandbox of a version.
+	GetReadiness(ctx context.Context, in *ReadinessRequest, opts ...grpc.CallOption) (*Readiness, error)
 }
 
 type schedulerClient struct {
@@ -77,6 +80,16 @@ func (c *schedulerClient) GetFleetStatus(ctx context.Context, in *FleetStatusReq
 	return out, nil
 }
 
+func (c *schedulerClient) GetReadiness(ctx context.Context, in *ReadinessRequest, opts ...grpc.CallOption) (*Readiness, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Readiness)
+	err := c.cc.Invoke(ctx, Scheduler_GetReadiness_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SchedulerServer is the server API for Scheduler service.
 // All implementations must embed UnimplementedSchedulerServer
 // for forward compatibility.
@@ -90,6 +103,8 @@ type SchedulerServer interface {
 	Preseed(context.Context, *PreseedRequest) (*Empty, error)
 	// GetFleetStatus describes the hosts of each cell that the scheduler is active for.
 	GetFleetStatus(context.Context, *FleetStatusRequest) (*FleetStatus, error)
+	// GetReadiness describes the hosts of those cells that could start a sandbox of a version.
+	GetReadiness(context.Context, *ReadinessRequest) (*Readiness, error)
 	mustEmbedUnimplementedSchedulerServer()
 }
 
@@ -108,6 +123,9 @@ func (UnimplementedSchedulerServer) Preseed(context.Context, *PreseedRequest) (*
 }
 func (UnimplementedSchedulerServer) GetFleetStatus(context.Context, *FleetStatusRequest) (*FleetStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetFleetStatus not implemented")
+}
+func (UnimplementedSchedulerServer) GetReadiness(context.Context, *ReadinessRequest) (*Readiness, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetReadiness not implemented")
 }
 func (UnimplementedSchedulerServer) mustEmbedUnimplementedSchedulerServer() {}
 func (UnimplementedSchedulerServer) testEmbeddedByValue()                   {}
@@ -184,6 +202,24 @@ func _Scheduler_GetFleetStatus_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Scheduler_GetReadiness_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadinessRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SchedulerServer).GetReadiness(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Scheduler_GetReadiness_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SchedulerServer).GetReadiness(ctx, req.(*ReadinessRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Scheduler_ServiceDesc is the grpc.ServiceDesc for Scheduler service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -202,6 +238,10 @@ var Scheduler_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetFleetStatus",
 			Handler:    _Scheduler_GetFleetStatus_Handler,
+		},
+		{
+			MethodName: "GetReadiness",
+			Handler:    _Scheduler_GetReadiness_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

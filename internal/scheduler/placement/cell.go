@@ -251,6 +251,11 @@ func (h *Host) ApplyReport(report *wire.HostReport, now time.Time) {
 // HasOpened reports whether a restore of v on the host would begin at once.
 func (h *Host) HasOpened(v *Version) bool { return v.getHolding(h).isOpen() }
 
+// GetStoredPermille returns the host's share of a version, and whether this planner may start that there.
+func (h *Host) GetStoredPermille(descriptor *wire.Version) (permille int, canStart bool) {
+	return h.cell.findVersion(descriptor).getHolding(h).storedPermille, h.cell.isActive && h.canHold(descriptor)
+}
+
 // HasIdleSandbox reports whether the next placement of v on the host would need no restore.
 func (h *Host) HasIdleSandbox(v *Version) bool { return v.getHolding(h).getFreeIdleCount() > 0 }
 
