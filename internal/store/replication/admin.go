@@ -9,7 +9,6 @@ import (
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/change"
-	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -127,14 +126,7 @@ func (s *adminService) ExportGroup(request *wire.ExportGroupRequest, stream wire
 			if part.Header != nil && request.MaxBytes != nil {
 				part.Header.ByteCount = byteCount
 			}
-			if err := e.config.Endpoint.WaitToSend(stream.Context(), transport.ClassBulk, len(part.Records)); err != nil {
-				return err
-			}
-			if err := e.bulk.waitForTurn(stream.Context(), len(part.Records)); err != nil {
-				return err
-			}
-			e.metrics.snapshotBytes.Add(float64(len(part.Records)))
-			return stream.Send(part)
+			return e.sendPart(stream.Context(), part, stream.Send)
 		})
 	})
 }

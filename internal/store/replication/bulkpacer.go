@@ -8,7 +8,7 @@ import (
 	"github.com/burst-runtime/burst/internal/clock"
 )
 
-// Uploads, repair, state transfers and backups share a store's disk and processors with its commits. Their rate follows the
+// Uploads, repair, state transfers, backups and compactions share a store's disk and processors with its commits. Their rate follows the
 // commit latency as TCP's follows loss: it falls by a factor in a tick with a late write or commit, and grows slowly
 // otherwise. See journal/slow-stores.md.
 const (

@@ -1,9 +1,13 @@
 package replication
 
 import (
+	"crypto/rand"
+	"log/slog"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -38,4 +42,25 @@ func TestBulkRateFollowsTheCommitLatency(t *testing.T) {
 		}
 		return time.Millisecond
 	}), 0.2)
+}
+
+func TestTablesArePacedUnlessTheyFallBehind(t *testing.T) {
+	config := Config{FileSystem: vfs.NewMem(), DataDirectory: "/data", Logger: slog.New(slog.DiscardHandler)}
+	db, err := openDatabase(t.Context(), config)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, db.close()) }()
+	isFlushPaced := func(metrics *pebble.Metrics) bool {
+		pacer, value := &bulkPacer{rate: maxBulkRate}, make([]byte, 2*tableStepBytes)
+		db.updateTablePacing(pacer, metrics)
+		_, _ = rand.Read(value)
+		require.NoError(t, db.Set([]byte("key"), value, pebble.NoSync))
+		require.NoError(t, db.Flush())
+		return pacer.isUsed
+	}
+	var current, unflushed, uncompacted pebble.Metrics
+	unflushed.MemTable.Size = (maxPacedMemTableCount + 1) * memTableBytes
+	uncompacted.Levels[0].Sublevels = maxPacedSublevelCount + 1
+	require.True(t, isFlushPaced(&current))
+	require.False(t, isFlushPaced(&unflushed))
+	require.False(t, isFlushPaced(&uncompacted))
 }

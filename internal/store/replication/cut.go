@@ -17,7 +17,6 @@ import (
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/retry"
 	"github.com/burst-runtime/burst/internal/router"
-	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -88,6 +87,10 @@ func (s *exportService) ExportShard(stream wire.ShardExport_ExportShardServer) e
 	if err := group.ConfirmLeader(stream.Context()); err != nil {
 		return err
 	}
+	// That leaves little to save during the hold.
+	if err := group.replica.engine.db.runWhileOpen(func() error { group.replica.applier.save(); return nil }); err != nil {
+		return err
+	}
 	finishStep := func(answer *wire.SnapshotPart) error {
 		if err := stream.Send(answer); err != nil {
 			return err
@@ -109,11 +112,7 @@ func (s *exportService) ExportShard(stream wire.ShardExport_ExportShardServer) e
 	return e.db.runWhileOpen(func() error {
 		return e.exportState(request.Group, func(part *wire.SnapshotPart) error {
 			if part.Header == nil {
-				if err := e.config.Endpoint.WaitToSend(stream.Context(), transport.ClassBulk, len(part.Records)); err != nil {
-					return err
-				}
-				e.metrics.snapshotBytes.Add(float64(len(part.Records)))
-				return stream.Send(part)
+				return e.sendPart(stream.Context(), part, stream.Send)
 			}
 			if err := finishStep(part); err != nil {
 				return err

@@ -28,6 +28,9 @@ const (
 	memTableBytes = 32 << 20
 	// maxMemTableCount is high because a write stall would hold up every commit. A burst is absorbed and compacted afterwards.
 	maxMemTableCount = 16
+	// level0CompactionThreshold is high because every flush spans all groups, so each compaction out of level 0 rewrites the whole
+	// next level. Lookups of new IDs stop at the key filter, and do not pay for the longer wait.
+	level0CompactionThreshold = 16
 )
 
 var (
@@ -41,6 +44,9 @@ type database struct {
 	*pebble.DB
 	fileSystem vfs.FS
 	path       string
+	tables     *tablePacingFS
+	// maxMemTableCount is the number of memtables at which writes stop.
+	maxMemTableCount int
 	// chain is used by one goroutine at a time: the one that starts the store, then the log writer.
 	chain writeChain
 	// closeMutex is held shared by users that Run does not wait for, and exclusively after close.
@@ -56,8 +62,10 @@ func openDatabase(ctx context.Context, config Config) (*database, error) {
 	}
 	config.Logger.Info("verified the store database", "duration", time.Since(startTime))
 	db := &database{chain: writeChain{number: contents.chainNumber}, fileSystem: config.FileSystem, path: path}
-	options := makePebbleOptions(&spaceWaitingFS{FS: config.FileSystem, ctx: ctx, logger: config.Logger}, config.Logger)
-	options.MemTableStopWritesThreshold = countMemTables(config)
+	db.tables = &tablePacingFS{FS: &spaceWaitingFS{FS: config.FileSystem, ctx: ctx, logger: config.Logger}, ctx: ctx}
+	db.maxMemTableCount = countMemTables(config)
+	options := makePebbleOptions(db.tables, config.Logger)
+	options.MemTableStopWritesThreshold = db.maxMemTableCount
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) { panic(db.markCorrupt(errors.New(info.String()))) },
 		// Pebble would repeat the compaction for ever. The next start finds out whether the error lasts.
@@ -93,15 +101,13 @@ func (d *database) markCorrupt(cause error) error {
 
 func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
-		FS:                    blockCheckingFS{fileSystem},
-		Logger:                pebbleLogger{logger},
-		FormatMajorVersion:    pebble.FormatValueSeparation,
-		CacheSize:             512 << 20,
-		MemTableSize:          memTableBytes,
-		L0StopWritesThreshold: 1000,
-		// Every flush spans all groups, so each compaction out of level 0 rewrites the whole next level.
-		// Lookups of new IDs stop at the key filter, and do not pay for the longer wait.
-		L0CompactionThreshold:      16,
+		FS:                         blockCheckingFS{fileSystem},
+		Logger:                     pebbleLogger{logger},
+		FormatMajorVersion:         pebble.FormatValueSeparation,
+		CacheSize:                  512 << 20,
+		MemTableSize:               memTableBytes,
+		L0StopWritesThreshold:      1000,
+		L0CompactionThreshold:      level0CompactionThreshold,
 		LBaseMaxBytes:              256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		MaxOpenFiles:               4096,

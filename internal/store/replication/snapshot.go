@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/burst-runtime/burst/internal/clusterversion"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -65,6 +66,17 @@ func (e *engine) exportState(groupID uint32, send func(*wire.SnapshotPart) error
 		return err
 	}
 	return send(&wire.SnapshotPart{Records: records, IsLast: true})
+}
+
+// sendPart paces a part of an exported state by the link and by the commit latency.
+func (e *engine) sendPart(ctx context.Context, part *wire.SnapshotPart, send func(*wire.SnapshotPart) error) error {
+	if len(part.Records) > 0 {
+		if err := cmp.Or(e.bulk.waitForTurn(ctx, len(part.Records)), e.config.Endpoint.WaitToSend(ctx, transport.ClassBulk, len(part.Records))); err != nil {
+			return err
+		}
+	}
+	e.metrics.snapshotBytes.Add(float64(len(part.Records)))
+	return send(part)
 }
 
 // fetchState stores a peer's state of a group, unless that is before minIndex. It has a new generation beside the current

@@ -64,11 +64,12 @@ func countMemTables(config Config) int {
 	return min(maxMemTableCount, max(2, int(countMarginBytes(usage)/memTableBytes)-1))
 }
 
-// monitorSpace measures the disk until the store stops.
+// monitorSpace measures the disk and the database until the store stops.
 func (e *engine) monitorSpace() {
 	for {
 		if usage, err := e.config.FileSystem.GetDiskUsage(e.config.DataDirectory); err == nil {
 			metrics := e.db.Metrics()
+			e.db.updateTablePacing(e.bulk, metrics)
 			tableBytes, marginBytes := int64(metrics.Table.Local.LiveSize+metrics.MemTable.Size), countMarginBytes(usage)
 			space := &wire.StoreSpace{FreeBytes: int64(usage.AvailBytes), MarginBytes: marginBytes, ReserveBytes: marginBytes + countCompactionBytes(tableBytes)}
 			e.postEvent(func() { e.observeSpace(space, tableBytes) })
