@@ -14,6 +14,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/slots"
 	"github.com/burst-runtime/burst/internal/host/versions"
+	"github.com/burst-runtime/burst/internal/scheduler/policy"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -25,11 +26,8 @@ const (
 	// residencyStepBytes keeps small changes of the budget from causing reports.
 	residencyStepBytes = 32 << 20
 
-	// maxCPUBacklog is the time in which a saturated host should work off the runs that compete for its CPUs.
-	// It is half of the promised start latency.
-	maxCPUBacklog = 150 * time.Millisecond
-	// minCPUQueuePerCore admits long runs, and keeps a host that other processes saturate from refusing everything.
-	minCPUQueuePerCore = 16
+	// While its CPUs are short, a host has one first run of a costly version for every coresPerColdRun cores.
+	coresPerColdRun = 4
 )
 
 // meteredSandbox keeps a sandbox's runs within the host's memory, and counts them.
@@ -105,7 +103,11 @@ func (h *Host) measureCPUQueue(cpuLoad float64, counts slots.Counts) (length, li
 		return 0, 0
 	}
 	// The load includes other processes, and leaves out the restores that wait inside this one.
-	return uint32(min(counts.Running, int(cpuLoad)+counts.Restoring)), uint32(max(minCPUQueuePerCore*runtime.NumCPU(), int(rate*maxCPUBacklog.Seconds())))
+	return uint32(min(counts.Running, int(cpuLoad)+counts.Restoring)), uint32(rate * policy.MaxCPUBacklog.Seconds())
+}
+
+func (h *Host) isCPUShort() bool {
+	return h.cpu.GetLoad(0) >= float64(runtime.NumCPU())
 }
 
 // throughputMeter measures the events that handlers receive each second.
@@ -120,7 +122,7 @@ type throughputMeter struct {
 func (m *throughputMeter) getRate() float64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if elapsed := time.Since(m.sampledAt); elapsed >= 2*maxCPUBacklog {
+	if elapsed := time.Since(m.sampledAt); elapsed >= 2*policy.MaxCPUBacklog {
 		m.rate, m.sampledAt = float64(m.count.Swap(0))/elapsed.Seconds(), time.Now()
 	}
 	return m.rate

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -161,6 +162,7 @@ func New(config Config) (*Host, error) {
 	h.slots = slots.New(slots.Config[*meteredSandbox]{
 		Capacity: config.Slots, Restore: h.restoreSandbox, OnChange: h.sessions.MarkChanged,
 		OnSettle: h.sessions.SettleCredit, OnScarceSlotFreed: h.sessions.Flush,
+		IsCPUShort: h.isCPUShort, GetCPUTime: (*meteredSandbox).GetCPUTime, MaxColdCount: max(1, runtime.NumCPU()/coresPerColdRun),
 	})
 	h.calls = calls.New(calls.Config{Endpoint: config.Endpoint, Router: config.Router, Clock: config.Clock})
 	h.runs = runs.New(runs.Config[*meteredSandbox]{

@@ -431,7 +431,7 @@ type HostLoad struct {
 	SettledCopiesDigest uint64 `protobuf:"fixed64,40,opt,name=settled_copies_digest,json=settledCopiesDigest,proto3" json:"settled_copies_digest,omitempty"`
 	// Memory for further runs, including that of idle sandboxes.
 	FreeMemoryBytes uint64 `protobuf:"varint,30,opt,name=free_memory_bytes,json=freeMemoryBytes,proto3" json:"free_memory_bytes,omitempty"`
-	// The runs that compete for a CPU, and the number at which the host should get no more.
+	// The runs that compete for a CPU, and the number that the host starts in policy.MaxCPUBacklog. Both are zero unless its CPUs are saturated.
 	CpuQueueLength uint32 `protobuf:"varint,31,opt,name=cpu_queue_length,json=cpuQueueLength,proto3" json:"cpu_queue_length,omitempty"`
 	CpuQueueLimit  uint32 `protobuf:"varint,32,opt,name=cpu_queue_limit,json=cpuQueueLimit,proto3" json:"cpu_queue_limit,omitempty"`
 	unknownFields  protoimpl.UnknownFields

@@ -96,7 +96,7 @@ func (c *Claim[S]) ReplaceSandbox() bool {
 		return false
 	}
 	// The new slot comes first, so that the group never becomes empty and keeps isRetired.
-	c.slot = p.startSlotLocked(previous.group.version)
+	c.slot = p.startSlotLocked(previous.group.version, false)
 	c.bound = c.slot.restored
 	p.setStateLocked(c.slot, stateRunning)
 	p.removeLocked(previous)
@@ -111,6 +111,7 @@ func (c *Claim[S]) Free(isReusable bool) {
 	slot := c.slot
 	slot.bindClaimLocked()
 	if slot.isUsed = true; isReusable {
+		p.recordWarmLocked(slot)
 		p.makeIdleLocked(slot)
 	} else {
 		p.removeLocked(slot)

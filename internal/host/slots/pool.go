@@ -54,7 +54,11 @@ type Config[S Sandbox] struct {
 	Capacity int
 	// Restore starts a sandbox. It runs in a goroutine of its own.
 	Restore func(ctx context.Context, version *wire.Version) (S, error)
-	// The callbacks are called with the pool locked. OnChange follows a change of a version's counts.
+	// IsCPUShort, if set, lets restores wait for warm sandboxes. The next two must then be set too. GetCPUTime does not block.
+	IsCPUShort   func() bool
+	GetCPUTime   func(S) time.Duration
+	MaxColdCount int
+	// The callbacks below are called with the pool locked. OnChange follows a change of a version's counts.
 	OnChange func(manifest chunk.Hash)
 	// OnSettle, if set, follows the claim or cancellation of a credit, with or without a reservation.
 	OnSettle func(reservationID uint64)
@@ -101,6 +105,12 @@ type group struct {
 	// idle holds the idle slots, oldest first, but those still restoring before all others. unbound holds the
 	// claims whose slots are restoring, oldest first.
 	idle, unbound list.List
+	// cold holds the busy slots from the start of their restore to the end of their first run, oldest first. coldTime is the
+	// CPU time of the last such run.
+	cold     list.List
+	coldTime time.Duration
+	// coldChangedAt is when the first of those slots began, or a later run freed a warm sandbox.
+	coldChangedAt time.Time
 }
 
 // New returns an empty pool.
@@ -163,7 +173,7 @@ func (p *Pool[S]) Prewarm(version *wire.Version, count int, hold time.Duration) 
 		}
 	}
 	for len(prewarmed) < count && len(p.slots) < p.config.Capacity {
-		slot := p.startSlotLocked(version)
+		slot := p.startSlotLocked(version, false)
 		p.makeIdleLocked(slot)
 		prewarmed = append(prewarmed, slot)
 	}
@@ -300,5 +310,5 @@ func (p *Pool[S]) takeSlotLocked(version *wire.Version, promisedIdleCount int) *
 	if len(p.slots) >= p.config.Capacity {
 		p.removeLocked(p.idle.Front().Value.(*Slot[S]))
 	}
-	return p.startSlotLocked(version)
+	return p.startSlotLocked(version, p.config.IsCPUShort != nil && !version.GetConfig().GetNoReuse())
 }

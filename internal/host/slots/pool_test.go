@@ -46,9 +46,9 @@ func newVersion(id byte) *wire.Version { return &wire.Version{Manifest: append(m
 
 var versionA, versionB = newVersion(1), newVersion(2)
 
-func newFixture(capacity int) *fixture {
+func newFixture(capacity int, options ...func(*slots.Config[*fakeSandbox])) *fixture {
 	f := &fixture{}
-	f.Pool = slots.New(slots.Config[*fakeSandbox]{
+	config := slots.Config[*fakeSandbox]{
 		Capacity: capacity, OnChange: func(chunk.Hash) {},
 		OnSettle: func(id uint64) { f.settledIDs = append(f.settledIDs, id) }, OnScarceSlotFreed: func() { f.urgentCount++ },
 		Restore: func(ctx context.Context, version *wire.Version) (*fakeSandbox, error) {
@@ -69,7 +69,11 @@ func newFixture(capacity int) *fixture {
 			f.sandboxes = append(f.sandboxes, sandbox)
 			return sandbox, nil
 		},
-	})
+	}
+	for _, option := range options {
+		option(&config)
+	}
+	f.Pool = slots.New(config)
 	return f
 }
 

@@ -34,6 +34,9 @@ type Slot[S Sandbox] struct {
 	isPrewarmed, isExiting               bool
 	expiresAt                            time.Time
 	poolElement, groupElement            *list.Element
+	// isDeferred is set until the restore may begin. coldElement is in group.cold, or nil.
+	isDeferred  bool
+	coldElement *list.Element
 	// claimElement is set while a claim waits for this restore.
 	claimElement *list.Element
 }
@@ -49,18 +52,21 @@ func (s *Slot[S]) WaitRestored(ctx context.Context) (sandbox S, err error) {
 }
 
 // startSlotLocked starts a restore. The caller gives the slot a state before it unlocks.
-func (p *Pool[S]) startSlotLocked(version *wire.Version) *Slot[S] {
+func (p *Pool[S]) startSlotLocked(version *wire.Version, mayDefer bool) *Slot[S] {
 	manifest := chunk.Hash(version.Manifest)
 	if p.groups[manifest] == nil {
 		p.groups[manifest] = &group{manifest: manifest, version: version}
 	}
 	p.groups[manifest].observe(version)
 	ctx, cancel := context.WithCancel(context.Background())
-	slot := &Slot[S]{group: p.groups[manifest], cancelRestore: cancel, restored: make(chan struct{}), isRestoring: true}
+	slot := &Slot[S]{group: p.groups[manifest], cancelRestore: cancel, restored: make(chan struct{}), isRestoring: true, isDeferred: mayDefer}
 	p.slots[slot] = struct{}{}
 	p.counts.Restoring++
 	slot.group.counts.Restoring++
 	p.goroutines.Go(func() {
+		if mayDefer {
+			p.deferRestore(ctx, slot)
+		}
 		if p.restoreSandbox(ctx, slot, version) {
 			slot.sandbox.WaitExit()
 		}
@@ -70,7 +76,9 @@ func (p *Pool[S]) startSlotLocked(version *wire.Version) *Slot[S] {
 }
 
 func (p *Pool[S]) restoreSandbox(ctx context.Context, slot *Slot[S], version *wire.Version) bool {
-	slot.sandbox, slot.err = p.config.Restore(ctx, version)
+	if slot.err = ctx.Err(); slot.err == nil {
+		slot.sandbox, slot.err = p.config.Restore(ctx, version)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.counts.Restoring--
@@ -100,7 +108,7 @@ func (p *Pool[S]) handleExit(slot *Slot[S]) {
 }
 
 func (p *Pool[S]) makeIdleLocked(slot *Slot[S]) {
-	if slot.isDead || slot.group.isRetired || !p.hasSlotLocked(slot) {
+	if slot.isDead || slot.isDeferred || slot.group.isRetired || !p.hasSlotLocked(slot) {
 		p.removeLocked(slot)
 		return
 	}
@@ -144,6 +152,9 @@ func (p *Pool[S]) removeLocked(slot *Slot[S]) {
 
 func (p *Pool[S]) setStateLocked(slot *Slot[S], next state) {
 	p.setPrewarmedLocked(slot, false)
+	if next == stateIdle || next == stateNone {
+		slot.leaveColdLocked()
+	}
 	if slot.state == stateIdle {
 		p.idle.Remove(slot.poolElement)
 		slot.group.idle.Remove(slot.groupElement)

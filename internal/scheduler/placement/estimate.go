@@ -64,6 +64,14 @@ func (p *Planner) getCosts(f *function, descriptor *wire.Version) versionCosts {
 	}
 }
 
+// GetCPUTime returns the mean seconds of CPU that function's recent runs have taken, in fresh sandboxes too.
+func (c *Cell) GetCPUTime(function string) float64 {
+	if f := c.planner.functions[function]; f != nil {
+		return f.costs.cpu.getMean(priorCPUTime)
+	}
+	return priorCPUTime
+}
+
 func (h *holding) getMissingShare() float64 { return 1 - float64(h.storedPermille)/1000 }
 
 // getExposure returns the share of a first run's stall that the next run has.

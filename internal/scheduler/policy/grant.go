@@ -52,6 +52,7 @@ type grant struct {
 	// bytes is the memory of one credit, and cpuFactor scales the hosts' CPU limits.
 	bytes     int64
 	cpuFactor float64
+	cpuCharge cpuCharge
 	now       time.Time
 	answer    *wire.CreditGrant
 	// cycle is the result of listCycle.
@@ -138,6 +139,9 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 	if isQueuedEvent(request) {
 		g.cpuFactor = queuedEventCPUFactor
 	}
+	if g.isLimitedByCPU() {
+		g.cpuCharge = c.getCPUCharge(request.Version)
+	}
 	c.shares.setCycle(f, g.cycle)
 	neededCount, v := int(request.NeededCount), c.placement.GetVersion(request.Version)
 	isPreferred := func(h *Host) bool {
@@ -161,6 +165,9 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 		if c.total.freeSlots == 0 && 4*f.busyCount < c.total.slots {
 			c.shares.starvedUntil = now.Add(contentionWindow)
 		}
+		if g.answer.RefusalReason == ReasonNoCPU {
+			g.startPacing()
+		}
 		// A CPU queue is short, and an unmeasured function's charge falls with its first run, before any slot is freed.
 		if reason := g.answer.RefusalReason; reason == ReasonNoCPU || reason != ReasonNoSlot && f.memoryBytes == 0 {
 			g.answer.RetryAfterMs = min(g.answer.RetryAfterMs, uint32(4*minRetryAfter.Milliseconds()))
@@ -175,7 +182,9 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 		})
 	}
 	c.Counters.Granted += uint64(len(g.answer.Credits))
-	c.shares.recordGrant(f, len(g.answer.Credits), now)
+	if request.CallDepth == 0 { // Calls would hide their caller's share.
+		c.shares.recordGrant(f, len(g.answer.Credits), now)
+	}
 	return g.answer
 }
 
@@ -213,14 +222,13 @@ func (g *grant) isSuitable(h *Host) bool {
 
 // findShortage returns why h cannot take another credit, or "" if it can.
 func (g *grant) findShortage(h *Host) string {
-	free, queueLength, queueLimit := g.getHostCapacity(h), int(h.Load.GetCpuQueueLength()), int(h.Load.GetCpuQueueLimit())
+	free := g.getHostCapacity(h)
 	switch {
 	case free.freeSlots == 0 || !placement.HasCPUFeatures(h.Member.CpuFeatures, g.request.Version):
 		return ReasonNoSlot
 	case !free.hasMemoryFor(g.bytes):
 		return ReasonNoMemory
-	// A short queue says nothing about how many starts the host could take at once.
-	case 2*queueLength > queueLimit && float64(queueLength+h.creditCount) >= g.cpuFactor*float64(queueLimit):
+	case g.isShortOfCPU(h):
 		return ReasonNoCPU
 	}
 	return ""

@@ -61,6 +61,8 @@ type testHost struct {
 
 	memoryBytes, cpuQueueLength, cpuQueueLimit int
 	runningCounts, idleCounts                  map[*wire.Version]int
+	// usage is reported for every version.
+	usage *wire.VersionUsage
 	// usedBytes is what a run of each function uses. The host reports it as its estimate.
 	usedBytes   map[string]int
 	reservedIDs map[uint64]bool
@@ -230,7 +232,7 @@ func (h *testHost) sendReport() {
 		freeBytes -= count * int(GetMemoryCharge(version, int64(h.usedBytes[version.Function])))
 		report.Versions = append(report.Versions, &wire.VersionReport{
 			Key: placement.KeyOf(version.Manifest), State: wire.VersionState_VERSION_STATE_OPEN, BusyCount: uint32(count), IdleCount: uint32(h.idleCounts[version]),
-			MakesNoCalls: !isCaller(version),
+			MakesNoCalls: !isCaller(version), Usage: h.usage,
 		})
 	}
 	report.Load.FreeMemoryBytes = uint64(max(0, freeBytes))
