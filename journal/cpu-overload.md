@@ -10,7 +10,7 @@ It also saw only an order's first function. Most of the work arrives later, as c
 | Part | Rule | Where |
 | --- | --- | --- |
 | Limit by cost | A core may have 150 ms of work queued, at the measured CPU time of the function and of all that it can reach: between 3 and 16 runs, or what the host's throughput allows. | `scheduler/policy/cpu.go` |
-| Calls | A caller's arrivals are judged by the sum over the cell's hosts, and each credit counts once for every function that it can reach. Calls no longer dilute their caller's share of the grants, which had raised its limit by 75%. | The same |
+| Calls | A caller's arrivals are judged by the sum over the cell's hosts, at twice their cost, and each credit counts once for every function that it can reach. Calls no longer dilute their caller's share of the grants, which had raised its limit by 75%. | The same |
 | Pace | For a second after a refusal, a costly function gets at most 1.2 times its rate of the last second. | The same |
 | Deferral | While a host's CPUs are saturated, a restore of a costly version waits for a warm sandbox, for ten times the cost of a first run and a second at most. One first run for every four cores goes on, so the pool still grows. | `host/slots/deferral.go` |
 
@@ -30,6 +30,8 @@ These are single runs, and the machine's speed drifted by a third, so compare on
 | 180 | 24.9 | 39.9 | 1.5 runs a core instead of 2, with the cell's sum |
 | 180 | 25.8 | 33.4 | The pace |
 | 180 | 51.6 | 47.8 | With the pace, 2.5 runs a core instead of 1.5. At 40 a second it refused none instead of 5 of 400, so the limit became 3. |
+| 180 | 45.2, 17.4 | 37.4, 49.2 | A caller's cost counts twice. The median overhead fell from 690 and 1,045 ms to 266 and 275. |
+| 180 | 37.4, 49.2 | 49.1, 42.1 | That, and 2 runs a core. Rejected: at 50 a second it refused 15% instead of 5%. |
 
 **Wrong guess: a tighter limit is enough.** The orders completed in successive seconds were 77, 1, 64, 27 and 62. A host samples its load every 100 ms and an order's calls follow over 400 ms, so a threshold admits in waves, and each wave starts sandboxes.
 The pace removed the waves, and the limit could then be loose enough to refuse nothing below the capacity.

@@ -16,6 +16,8 @@ const (
 	MaxCPUBacklog = 150 * time.Millisecond
 	// The least queue admits long runs. The greatest applies to cheap ones, unless the host's throughput allows more.
 	minCPUQueuePerCore, maxCPUQueuePerCore = 3, 16
+	// callerCostFactor shortens the queue for an order, which waits in it again for each call and each answer.
+	callerCostFactor = 2
 	// For paceDuration after a refusal, a costly function may exceed its rate of the last second only by paceFactor. Most of
 	// its work comes after the hosts' next reports, so it would otherwise be admitted in waves.
 	paceDuration, paceFactor = time.Second, 1.2
@@ -46,6 +48,9 @@ func (c *Cell) getCPUCharge(version *wire.Version) (charge cpuCharge) {
 			}
 		}
 	}
+	if len(reached) > 1 {
+		seconds *= callerCostFactor
+	}
 	charge.runCount, charge.queuePerCore = len(reached), min(max(MaxCPUBacklog.Seconds()/seconds, minCPUQueuePerCore), maxCPUQueuePerCore)
 	for _, h := range c.hosts {
 		if charge.runCount > 1 && h.getCapacity().slots > 0 {
@@ -64,16 +69,17 @@ func (c *cpuCharge) getHostQueue(h *Host) cpuQueue {
 func (g *grant) isLimitedByCPU() bool { return !math.IsInf(g.cpuFactor, 1) }
 
 func (g *grant) isShortOfCPU(h *Host) bool {
-	if !g.isLimitedByCPU() {
-		return false
-	}
+	return g.isLimitedByCPU() && (g.hasFullCPUQueue(h) || g.exceedsPace())
+}
+
+func (g *grant) hasFullCPUQueue(h *Host) bool {
 	queue := g.cpuCharge.cell
 	if queue.creditCount += len(g.answer.Credits); g.cpuCharge.runCount == 1 {
 		queue = g.cpuCharge.getHostQueue(h)
 	}
 	// A short queue says nothing about how many starts the host could take at once.
 	isLong := 2*float64(queue.length) > queue.limit
-	return isLong && float64(queue.length+queue.creditCount*g.cpuCharge.runCount) >= g.cpuFactor*queue.limit || g.exceedsPace()
+	return isLong && float64(queue.length+queue.creditCount*g.cpuCharge.runCount) >= g.cpuFactor*queue.limit
 }
 
 func (g *grant) exceedsPace() bool {
@@ -82,9 +88,9 @@ func (g *grant) exceedsPace() bool {
 		f.recentlyGranted.GetSum(rateWindow, g.now)+float64(len(g.answer.Credits)) >= 1+paceFactor*f.granted.GetRate(time.Second, g.now)*rateWindow.Seconds()
 }
 
-// startPacing follows a refusal for CPU. One that the pace has caused does not prolong it.
+// startPacing follows a refusal for CPU. One that only the pace has caused does not prolong it.
 func (g *grant) startPacing() {
-	if g.cpuCharge.queuePerCore < maxCPUQueuePerCore && !isQueuedEvent(g.request) && !g.exceedsPace() {
+	if g.cpuCharge.queuePerCore < maxCPUQueuePerCore && !isQueuedEvent(g.request) && slices.ContainsFunc(g.hosts, g.hasFullCPUQueue) {
 		g.function.pacedUntil = g.now.Add(paceDuration)
 	}
 }
