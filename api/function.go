@@ -103,6 +103,8 @@ type FunctionConfig struct {
 // DeploySpec is the first part of a deploy request.
 type DeploySpec struct {
 	FunctionConfig
+	// NoPromote stages the version: it gets no traffic but that of its ID as a qualifier.
+	NoPromote    bool                `json:"no_promote,omitempty"`
 	Env          map[string]string   `json:"env,omitempty"`
 	WarmupEvents [][]byte            `json:"warmup_events,omitempty"`
 	PrimeEvents  [][]byte            `json:"prime_events,omitempty"`
@@ -218,8 +220,14 @@ type Version struct {
 	OriginReadBytes *uint64        `json:"origin_read_bytes,omitempty"`
 	CreatedAt       time.Time      `json:"created_at"`
 	Config          FunctionConfig `json:"config"`
-	// IsPaused is set in the lists of a paused function's versions.
-	IsPaused bool `json:"paused,omitempty"`
+	// IsStaged is set for a version that has never been current.
+	IsStaged bool `json:"staged,omitempty"`
+	// These three are set only in lists. Percent is the share of the invocations without a qualifier.
+	Percent  float64  `json:"percent,omitempty"`
+	Aliases  []string `json:"aliases,omitempty"`
+	IsPaused bool     `json:"paused,omitempty"`
+	// Activity is in a list that asks for it, if every store has answered.
+	Activity *VersionActivity `json:"activity,omitempty"`
 	// PreviousConfig, in a list of a function's versions, is what a rollback returns to if the last change has
 	// kept the current version.
 	PreviousConfig *FunctionConfig `json:"previous_config,omitempty"`

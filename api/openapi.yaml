@@ -127,6 +127,8 @@ paths:
     post:
       operationId: cancelQueue
       summary: Cancel every invocation that waits
+      parameters:
+        - $ref: "#/components/parameters/ChangeID"
       requestBody:
         required: true
         content:
@@ -195,7 +197,9 @@ paths:
       - $ref: "#/components/parameters/Function"
     get:
       operationId: listVersions
-      summary: List retained versions, the current one first
+      summary: List retained versions, the current one first and the staged ones last
+      parameters:
+        - {name: activity, in: query, description: Add each version's results of the last minute., schema: {type: boolean, default: false}}
       responses:
         "200": {$ref: "#/components/responses/Versions"}
         "4XX": {$ref: "#/components/responses/Problem"}
@@ -295,6 +299,48 @@ paths:
                   sandboxes: {type: integer, description: The number that could start.}
                   hosts: {type: integer, description: The hosts on which they could.}
                   missing: {type: array, items: {type: string}, description: Each cause for which ready is false.}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/promote:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+      - $ref: "#/components/parameters/ChangeID"
+    post:
+      operationId: promote
+      summary: Make a retained version current, or give it a share of the invocations without a qualifier
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version]
+              properties:
+                version: {$ref: "#/components/schemas/VersionID"}
+                percent: {type: number, minimum: 0, maximum: 100, multipleOf: 0.01, default: 100}
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/aliases/{alias}:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+      - {name: alias, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9_-]{1,63}$"}}
+      - $ref: "#/components/parameters/ChangeID"
+    put:
+      operationId: setAlias
+      summary: Name a retained version, so that a submit can have FUNCTION:ALIAS as its function
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [version], properties: {version: {$ref: "#/components/schemas/VersionID"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
+        "4XX": {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteAlias
+      summary: Delete an alias
+      responses:
+        "204": {description: No new invocation of the alias is accepted.}
         "4XX": {$ref: "#/components/responses/Problem"}
   /v1/functions/{function}/prewarm:
     parameters:
@@ -532,7 +578,12 @@ components:
       scheme: bearer
       description: docs/security.md lists what each kind of token may do.
   parameters:
-    Function: {name: function, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}}
+    Function:
+      name: function
+      in: path
+      required: true
+      description: A submit, and a read of its state, may add a colon and an alias or a version ID.
+      schema: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}(:[$A-Za-z0-9_-]{1,64})?$"}
     ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/InvocationID"}}
     ChangeID:
       name: Burst-Change-Id

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/burst-runtime/burst/api"
@@ -34,14 +35,17 @@ func (c *Client) Cancel(ctx context.Context, function, id string) error {
 	if err := api.ValidateInvocationID(id); err != nil {
 		return err
 	}
-	return c.callJSON(ctx, http.MethodPost, formatFunctionPath(function)+"/invocations/"+url.PathEscape(id)+cancelSuffix, nil, &api.CancelResult{})
+	return c.callJSON(ctx, http.MethodPost, formatFunctionPath(function)+"/invocations/"+url.PathEscape(id)+"/cancel", nil, &api.CancelResult{})
 }
 
-// cancelSuffix ends the paths of cancellations, which take no change ID because the catalog has no part in them.
-const cancelSuffix = "/cancel"
+// isInvocationPath is true for the requests about one invocation, which its ID makes idempotent.
+func isInvocationPath(path string) bool {
+	segments := strings.Split(path, "/")
+	return len(segments) > 5 && segments[4] == "invocations"
+}
 
 // CancelQueue cancels the invocations of a function that wait, and the running ones if request says so.
 func (c *Client) CancelQueue(ctx context.Context, function string, request api.CancelRequest) (result api.CancelResult, err error) {
-	err = c.callJSON(ctx, http.MethodPost, formatFunctionPath(function)+cancelSuffix, request, &result)
+	err = c.callJSON(ctx, http.MethodPost, formatFunctionPath(function)+"/cancel", request, &result)
 	return result, err
 }

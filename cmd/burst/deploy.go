@@ -16,6 +16,7 @@ import (
 func newDeployCommand() *cobra.Command {
 	var deployment client.Deployment
 	var settings settingFlags
+	var isStaged bool
 	command := &cobra.Command{
 		Use:     "deploy NAME [PATH] --runtime RUNTIME | --image IMAGE",
 		Short:   "Snapshot a function from a directory, a zip file or an image, and make it current",
@@ -25,6 +26,7 @@ func newDeployCommand() *cobra.Command {
 			if deployment.DeploySpec, err = settings.buildSpec(); err != nil {
 				return err
 			}
+			deployment.NoPromote = isStaged
 			if err := deployment.Validate(); err != nil {
 				return err
 			}
@@ -42,6 +44,7 @@ func newDeployCommand() *cobra.Command {
 	flags.StringVar(&settings.config.Image, "image", "", "name in a registry, OCI layout directory or archive of \"docker save\", in place of PATH")
 	flags.StringArrayVar(&deployment.Layers, "layer", nil, "`PATH` of a directory or zip file to merge into /opt (repeatable)")
 	flags.StringVar(&deployment.Interpreter, "interpreter", "", "python, node or java executable of this machine, to upload in place of the cluster's runtime")
+	flags.BoolVar(&isStaged, "no-promote", false, "stage the version, which gets no traffic until \"burst promote\"")
 	command.MarkFlagsOneRequired("runtime", "image")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("runtime", completeRuntimeName))
 	return command
@@ -49,6 +52,9 @@ func newDeployCommand() *cobra.Command {
 
 func writeDeployed(w io.Writer, version api.Version) {
 	fmt.Fprintf(w, "Deployed %s\nVersion:\t%s\n", version.Function, version.Version)
+	if version.IsStaged {
+		fmt.Fprintln(w, "Traffic:\tnone until \"burst promote\"")
+	}
 	if version.Config.Image != "" {
 		fmt.Fprintf(w, "Image:\t%s\n", version.Config.Image)
 	}

@@ -28,10 +28,10 @@ func newFunctionsCommand() *cobra.Command {
 func newVersionsCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "versions NAME",
-		Short: "List a function's retained versions, the current one first",
+		Short: "List a function's retained versions, the current one first, with their traffic and their errors of the last minute",
 		RunE: withOutput(func(ctx context.Context, c *client.Client, arguments []string) ([]api.Version, error) {
-			return c.ListVersions(ctx, arguments[0])
-		}, writeVersions),
+			return c.ListVersionActivity(ctx, arguments[0])
+		}, writeReleases),
 	}
 }
 
@@ -47,7 +47,7 @@ func newRollbackCommand() *cobra.Command {
 	var isDryRun bool
 	command := &cobra.Command{
 		Use:   "rollback NAME [VERSION]",
-		Short: "Undo the last deploy or update, or make a retained version current with its settings",
+		Short: "End a canary or undo the last deploy or update, or make a retained version current with its settings",
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			function, versionID := arguments[0], strings.Join(arguments[1:], "")
 			writeVersion := func(w io.Writer, version api.Version) { writeVersions(w, []api.Version{version}) }
@@ -68,10 +68,12 @@ func findRollbackTarget(ctx context.Context, c *client.Client, function, version
 		return c.GetVersion(ctx, function, versionID)
 	}
 	versions, err := c.ListVersions(ctx, function)
-	if len(versions) > 0 && versions[0].PreviousConfig != nil {
+	if len(versions) > 0 && versions[0].Percent < 100 {
+		return versions[0], nil
+	} else if len(versions) > 0 && versions[0].PreviousConfig != nil {
 		versions[0].Config, versions[0].PreviousConfig = *versions[0].PreviousConfig, nil
 		return versions[0], nil
-	} else if len(versions) < 2 {
+	} else if len(versions) < 2 || versions[1].IsStaged {
 		return api.Version{}, cmp.Or(err, fmt.Errorf("function %q has no previous version", function))
 	}
 	return versions[1], nil

@@ -39,7 +39,7 @@ or else use the local cluster that "burst cluster up" started last.`,
 	root.PersistentFlags().BoolVar(&isJSONOutput, "json", false, "print JSON")
 
 	addGroup(root, "Functions", newDeployCommand(), newUpdateCommand(), newInvokeCommand(), newInvocationsCommand(), newResultCommand(), newLogsCommand(), newEventCommand(), newReplayCommand(),
-		newFunctionsCommand(), newVersionsCommand(), newRollbackCommand(), newDeleteCommand(), newPrewarmCommand(), newReadyCommand(),
+		newFunctionsCommand(), newVersionsCommand(), newPromoteCommand(), newAliasCommand(), newRollbackCommand(), newDeleteCommand(), newPrewarmCommand(), newReadyCommand(),
 		newPauseCommand(true), newPauseCommand(false), newCancelCommand(), newRuntimeCommand())
 	addGroup(root, "Clusters", newStatusCommand(), newDrainCommand(), newForgetCommand(), newAcceptLossCommand(),
 		newBackupCommand(), newTokenCommand(), newCertCommand())

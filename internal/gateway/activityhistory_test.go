@@ -25,7 +25,7 @@ func TestReportOutlastsItsStoreByAMinute(t *testing.T) {
 		table := activity.NewTable()
 		recordFailures := func(count int) {
 			for range count {
-				table.Record("f", &wire.Result{FunctionError: "KeyError"}, time.Now())
+				table.Record("f", &wire.InvocationState{Manifest: []byte{1}, Result: &wire.Result{FunctionError: "KeyError"}}, time.Now())
 			}
 		}
 		countFailures := func(report *wire.ActivityReport) int {
@@ -62,9 +62,9 @@ func TestRateStaysLevelThroughAStoreRestart(t *testing.T) {
 			}
 			for index := range 30 {
 				if isDown || index%3 > 0 {
-					stable.Record("f", &wire.Result{}, time.Now())
+					stable.Record("f", &wire.InvocationState{Manifest: []byte{1}, Result: &wire.Result{}}, time.Now())
 				} else {
-					restarted.Record("f", &wire.Result{}, time.Now())
+					restarted.Record("f", &wire.InvocationState{Manifest: []byte{1}, Result: &wire.Result{}}, time.Now())
 				}
 			}
 			time.Sleep(time.Second)

@@ -50,6 +50,9 @@ func (g *Gateway) deployFunction(ctx context.Context, function string, spec api.
 			source.BaseManifest = runtime.Manifest
 		}
 		built, err := g.build(ctx, encodeSpec(function, spec), source, upload.spool)
+		if err == nil {
+			built.Version.IsStaged = spec.NoPromote
+		}
 		return built, nil, err
 	}))
 }

@@ -22,7 +22,10 @@ func (g *Gateway) listVersions(_ http.ResponseWriter, r *http.Request) (any, err
 	versions := make([]api.Version, len(list.Versions))
 	for index, version := range list.Versions {
 		versions[index] = describeVersion(version)
-		describeRouting(&versions[index], list.Routings[version.Function])
+		describeRouting(&versions[index], list.Routings[version.Function], index == 0 || r.PathValue("function") == "")
+	}
+	if r.PathValue("function") != "" && r.URL.Query().Get("activity") == "true" {
+		g.addVersionActivity(r.Context(), versions)
 	}
 	if list.PreviousConfig != nil {
 		versions[0].PreviousConfig = new(describeConfig(list.PreviousConfig))

@@ -89,11 +89,14 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		{"GET /v1/functions/{function}/invocations/{id}/event", auth.Invoke, withInvocationID(withMemory(failedEventBytes, g.getFailedEvent))},
 		{"POST /v1/functions/{function}/invocations/{id}/replay", auth.Invoke, withMemory(failedEventBytes, g.replayInvocation)},
 		{"POST /v1/functions/{function}/invocations/{id}/cancel", auth.Invoke, withInvocationID(respond(http.StatusOK, g.cancelInvocation))},
-		{"POST /v1/functions/{function}/cancel", auth.Deploy, respond(http.StatusOK, g.cancelQueue)},
+		{"POST /v1/functions/{function}/cancel", auth.Deploy, g.withChangeID(respond(http.StatusOK, g.cancelQueue))},
 		{"PUT /v1/functions/{function}/paused", auth.Deploy, g.withChangeID(respond(http.StatusNoContent, g.setPaused))},
 		{"GET /v1/functions", auth.Administer, respond(http.StatusOK, g.listVersions)},
 		{"DELETE /v1/functions/{function}", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.deleteFunction))},
 		{"POST /v1/functions/{function}/rollback", auth.Deploy, g.withChangeID(respond(http.StatusOK, g.rollBack))},
+		{"POST /v1/functions/{function}/promote", auth.Deploy, g.withChangeID(respond(http.StatusOK, g.promote))},
+		{"PUT /v1/functions/{function}/aliases/{alias}", auth.Deploy, g.withChangeID(respond(http.StatusOK, g.setAlias))},
+		{"DELETE /v1/functions/{function}/aliases/{alias}", auth.Deploy, g.withChangeID(respond(http.StatusNoContent, g.deleteAlias))},
 		{"POST /v1/functions/{function}/prewarm", auth.Deploy, g.withChangeID(respond(http.StatusOK, g.prewarm))},
 		{"GET /v1/functions/{function}/readiness", auth.Deploy, respond(http.StatusOK, g.getReadiness)},
 		{"POST /v1/functions/{function}/versions", auth.Deploy, g.withChangeID(respond(http.StatusCreated, g.deploy))},
@@ -116,7 +119,11 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		{"DELETE /v1/nodes/{node}", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.forgetNode))},
 	}
 	for _, route := range routes {
-		mux.Handle(route.pattern, config.Tokens.Require(route.permission, checkPathNames(route.handle)))
+		handle := config.Tokens.Require(route.permission, checkPathNames(route.handle))
+		if route.permission == auth.Invoke {
+			handle = splitQualifier(handle)
+		}
+		mux.Handle(route.pattern, handle)
 	}
 	lambdaapi.Mount(mux, lambdaapi.Config{Invoker: g.invoker, Tokens: config.Tokens, Catalog: g.catalog})
 	dashboard.Mount(mux)

@@ -15,7 +15,7 @@ import (
 )
 
 func (g *Gateway) submitInvocation(w http.ResponseWriter, r *http.Request) error {
-	request := invoker.Request{Function: r.PathValue("function"), ID: r.Header.Get(api.HeaderIdempotencyKey)}
+	request := invoker.Request{Function: r.PathValue("function"), Qualifier: r.PathValue("qualifier"), ID: r.Header.Get(api.HeaderIdempotencyKey)}
 	if request.ID == "" {
 		request.ID, request.IsIDGenerated = uuid.NewString(), true
 	}
@@ -49,6 +49,9 @@ func (g *Gateway) decideRequest(w http.ResponseWriter, r *http.Request, request 
 		return nil, invoker.DescribeUnconfirmed(w, request.ID, err)
 	}
 	w.Header().Set(api.HeaderAcceptLatencyMs, invoker.FormatMilliseconds(outcome.AcceptLatency))
+	if outcome.Status == wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION && request.Qualifier != "" {
+		return nil, problem.New(http.StatusNotFound, "function %q is not deployed, or has no alias or retained version %q", request.Function, request.Qualifier)
+	}
 	return outcome.InvocationState, nil
 }
 

@@ -97,7 +97,3 @@ func (g *Gateway) cancelQueue(_ http.ResponseWriter, r *http.Request) (any, erro
 	}
 	return api.CancelResult{CancelledCount: cancelledCount.Load()}, err
 }
-
-func describeRouting(version *api.Version, routing *wire.FunctionRouting) {
-	version.IsPaused = routing.GetIsPaused()
-}

@@ -108,6 +108,7 @@ func (g *Gateway) submitReplay(w http.ResponseWriter, r *http.Request, failed *w
 	submit.Body, submit.ContentLength = io.NopCloser(bytes.NewReader(failed.Event)), int64(len(failed.Event))
 	state, err := g.decideRequest(w, submit, invoker.Request{
 		Function: function, ID: id, ClientContext: failed.ClientContext, IsAsync: failed.IsAsync, CallContext: failed.CallContext, IsQueued: failed.WasQueued,
+		Qualifier: failed.Qualifier,
 	})
 	if err != nil {
 		return err

@@ -49,6 +49,7 @@ func describeVersion(version *wire.Version) api.Version {
 		Function:        version.Function,
 		Version:         hex.EncodeToString(version.Manifest),
 		SnapshotMode:    cmp.Or(version.SnapshotMode, api.SnapshotFull),
+		IsStaged:        version.IsStaged,
 		SnapshotBytes:   version.SnapshotBytes,
 		StoredBytes:     version.StoredBytes,
 		WorkingSetBytes: version.WorkingSetBytes,

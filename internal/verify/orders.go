@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	_ "embed"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -26,16 +27,24 @@ var ordersSource []byte
 
 func (s *runState) getShopFunction() string { return "verify-" + s.runName + "-shop" }
 
+// writeOrdersPackage returns a temporary directory, which the caller removes.
+func writeOrdersPackage() (directory string, err error) {
+	if directory, err = os.MkdirTemp("", "burst-shop-"); err != nil {
+		return "", err
+	}
+	if err := os.WriteFile(filepath.Join(directory, "orders.py"), ordersSource, 0o644); err != nil {
+		return "", errors.Join(err, os.RemoveAll(directory))
+	}
+	return directory, nil
+}
+
 // deployShop deploys the caller and its callee, whose cap makes some calls queue.
 func (s *runState) deployShop(ctx context.Context, witnessAddress string) error {
-	directory, err := os.MkdirTemp("", "burst-shop-")
+	directory, err := writeOrdersPackage()
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	if err := os.WriteFile(filepath.Join(directory, "orders.py"), ordersSource, 0o644); err != nil {
-		return err
-	}
 	step := client.Deployment{Function: "verify-" + s.runName + "-step", Path: directory}
 	step.Runtime, step.TimeoutMs = api.RuntimePython, uint32(functionTimeout.Milliseconds())
 	step.Env = map[string]string{"WITNESS_ADDRESS": witnessAddress, "STEP_FUNCTION": step.Function}

@@ -34,6 +34,12 @@ def run_step(event: dict[str, Any], context: Any) -> str:
     return run_id
 
 
+def report_label(_: dict[str, Any], context: Any) -> int:
+    """The handler of the queue's function, whose versions differ in their label."""
+    report_stage("start", context.aws_request_id, str(uuid.uuid4()))
+    return int(os.environ["LABEL"])
+
+
 def call_step(order_id: str, step: str, **fields: Any) -> str:
     url = f"{os.environ['AWS_ENDPOINT_URL_LAMBDA']}/2015-03-31/functions/{os.environ['STEP_FUNCTION']}/invocations"
     payload = json.dumps({"order": order_id, "step": step, **fields}).encode()

@@ -116,6 +116,9 @@ func Run(ctx context.Context, options Options) (_ *history.History, err error) {
 	for _, invocation := range record.Invocations {
 		invocation.Runs = witness.getRuns(invocation.ID)
 	}
+	for _, queued := range record.Queued {
+		queued.Runs = witness.getRuns(queued.ID)
+	}
 	for _, order := range record.Orders {
 		order.Calls = witness.getRuns(order.ID)
 	}
@@ -143,9 +146,13 @@ func (s *runState) recordHistory(ctx context.Context, witnessAddress string) (*h
 	}
 	defer deploys.deployer.Close()
 	var buyerOrders [][]*history.Order
+	var operator *releaseOperator
 	// The releases from which a run can upgrade do not keep the promise about calls.
 	if witnessAddress != "" && s.options.UpgradeBinary == "" {
 		if err := s.deployShop(ctx, witnessAddress); err != nil {
+			return nil, err
+		}
+		if operator, err = newReleaseOperator(ctx, s, witnessAddress); err != nil {
 			return nil, err
 		}
 		buyerOrders = make([][]*history.Order, max(1, s.options.ClientCount/clientsPerBuyer))
@@ -170,13 +177,17 @@ func (s *runState) recordHistory(ctx context.Context, witnessAddress string) (*h
 	for index := range buyerOrders {
 		load.Go(func() { buyerOrders[index] = s.placeOrders(ctx, loadCtx, index) })
 	}
+	var queued []*history.QueuedInvocation
+	if operator != nil {
+		load.Go(func() { queued = operator.runRounds(ctx, loadCtx) })
+	}
 	record := &history.History{
 		BeganAt: s.origin, Seed: s.options.Seed, StateMB: s.options.StateMB, HasWitness: witnessAddress != "", HasOutsideFaults: s.options.Cluster == nil,
 		Limits: s.listLimits(status), Faults: s.runUntilDone(ctx),
 	}
 	stopLoad()
 	load.Wait()
-	record.Duration, record.Orders = s.getElapsed(), slices.Concat(buyerOrders...)
+	record.Duration, record.Orders, record.Queued = s.getElapsed(), slices.Concat(buyerOrders...), queued
 
 	fmt.Fprintf(s.options.Progress, "%6.1f s  reading the final state of %d invocations\n", record.Duration.Seconds(), s.invocationCount.Load())
 	for _, caller := range append(callers, deploys.caller, s.faultCaller) {

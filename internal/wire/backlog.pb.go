@@ -143,6 +143,9 @@ type BacklogAccount struct {
 	Partitions []*BacklogAccount_Partition `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// The shard has enqueued all of its due times of the function's schedule up to this one.
 	ScheduleCursorUnixNs int64 `protobuf:"varint,3,opt,name=schedule_cursor_unix_ns,json=scheduleCursorUnixNs,proto3" json:"schedule_cursor_unix_ns,omitempty"`
+	// The change that has last cancelled the backlog, and its cluster time.
+	CancellationChangeId uint64 `protobuf:"varint,4,opt,name=cancellation_change_id,json=cancellationChangeId,proto3" json:"cancellation_change_id,omitempty"`
+	CancellationUnixNs   int64  `protobuf:"varint,5,opt,name=cancellation_unix_ns,json=cancellationUnixNs,proto3" json:"cancellation_unix_ns,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -194,6 +197,20 @@ func (x *BacklogAccount) GetPartitions() []*BacklogAccount_Partition {
 func (x *BacklogAccount) GetScheduleCursorUnixNs() int64 {
 	if x != nil {
 		return x.ScheduleCursorUnixNs
+	}
+	return 0
+}
+
+func (x *BacklogAccount) GetCancellationChangeId() uint64 {
+	if x != nil {
+		return x.CancellationChangeId
+	}
+	return 0
+}
+
+func (x *BacklogAccount) GetCancellationUnixNs() int64 {
+	if x != nil {
+		return x.CancellationUnixNs
 	}
 	return 0
 }
@@ -267,8 +284,10 @@ type CancelRequest struct {
 	// Without an ID, the request covers every invocation that has no run, and with includes_running the others too.
 	InvocationId    string `protobuf:"bytes,3,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
 	IncludesRunning bool   `protobuf:"varint,4,opt,name=includes_running,json=includesRunning,proto3" json:"includes_running,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set without an ID. A delayed try of a change covers nothing that arrived after its first.
+	ChangeId      uint64 `protobuf:"varint,5,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CancelRequest) Reset() {
@@ -327,6 +346,13 @@ func (x *CancelRequest) GetIncludesRunning() bool {
 		return x.IncludesRunning
 	}
 	return false
+}
+
+func (x *CancelRequest) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
+	}
+	return 0
 }
 
 type CancelResponse struct {
@@ -450,13 +476,15 @@ const file_backlog_proto_rawDesc = "" +
 	"\x0fBacklogPosition\x12,\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x16.burst.v1.BacklogClassR\x05class\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
-	"\vdue_unix_ns\x18\x03 \x01(\x03R\tdueUnixNs\"\xb5\x02\n" +
+	"\vdue_unix_ns\x18\x03 \x01(\x03R\tdueUnixNs\"\x9d\x03\n" +
 	"\x0eBacklogAccount\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12B\n" +
 	"\n" +
 	"partitions\x18\x02 \x03(\v2\".burst.v1.BacklogAccount.PartitionR\n" +
 	"partitions\x125\n" +
-	"\x17schedule_cursor_unix_ns\x18\x03 \x01(\x03R\x14scheduleCursorUnixNs\x1a\x91\x01\n" +
+	"\x17schedule_cursor_unix_ns\x18\x03 \x01(\x03R\x14scheduleCursorUnixNs\x124\n" +
+	"\x16cancellation_change_id\x18\x04 \x01(\x04R\x14cancellationChangeId\x120\n" +
+	"\x14cancellation_unix_ns\x18\x05 \x01(\x03R\x12cancellationUnixNs\x1a\x91\x01\n" +
 	"\tPartition\x12,\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x16.burst.v1.BacklogClassR\x05class\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -467,12 +495,13 @@ const file_backlog_proto_rawDesc = "" +
 	"\frecord_count\x18\x01 \x01(\x03R\vrecordCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12/\n" +
-	"\x14earliest_due_unix_ns\x18\x03 \x01(\x03R\x11earliestDueUnixNs\"\x91\x01\n" +
+	"\x14earliest_due_unix_ns\x18\x03 \x01(\x03R\x11earliestDueUnixNs\"\xae\x01\n" +
 	"\rCancelRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12)\n" +
-	"\x10includes_running\x18\x04 \x01(\bR\x0fincludesRunning\"9\n" +
+	"\x10includes_running\x18\x04 \x01(\bR\x0fincludesRunning\x12\x1b\n" +
+	"\tchange_id\x18\x05 \x01(\x04R\bchangeId\"9\n" +
 	"\x0eCancelResponse\x12'\n" +
 	"\x0fcancelled_count\x18\x01 \x01(\x03R\x0ecancelledCount*a\n" +
 	"\fBacklogClass\x12\x1d\n" +

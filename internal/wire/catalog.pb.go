@@ -407,7 +407,7 @@ type VersionList struct {
 	Versions []*Version             `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	// As in CatalogFunction, in a list of one function's versions.
 	PreviousConfig *FunctionConfig `protobuf:"bytes,2,opt,name=previous_config,json=previousConfig,proto3" json:"previous_config,omitempty"`
-	// By function. A function with the default routing may be absent.
+	// By function, without their versions.
 	Routings      map[string]*FunctionRouting `protobuf:"bytes,80,rep,name=routings,proto3" json:"routings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -845,7 +845,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\tscheduled\x18\x01 \x01(\bR\tscheduled\x12#\n" +
 	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x03 \x01(\rR\thostCount2\xea\x06\n" +
+	"host_count\x18\x03 \x01(\rR\thostCount2\xec\x06\n" +
 	"\aCatalog\x121\n" +
 	"\vBeginChange\x12\x10.burst.v1.Change\x1a\x10.burst.v1.Change\x123\n" +
 	"\fRefuseChange\x12\x11.burst.v1.Refusal\x1a\x10.burst.v1.Change\x12C\n" +
@@ -854,8 +854,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\vAbortDeploy\x12\x16.burst.v1.DeployIntent\x1a\x0f.burst.v1.Empty\x126\n" +
 	"\vRenewIntent\x12\x16.burst.v1.DeployIntent\x1a\x0f.burst.v1.Empty\x123\n" +
 	"\bRollback\x12\x14.burst.v1.VersionKey\x1a\x11.burst.v1.Version\x127\n" +
-	"\x0eDeleteFunction\x12\x14.burst.v1.VersionKey\x1a\x0f.burst.v1.Empty\x129\n" +
-	"\rChangeRouting\x12\x17.burst.v1.RoutingChange\x1a\x0f.burst.v1.Empty\x125\n" +
+	"\x0eDeleteFunction\x12\x14.burst.v1.VersionKey\x1a\x0f.burst.v1.Empty\x12;\n" +
+	"\rChangeRouting\x12\x17.burst.v1.RoutingChange\x1a\x11.burst.v1.Version\x125\n" +
 	"\n" +
 	"GetVersion\x12\x14.burst.v1.VersionKey\x1a\x11.burst.v1.Version\x12;\n" +
 	"\fListVersions\x12\x14.burst.v1.VersionKey\x1a\x15.burst.v1.VersionList\x126\n" +
@@ -929,7 +929,7 @@ var file_catalog_proto_depIdxs = []int32{
 	17, // 28: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
 	13, // 29: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
 	17, // 30: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
-	17, // 31: burst.v1.Catalog.ChangeRouting:output_type -> burst.v1.Empty
+	13, // 31: burst.v1.Catalog.ChangeRouting:output_type -> burst.v1.Version
 	13, // 32: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
 	6,  // 33: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
 	6,  // 34: burst.v1.Catalog.ListRuntimes:output_type -> burst.v1.VersionList

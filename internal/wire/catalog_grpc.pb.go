@@ -61,8 +61,8 @@ type CatalogClient interface {
 	// Rollback makes a retained version current; an empty manifest undoes the last deploy, update or rollback.
 	Rollback(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Version, error)
 	DeleteFunction(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Empty, error)
-	// ChangeRouting is an administrative change, and returns when every shard has it.
-	ChangeRouting(ctx context.Context, in *RoutingChange, opts ...grpc.CallOption) (*Empty, error)
+	// ChangeRouting is an administrative change, and returns when every shard has it. The answer is the version that it names, if any.
+	ChangeRouting(ctx context.Context, in *RoutingChange, opts ...grpc.CallOption) (*Version, error)
 	// GetVersion returns a retained version; an empty manifest means the current one.
 	GetVersion(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Version, error)
 	// ListVersions returns a function's retained versions, newest first, or with no function the
@@ -166,9 +166,9 @@ func (c *catalogClient) DeleteFunction(ctx context.Context, in *VersionKey, opts
 	return out, nil
 }
 
-func (c *catalogClient) ChangeRouting(ctx context.Context, in *RoutingChange, opts ...grpc.CallOption) (*Empty, error) {
+func (c *catalogClient) ChangeRouting(ctx context.Context, in *RoutingChange, opts ...grpc.CallOption) (*Version, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(Version)
 	err := c.cc.Invoke(ctx, Catalog_ChangeRouting_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -261,8 +261,8 @@ type CatalogServer interface {
 	// Rollback makes a retained version current; an empty manifest undoes the last deploy, update or rollback.
 	Rollback(context.Context, *VersionKey) (*Version, error)
 	DeleteFunction(context.Context, *VersionKey) (*Empty, error)
-	// ChangeRouting is an administrative change, and returns when every shard has it.
-	ChangeRouting(context.Context, *RoutingChange) (*Empty, error)
+	// ChangeRouting is an administrative change, and returns when every shard has it. The answer is the version that it names, if any.
+	ChangeRouting(context.Context, *RoutingChange) (*Version, error)
 	// GetVersion returns a retained version; an empty manifest means the current one.
 	GetVersion(context.Context, *VersionKey) (*Version, error)
 	// ListVersions returns a function's retained versions, newest first, or with no function the
@@ -310,7 +310,7 @@ func (UnimplementedCatalogServer) Rollback(context.Context, *VersionKey) (*Versi
 func (UnimplementedCatalogServer) DeleteFunction(context.Context, *VersionKey) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteFunction not implemented")
 }
-func (UnimplementedCatalogServer) ChangeRouting(context.Context, *RoutingChange) (*Empty, error) {
+func (UnimplementedCatalogServer) ChangeRouting(context.Context, *RoutingChange) (*Version, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeRouting not implemented")
 }
 func (UnimplementedCatalogServer) GetVersion(context.Context, *VersionKey) (*Version, error) {

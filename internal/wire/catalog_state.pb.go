@@ -771,7 +771,7 @@ func (x *CatalogNode) GetEndedUnixMs() int64 {
 
 type CatalogFunction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Retained versions, the current one first. Empty once the function is deleted.
+	// Retained versions, the current one first and the staged ones last. Empty once the function is deleted.
 	Versions []*Version `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	// Versions that are no longer retained, but that unfinished invocations may need.
 	RetiredVersions []*Version `protobuf:"bytes,2,rep,name=retired_versions,json=retiredVersions,proto3" json:"retired_versions,omitempty"`
@@ -783,8 +783,10 @@ type CatalogFunction struct {
 	// Set with snapshot_generation: the settings before their last change, which a rollback returns to.
 	PreviousConfig *FunctionConfig `protobuf:"bytes,6,opt,name=previous_config,json=previousConfig,proto3" json:"previous_config,omitempty"`
 	History        *DemandHistory  `protobuf:"bytes,10,opt,name=history,proto3" json:"history,omitempty"`
-	// Cluster version 6.
-	IsPaused      bool `protobuf:"varint,80,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	// As in FunctionRouting. Cluster version 6.
+	IsPaused      bool              `protobuf:"varint,80,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	Canary        *Canary           `protobuf:"bytes,81,opt,name=canary,proto3" json:"canary,omitempty"`
+	Aliases       map[string][]byte `protobuf:"bytes,82,rep,name=aliases,proto3" json:"aliases,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,6 +875,20 @@ func (x *CatalogFunction) GetIsPaused() bool {
 		return x.IsPaused
 	}
 	return false
+}
+
+func (x *CatalogFunction) GetCanary() *Canary {
+	if x != nil {
+		return x.Canary
+	}
+	return nil
+}
+
+func (x *CatalogFunction) GetAliases() map[string][]byte {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
 }
 
 type CatalogIntent struct {
@@ -1426,7 +1442,7 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x123\n" +
 	"\flast_members\x18\x03 \x03(\v2\x10.burst.v1.MemberR\vlastMembers\x12\"\n" +
-	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\"\x8f\x03\n" +
+	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\"\xb7\x04\n" +
 	"\x0fCatalogFunction\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12<\n" +
 	"\x10retired_versions\x18\x02 \x03(\v2\x11.burst.v1.VersionR\x0fretiredVersions\x12\x1a\n" +
@@ -1436,7 +1452,12 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x0fprevious_config\x18\x06 \x01(\v2\x18.burst.v1.FunctionConfigR\x0epreviousConfig\x121\n" +
 	"\ahistory\x18\n" +
 	" \x01(\v2\x17.burst.v1.DemandHistoryR\ahistory\x12\x1b\n" +
-	"\tis_paused\x18P \x01(\bR\bisPaused\"\x91\x02\n" +
+	"\tis_paused\x18P \x01(\bR\bisPaused\x12(\n" +
+	"\x06canary\x18Q \x01(\v2\x10.burst.v1.CanaryR\x06canary\x12@\n" +
+	"\aaliases\x18R \x03(\v2&.burst.v1.CatalogFunction.AliasesEntryR\aaliases\x1a:\n" +
+	"\fAliasesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x91\x02\n" +
 	"\rCatalogIntent\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12>\n" +
@@ -1467,7 +1488,7 @@ func file_catalog_state_proto_rawDescGZIP() []byte {
 	return file_catalog_state_proto_rawDescData
 }
 
-var file_catalog_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_catalog_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_catalog_state_proto_goTypes = []any{
 	(*CatalogCommand)(nil),                // 0: burst.v1.CatalogCommand
 	(*CatalogCounters)(nil),               // 1: burst.v1.CatalogCounters
@@ -1480,65 +1501,69 @@ var file_catalog_state_proto_goTypes = []any{
 	(*CatalogCommand_MarkPropagated)(nil), // 8: burst.v1.CatalogCommand.MarkPropagated
 	(*CatalogCommand_ForgetRetired)(nil),  // 9: burst.v1.CatalogCommand.ForgetRetired
 	(*CatalogCommand_DrainStore)(nil),     // 10: burst.v1.CatalogCommand.DrainStore
-	(*Refusal)(nil),                       // 11: burst.v1.Refusal
-	(*SetDrainingRequest)(nil),            // 12: burst.v1.SetDrainingRequest
-	(*BeginDeployRequest)(nil),            // 13: burst.v1.BeginDeployRequest
-	(*CommitDeployRequest)(nil),           // 14: burst.v1.CommitDeployRequest
-	(*DeployIntent)(nil),                  // 15: burst.v1.DeployIntent
-	(*VersionKey)(nil),                    // 16: burst.v1.VersionKey
-	(*AddWorkingSetRequest)(nil),          // 17: burst.v1.AddWorkingSetRequest
-	(*PrewarmRequest)(nil),                // 18: burst.v1.PrewarmRequest
-	(*Change)(nil),                        // 19: burst.v1.Change
-	(*Token)(nil),                         // 20: burst.v1.Token
-	(*Empty)(nil),                         // 21: burst.v1.Empty
-	(*DemandRecords)(nil),                 // 22: burst.v1.DemandRecords
-	(*RoutingChange)(nil),                 // 23: burst.v1.RoutingChange
-	(*Member)(nil),                        // 24: burst.v1.Member
-	(*Version)(nil),                       // 25: burst.v1.Version
-	(*FunctionConfig)(nil),                // 26: burst.v1.FunctionConfig
-	(*DemandHistory)(nil),                 // 27: burst.v1.DemandHistory
-	(*RegisterRequest)(nil),               // 28: burst.v1.RegisterRequest
+	nil,                                   // 11: burst.v1.CatalogFunction.AliasesEntry
+	(*Refusal)(nil),                       // 12: burst.v1.Refusal
+	(*SetDrainingRequest)(nil),            // 13: burst.v1.SetDrainingRequest
+	(*BeginDeployRequest)(nil),            // 14: burst.v1.BeginDeployRequest
+	(*CommitDeployRequest)(nil),           // 15: burst.v1.CommitDeployRequest
+	(*DeployIntent)(nil),                  // 16: burst.v1.DeployIntent
+	(*VersionKey)(nil),                    // 17: burst.v1.VersionKey
+	(*AddWorkingSetRequest)(nil),          // 18: burst.v1.AddWorkingSetRequest
+	(*PrewarmRequest)(nil),                // 19: burst.v1.PrewarmRequest
+	(*Change)(nil),                        // 20: burst.v1.Change
+	(*Token)(nil),                         // 21: burst.v1.Token
+	(*Empty)(nil),                         // 22: burst.v1.Empty
+	(*DemandRecords)(nil),                 // 23: burst.v1.DemandRecords
+	(*RoutingChange)(nil),                 // 24: burst.v1.RoutingChange
+	(*Member)(nil),                        // 25: burst.v1.Member
+	(*Version)(nil),                       // 26: burst.v1.Version
+	(*FunctionConfig)(nil),                // 27: burst.v1.FunctionConfig
+	(*DemandHistory)(nil),                 // 28: burst.v1.DemandHistory
+	(*Canary)(nil),                        // 29: burst.v1.Canary
+	(*RegisterRequest)(nil),               // 30: burst.v1.RegisterRequest
 }
 var file_catalog_state_proto_depIdxs = []int32{
-	11, // 0: burst.v1.CatalogCommand.refusal:type_name -> burst.v1.Refusal
+	12, // 0: burst.v1.CatalogCommand.refusal:type_name -> burst.v1.Refusal
 	6,  // 1: burst.v1.CatalogCommand.register:type_name -> burst.v1.CatalogCommand.Register
 	7,  // 2: burst.v1.CatalogCommand.end_epochs:type_name -> burst.v1.CatalogCommand.EndEpochs
-	12, // 3: burst.v1.CatalogCommand.set_draining:type_name -> burst.v1.SetDrainingRequest
-	13, // 4: burst.v1.CatalogCommand.begin_deploy:type_name -> burst.v1.BeginDeployRequest
-	14, // 5: burst.v1.CatalogCommand.commit_deploy:type_name -> burst.v1.CommitDeployRequest
-	15, // 6: burst.v1.CatalogCommand.delete_intent:type_name -> burst.v1.DeployIntent
-	16, // 7: burst.v1.CatalogCommand.rollback:type_name -> burst.v1.VersionKey
-	16, // 8: burst.v1.CatalogCommand.delete_function:type_name -> burst.v1.VersionKey
-	17, // 9: burst.v1.CatalogCommand.add_working_set:type_name -> burst.v1.AddWorkingSetRequest
+	13, // 3: burst.v1.CatalogCommand.set_draining:type_name -> burst.v1.SetDrainingRequest
+	14, // 4: burst.v1.CatalogCommand.begin_deploy:type_name -> burst.v1.BeginDeployRequest
+	15, // 5: burst.v1.CatalogCommand.commit_deploy:type_name -> burst.v1.CommitDeployRequest
+	16, // 6: burst.v1.CatalogCommand.delete_intent:type_name -> burst.v1.DeployIntent
+	17, // 7: burst.v1.CatalogCommand.rollback:type_name -> burst.v1.VersionKey
+	17, // 8: burst.v1.CatalogCommand.delete_function:type_name -> burst.v1.VersionKey
+	18, // 9: burst.v1.CatalogCommand.add_working_set:type_name -> burst.v1.AddWorkingSetRequest
 	8,  // 10: burst.v1.CatalogCommand.mark_propagated:type_name -> burst.v1.CatalogCommand.MarkPropagated
 	9,  // 11: burst.v1.CatalogCommand.forget_retired:type_name -> burst.v1.CatalogCommand.ForgetRetired
-	18, // 12: burst.v1.CatalogCommand.schedule_prewarm:type_name -> burst.v1.PrewarmRequest
-	18, // 13: burst.v1.CatalogCommand.finish_prewarm:type_name -> burst.v1.PrewarmRequest
-	19, // 14: burst.v1.CatalogCommand.begin_change:type_name -> burst.v1.Change
-	18, // 15: burst.v1.CatalogCommand.start_prewarm:type_name -> burst.v1.PrewarmRequest
-	15, // 16: burst.v1.CatalogCommand.renew_intent:type_name -> burst.v1.DeployIntent
-	20, // 17: burst.v1.CatalogCommand.create_token:type_name -> burst.v1.Token
-	21, // 18: burst.v1.CatalogCommand.refuse_change:type_name -> burst.v1.Empty
+	19, // 12: burst.v1.CatalogCommand.schedule_prewarm:type_name -> burst.v1.PrewarmRequest
+	19, // 13: burst.v1.CatalogCommand.finish_prewarm:type_name -> burst.v1.PrewarmRequest
+	20, // 14: burst.v1.CatalogCommand.begin_change:type_name -> burst.v1.Change
+	19, // 15: burst.v1.CatalogCommand.start_prewarm:type_name -> burst.v1.PrewarmRequest
+	16, // 16: burst.v1.CatalogCommand.renew_intent:type_name -> burst.v1.DeployIntent
+	21, // 17: burst.v1.CatalogCommand.create_token:type_name -> burst.v1.Token
+	22, // 18: burst.v1.CatalogCommand.refuse_change:type_name -> burst.v1.Empty
 	10, // 19: burst.v1.CatalogCommand.drain_store:type_name -> burst.v1.CatalogCommand.DrainStore
-	22, // 20: burst.v1.CatalogCommand.record_demand:type_name -> burst.v1.DemandRecords
-	19, // 21: burst.v1.CatalogCommand.issue_change:type_name -> burst.v1.Change
-	21, // 22: burst.v1.CatalogCommand.shorten_settings:type_name -> burst.v1.Empty
-	23, // 23: burst.v1.CatalogCommand.change_routing:type_name -> burst.v1.RoutingChange
-	24, // 24: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
-	25, // 25: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
-	25, // 26: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	26, // 27: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
-	27, // 28: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
-	25, // 29: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	25, // 30: burst.v1.CatalogIntent.retired_runtimes:type_name -> burst.v1.Version
-	25, // 31: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	28, // 32: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	12, // 33: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	23, // 20: burst.v1.CatalogCommand.record_demand:type_name -> burst.v1.DemandRecords
+	20, // 21: burst.v1.CatalogCommand.issue_change:type_name -> burst.v1.Change
+	22, // 22: burst.v1.CatalogCommand.shorten_settings:type_name -> burst.v1.Empty
+	24, // 23: burst.v1.CatalogCommand.change_routing:type_name -> burst.v1.RoutingChange
+	25, // 24: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
+	26, // 25: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
+	26, // 26: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
+	27, // 27: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
+	28, // 28: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
+	29, // 29: burst.v1.CatalogFunction.canary:type_name -> burst.v1.Canary
+	11, // 30: burst.v1.CatalogFunction.aliases:type_name -> burst.v1.CatalogFunction.AliasesEntry
+	26, // 31: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	26, // 32: burst.v1.CatalogIntent.retired_runtimes:type_name -> burst.v1.Version
+	26, // 33: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	30, // 34: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	13, // 35: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }
@@ -1589,7 +1614,7 @@ func file_catalog_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_state_proto_rawDesc), len(file_catalog_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

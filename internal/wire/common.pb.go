@@ -410,7 +410,9 @@ type Version struct {
 	RequiredCpuFeatures uint64 `protobuf:"fixed64,9,opt,name=required_cpu_features,json=requiredCpuFeatures,proto3" json:"required_cpu_features,omitempty"`
 	CreatedUnixMs       int64  `protobuf:"varint,10,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	// A barrier.Mode. It is empty, which means full, in a version of an earlier release.
-	SnapshotMode  string `protobuf:"bytes,11,opt,name=snapshot_mode,json=snapshotMode,proto3" json:"snapshot_mode,omitempty"`
+	SnapshotMode string `protobuf:"bytes,11,opt,name=snapshot_mode,json=snapshotMode,proto3" json:"snapshot_mode,omitempty"`
+	// The version was deployed without traffic, and has never been current. Cluster version 6.
+	IsStaged      bool `protobuf:"varint,80,opt,name=is_staged,json=isStaged,proto3" json:"is_staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +522,13 @@ func (x *Version) GetSnapshotMode() string {
 		return x.SnapshotMode
 	}
 	return ""
+}
+
+func (x *Version) GetIsStaged() bool {
+	if x != nil {
+		return x.IsStaged
+	}
+	return false
 }
 
 // Member is one role of one running process.
@@ -1144,7 +1153,7 @@ const file_common_proto_rawDesc = "" +
 	"\vFunctionURL\x12\x1b\n" +
 	"\tis_public\x18\x01 \x01(\bR\bisPublic\x12!\n" +
 	"\fcors_origins\x18\x02 \x03(\tR\vcorsOrigins\x12)\n" +
-	"\x10cors_credentials\x18\x03 \x01(\bR\x0fcorsCredentials\"\xad\x03\n" +
+	"\x10cors_credentials\x18\x03 \x01(\bR\x0fcorsCredentials\"\xca\x03\n" +
 	"\aVersion\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12\x1e\n" +
@@ -1159,7 +1168,8 @@ const file_common_proto_rawDesc = "" +
 	"\x15required_cpu_features\x18\t \x01(\x06R\x13requiredCpuFeatures\x12&\n" +
 	"\x0fcreated_unix_ms\x18\n" +
 	" \x01(\x03R\rcreatedUnixMs\x12#\n" +
-	"\rsnapshot_mode\x18\v \x01(\tR\fsnapshotMode\"\xda\x02\n" +
+	"\rsnapshot_mode\x18\v \x01(\tR\fsnapshotMode\x12\x1b\n" +
+	"\tis_staged\x18P \x01(\bR\bisStaged\"\xda\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x0e.burst.v1.RoleR\x04role\x12\x18\n" +

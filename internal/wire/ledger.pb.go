@@ -406,8 +406,10 @@ type SubmitRequest struct {
 	CallDepth   uint32       `protobuf:"varint,31,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
 	CallContext *CallContext `protobuf:"bytes,33,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
 	// The invocation goes to the backlog, and is due delay_ns after its arrival.
-	IsQueued      bool  `protobuf:"varint,60,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
-	DelayNs       int64 `protobuf:"varint,61,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
+	IsQueued bool  `protobuf:"varint,60,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
+	DelayNs  int64 `protobuf:"varint,61,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
+	// An alias or a version ID. The answer is UNKNOWN_FUNCTION if the function has no such version.
+	Qualifier     string `protobuf:"bytes,80,opt,name=qualifier,proto3" json:"qualifier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +582,13 @@ func (x *SubmitRequest) GetDelayNs() int64 {
 		return x.DelayNs
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetQualifier() string {
+	if x != nil {
+		return x.Qualifier
+	}
+	return ""
 }
 
 type GetFunctionURLRequest struct {
@@ -1307,6 +1316,17 @@ type FunctionActivity struct {
 	// The two counts for each clock.WindowSlotDuration from the start of the report's window.
 	SlotSuccessCounts []uint32 `protobuf:"varint,7,rep,packed,name=slot_success_counts,json=slotSuccessCounts,proto3" json:"slot_success_counts,omitempty"`
 	SlotFailureCounts []uint32 `protobuf:"varint,8,rep,packed,name=slot_failure_counts,json=slotFailureCounts,proto3" json:"slot_failure_counts,omitempty"`
+	// Set if success_count is positive.
+	LastSuccessAgeMs uint32 `protobuf:"varint,9,opt,name=last_success_age_ms,json=lastSuccessAgeMs,proto3" json:"last_success_age_ms,omitempty"`
+	// The range of the durations, in seconds.
+	MinDuration float64 `protobuf:"fixed64,10,opt,name=min_duration,json=minDuration,proto3" json:"min_duration,omitempty"`
+	MaxDuration float64 `protobuf:"fixed64,11,opt,name=max_duration,json=maxDuration,proto3" json:"max_duration,omitempty"`
+	// By version ID.
+	Versions map[string]*VersionActivity `protobuf:"bytes,12,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The submits that the shards have refused. The reason and the age are those of the last.
+	RefusalCount      uint64 `protobuf:"varint,13,opt,name=refusal_count,json=refusalCount,proto3" json:"refusal_count,omitempty"`
+	LastRefusalReason string `protobuf:"bytes,14,opt,name=last_refusal_reason,json=lastRefusalReason,proto3" json:"last_refusal_reason,omitempty"`
+	LastRefusalAgeMs  uint32 `protobuf:"varint,15,opt,name=last_refusal_age_ms,json=lastRefusalAgeMs,proto3" json:"last_refusal_age_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1397,6 +1417,107 @@ func (x *FunctionActivity) GetSlotFailureCounts() []uint32 {
 	return nil
 }
 
+func (x *FunctionActivity) GetLastSuccessAgeMs() uint32 {
+	if x != nil {
+		return x.LastSuccessAgeMs
+	}
+	return 0
+}
+
+func (x *FunctionActivity) GetMinDuration() float64 {
+	if x != nil {
+		return x.MinDuration
+	}
+	return 0
+}
+
+func (x *FunctionActivity) GetMaxDuration() float64 {
+	if x != nil {
+		return x.MaxDuration
+	}
+	return 0
+}
+
+func (x *FunctionActivity) GetVersions() map[string]*VersionActivity {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *FunctionActivity) GetRefusalCount() uint64 {
+	if x != nil {
+		return x.RefusalCount
+	}
+	return 0
+}
+
+func (x *FunctionActivity) GetLastRefusalReason() string {
+	if x != nil {
+		return x.LastRefusalReason
+	}
+	return ""
+}
+
+func (x *FunctionActivity) GetLastRefusalAgeMs() uint32 {
+	if x != nil {
+		return x.LastRefusalAgeMs
+	}
+	return 0
+}
+
+type VersionActivity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SuccessCount  uint64                 `protobuf:"varint,1,opt,name=success_count,json=successCount,proto3" json:"success_count,omitempty"`
+	FailureCount  uint64                 `protobuf:"varint,2,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionActivity) Reset() {
+	*x = VersionActivity{}
+	mi := &file_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionActivity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionActivity) ProtoMessage() {}
+
+func (x *VersionActivity) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionActivity.ProtoReflect.Descriptor instead.
+func (*VersionActivity) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *VersionActivity) GetSuccessCount() uint64 {
+	if x != nil {
+		return x.SuccessCount
+	}
+	return 0
+}
+
+func (x *VersionActivity) GetFailureCount() uint64 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
 type InvocationState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status InvocationStatus       `protobuf:"varint,1,opt,name=status,proto3,enum=burst.v1.InvocationStatus" json:"status,omitempty"`
@@ -1422,7 +1543,7 @@ type InvocationState struct {
 
 func (x *InvocationState) Reset() {
 	*x = InvocationState{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1555,7 @@ func (x *InvocationState) String() string {
 func (*InvocationState) ProtoMessage() {}
 
 func (x *InvocationState) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1568,7 @@ func (x *InvocationState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvocationState.ProtoReflect.Descriptor instead.
 func (*InvocationState) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InvocationState) GetStatus() InvocationStatus {
@@ -1541,7 +1662,7 @@ type SetFunctionRequest struct {
 
 func (x *SetFunctionRequest) Reset() {
 	*x = SetFunctionRequest{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1674,7 @@ func (x *SetFunctionRequest) String() string {
 func (*SetFunctionRequest) ProtoMessage() {}
 
 func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1687,7 @@ func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFunctionRequest.ProtoReflect.Descriptor instead.
 func (*SetFunctionRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetFunctionRequest) GetShard() uint32 {
@@ -1613,7 +1734,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1746,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1759,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardStatusRequest) GetShard() uint32 {
@@ -1671,7 +1792,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1804,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1817,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardStatus) GetUnfinishedCount() uint64 {
@@ -1784,7 +1905,7 @@ type TokenHolding struct {
 
 func (x *TokenHolding) Reset() {
 	*x = TokenHolding{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1917,7 @@ func (x *TokenHolding) String() string {
 func (*TokenHolding) ProtoMessage() {}
 
 func (x *TokenHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1930,7 @@ func (x *TokenHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenHolding.ProtoReflect.Descriptor instead.
 func (*TokenHolding) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TokenHolding) GetShard() uint32 {
@@ -1857,7 +1978,7 @@ type AcquireTokensRequest struct {
 
 func (x *AcquireTokensRequest) Reset() {
 	*x = AcquireTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1990,7 @@ func (x *AcquireTokensRequest) String() string {
 func (*AcquireTokensRequest) ProtoMessage() {}
 
 func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +2003,7 @@ func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireTokensRequest.ProtoReflect.Descriptor instead.
 func (*AcquireTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AcquireTokensRequest) GetOwnerShard() uint32 {
@@ -1941,7 +2062,7 @@ type TokenGrant struct {
 
 func (x *TokenGrant) Reset() {
 	*x = TokenGrant{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2074,7 @@ func (x *TokenGrant) String() string {
 func (*TokenGrant) ProtoMessage() {}
 
 func (x *TokenGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2087,7 @@ func (x *TokenGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenGrant.ProtoReflect.Descriptor instead.
 func (*TokenGrant) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TokenGrant) GetCount() uint32 {
@@ -2005,7 +2126,7 @@ type MarkReplayedRequest struct {
 
 func (x *MarkReplayedRequest) Reset() {
 	*x = MarkReplayedRequest{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2138,7 @@ func (x *MarkReplayedRequest) String() string {
 func (*MarkReplayedRequest) ProtoMessage() {}
 
 func (x *MarkReplayedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2151,7 @@ func (x *MarkReplayedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkReplayedRequest.ProtoReflect.Descriptor instead.
 func (*MarkReplayedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MarkReplayedRequest) GetShard() uint32 {
@@ -2083,7 +2204,7 @@ type FindEqualCallRequest struct {
 
 func (x *FindEqualCallRequest) Reset() {
 	*x = FindEqualCallRequest{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2216,7 @@ func (x *FindEqualCallRequest) String() string {
 func (*FindEqualCallRequest) ProtoMessage() {}
 
 func (x *FindEqualCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2229,7 @@ func (x *FindEqualCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindEqualCallRequest.ProtoReflect.Descriptor instead.
 func (*FindEqualCallRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FindEqualCallRequest) GetShard() uint32 {
@@ -2156,7 +2277,7 @@ type EqualCall struct {
 
 func (x *EqualCall) Reset() {
 	*x = EqualCall{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2289,7 @@ func (x *EqualCall) String() string {
 func (*EqualCall) ProtoMessage() {}
 
 func (x *EqualCall) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2302,7 @@ func (x *EqualCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EqualCall.ProtoReflect.Descriptor instead.
 func (*EqualCall) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EqualCall) GetInvocationId() string {
@@ -2201,7 +2322,7 @@ type ExpiryWatermark struct {
 
 func (x *ExpiryWatermark) Reset() {
 	*x = ExpiryWatermark{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2334,7 @@ func (x *ExpiryWatermark) String() string {
 func (*ExpiryWatermark) ProtoMessage() {}
 
 func (x *ExpiryWatermark) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2347,7 @@ func (x *ExpiryWatermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryWatermark.ProtoReflect.Descriptor instead.
 func (*ExpiryWatermark) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExpiryWatermark) GetUnixNs() int64 {
@@ -2248,7 +2369,7 @@ type RecallTokensRequest struct {
 
 func (x *RecallTokensRequest) Reset() {
 	*x = RecallTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2381,7 @@ func (x *RecallTokensRequest) String() string {
 func (*RecallTokensRequest) ProtoMessage() {}
 
 func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2394,7 @@ func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallTokensRequest.ProtoReflect.Descriptor instead.
 func (*RecallTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecallTokensRequest) GetShard() uint32 {
@@ -2313,14 +2434,15 @@ type FailedEvent struct {
 	// A cluster time before every submit of the replay, or zero if there has been none. Since cluster version 5.
 	ReplayIntentUnixNs int64 `protobuf:"varint,8,opt,name=replay_intent_unix_ns,json=replayIntentUnixNs,proto3" json:"replay_intent_unix_ns,omitempty"`
 	// The invocation was submitted to the queue, and so is its replay. Since cluster version 6.
-	WasQueued     bool `protobuf:"varint,60,opt,name=was_queued,json=wasQueued,proto3" json:"was_queued,omitempty"`
+	WasQueued     bool   `protobuf:"varint,60,opt,name=was_queued,json=wasQueued,proto3" json:"was_queued,omitempty"`
+	Qualifier     string `protobuf:"bytes,80,opt,name=qualifier,proto3" json:"qualifier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FailedEvent) Reset() {
 	*x = FailedEvent{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2454,7 @@ func (x *FailedEvent) String() string {
 func (*FailedEvent) ProtoMessage() {}
 
 func (x *FailedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2467,7 @@ func (x *FailedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedEvent.ProtoReflect.Descriptor instead.
 func (*FailedEvent) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FailedEvent) GetEvent() []byte {
@@ -2411,6 +2533,13 @@ func (x *FailedEvent) GetWasQueued() bool {
 	return false
 }
 
+func (x *FailedEvent) GetQualifier() string {
+	if x != nil {
+		return x.Qualifier
+	}
+	return ""
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
@@ -2429,7 +2558,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x15.burst.v1.LedgerReplyR\areplies\"W\n" +
 	"\vLedgerReply\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xd0\x05\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xee\x05\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -2453,7 +2582,8 @@ const file_ledger_proto_rawDesc = "" +
 	"call_depth\x18\x1f \x01(\rR\tcallDepth\x128\n" +
 	"\fcall_context\x18! \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x12\x1b\n" +
 	"\tis_queued\x18< \x01(\bR\bisQueued\x12\x19\n" +
-	"\bdelay_ns\x18= \x01(\x03R\adelayNs\"I\n" +
+	"\bdelay_ns\x18= \x01(\x03R\adelayNs\x12\x1c\n" +
+	"\tqualifier\x18P \x01(\tR\tqualifier\"I\n" +
 	"\x15GetFunctionURLRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\"U\n" +
@@ -2516,7 +2646,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\ris_unfinished\x18\x05 \x01(\bR\fisUnfinished\"g\n" +
 	"\x0eActivityReport\x12\x1b\n" +
 	"\twindow_ms\x18\x01 \x01(\rR\bwindowMs\x128\n" +
-	"\tfunctions\x18\x02 \x03(\v2\x1a.burst.v1.FunctionActivityR\tfunctions\"\xd8\x02\n" +
+	"\tfunctions\x18\x02 \x03(\v2\x1a.burst.v1.FunctionActivityR\tfunctions\"\xef\x05\n" +
 	"\x10FunctionActivity\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rsuccess_count\x18\x02 \x01(\x04R\fsuccessCount\x12#\n" +
@@ -2525,7 +2655,21 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0flast_error_type\x18\x05 \x01(\tR\rlastErrorType\x12-\n" +
 	"\x13last_failure_age_ms\x18\x06 \x01(\rR\x10lastFailureAgeMs\x12.\n" +
 	"\x13slot_success_counts\x18\a \x03(\rR\x11slotSuccessCounts\x12.\n" +
-	"\x13slot_failure_counts\x18\b \x03(\rR\x11slotFailureCounts\"\xc7\x03\n" +
+	"\x13slot_failure_counts\x18\b \x03(\rR\x11slotFailureCounts\x12-\n" +
+	"\x13last_success_age_ms\x18\t \x01(\rR\x10lastSuccessAgeMs\x12!\n" +
+	"\fmin_duration\x18\n" +
+	" \x01(\x01R\vminDuration\x12!\n" +
+	"\fmax_duration\x18\v \x01(\x01R\vmaxDuration\x12D\n" +
+	"\bversions\x18\f \x03(\v2(.burst.v1.FunctionActivity.VersionsEntryR\bversions\x12#\n" +
+	"\rrefusal_count\x18\r \x01(\x04R\frefusalCount\x12.\n" +
+	"\x13last_refusal_reason\x18\x0e \x01(\tR\x11lastRefusalReason\x12-\n" +
+	"\x13last_refusal_age_ms\x18\x0f \x01(\rR\x10lastRefusalAgeMs\x1aV\n" +
+	"\rVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.burst.v1.VersionActivityR\x05value:\x028\x01\"[\n" +
+	"\x0fVersionActivity\x12#\n" +
+	"\rsuccess_count\x18\x01 \x01(\x04R\fsuccessCount\x12#\n" +
+	"\rfailure_count\x18\x02 \x01(\x04R\ffailureCount\"\xc7\x03\n" +
 	"\x0fInvocationState\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.burst.v1.InvocationStatusR\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12(\n" +
@@ -2604,7 +2748,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x13RecallTokensRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
-	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\"\x8e\x03\n" +
+	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\"\xac\x03\n" +
 	"\vFailedEvent\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
 	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +
@@ -2616,7 +2760,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1bearliest_completion_unix_ns\x18\a \x01(\x03R\x18earliestCompletionUnixNs\x121\n" +
 	"\x15replay_intent_unix_ns\x18\b \x01(\x03R\x12replayIntentUnixNs\x12\x1d\n" +
 	"\n" +
-	"was_queued\x18< \x01(\bR\twasQueuedB\x0e\n" +
+	"was_queued\x18< \x01(\bR\twasQueued\x12\x1c\n" +
+	"\tqualifier\x18P \x01(\tR\tqualifierB\x0e\n" +
 	"\f_is_replayed*k\n" +
 	"\n" +
 	"CallerKind\x12\x1b\n" +
@@ -2666,7 +2811,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_ledger_proto_goTypes = []any{
 	(CallerKind)(0),                // 0: burst.v1.CallerKind
 	(InvocationStatus)(0),          // 1: burst.v1.InvocationStatus
@@ -2687,94 +2832,98 @@ var file_ledger_proto_goTypes = []any{
 	(*InvocationSummary)(nil),      // 16: burst.v1.InvocationSummary
 	(*ActivityReport)(nil),         // 17: burst.v1.ActivityReport
 	(*FunctionActivity)(nil),       // 18: burst.v1.FunctionActivity
-	(*InvocationState)(nil),        // 19: burst.v1.InvocationState
-	(*SetFunctionRequest)(nil),     // 20: burst.v1.SetFunctionRequest
-	(*ShardStatusRequest)(nil),     // 21: burst.v1.ShardStatusRequest
-	(*ShardStatus)(nil),            // 22: burst.v1.ShardStatus
-	(*TokenHolding)(nil),           // 23: burst.v1.TokenHolding
-	(*AcquireTokensRequest)(nil),   // 24: burst.v1.AcquireTokensRequest
-	(*TokenGrant)(nil),             // 25: burst.v1.TokenGrant
-	(*MarkReplayedRequest)(nil),    // 26: burst.v1.MarkReplayedRequest
-	(*FindEqualCallRequest)(nil),   // 27: burst.v1.FindEqualCallRequest
-	(*EqualCall)(nil),              // 28: burst.v1.EqualCall
-	(*ExpiryWatermark)(nil),        // 29: burst.v1.ExpiryWatermark
-	(*RecallTokensRequest)(nil),    // 30: burst.v1.RecallTokensRequest
-	(*FailedEvent)(nil),            // 31: burst.v1.FailedEvent
-	nil,                            // 32: burst.v1.StoreSpace.FunctionBytesEntry
-	nil,                            // 33: burst.v1.ShardStatus.UnfinishedCountsEntry
-	nil,                            // 34: burst.v1.ShardStatus.BacklogsEntry
-	(*CallContext)(nil),            // 35: burst.v1.CallContext
-	(*FunctionURL)(nil),            // 36: burst.v1.FunctionURL
-	(*Result)(nil),                 // 37: burst.v1.Result
-	(*Version)(nil),                // 38: burst.v1.Version
-	(*FunctionRouting)(nil),        // 39: burst.v1.FunctionRouting
-	(*QueueRank)(nil),              // 40: burst.v1.QueueRank
-	(*BacklogStatus)(nil),          // 41: burst.v1.BacklogStatus
-	(*Empty)(nil),                  // 42: burst.v1.Empty
-	(*CheckCallRequest)(nil),       // 43: burst.v1.CheckCallRequest
-	(*CancelRequest)(nil),          // 44: burst.v1.CancelRequest
-	(*CallStatus)(nil),             // 45: burst.v1.CallStatus
-	(*CancelResponse)(nil),         // 46: burst.v1.CancelResponse
+	(*VersionActivity)(nil),        // 19: burst.v1.VersionActivity
+	(*InvocationState)(nil),        // 20: burst.v1.InvocationState
+	(*SetFunctionRequest)(nil),     // 21: burst.v1.SetFunctionRequest
+	(*ShardStatusRequest)(nil),     // 22: burst.v1.ShardStatusRequest
+	(*ShardStatus)(nil),            // 23: burst.v1.ShardStatus
+	(*TokenHolding)(nil),           // 24: burst.v1.TokenHolding
+	(*AcquireTokensRequest)(nil),   // 25: burst.v1.AcquireTokensRequest
+	(*TokenGrant)(nil),             // 26: burst.v1.TokenGrant
+	(*MarkReplayedRequest)(nil),    // 27: burst.v1.MarkReplayedRequest
+	(*FindEqualCallRequest)(nil),   // 28: burst.v1.FindEqualCallRequest
+	(*EqualCall)(nil),              // 29: burst.v1.EqualCall
+	(*ExpiryWatermark)(nil),        // 30: burst.v1.ExpiryWatermark
+	(*RecallTokensRequest)(nil),    // 31: burst.v1.RecallTokensRequest
+	(*FailedEvent)(nil),            // 32: burst.v1.FailedEvent
+	nil,                            // 33: burst.v1.StoreSpace.FunctionBytesEntry
+	nil,                            // 34: burst.v1.FunctionActivity.VersionsEntry
+	nil,                            // 35: burst.v1.ShardStatus.UnfinishedCountsEntry
+	nil,                            // 36: burst.v1.ShardStatus.BacklogsEntry
+	(*CallContext)(nil),            // 37: burst.v1.CallContext
+	(*FunctionURL)(nil),            // 38: burst.v1.FunctionURL
+	(*Result)(nil),                 // 39: burst.v1.Result
+	(*Version)(nil),                // 40: burst.v1.Version
+	(*FunctionRouting)(nil),        // 41: burst.v1.FunctionRouting
+	(*QueueRank)(nil),              // 42: burst.v1.QueueRank
+	(*BacklogStatus)(nil),          // 43: burst.v1.BacklogStatus
+	(*Empty)(nil),                  // 44: burst.v1.Empty
+	(*CheckCallRequest)(nil),       // 45: burst.v1.CheckCallRequest
+	(*CancelRequest)(nil),          // 46: burst.v1.CancelRequest
+	(*CallStatus)(nil),             // 47: burst.v1.CallStatus
+	(*CancelResponse)(nil),         // 48: burst.v1.CancelResponse
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
 	6,  // 1: burst.v1.LedgerCall.submit:type_name -> burst.v1.SubmitRequest
 	9,  // 2: burst.v1.LedgerCall.get:type_name -> burst.v1.GetRequest
 	5,  // 3: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
-	19, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
+	20, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
 	0,  // 5: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	35, // 6: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
-	36, // 7: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
-	32, // 8: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
+	37, // 6: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
+	38, // 7: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	33, // 8: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
 	16, // 9: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
 	16, // 10: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
 	18, // 11: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
-	1,  // 12: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	37, // 13: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	10, // 14: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	38, // 15: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	39, // 16: burst.v1.SetFunctionRequest.routing:type_name -> burst.v1.FunctionRouting
-	33, // 17: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	34, // 18: burst.v1.ShardStatus.backlogs:type_name -> burst.v1.ShardStatus.BacklogsEntry
-	23, // 19: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	40, // 20: burst.v1.AcquireTokensRequest.ranks:type_name -> burst.v1.QueueRank
-	35, // 21: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
-	41, // 22: burst.v1.ShardStatus.BacklogsEntry.value:type_name -> burst.v1.BacklogStatus
-	14, // 23: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	11, // 24: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	9,  // 25: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	26, // 26: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
-	27, // 27: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
-	21, // 28: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
-	7,  // 29: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	42, // 30: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	20, // 31: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	21, // 32: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	24, // 33: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	30, // 34: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	24, // 35: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
-	43, // 36: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
-	44, // 37: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
-	15, // 38: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	12, // 39: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	31, // 40: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	42, // 41: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
-	28, // 42: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
-	29, // 43: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
-	8,  // 44: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	17, // 45: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	42, // 46: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	22, // 47: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	25, // 48: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	23, // 49: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	42, // 50: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
-	45, // 51: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
-	46, // 52: burst.v1.Ledger.Cancel:output_type -> burst.v1.CancelResponse
-	38, // [38:53] is the sub-list for method output_type
-	23, // [23:38] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	34, // 12: burst.v1.FunctionActivity.versions:type_name -> burst.v1.FunctionActivity.VersionsEntry
+	1,  // 13: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
+	39, // 14: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	10, // 15: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
+	40, // 16: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	41, // 17: burst.v1.SetFunctionRequest.routing:type_name -> burst.v1.FunctionRouting
+	35, // 18: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	36, // 19: burst.v1.ShardStatus.backlogs:type_name -> burst.v1.ShardStatus.BacklogsEntry
+	24, // 20: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	42, // 21: burst.v1.AcquireTokensRequest.ranks:type_name -> burst.v1.QueueRank
+	37, // 22: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
+	19, // 23: burst.v1.FunctionActivity.VersionsEntry.value:type_name -> burst.v1.VersionActivity
+	43, // 24: burst.v1.ShardStatus.BacklogsEntry.value:type_name -> burst.v1.BacklogStatus
+	14, // 25: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	11, // 26: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	9,  // 27: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	27, // 28: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
+	28, // 29: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
+	22, // 30: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
+	7,  // 31: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	44, // 32: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	21, // 33: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	22, // 34: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	25, // 35: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	31, // 36: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	25, // 37: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
+	45, // 38: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
+	46, // 39: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
+	15, // 40: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	12, // 41: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	32, // 42: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	44, // 43: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	29, // 44: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
+	30, // 45: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
+	8,  // 46: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	17, // 47: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	44, // 48: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	23, // 49: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	26, // 50: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	24, // 51: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	44, // 52: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	47, // 53: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
+	48, // 54: burst.v1.Ledger.Cancel:output_type -> burst.v1.CancelResponse
+	40, // [40:55] is the sub-list for method output_type
+	25, // [25:40] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2786,14 +2935,14 @@ func file_ledger_proto_init() {
 	file_common_proto_init()
 	file_queue_proto_init()
 	file_routing_proto_init()
-	file_ledger_proto_msgTypes[29].OneofWrappers = []any{}
+	file_ledger_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

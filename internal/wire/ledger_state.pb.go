@@ -190,8 +190,10 @@ type LedgerRecord struct {
 	// Both are set only for an invocation that was accepted into the backlog, the second from its promotion on.
 	BacklogPosition *BacklogPosition `protobuf:"bytes,62,opt,name=backlog_position,json=backlogPosition,proto3" json:"backlog_position,omitempty"`
 	PromotionUnixNs int64            `protobuf:"varint,63,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in SubmitRequest. Since cluster version 6.
+	Qualifier     string `protobuf:"bytes,80,opt,name=qualifier,proto3" json:"qualifier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerRecord) Reset() {
@@ -404,6 +406,13 @@ func (x *LedgerRecord) GetPromotionUnixNs() int64 {
 		return x.PromotionUnixNs
 	}
 	return 0
+}
+
+func (x *LedgerRecord) GetQualifier() string {
+	if x != nil {
+		return x.Qualifier
+	}
+	return ""
 }
 
 // LedgerResult is a completed invocation.
@@ -1589,10 +1598,12 @@ func (x *LedgerCommand_Promote) GetNowUnixNs() int64 {
 	return 0
 }
 
-// CancelBacklog starts a new epoch of a function's backlog.
+// CancelBacklog starts a new epoch of a function's backlog, unless this change or a later one has.
 type LedgerCommand_CancelBacklog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	ChangeId      uint64                 `protobuf:"varint,2,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	NowUnixNs     int64                  `protobuf:"varint,3,opt,name=now_unix_ns,json=nowUnixNs,proto3" json:"now_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1634,6 +1645,20 @@ func (x *LedgerCommand_CancelBacklog) GetFunction() string {
 	return ""
 }
 
+func (x *LedgerCommand_CancelBacklog) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
+	}
+	return 0
+}
+
+func (x *LedgerCommand_CancelBacklog) GetNowUnixNs() int64 {
+	if x != nil {
+		return x.NowUnixNs
+	}
+	return 0
+}
+
 var File_ledger_state_proto protoreflect.FileDescriptor
 
 const file_ledger_state_proto_rawDesc = "" +
@@ -1644,7 +1669,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\x93\b\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xb1\b\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -1679,7 +1704,8 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x05state\x18< \x01(\x0e2\x15.burst.v1.RecordStateR\x05state\x12:\n" +
 	"\rawaited_calls\x18= \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x12D\n" +
 	"\x10backlog_position\x18> \x01(\v2\x19.burst.v1.BacklogPositionR\x0fbacklogPosition\x12*\n" +
-	"\x11promotion_unix_ns\x18? \x01(\x03R\x0fpromotionUnixNs\"^\n" +
+	"\x11promotion_unix_ns\x18? \x01(\x03R\x0fpromotionUnixNs\x12\x1c\n" +
+	"\tqualifier\x18P \x01(\tR\tqualifier\"^\n" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +
 	"event_hash\x18\x01 \x01(\fR\teventHash\x12/\n" +
@@ -1698,7 +1724,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12&\n" +
 	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\x80\x14\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xbd\x14\n" +
 	"\rLedgerCommand\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
@@ -1767,9 +1793,11 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x04slot\x18\x02 \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x12'\n" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x12\x1e\n" +
-	"\vnow_unix_ns\x18\x04 \x01(\x03R\tnowUnixNs\x1a+\n" +
+	"\vnow_unix_ns\x18\x04 \x01(\x03R\tnowUnixNs\x1ah\n" +
 	"\rCancelBacklog\x12\x1a\n" +
-	"\bfunction\x18\x01 \x01(\tR\bfunctionB\x06\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1b\n" +
+	"\tchange_id\x18\x02 \x01(\x04R\bchangeId\x12\x1e\n" +
+	"\vnow_unix_ns\x18\x03 \x01(\x03R\tnowUnixNsB\x06\n" +
 	"\x04kind*\xb3\x01\n" +
 	"\vRecordState\x12\x1c\n" +
 	"\x18RECORD_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +

@@ -230,8 +230,10 @@ type FunctionState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The current version. Unset if the function is deleted.
-	Version       *Version       `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
-	History       *DemandHistory `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	Version *Version       `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	History *DemandHistory `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	// The canary, the versions of aliases and the newest staged one. Hosts store them as they do the current version.
+	OtherVersions []*Version `protobuf:"bytes,80,rep,name=other_versions,json=otherVersions,proto3" json:"other_versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *FunctionState) GetVersion() *Version {
 func (x *FunctionState) GetHistory() *DemandHistory {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *FunctionState) GetOtherVersions() []*Version {
+	if x != nil {
+		return x.OtherVersions
 	}
 	return nil
 }
@@ -1097,11 +1106,12 @@ const file_placement_proto_rawDesc = "" +
 	"\tfunctions\x18\x01 \x03(\v2&.burst.v1.DemandRecords.FunctionsEntryR\tfunctions\x1aU\n" +
 	"\x0eFunctionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.burst.v1.DemandHistoryR\x05value:\x028\x01\"\x83\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.burst.v1.DemandHistoryR\x05value:\x028\x01\"\xbd\x01\n" +
 	"\rFunctionState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x121\n" +
-	"\ahistory\x18\x03 \x01(\v2\x17.burst.v1.DemandHistoryR\ahistory\"h\n" +
+	"\ahistory\x18\x03 \x01(\v2\x17.burst.v1.DemandHistoryR\ahistory\x128\n" +
+	"\x0eother_versions\x18P \x03(\v2\x11.burst.v1.VersionR\rotherVersions\"h\n" +
 	"\x0eFunctionUpdate\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\x125\n" +
@@ -1236,26 +1246,27 @@ var file_placement_proto_depIdxs = []int32{
 	14, // 0: burst.v1.DemandRecords.functions:type_name -> burst.v1.DemandRecords.FunctionsEntry
 	16, // 1: burst.v1.FunctionState.version:type_name -> burst.v1.Version
 	2,  // 2: burst.v1.FunctionState.history:type_name -> burst.v1.DemandHistory
-	4,  // 3: burst.v1.FunctionUpdate.functions:type_name -> burst.v1.FunctionState
-	15, // 4: burst.v1.DemandReport.demands:type_name -> burst.v1.DemandReport.DemandsEntry
-	0,  // 5: burst.v1.VersionReport.state:type_name -> burst.v1.VersionState
-	8,  // 6: burst.v1.VersionReport.usage:type_name -> burst.v1.VersionUsage
-	16, // 7: burst.v1.PlanEntry.version:type_name -> burst.v1.Version
-	1,  // 8: burst.v1.PlanEntry.level:type_name -> burst.v1.PlanLevel
-	10, // 9: burst.v1.PlanUpdate.entries:type_name -> burst.v1.PlanEntry
-	16, // 10: burst.v1.Prefetch.version:type_name -> burst.v1.Version
-	2,  // 11: burst.v1.DemandRecords.FunctionsEntry.value:type_name -> burst.v1.DemandHistory
-	17, // 12: burst.v1.Functions.WatchFunctions:input_type -> burst.v1.Empty
-	3,  // 13: burst.v1.Functions.RecordDemand:input_type -> burst.v1.DemandRecords
-	6,  // 14: burst.v1.DemandExchange.ReportDemand:input_type -> burst.v1.DemandReport
-	5,  // 15: burst.v1.Functions.WatchFunctions:output_type -> burst.v1.FunctionUpdate
-	17, // 16: burst.v1.Functions.RecordDemand:output_type -> burst.v1.Empty
-	17, // 17: burst.v1.DemandExchange.ReportDemand:output_type -> burst.v1.Empty
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 3: burst.v1.FunctionState.other_versions:type_name -> burst.v1.Version
+	4,  // 4: burst.v1.FunctionUpdate.functions:type_name -> burst.v1.FunctionState
+	15, // 5: burst.v1.DemandReport.demands:type_name -> burst.v1.DemandReport.DemandsEntry
+	0,  // 6: burst.v1.VersionReport.state:type_name -> burst.v1.VersionState
+	8,  // 7: burst.v1.VersionReport.usage:type_name -> burst.v1.VersionUsage
+	16, // 8: burst.v1.PlanEntry.version:type_name -> burst.v1.Version
+	1,  // 9: burst.v1.PlanEntry.level:type_name -> burst.v1.PlanLevel
+	10, // 10: burst.v1.PlanUpdate.entries:type_name -> burst.v1.PlanEntry
+	16, // 11: burst.v1.Prefetch.version:type_name -> burst.v1.Version
+	2,  // 12: burst.v1.DemandRecords.FunctionsEntry.value:type_name -> burst.v1.DemandHistory
+	17, // 13: burst.v1.Functions.WatchFunctions:input_type -> burst.v1.Empty
+	3,  // 14: burst.v1.Functions.RecordDemand:input_type -> burst.v1.DemandRecords
+	6,  // 15: burst.v1.DemandExchange.ReportDemand:input_type -> burst.v1.DemandReport
+	5,  // 16: burst.v1.Functions.WatchFunctions:output_type -> burst.v1.FunctionUpdate
+	17, // 17: burst.v1.Functions.RecordDemand:output_type -> burst.v1.Empty
+	17, // 18: burst.v1.DemandExchange.ReportDemand:output_type -> burst.v1.Empty
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }

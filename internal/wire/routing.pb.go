@@ -25,8 +25,13 @@ const (
 type FunctionRouting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// CatalogFunction.sequence. It orders the changes that keep the current version.
-	Sequence      uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	IsPaused      bool   `protobuf:"varint,2,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	IsPaused bool   `protobuf:"varint,2,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	// The other retained versions, with the current one's cap, reservation and queue settings.
+	Versions []*Version `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
+	Canary   *Canary    `protobuf:"bytes,4,opt,name=canary,proto3" json:"canary,omitempty"`
+	// The manifest of each alias.
+	Aliases       map[string][]byte `protobuf:"bytes,5,rep,name=aliases,proto3" json:"aliases,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +80,81 @@ func (x *FunctionRouting) GetIsPaused() bool {
 	return false
 }
 
+func (x *FunctionRouting) GetVersions() []*Version {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *FunctionRouting) GetCanary() *Canary {
+	if x != nil {
+		return x.Canary
+	}
+	return nil
+}
+
+func (x *FunctionRouting) GetAliases() map[string][]byte {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+// Canary is a version that gets a share of the invocations without a qualifier.
+type Canary struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Manifest []byte                 `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// Out of 10,000.
+	BasisPoints   uint32 `protobuf:"varint,2,opt,name=basis_points,json=basisPoints,proto3" json:"basis_points,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Canary) Reset() {
+	*x = Canary{}
+	mi := &file_routing_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Canary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Canary) ProtoMessage() {}
+
+func (x *Canary) ProtoReflect() protoreflect.Message {
+	mi := &file_routing_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Canary.ProtoReflect.Descriptor instead.
+func (*Canary) Descriptor() ([]byte, []int) {
+	return file_routing_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Canary) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *Canary) GetBasisPoints() uint32 {
+	if x != nil {
+		return x.BasisPoints
+	}
+	return 0
+}
+
 // RoutingChange is an administrative change of a function's FunctionRouting.
 type RoutingChange struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -82,6 +162,8 @@ type RoutingChange struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*RoutingChange_SetPaused
+	//	*RoutingChange_Promote
+	//	*RoutingChange_SetAlias_
 	Kind          isRoutingChange_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -89,7 +171,7 @@ type RoutingChange struct {
 
 func (x *RoutingChange) Reset() {
 	*x = RoutingChange{}
-	mi := &file_routing_proto_msgTypes[1]
+	mi := &file_routing_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -101,7 +183,7 @@ func (x *RoutingChange) String() string {
 func (*RoutingChange) ProtoMessage() {}
 
 func (x *RoutingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_routing_proto_msgTypes[1]
+	mi := &file_routing_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -114,7 +196,7 @@ func (x *RoutingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChange.ProtoReflect.Descriptor instead.
 func (*RoutingChange) Descriptor() ([]byte, []int) {
-	return file_routing_proto_rawDescGZIP(), []int{1}
+	return file_routing_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RoutingChange) GetFunction() string {
@@ -140,6 +222,24 @@ func (x *RoutingChange) GetSetPaused() bool {
 	return false
 }
 
+func (x *RoutingChange) GetPromote() *Canary {
+	if x != nil {
+		if x, ok := x.Kind.(*RoutingChange_Promote); ok {
+			return x.Promote
+		}
+	}
+	return nil
+}
+
+func (x *RoutingChange) GetSetAlias() *RoutingChange_SetAlias {
+	if x != nil {
+		if x, ok := x.Kind.(*RoutingChange_SetAlias_); ok {
+			return x.SetAlias
+		}
+	}
+	return nil
+}
+
 type isRoutingChange_Kind interface {
 	isRoutingChange_Kind()
 }
@@ -148,20 +248,100 @@ type RoutingChange_SetPaused struct {
 	SetPaused bool `protobuf:"varint,2,opt,name=set_paused,json=setPaused,proto3,oneof"`
 }
 
+type RoutingChange_Promote struct {
+	// All 10,000 basis points make the version current, and none end its canary.
+	Promote *Canary `protobuf:"bytes,3,opt,name=promote,proto3,oneof"`
+}
+
+type RoutingChange_SetAlias_ struct {
+	SetAlias *RoutingChange_SetAlias `protobuf:"bytes,4,opt,name=set_alias,json=setAlias,proto3,oneof"`
+}
+
 func (*RoutingChange_SetPaused) isRoutingChange_Kind() {}
+
+func (*RoutingChange_Promote) isRoutingChange_Kind() {}
+
+func (*RoutingChange_SetAlias_) isRoutingChange_Kind() {}
+
+type RoutingChange_SetAlias struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Alias string                 `protobuf:"bytes,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	// Empty deletes the alias.
+	Manifest      []byte `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoutingChange_SetAlias) Reset() {
+	*x = RoutingChange_SetAlias{}
+	mi := &file_routing_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoutingChange_SetAlias) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoutingChange_SetAlias) ProtoMessage() {}
+
+func (x *RoutingChange_SetAlias) ProtoReflect() protoreflect.Message {
+	mi := &file_routing_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoutingChange_SetAlias.ProtoReflect.Descriptor instead.
+func (*RoutingChange_SetAlias) Descriptor() ([]byte, []int) {
+	return file_routing_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *RoutingChange_SetAlias) GetAlias() string {
+	if x != nil {
+		return x.Alias
+	}
+	return ""
+}
+
+func (x *RoutingChange_SetAlias) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
 
 var File_routing_proto protoreflect.FileDescriptor
 
 const file_routing_proto_rawDesc = "" +
 	"\n" +
-	"\rrouting.proto\x12\bburst.v1\"J\n" +
+	"\rrouting.proto\x12\bburst.v1\x1a\fcommon.proto\"\xa1\x02\n" +
 	"\x0fFunctionRouting\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1b\n" +
-	"\tis_paused\x18\x02 \x01(\bR\bisPaused\"T\n" +
+	"\tis_paused\x18\x02 \x01(\bR\bisPaused\x12-\n" +
+	"\bversions\x18\x03 \x03(\v2\x11.burst.v1.VersionR\bversions\x12(\n" +
+	"\x06canary\x18\x04 \x01(\v2\x10.burst.v1.CanaryR\x06canary\x12@\n" +
+	"\aaliases\x18\x05 \x03(\v2&.burst.v1.FunctionRouting.AliasesEntryR\aaliases\x1a:\n" +
+	"\fAliasesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"G\n" +
+	"\x06Canary\x12\x1a\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12!\n" +
+	"\fbasis_points\x18\x02 \x01(\rR\vbasisPoints\"\x81\x02\n" +
 	"\rRoutingChange\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1f\n" +
 	"\n" +
-	"set_paused\x18\x02 \x01(\bH\x00R\tsetPausedB\x06\n" +
+	"set_paused\x18\x02 \x01(\bH\x00R\tsetPaused\x12,\n" +
+	"\apromote\x18\x03 \x01(\v2\x10.burst.v1.CanaryH\x00R\apromote\x12?\n" +
+	"\tset_alias\x18\x04 \x01(\v2 .burst.v1.RoutingChange.SetAliasH\x00R\bsetAlias\x1a<\n" +
+	"\bSetAlias\x12\x14\n" +
+	"\x05alias\x18\x01 \x01(\tR\x05alias\x12\x1a\n" +
+	"\bmanifest\x18\x02 \x01(\fR\bmanifestB\x06\n" +
 	"\x04kindB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
@@ -176,17 +356,26 @@ func file_routing_proto_rawDescGZIP() []byte {
 	return file_routing_proto_rawDescData
 }
 
-var file_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_routing_proto_goTypes = []any{
-	(*FunctionRouting)(nil), // 0: burst.v1.FunctionRouting
-	(*RoutingChange)(nil),   // 1: burst.v1.RoutingChange
+	(*FunctionRouting)(nil),        // 0: burst.v1.FunctionRouting
+	(*Canary)(nil),                 // 1: burst.v1.Canary
+	(*RoutingChange)(nil),          // 2: burst.v1.RoutingChange
+	nil,                            // 3: burst.v1.FunctionRouting.AliasesEntry
+	(*RoutingChange_SetAlias)(nil), // 4: burst.v1.RoutingChange.SetAlias
+	(*Version)(nil),                // 5: burst.v1.Version
 }
 var file_routing_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	5, // 0: burst.v1.FunctionRouting.versions:type_name -> burst.v1.Version
+	1, // 1: burst.v1.FunctionRouting.canary:type_name -> burst.v1.Canary
+	3, // 2: burst.v1.FunctionRouting.aliases:type_name -> burst.v1.FunctionRouting.AliasesEntry
+	1, // 3: burst.v1.RoutingChange.promote:type_name -> burst.v1.Canary
+	4, // 4: burst.v1.RoutingChange.set_alias:type_name -> burst.v1.RoutingChange.SetAlias
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_routing_proto_init() }
@@ -194,8 +383,11 @@ func file_routing_proto_init() {
 	if File_routing_proto != nil {
 		return
 	}
-	file_routing_proto_msgTypes[1].OneofWrappers = []any{
+	file_common_proto_init()
+	file_routing_proto_msgTypes[2].OneofWrappers = []any{
 		(*RoutingChange_SetPaused)(nil),
+		(*RoutingChange_Promote)(nil),
+		(*RoutingChange_SetAlias_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -203,7 +395,7 @@ func file_routing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_routing_proto_rawDesc), len(file_routing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

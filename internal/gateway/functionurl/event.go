@@ -110,7 +110,7 @@ func (x *exchange) buildHeaders(sourceIP string) map[string]string {
 	headers["host"] = x.r.Host
 	headers["x-forwarded-for"] = strings.TrimPrefix(headers["x-forwarded-for"]+", "+sourceIP, ", ")
 	headers["x-forwarded-proto"] = cmp.Or(headers["x-forwarded-proto"], x.getScheme())
-	headers["x-forwarded-prefix"] = api.URLPathPrefix + x.function
+	headers["x-forwarded-prefix"] = api.URLPathPrefix + api.JoinQualifier(x.function, x.qualifier)
 	return headers
 }
 

@@ -46,9 +46,9 @@ type handler struct {
 // exchange is the state of one request.
 type exchange struct {
 	*handler
-	w        http.ResponseWriter
-	r        *http.Request
-	function string
+	w                   http.ResponseWriter
+	r                   *http.Request
+	function, qualifier string
 	// rawPath is the path below the function's name, as it was sent.
 	rawPath string
 	grant   auth.Grant
@@ -73,8 +73,8 @@ func (h *handler) serveURL(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Security-Policy", sandboxPolicy)
 	w.Header().Set(api.HeaderFunctionURL, "true")
 	name, path, _ := strings.Cut(strings.TrimPrefix(getRequestPath(r), api.URLPathPrefix), "/")
-	x := &exchange{handler: h, w: w, r: r, function: unescape(name, url.PathUnescape), rawPath: "/" + path}
-	err := x.serve()
+	x := &exchange{handler: h, w: w, r: r, rawPath: "/" + path}
+	err := x.serve(unescape(name, url.PathUnescape))
 	if err != nil {
 		w.Header().Set("Cache-Control", "no-store")
 		x.addCORSHeaders()
@@ -94,8 +94,8 @@ func getRequestPath(r *http.Request) string {
 	return path
 }
 
-func (x *exchange) serve() (err error) {
-	if err := api.ValidateFunctionName(x.function); err != nil {
+func (x *exchange) serve(reference string) (err error) {
+	if x.function, x.qualifier, err = api.SplitQualifier(reference); err != nil {
 		return problem.New(http.StatusNotFound, "%v", err)
 	}
 	if cached, found := x.urls.Load(x.function); found {
@@ -190,7 +190,7 @@ func (x *exchange) invoke(ctx context.Context, id string) error {
 	}
 	defer event.Release()
 	outcome, err := x.Invoker.Submit(ctx, invoker.Request{
-		Function: x.function, ID: id, IsIDGenerated: x.getKey() == "", Event: event, CallerKind: x.getCallerKind(), Wait: api.MaxWait,
+		Function: x.function, Qualifier: x.qualifier, ID: id, IsIDGenerated: x.getKey() == "", Event: event, CallerKind: x.getCallerKind(), Wait: api.MaxWait,
 	})
 	if err != nil {
 		return err
@@ -218,6 +218,9 @@ func (x *exchange) explainDenial() error {
 	}
 	if err := x.checkAccess(); err != nil {
 		return err
+	}
+	if x.qualifier != "" {
+		return problem.New(http.StatusNotFound, "function %q has no alias or version %q whose URL admits this request", x.function, x.qualifier)
 	}
 	return errURLChanged
 }

@@ -88,7 +88,7 @@ func (x *exchange) relativizeLocation(location string) string {
 	case !isRooted || strings.HasPrefix(path, api.URLPathPrefix):
 		return location
 	case x.rawPath == "/" && !strings.HasSuffix(getRequestPath(x.r), "/"):
-		return x.function + path
+		return api.JoinQualifier(x.function, x.qualifier) + path
 	default:
 		return cmp.Or(strings.Repeat("../", strings.Count(x.rawPath, "/")-1), "./") + path[1:]
 	}

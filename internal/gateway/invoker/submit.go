@@ -32,6 +32,8 @@ var (
 // Request is an invocation to submit.
 type Request struct {
 	Function, ID string
+	// Qualifier is an alias, a version ID, or empty.
+	Qualifier string
 	// IsIDGenerated is set if the gateway drew ID, so that no other request has it.
 	IsIDGenerated bool
 	// IsAsync has a failed handler retried. CallDepth is positive for a call by a running invocation.
@@ -158,7 +160,7 @@ func (s *submission) sendTry(deadline time.Time) *wire.InvocationState {
 	request := &wire.SubmitRequest{
 		Shard: s.shard, Function: s.Function, InvocationId: s.ID, RequestHash: event.hash, ArrivalUnixNs: event.arrivalUnixNs,
 		Wait: s.Wait > 0, CallerKind: s.CallerKind, IsIdNew: s.IsIDGenerated && s.term == 0, IsLookupOnly: event.IsShed(),
-		IsAsync: s.IsAsync, CallDepth: s.CallDepth, CallContext: s.CallContext, IsQueued: s.IsQueued, DelayNs: int64(s.Delay),
+		IsAsync: s.IsAsync, CallDepth: s.CallDepth, CallContext: s.CallContext, Qualifier: s.Qualifier, IsQueued: s.IsQueued, DelayNs: int64(s.Delay),
 		ClientContext: event.trace.extendClientContext(s.ClientContext), TraceId: event.trace.amazonTraceID,
 	}
 	setTimeout := func(remaining time.Duration) {

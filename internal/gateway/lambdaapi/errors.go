@@ -74,7 +74,7 @@ func checkAccepted(request *invokeRequest, state *wire.InvocationState) error {
 		refusal.retryAfter = time.Duration(state.RetryAfterMs) * time.Millisecond
 		return refusal
 	case wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION:
-		return newError(kindNotFound, "Function not found: %s", request.function)
+		return newError(kindNotFound, "Function not found: %s", api.JoinQualifier(request.function, request.qualifier))
 	case wire.InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH:
 		return newError(kindAlreadyStarted, "invocation ID %q was already used with a different payload", request.id)
 	default:

@@ -10,12 +10,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"time"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
@@ -170,7 +172,10 @@ func (h *handler) writeOutcome(ctx context.Context, w http.ResponseWriter, reque
 	if result == nil {
 		return newUnfinishedError(request.id)
 	}
-	header := http.Header{"X-Amz-Executed-Version": {latestQualifier}}
+	header := http.Header{"X-Amz-Executed-Version": {api.LatestQualifier}}
+	if request.qualifier != "" {
+		header.Set("X-Amz-Executed-Version", hex.EncodeToString(state.Manifest))
+	}
 	if result.FunctionError != "" {
 		if err := translateFunctionError(result); err != nil {
 			return err

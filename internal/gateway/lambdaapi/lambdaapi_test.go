@@ -212,8 +212,8 @@ func TestErrorShapes(t *testing.T) {
 	}{
 		"unknown function":       {lambda.InvokeInput{FunctionName: new("missing")}, nil, 404, "ResourceNotFound"},
 		"dry run of unknown":     {lambda.InvokeInput{FunctionName: new("missing"), InvocationType: "DryRun"}, nil, 404, "ResourceNotFound"},
-		"alias in the name":      {lambda.InvokeInput{FunctionName: new("echo:prod")}, nil, 404, "ResourceNotFound"},
-		"version qualifier":      {lambda.InvokeInput{Qualifier: new("7")}, nil, 404, "ResourceNotFound"},
+		"two qualifiers":         {lambda.InvokeInput{FunctionName: new("echo:prod"), Qualifier: new("test")}, nil, 400, "InvalidParameterValue"},
+		"malformed qualifier":    {lambda.InvokeInput{Qualifier: new("7.1")}, nil, 404, "ResourceNotFound"},
 		"malformed name":         {lambda.InvokeInput{FunctionName: new("a b/c")}, nil, 400, "InvalidParameterValue"},
 		"malformed type":         {lambda.InvokeInput{InvocationType: "Later"}, nil, 400, "InvalidParameterValue"},
 		"malformed log type":     {lambda.InvokeInput{LogType: "All"}, nil, 400, "InvalidParameterValue"},

@@ -62,6 +62,9 @@ func ReadNestedCall(w http.ResponseWriter, r *http.Request, allowedFunctions []s
 	}, validatePayload(payload)
 }
 
+// GetTarget returns the callee with its qualifier, if it has one.
+func (c *NestedCall) GetTarget() string { return api.JoinQualifier(c.Function, c.request.qualifier) }
+
 // Submit sends the call under id, and writes nothing. It returns the result, the acceptance of an asynchronous call, or a rejection.
 func (c *NestedCall) Submit(ctx context.Context, w http.ResponseWriter, via *invoker.Invoker, id string, callContext *wire.CallContext) (*wire.InvocationState, error) {
 	c.request.id = id

@@ -23,10 +23,7 @@ const (
 	typeDryRun          = "DryRun"
 )
 
-const (
-	latestQualifier       = "$LATEST"
-	maxClientContextBytes = 3583
-)
+const maxClientContextBytes = 3583
 
 var (
 	// functionPattern matches a name, a partial ARN or a full ARN, and captures name and qualifier.
@@ -36,8 +33,9 @@ var (
 
 // invokeRequest holds the parameters of one Invoke call.
 type invokeRequest struct {
-	function string
-	id       string
+	function  string
+	qualifier string
+	id        string
 	// isNamed is set if the caller chose id.
 	isNamed        bool
 	invocationType string
@@ -49,7 +47,7 @@ type invokeRequest struct {
 
 func (request *invokeRequest) buildSubmission(event *invoker.Event) invoker.Request {
 	submission := invoker.Request{
-		Function: request.function, ID: request.id, Event: event, ClientContext: request.clientContext, IsAsync: request.invocationType == typeEvent,
+		Function: request.function, Qualifier: request.qualifier, ID: request.id, Event: event, ClientContext: request.clientContext, IsAsync: request.invocationType == typeEvent,
 		CallDepth: request.callDepth, IsQueued: request.invocationType == typeEvent && request.callDepth == 0,
 	}
 	if request.invocationType == typeRequestResponse {
@@ -62,7 +60,7 @@ func (request *invokeRequest) buildSubmission(event *invoker.Event) invoker.Requ
 // context unless the invocation is synchronous.
 func parseRequest(r *http.Request) (request *invokeRequest, err error) {
 	request = &invokeRequest{invocationType: cmp.Or(r.Header.Get("X-Amz-Invocation-Type"), typeRequestResponse)}
-	if request.function, err = parseFunction(r.PathValue("name"), r.URL.Query().Get("Qualifier")); err != nil {
+	if request.function, request.qualifier, err = parseFunction(r.PathValue("name"), r.URL.Query().Get("Qualifier")); err != nil {
 		return nil, err
 	}
 	if request.id, request.isNamed, err = parseInvocationID(r.Header); err != nil {
@@ -83,23 +81,23 @@ func parseRequest(r *http.Request) (request *invokeRequest, err error) {
 	return request, err
 }
 
-// parseFunction refuses an alias or a version number: running the current version in its place
-// could run code that the caller meant to avoid.
-func parseFunction(reference, qualifier string) (string, error) {
+// parseFunction takes the qualifier from reference or from the parameter, and drops $LATEST.
+func parseFunction(reference, parameter string) (function, qualifier string, _ error) {
 	match := functionPattern.FindStringSubmatch(reference)
 	if match == nil {
-		return "", newError(kindInvalidParameter, "FunctionName %.200q must be a name, a partial ARN or a function's ARN", reference)
+		return "", "", newError(kindInvalidParameter, "FunctionName %.200q must be a name, a partial ARN or a function's ARN", reference)
+	}
+	if qualifier = cmp.Or(match[2], parameter); parameter != "" && parameter != qualifier {
+		return "", "", newError(kindInvalidParameter, "The derived qualifier from the function name does not match the specified qualifier")
 	}
 	if err := api.ValidateFunctionName(match[1]); err != nil {
-		return "", newError(kindInvalidParameter, "%v", err)
+		return "", "", newError(kindInvalidParameter, "%v", err)
 	}
-	for _, qualifier := range []string{match[2], qualifier} {
-		if qualifier != "" && qualifier != latestQualifier {
-			return "", newError(kindNotFound, "Function not found: %s:%.128s; burst has no aliases or numbered versions, so use %s or no qualifier",
-				match[1], qualifier, latestQualifier)
-		}
+	function, qualifier, err := api.SplitQualifier(match[1] + ":" + cmp.Or(qualifier, api.LatestQualifier))
+	if err != nil {
+		return "", "", newError(kindNotFound, "Function not found: %v", err)
 	}
-	return match[1], nil
+	return function, qualifier, nil
 }
 
 func parseInvocationID(header http.Header) (id string, isNamed bool, err error) {

@@ -39,7 +39,7 @@ func getChainID(release *wire.ReleaseRequest) *wire.ChainID {
 
 // hashRequest leaves out the client context, because tracing libraries put their IDs there.
 func hashRequest(request *lambdaapi.NestedCall) requestHash {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s %t %q %x", request.Function, request.IsAsync, request.Name, request.PayloadHash))
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %t %q %x", request.GetTarget(), request.IsAsync, request.Name, request.PayloadHash))
 	return requestHash(digest[:])
 }
 
@@ -54,7 +54,7 @@ func (c *caller) formatCallID(callerID string, request *lambdaapi.NestedCall, ro
 	default:
 		identity += fmt.Sprintf("%x %d %d", c.release.EventHash, chainID.RootPeriod, chainID.OldestBucketId)
 	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s %s %t %x", identity, request.Function, request.IsAsync, request.PayloadHash))
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %s %t %x", identity, request.GetTarget(), request.IsAsync, request.PayloadHash))
 	return fmt.Sprintf("call-%x-%d-%d", digest[:16], round, index)
 }
 

@@ -73,6 +73,8 @@ type function struct {
 	// version is nil unless the function is deployed. next is a version whose deploy began at nextAt.
 	version, next *wire.Version
 	nextAt        time.Time
+	// otherVersions are stored wherever version is.
+	otherVersions []*wire.Version
 	history       *wire.DemandHistory
 	costs         costs
 	functionDemand
@@ -148,8 +150,8 @@ func (p *Planner) UpdateFunctions(update *wire.FunctionUpdate) {
 }
 
 func (p *Planner) updateFunction(f *function, state *wire.FunctionState) {
-	previous := f.version
-	f.version, f.history = state.GetVersion(), state.GetHistory()
+	previous, previousOthers := f.version, f.otherVersions
+	f.version, f.history, f.otherVersions = state.GetVersion(), state.GetHistory(), state.GetOtherVersions()
 	delete(p.byKey, KeyOf(previous.GetManifest()))
 	if f.homeCells = [homeCopyCount]string{}; f.version == nil {
 		p.deployed = slices.DeleteFunc(p.deployed, func(other *function) bool { return other == f })
@@ -174,6 +176,9 @@ func (p *Planner) updateFunction(f *function, state *wire.FunctionState) {
 		}
 		for _, h := range c.hosts {
 			h.updateStoredFunction(f, previous)
+			for _, other := range previousOthers {
+				h.sendPlanEntry(f, other)
+			}
 		}
 	}
 }

@@ -230,6 +230,9 @@ func (h *Host) planStorage() (work int) {
 	h.stored, h.minPriority = make(map[*function]float32, len(previous)), 0
 	for _, next := range candidates {
 		size := next.function.version.StoredBytes
+		for _, other := range next.function.otherVersions {
+			size += other.StoredBytes
+		}
 		if next.priority >= 1 || usedBytes+size <= h.Load.PlanBytes && len(h.stored) < maxStoredCount {
 			h.stored[next.function], usedBytes = next.priority, usedBytes+size
 		} else if size <= h.Load.PlanBytes {
@@ -259,6 +262,9 @@ func (h *Host) planStorage() (work int) {
 func (h *Host) sendPlanEntries(f *function) {
 	h.sendPlanEntry(f, f.version)
 	h.sendPlanEntry(f, f.next)
+	for _, other := range f.otherVersions {
+		h.sendPlanEntry(f, other)
+	}
 }
 
 // sendPlanEntry tells the host how much of a version of f it is to hold, if that has changed. descriptor may be nil.
@@ -272,7 +278,7 @@ func (h *Host) sendPlanEntry(f *function, descriptor *wire.Version) {
 	switch {
 	case r != nil && (isCurrent && !r.isPaused || !isCurrent && f.next != nil && key == KeyOf(f.next.Manifest)):
 		level, priority = wire.PlanLevel_PLAN_LEVEL_RESIDENT, residentPriority
-	case isCurrent && h.stored[f] > 0:
+	case h.stored[f] > 0 && (isCurrent || h.canHold(descriptor) && slices.ContainsFunc(f.otherVersions, func(other *wire.Version) bool { return KeyOf(other.Manifest) == key })):
 		level, priority = wire.PlanLevel_PLAN_LEVEL_STORED, h.stored[f]
 	}
 	otherHomeAddress := ""

@@ -143,3 +143,15 @@ func TestSurgeDoesNotWaitForANewPlannersStoragePlans(t *testing.T) {
 	f.Step(f.now)
 	require.Greater(t, len(f.listHosts(versions[0], resident)), 60)
 }
+
+func TestStagedVersionIsStoredWithTheCurrentOneUntilItIsDropped(t *testing.T) {
+	f := newFixture(2, 5, 3)
+	current := f.deploy(1)[0]
+	staged := newVersion(current.Function, 1)
+	for _, others := range [][]*wire.Version{{staged}, nil} {
+		f.UpdateFunctions(&wire.FunctionUpdate{Functions: []*wire.FunctionState{{Name: current.Function, Version: current, OtherVersions: others}}})
+		f.advance(0)
+		require.Len(t, f.listHosts(current, stored), 10)
+		require.Len(t, f.listHosts(staged, stored), 10*len(others))
+	}
+}

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// retainedVersionCount includes the current version.
+	// retainedVersionCount includes the current version, and not the staged ones.
 	retainedVersionCount = 5
+	stagedVersionCount   = 3
 	maxWorkingSetCount   = 8
 	// intentLifetime is how long an abandoned deploy delays chunk collection, and so also how long a
 	// deploy may take.
@@ -74,6 +75,9 @@ func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequ
 			len(request.BaseManifest) > 0 && !bytes.Equal(request.BaseManifest, current.GetManifest()) {
 			return outcome{err: status.Errorf(codes.Aborted, "function %q was changed during the update, which had no effect; run it again", version.Function)}
 		}
+		if version.IsStaged {
+			return s.stageVersion(store, intent.ChangeId, version)
+		}
 		return s.makeCurrent(store, intent.ChangeId, version, request.BaseGeneration != 0 && bytes.Equal(current.Manifest, version.Manifest))
 	})
 	if result.err == nil {
@@ -91,15 +95,17 @@ func (s *state) rollBack(store kv.ReadWriter, changeID uint64, key *wire.Version
 		return outcome{err: err}
 	case len(key.ReplacedManifest) > 0 && !bytes.Equal(key.ReplacedManifest, function.Versions[0].Manifest):
 		return outcome{err: status.Errorf(codes.Aborted, "function %q is at version %x, not at expected_version %.32x", key.Function, function.Versions[0].Manifest, key.ReplacedManifest)}
-	case len(key.ReplacedManifest) > 0 && function.PreviousConfig != nil:
+	case len(key.ReplacedManifest) > 0 && (function.PreviousConfig != nil || function.Canary != nil):
 		return outcome{err: status.Errorf(codes.Aborted, "the last change of function %q kept its version, so expected_version does not identify it; send a change ID instead", key.Function)}
+	case index == 0 && function.Canary != nil:
+		return s.updateRouting(store, key.Function, function.Versions[0], func(function *wire.CatalogFunction) { function.Canary = nil })
 	case len(key.Manifest) > 0 && index == 0:
 		return outcome{version: function.Versions[0], sequence: function.Sequence}
 	case index == 0 && function.PreviousConfig != nil:
 		version := proto.CloneOf(function.Versions[0])
 		version.Config = function.PreviousConfig
 		return s.makeCurrent(store, changeID, version, true)
-	case len(function.Versions) == 1:
+	case index == 0 && (len(function.Versions) == 1 || function.Versions[1].IsStaged):
 		return outcome{err: status.Errorf(codes.FailedPrecondition, "function %q has no previous version", key.Function)}
 	}
 	return s.makeCurrent(store, changeID, proto.CloneOf(function.Versions[max(index, 1)]), false)
@@ -108,7 +114,7 @@ func (s *state) rollBack(store kv.ReadWriter, changeID uint64, key *wire.Version
 // makeCurrent gives version the next generation and puts it first. With keepsSnapshot, the sandboxes of the
 // current version stay valid.
 func (s *state) makeCurrent(store kv.ReadWriter, changeID uint64, version *wire.Version, keepsSnapshot bool) outcome {
-	if err := cmp.Or(s.checkCallees(changeID, version), s.checkCPUFeatures(version), s.checkReservation(version)); err != nil {
+	if err := s.checkVersion(changeID, version); err != nil {
 		return outcome{err: err}
 	}
 	function := s.functions.copyRow(version.Function)
@@ -117,13 +123,22 @@ func (s *state) makeCurrent(store kv.ReadWriter, changeID uint64, version *wire.
 		function.PreviousConfig = function.Versions[0].Config
 	} else {
 		function.SnapshotGeneration, function.PreviousConfig = 0, nil
+		if routed := findRoutedVersion(function, version.Manifest); routed != nil { // Its sandboxes stay valid.
+			function.SnapshotGeneration = routed.Generation
+		}
+		function.Canary, version.IsStaged = nil, false
 	}
 	version.Generation = s.advanceSequence(function)
 	others := slices.DeleteFunc(function.Versions, func(other *wire.Version) bool { return bytes.Equal(other.Manifest, version.Manifest) })
 	function.Versions = append([]*wire.Version{version}, others...)
-	retire(function, retainedVersionCount)
+	retireOldVersions(function)
 	s.saveFunction(store, version.Function, function)
 	return outcome{version: version, sequence: function.Sequence}
+}
+
+// checkVersion must precede any traffic to version.
+func (s *state) checkVersion(changeID uint64, version *wire.Version) error {
+	return cmp.Or(s.checkCallees(changeID, version), s.checkCPUFeatures(version), s.checkReservation(version))
 }
 
 // checkCallees keeps a scoped token from reaching other functions through one that it changes. It may keep the
@@ -191,11 +206,18 @@ func (s *state) checkReservation(version *wire.Version) error {
 	return nil
 }
 
-// retire moves all but the first keptCount versions to the retired ones.
-func retire(function *wire.CatalogFunction, keptCount int) {
-	keptCount = min(keptCount, len(function.Versions))
-	function.RetiredVersions = append(function.RetiredVersions, function.Versions[keptCount:]...)
-	function.Versions = function.Versions[:keptCount]
+// retireOldVersions keeps the canary and the versions of aliases beyond the limits.
+func retireOldVersions(function *wire.CatalogFunction) {
+	var kept []*wire.Version
+	remainingCounts := map[bool]int{false: retainedVersionCount, true: stagedVersionCount}
+	for _, version := range function.Versions {
+		if remainingCounts[version.IsStaged]--; remainingCounts[version.IsStaged] >= 0 || hasRoute(function, version.Manifest) {
+			kept = append(kept, version)
+		} else {
+			function.RetiredVersions = append(function.RetiredVersions, version)
+		}
+	}
+	function.Versions = kept
 }
 
 func (s *state) deleteFunction(store kv.ReadWriter, name string) outcome {
@@ -204,8 +226,8 @@ func (s *state) deleteFunction(store kv.ReadWriter, name string) outcome {
 	}
 	function := s.functions.copyRow(name)
 	if len(function.Versions) > 0 {
-		retire(function, 0)
-		function.IsPaused = false
+		function.RetiredVersions, function.Versions = append(function.RetiredVersions, function.Versions...), nil
+		function.IsPaused, function.Canary, function.Aliases = false, nil, nil
 		s.advanceSequence(function)
 		s.saveFunction(store, name, function)
 		s.prewarms.delete(store, name)

@@ -51,7 +51,7 @@ func (s *state) listChangedFunctions(known map[string]*wire.CatalogFunction) (ch
 	for name, row := range s.functions.rows {
 		if old := known[name]; old != row && len(row.Versions) > 0 {
 			if old.GetSequence() != row.Sequence || !proto.Equal(old.GetHistory(), row.History) {
-				changed = append(changed, &wire.FunctionState{Name: name, Version: row.Versions[0], History: row.History})
+				changed = append(changed, &wire.FunctionState{Name: name, Version: row.Versions[0], History: row.History, OtherVersions: listPreseededVersions(row)})
 			}
 			known[name] = row
 		}

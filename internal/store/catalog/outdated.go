@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -28,6 +29,11 @@ func (s *state) isOutdatedLocked(name string, generation uint64) bool {
 	function := s.functions.rows[name]
 	if function == nil {
 		return generation < s.counters.LastSequence
+	}
+	if slices.ContainsFunc(function.Versions, func(version *wire.Version) bool {
+		return version.Generation == generation && isRouted(function, version)
+	}) {
+		return false
 	}
 	changedAt := function.Sequence
 	if len(function.Versions) > 0 {

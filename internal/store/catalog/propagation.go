@@ -52,6 +52,7 @@ func (l *leader) propagateFunction(name string, function *wire.CatalogFunction) 
 		version, isDeleted = function.Versions[0], false
 	}
 	routing := buildRouting(function)
+	routing.Versions = listOtherVersions(function)
 	err := l.callEveryShard(l.termCtx, func(ctx context.Context, client wire.LedgerClient, shard uint32) error {
 		_, err := client.SetFunction(ctx, &wire.SetFunctionRequest{Shard: shard, Version: version, Deleted: isDeleted, Routing: routing})
 		return err

@@ -185,7 +185,7 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 		name := operation.DeleteFunction.Function
 		return applyChange(describeDeletion(id, name), func() outcome { return s.deleteFunction(store, name) })
 	case *wire.CatalogCommand_ChangeRouting:
-		return applyChange(describeRoutingChange(id, operation.ChangeRouting), func() outcome { return s.changeRouting(store, operation.ChangeRouting) })
+		return applyChange(describeRoutingChange(id, operation.ChangeRouting), func() outcome { return s.changeRouting(store, id, operation.ChangeRouting) })
 	case *wire.CatalogCommand_AddWorkingSet:
 		return s.addWorkingSet(store, operation.AddWorkingSet)
 	case *wire.CatalogCommand_MarkPropagated_:

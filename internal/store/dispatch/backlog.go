@@ -4,7 +4,11 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/store/change"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -45,6 +49,9 @@ func (l *leader) CancelRun(slot *wire.LedgerSlot, run *wire.RunID) {
 }
 
 func (s *server) Cancel(ctx context.Context, request *wire.CancelRequest) (*wire.CancelResponse, error) {
+	if request.ChangeId = change.GetID(ctx); request.ChangeId == 0 && request.InvocationId == "" {
+		return nil, status.Errorf(codes.InvalidArgument, "cancel the queue of function %q: the call has no change ID", request.Function)
+	}
 	l, err := s.service.getLeader(request.Shard)
 	if err != nil {
 		return nil, err

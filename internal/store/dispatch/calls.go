@@ -46,6 +46,9 @@ func (c *call) buildReplies(state *wire.InvocationState) *wire.LedgerReplies {
 }
 
 func (c *call) sendState(state *wire.InvocationState) {
+	if state.Status == wire.InvocationStatus_INVOCATION_STATUS_REFUSED {
+		c.leader.service.activity.RecordRefusal(c.Key.Function, state.RefusalReason)
+	}
 	if c.IsFinal(state) {
 		delete(c.gateway.calls, c.message.Id)
 	}

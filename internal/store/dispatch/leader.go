@@ -108,7 +108,7 @@ func (l *leader) finishProposals(batch []proposal, results []any, byteCount int,
 		outcome := results[index].(ledger.Outcome)
 		s.stages.selectCommitStage(committed.command).Observe(delay.Seconds())
 		if outcome.IsNewResult {
-			s.activity.Record(committed.command.GetComplete().Run.Function, outcome.Result.State.Result, clusterTime)
+			s.activity.Record(committed.command.GetComplete().Run.Function, outcome.Result.State, clusterTime)
 		}
 		committed.done(outcome)
 	}

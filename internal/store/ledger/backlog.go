@@ -107,7 +107,7 @@ func (l *Ledger) listBacklogSummaries(state kv.Reader, request *wire.ListInvocat
 	return summaries
 }
 
-// GetBacklogAccount returns nil for a function that has had neither a backlog nor a schedule.
+// GetBacklogAccount returns nil for a function that has had no backlog, schedule or cancellation.
 func (l *Ledger) GetBacklogAccount(function string) *wire.BacklogAccount {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
@@ -202,7 +202,7 @@ func (l *Ledger) countBacklogRecord(state kv.ReadWriter, record *wire.LedgerReco
 func (l *Ledger) applyEnqueue(state kv.ReadWriter, enqueue *wire.LedgerCommand_Enqueue) Outcome {
 	record := enqueue.Record
 	key, position, version := GetRecordKey(record), record.BacklogPosition, l.getStoredVersion(record.Function)
-	isAdmitted := AdmitsCaller(version, enqueue.CallerKind) && l.FitsQuota(record, len(enqueue.Event), enqueue.QuotaBytes)
+	isAdmitted := l.selectStoredVersion(record, enqueue.CallerKind) != nil && l.FitsQuota(record, len(enqueue.Event), enqueue.QuotaBytes)
 	if enqueue.Schedule != "" {
 		isAdmitted = enqueue.Schedule == version.GetConfig().GetSchedule() && position.DueUnixNs > l.backlogs[key.Function].GetScheduleCursorUnixNs()
 		if isAdmitted {
@@ -221,14 +221,14 @@ func (l *Ledger) applyEnqueue(state kv.ReadWriter, enqueue *wire.LedgerCommand_E
 	return Outcome{Record: record}
 }
 
-// applyPromote leaves the record in the backlog if it is cancelled or paused, or if the leader took no token for the present cap.
+// applyPromote leaves the record in the backlog if it is cancelled, paused or without a version, or if the leader took no token for the present cap.
 func (l *Ledger) applyPromote(state kv.ReadWriter, promote *wire.LedgerCommand_Promote) Outcome {
 	key := GetRunKey(promote.Run)
 	current := l.findInvocation(state, key)
 	if !IsInBacklog(current.Record) {
 		return current
 	}
-	record, version := current.Record, l.getStoredVersion(key.Function)
+	record, version := current.Record, l.selectStoredVersion(current.Record, wire.CallerKind_CALLER_KIND_UNSPECIFIED)
 	if version == nil || record.BacklogPosition.Epoch != l.backlogs[key.Function].Epoch || l.IsPaused(key.Function) || !l.isWithinCap(key.Function, promote.MaxConcurrency) {
 		return current
 	}
@@ -250,6 +250,16 @@ func (l *Ledger) deleteFromBacklog(state kv.ReadWriter, record *wire.LedgerRecor
 	state.Delete(encodeBacklogKey(backlogEvents, GetRecordKey(record)))
 	state.Delete(encodeIndexKey(LocateRecord(record)))
 	l.countBacklogRecord(state, record, -1)
+}
+
+func (l *Ledger) applyCancelBacklog(state kv.ReadWriter, cancel *wire.LedgerCommand_CancelBacklog) Outcome {
+	if l.functions[cancel.Function] == nil || cancel.ChangeId <= l.backlogs[cancel.Function].GetCancellationChangeId() {
+		return Outcome{IsRepeat: true}
+	}
+	l.updateBacklogAccount(state, cancel.Function, func(account *wire.BacklogAccount) {
+		account.CancellationChangeId, account.CancellationUnixNs = cancel.ChangeId, cancel.NowUnixNs
+	})
+	return Outcome{CancelledCount: l.cancelBacklog(state, cancel.Function)}
 }
 
 func (l *Ledger) cancelBacklog(state kv.ReadWriter, function string) (cancelledCount int64) {

@@ -25,7 +25,7 @@ func (w *bucketWriter) keepFailedEvent(record *wire.LedgerRecord, tracksReplay b
 		event, _ = w.state.Get(encodeBacklogKey(backlogEvents, GetRecordKey(record)))
 	}
 	failed := &wire.FailedEvent{Event: event, ClientContext: record.ClientContext, IsAsync: record.IsAsync, ArrivalUnixNs: record.ArrivalUnixNs}
-	failed.WasQueued = record.BacklogPosition.GetClass() == wire.BacklogClass_BACKLOG_CLASS_EVENT
+	failed.Qualifier, failed.WasQueued = record.Qualifier, record.BacklogPosition.GetClass() == wire.BacklogClass_BACKLOG_CLASS_EVENT
 	if record.CallContext != nil {
 		// A replay continues the chain, so a named callee whose result has expired makes its calls under the same IDs.
 		failed.CallContext = &wire.CallContext{ChainId: record.CallContext.ChainId, Nonce: record.CallContext.Nonce}

@@ -61,8 +61,8 @@ func (l *Ledger) applyAccept(state kv.ReadWriter, commandVersion uint32, accept 
 	if known := l.findInvocation(state, key); known.isKnown() {
 		return known
 	}
-	version := l.getStoredVersion(key.Function)
-	if !AdmitsCaller(version, accept.CallerKind) {
+	version := l.selectStoredVersion(record, accept.CallerKind)
+	if version == nil {
 		return Outcome{}
 	}
 	isPaused := l.IsPaused(key.Function)

@@ -4,7 +4,7 @@
 // Apply is deterministic and reaches storage only through its argument. It guarantees that:
 //
 //   - an invocation ID has at most one record and then at most one result, until that result expires;
-//   - an invocation's version is the function's current one at the log position of its acceptance, or of its promotion from the backlog;
+//   - an invocation's version follows from the function's routing at the log position of its acceptance, or of its promotion from the backlog;
 //   - no record of a paused function gets a slot;
 //   - only the current assignment can move or complete an invocation, or append to its journal;
 //   - a result is kept for at least the retention time;
@@ -49,8 +49,9 @@ type Outcome struct {
 	GrantedCount uint32
 	// IsAppended answers AppendJournal.
 	IsAppended bool
-	// CancelledCount answers CancelBacklog.
+	// CancelledCount and IsRepeat answer CancelBacklog.
 	CancelledCount int64
+	IsRepeat       bool
 	// Event is set by a promotion, if it is small.
 	Event []byte
 }
@@ -147,7 +148,7 @@ func (l *Ledger) applyCommand(state kv.ReadWriter, command *wire.LedgerCommand) 
 	case *wire.LedgerCommand_Promote_:
 		return l.applyPromote(state, kind.Promote)
 	case *wire.LedgerCommand_CancelBacklog_:
-		return Outcome{CancelledCount: l.cancelBacklog(state, kind.CancelBacklog.Function)}
+		return l.applyCancelBacklog(state, kind.CancelBacklog)
 	case *wire.LedgerCommand_GrantTokens_:
 		return Outcome{GrantedCount: l.applyGrantTokens(state, kind.GrantTokens)}
 	case *wire.LedgerCommand_AppendJournal:

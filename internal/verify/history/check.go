@@ -37,6 +37,9 @@ const (
 	RuleRerunCause   Rule = "2: only a host fault causes a rerun"
 	RuleCallResult   Rule = "2: no saved result contradicts a call"
 	RuleCallKey      Rule = "2: no call runs again under another key"
+	RuleQueueWait    Rule = "a queued invocation starts after its delay, and not during a pause"
+	RuleCancelled    Rule = "a cancelled invocation never runs, and no other is cancelled"
+	RuleRouted       Rule = "3: a queued invocation starts on a version that its name is routed to"
 	RuleAnswer       Rule = "3: every answer is right for its version"
 	RuleCurrent      Rule = "3: new invocations start on the acknowledged version"
 	RuleSuperseded   Rule = "3: a superseded change never takes effect"
@@ -140,6 +143,9 @@ func Check(history *History) *Summary {
 	}
 	for _, order := range history.Orders {
 		c.checkOrder(order)
+	}
+	for _, queued := range history.Queued {
+		c.checkQueued(queued)
 	}
 	c.checkLimits(history.Limits.ByHost, c.hostRuns)
 	c.checkLimits(history.Limits.ByFunction, c.functionRuns)

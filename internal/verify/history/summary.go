@@ -23,7 +23,7 @@ const (
 var allRules = []Rule{
 	RuleDecided, RuleDecisionTime, RuleNotLost, RuleRefusedIdle, RuleRecovers, RuleServes, RuleLinearizable,
 	RuleFenced, RuleSuspended, RuleRerunCause, RuleCallResult, RuleCallKey, RuleAnswer, RuleCurrent, RuleSuperseded, RuleIdempotent,
-	RuleOrigin, RuleEgress, RuleLimits, RuleExercised,
+	RuleRouted, RuleQueueWait, RuleCancelled, RuleOrigin, RuleEgress, RuleLimits, RuleExercised,
 }
 
 var (
@@ -69,6 +69,8 @@ type Summary struct {
 	OrderCount         int `json:"orders"`
 	RepeatedOrderCount int `json:"repeated_orders"`
 	FailedOrderCount   int `json:"failed_orders"`
+	QueuedCount        int `json:"queued"`
+	CancelledCount     int `json:"cancelled"`
 	// SkippedFaults are part of FaultCount, but tested nothing.
 	SkippedFaults []string `json:"skipped_faults,omitempty"`
 	// LateReportCount superseded runs reached the witness just after a pause of their host.
@@ -93,6 +95,7 @@ func newSummary(history *History) *Summary {
 		isUnchecked := history.HasOutsideFaults && slices.Contains(rulesThatNeedFaults, rule) ||
 			!history.HasWitness && slices.Contains(rulesThatNeedWitness, rule) ||
 			len(history.Orders) == 0 && (rule == RuleCallResult || rule == RuleCallKey) ||
+			len(history.Queued) == 0 && (rule == RuleRouted || rule == RuleQueueWait || rule == RuleCancelled) ||
 			!hasChanges && slices.Contains(rulesThatNeedChanges, rule) || !hasServiceCheck && rule == RuleServes
 		s.Verdicts = append(s.Verdicts, Verdict{Rule: rule, Unchecked: isUnchecked})
 	}
@@ -196,6 +199,7 @@ func (s *Summary) WriteText(w io.Writer) error {
 	fmt.Fprintf(table, "Invocations\t%d in %d requests; %d completed, %d of them witnessed\n", s.InvocationCount, s.RequestCount, s.CompletedCount, s.WitnessedCount)
 	fmt.Fprintf(table, "Reruns\t%d; %d superseded runs reached the witness just after a pause\n", s.RerunCount, s.LateReportCount)
 	fmt.Fprintf(table, "Orders\t%d; %d ran more than once, %d failed\n", s.OrderCount, s.RepeatedOrderCount, s.FailedOrderCount)
+	fmt.Fprintf(table, "Queued\t%d; %d cancelled\n", s.QueuedCount, s.CancelledCount)
 	fmt.Fprintf(table, "Origin reads\tat most %.2fx of a version\n\n", s.MaxOriginRatio)
 	fmt.Fprintln(table, "Fault\tcount\t429s\t503s\tlongest outage (ms)\tlongest decision (ms)")
 	for _, f := range s.Impacts {

@@ -47,6 +47,17 @@ func classifyResult(result *wire.Result) outcome {
 type counts[T uint32 | uint64] struct {
 	outcomes  [len(outcomeLabels)]T
 	durations [len(DurationBounds) + 1]T
+	refusals  T
+	durationRange
+}
+
+// durationRange is in seconds, and zero without a duration.
+type durationRange struct{ minDuration, maxDuration float64 }
+
+func (r *durationRange) extend(other durationRange) {
+	if other.maxDuration > 0 {
+		*r = durationRange{min(cmp.Or(r.minDuration, other.minDuration), other.minDuration), max(r.maxDuration, other.maxDuration)}
+	}
 }
 
 func (c *counts[T]) countFailures() T {
@@ -55,14 +66,19 @@ func (c *counts[T]) countFailures() T {
 
 // entry has its own mutex, so a scrape of many functions delays a result by one entry's copy at most.
 type entry struct {
-	mu              sync.Mutex
-	isRemoved       bool
-	totals          counts[uint64]
-	durationSeconds float64
-	recent          clock.Window[counts[uint32]]
-	lastResultTime  time.Time
-	lastFailureTime time.Time
-	lastErrorType   string
+	mu                sync.Mutex
+	isRemoved         bool
+	totals            counts[uint64]
+	durationSeconds   float64
+	recent            clock.Window[counts[uint32]]
+	lastResultTime    time.Time
+	lastFailureTime   time.Time
+	lastErrorType     string
+	lastSuccessTime   time.Time
+	lastRefusalTime   time.Time
+	lastRefusalReason string
+	// versions is keyed by manifest.
+	versions map[string]*versionEntry
 }
 
 // Table is a prometheus.Collector. It is safe for concurrent use.
@@ -77,15 +93,18 @@ func NewTable() *Table { return &Table{creationTime: time.Now()} }
 
 // Record counts a result that was committed at clusterTime. A result has no duration if no handler
 // received the event.
-func (t *Table) Record(function string, result *wire.Result, clusterTime time.Time) {
-	e := t.lockEntry(function)
+func (t *Table) Record(function string, state *wire.InvocationState, clusterTime time.Time) {
+	e, result := t.lockEntry(function), state.Result
 	defer e.mu.Unlock()
 	e.lastResultTime = time.Now()
 	current := e.recent.GetCurrent(e.lastResultTime.Sub(t.creationTime))
 	kind := classifyResult(result)
 	e.totals.outcomes[kind]++
 	current.outcomes[kind]++
-	if kind != outcomeSuccess {
+	e.recordVersion(state.Manifest, kind, e.lastResultTime.Sub(t.creationTime))
+	if kind == outcomeSuccess {
+		e.lastSuccessTime = e.lastResultTime
+	} else {
 		e.lastFailureTime, e.lastErrorType = e.lastResultTime, cmp.Or(result.FunctionError, result.HttpError)
 	}
 	if started := result.GetStartedUnixNs(); started != 0 {
@@ -94,14 +113,23 @@ func (t *Table) Record(function string, result *wire.Result, clusterTime time.Ti
 		e.totals.durations[index]++
 		current.durations[index]++
 		e.durationSeconds += seconds
+		current.extend(durationRange{seconds, seconds})
 	}
+}
+
+// RecordRefusal counts a submit of a deployed function that was refused.
+func (t *Table) RecordRefusal(function, reason string) {
+	e := t.lockEntry(function)
+	defer e.mu.Unlock()
+	e.lastRefusalTime, e.lastRefusalReason = time.Now(), reason
+	e.recent.GetCurrent(e.lastRefusalTime.Sub(t.creationTime)).refusals++
 }
 
 func (t *Table) lockEntry(function string) *entry {
 	for {
 		value, found := t.entries.Load(function)
 		if !found {
-			value, _ = t.entries.LoadOrStore(function, &entry{lastResultTime: time.Now()})
+			value, _ = t.entries.LoadOrStore(function, &entry{lastResultTime: time.Now(), versions: map[string]*versionEntry{}})
 		}
 		e := value.(*entry)
 		e.mu.Lock()
@@ -119,36 +147,47 @@ func (t *Table) visitEntries(visit func(function string, e *entry)) {
 		e.mu.Lock()
 		switch {
 		case e.isRemoved:
-		case time.Since(e.lastResultTime) > idleTimeout:
+		case min(time.Since(e.lastResultTime), time.Since(e.lastRefusalTime)) > idleTimeout:
 			e.isRemoved = true
 			t.entries.Delete(function)
 		default:
+			e.removeIdleVersions()
 			visit(function.(string), e)
 		}
 		e.mu.Unlock()
 	}
 }
 
-// ReportRecent returns the functions that had a result in the last minute, as a clock.Window covers it.
+// ReportRecent returns the functions that had a result or a refusal in the last minute, as a clock.Window covers it.
 func (t *Table) ReportRecent() *wire.ActivityReport {
 	now := time.Now()
 	age := now.Sub(t.creationTime)
 	covered := age - clock.GetWindowStart(age)
 	report := &wire.ActivityReport{WindowMs: uint32(covered.Milliseconds())}
 	t.visitEntries(func(function string, e *entry) {
-		if now.Sub(e.lastResultTime) > covered {
+		if min(now.Sub(e.lastResultTime), now.Sub(e.lastRefusalTime)) > covered {
 			return
 		}
 		recent := &wire.FunctionActivity{Function: function, DurationCounts: make([]uint64, len(DurationBounds)+1)}
+		var durations durationRange
 		for start := age - covered; start <= age; start += clock.WindowSlotDuration {
 			current := e.recent.GetAt(start)
 			recent.SlotSuccessCounts = append(recent.SlotSuccessCounts, current.outcomes[outcomeSuccess])
 			recent.SlotFailureCounts = append(recent.SlotFailureCounts, current.countFailures())
 			recent.SuccessCount += uint64(current.outcomes[outcomeSuccess])
 			recent.FailureCount += uint64(current.countFailures())
+			recent.RefusalCount += uint64(current.refusals)
+			durations.extend(current.durationRange)
 			for bucket, count := range current.durations {
 				recent.DurationCounts[bucket] += uint64(count)
 			}
+		}
+		recent.MinDuration, recent.MaxDuration, recent.Versions = durations.minDuration, durations.maxDuration, e.reportVersions(age-covered, age)
+		if recent.RefusalCount > 0 {
+			recent.LastRefusalReason, recent.LastRefusalAgeMs = e.lastRefusalReason, uint32(max(0, now.Sub(e.lastRefusalTime).Milliseconds()))
+		}
+		if recent.SuccessCount > 0 {
+			recent.LastSuccessAgeMs = uint32(max(0, now.Sub(e.lastSuccessTime).Milliseconds()))
 		}
 		if recent.FailureCount > 0 {
 			recent.LastErrorType, recent.LastFailureAgeMs = e.lastErrorType, uint32(max(0, now.Sub(e.lastFailureTime).Milliseconds()))

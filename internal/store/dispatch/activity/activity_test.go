@@ -14,7 +14,7 @@ import (
 )
 
 func recordResult(table *Table, function, errorType string, duration time.Duration) {
-	table.Record(function, &wire.Result{FunctionError: errorType, StartedUnixNs: time.Now().Add(-duration).UnixNano()}, time.Now())
+	table.Record(function, &wire.InvocationState{Manifest: []byte{1}, Result: &wire.Result{FunctionError: errorType, StartedUnixNs: time.Now().Add(-duration).UnixNano()}}, time.Now())
 }
 
 func TestFailingFunctionKeepsItsNameAmong6000(t *testing.T) {
@@ -62,7 +62,7 @@ func TestSummaryCoversTheLastMinuteOfEveryStore(t *testing.T) {
 		median, _ := summary.EstimateDuration(0.5)
 		require.InDelta(t, 0.0375, median.Seconds(), 0.0125)
 		slowest, _ := summary.EstimateDuration(1)
-		require.Equal(t, 5*time.Second, slowest)
+		require.Equal(t, 3*time.Second, slowest)
 
 		time.Sleep(idleTimeout + time.Second)
 		require.Zero(t, testutil.CollectAndCount(tables[0]))
@@ -72,12 +72,14 @@ func TestSummaryCoversTheLastMinuteOfEveryStore(t *testing.T) {
 func Benchmark6000Functions(b *testing.B) {
 	table, result := NewTable(), &wire.Result{StartedUnixNs: 1}
 	for index := range 6000 {
-		table.Record(fmt.Sprint(index), result, time.Now())
+		table.Record(fmt.Sprint(index), &wire.InvocationState{Manifest: []byte{1}, Result: result}, time.Now())
 	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(table)
 	for name, operation := range map[string]func(){
-		"Record":       func() { table.Record("1", result, time.Time{}) },
+		"Record": func() {
+			table.Record("1", &wire.InvocationState{Manifest: []byte{1}, Result: result}, time.Time{})
+		},
 		"ReportRecent": func() { table.ReportRecent() },
 		"Gather":       func() { _, _ = registry.Gather() },
 	} {
@@ -87,4 +89,15 @@ func Benchmark6000Functions(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestEstimatesStayWithinTheDurations(t *testing.T) {
+	table, now := NewTable(), time.Now()
+	for _, duration := range []time.Duration{time.Second, 41 * time.Second, 42 * time.Second} {
+		table.Record("f", &wire.InvocationState{Result: &wire.Result{StartedUnixNs: now.Add(-duration).UnixNano()}}, now)
+	}
+	summaries := Summaries{}
+	summaries.Add(table.ReportRecent())
+	estimate, _ := summaries["f"].EstimateDuration(0.99)
+	require.InDelta(t, 42, estimate.Seconds(), 0.5)
 }

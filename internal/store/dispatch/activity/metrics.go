@@ -29,12 +29,14 @@ type functionSample struct {
 	totals          counts[uint64]
 	durationSeconds float64
 	resultCount     uint64
+	entry           *entry
 }
 
 // Describe implements prometheus.Collector.
 func (*Table) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- invocationsDescription
 	descriptions <- durationDescription
+	descriptions <- versionInvocationsDescription
 }
 
 // Collect implements prometheus.Collector. Every function is counted under its own name.
@@ -42,7 +44,7 @@ func (t *Table) Collect(metrics chan<- prometheus.Metric) {
 	var failing, healthy []*functionSample
 	t.visitEntries(func(function string, e *entry) {
 		sample := &functionSample{
-			function: function, totals: e.totals, durationSeconds: e.durationSeconds,
+			function: function, entry: e, totals: e.totals, durationSeconds: e.durationSeconds,
 			resultCount: e.totals.outcomes[outcomeSuccess] + e.totals.countFailures(),
 		}
 		if time.Since(e.lastFailureTime) < failurePriorityDuration {
@@ -65,6 +67,9 @@ func (t *Table) Collect(metrics chan<- prometheus.Metric) {
 		}
 		if rank < maxHistogramCount {
 			metrics <- sample.buildHistogram()
+			for _, metric := range sample.entry.buildVersionMetrics(sample.function) {
+				metrics <- metric
+			}
 		}
 	}
 }

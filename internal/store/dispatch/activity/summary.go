@@ -1,6 +1,7 @@
 package activity
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -17,8 +18,17 @@ type Summary struct {
 	// LastErrorType and LastFailureAge are set if FailureCount is positive.
 	LastErrorType  string
 	LastFailureAge time.Duration
+	// LastSuccessAge is set if SuccessCount is positive.
+	LastSuccessAge time.Duration
+	// The reason and the age are set if RefusalCount is positive.
+	RefusalCount      uint64
+	LastRefusalReason string
+	LastRefusalAge    time.Duration
+	// Versions is keyed by version ID.
+	Versions map[string]*wire.VersionActivity
 
 	durationCounts [len(DurationBounds) + 1]uint64
+	durations      durationRange
 }
 
 // Summaries is keyed by function.
@@ -35,12 +45,26 @@ func (s Summaries) Add(reports ...*wire.ActivityReport) {
 	for _, recent := range functions {
 		summary := s[recent.Function]
 		if summary == nil {
-			summary = &Summary{}
+			summary = &Summary{Versions: map[string]*wire.VersionActivity{}}
 			s[recent.Function] = summary
 		}
 		age := time.Duration(recent.LastFailureAgeMs) * time.Millisecond
 		if recent.FailureCount > 0 && (summary.FailureCount == 0 || age < summary.LastFailureAge) {
 			summary.LastErrorType, summary.LastFailureAge = recent.LastErrorType, age
+		}
+		age = time.Duration(recent.LastRefusalAgeMs) * time.Millisecond
+		if recent.RefusalCount > 0 && (summary.RefusalCount == 0 || age < summary.LastRefusalAge) {
+			summary.LastRefusalReason, summary.LastRefusalAge = recent.LastRefusalReason, age
+		}
+		age = time.Duration(recent.LastSuccessAgeMs) * time.Millisecond
+		if recent.SuccessCount > 0 && (summary.SuccessCount == 0 || age < summary.LastSuccessAge) {
+			summary.LastSuccessAge = age
+		}
+		summary.RefusalCount += recent.RefusalCount
+		summary.durations.extend(durationRange{recent.MinDuration, recent.MaxDuration})
+		for version, counts := range recent.Versions {
+			known := summary.Versions[version]
+			summary.Versions[version] = &wire.VersionActivity{SuccessCount: known.GetSuccessCount() + counts.SuccessCount, FailureCount: known.GetFailureCount() + counts.FailureCount}
 		}
 		summary.SuccessCount += recent.SuccessCount
 		summary.FailureCount += recent.FailureCount
@@ -52,6 +76,7 @@ func (s Summaries) Add(reports ...*wire.ActivityReport) {
 }
 
 // AgeReport returns what report says about the last minute once it is age old. Durations stay those of its whole window.
+// It drops the counts of refusals and versions, which cannot be aged.
 func AgeReport(report *wire.ActivityReport, age time.Duration) *wire.ActivityReport {
 	window, expiredCount := time.Duration(report.WindowMs)*time.Millisecond+age, 0
 	for ; window > time.Minute; window -= clock.WindowSlotDuration {
@@ -67,8 +92,9 @@ func AgeReport(report *wire.ActivityReport, age time.Duration) *wire.ActivityRep
 	for _, function := range report.Functions {
 		function = proto.CloneOf(function)
 		function.SuccessCount, function.FailureCount = sumRecent(function.SlotSuccessCounts), sumRecent(function.SlotFailureCounts)
-		function.SlotSuccessCounts, function.SlotFailureCounts = nil, nil
+		function.SlotSuccessCounts, function.SlotFailureCounts, function.Versions, function.RefusalCount = nil, nil, nil, 0
 		function.LastFailureAgeMs += uint32(age.Milliseconds())
+		function.LastSuccessAgeMs += uint32(age.Milliseconds())
 		if function.SuccessCount+function.FailureCount > 0 {
 			aged.Functions = append(aged.Functions, function)
 		}
@@ -76,7 +102,7 @@ func AgeReport(report *wire.ActivityReport, age time.Duration) *wire.ActivityRep
 	return aged
 }
 
-// EstimateDuration interpolates a quantile of the durations within its bucket. It returns false if no
+// EstimateDuration interpolates a quantile of the durations within the part of its bucket that they cover. It returns false if no
 // result had a duration.
 func (s *Summary) EstimateDuration(quantile float64) (time.Duration, bool) {
 	var total uint64
@@ -87,6 +113,7 @@ func (s *Summary) EstimateDuration(quantile float64) (time.Duration, bool) {
 	for index, upper := range DurationBounds {
 		count := float64(s.durationCounts[index])
 		if count > 0 && rank <= count {
+			lower, upper = max(lower, s.durations.minDuration), min(upper, cmp.Or(s.durations.maxDuration, upper))
 			return time.Duration((lower + (upper-lower)*rank/count) * float64(time.Second)), true
 		}
 		rank, lower = rank-count, upper

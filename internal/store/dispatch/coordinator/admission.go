@@ -134,6 +134,7 @@ func (c *Coordinator) buildDraft(request *wire.SubmitRequest, caller *Caller) *w
 		IsAsync:       request.IsAsync,
 		CallDepth:     request.CallDepth,
 		CallContext:   callContext,
+		Qualifier:     request.Qualifier,
 		IsAnonymous:   request.CallerKind == wire.CallerKind_CALLER_KIND_ANONYMOUS_URL,
 	}
 }
@@ -141,14 +142,14 @@ func (c *Coordinator) buildDraft(request *wire.SubmitRequest, caller *Caller) *w
 // admitInvocation decides a new ID. The checks that need no other node come first.
 func (c *Coordinator) admitInvocation(inv *invocation) {
 	state := inv.admission
-	state.version = c.config.Ledger.GetVersion(inv.key.Function)
+	state.version = c.config.Ledger.SelectVersion(state.draft, state.callerKind)
 	switch shortage, backlogged := c.reserveSpace(inv), c.findLongQueue(inv.key.Function); {
 	case len(inv.callers) == 0:
 		// The gateway has already answered 503. A store that is this far behind only catches up by
 		// starting less.
 		c.metrics.abandonments.Inc()
 		c.removeInvocation(inv)
-	case !ledger.AdmitsCaller(state.version, state.callerKind):
+	case state.version == nil:
 		c.announceRefusal(inv, stateUnknownFunction)
 	case shortage != "":
 		c.refuseInvocation(inv, causeSpace, &wire.PlaceResponse{RefusalReason: shortage, RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})

@@ -41,6 +41,8 @@ func isEventOf(event []byte, record *wire.LedgerRecord) bool {
 type backlogChecker struct {
 	isPaused    map[string]bool
 	isCancelled map[ledger.Key]bool
+	// routedGenerations holds, by function, those that the last acknowledged change and the one in progress route to.
+	routedGenerations map[string][]uint64
 	// promotions has the due time of each promoted record, in the order of the commits.
 	promotions []time.Duration
 }
@@ -52,6 +54,10 @@ func (c *checker) checkBacklogCommit(command *wire.LedgerCommand, outcome ledger
 		record.Assignment == command.GetMove().Run.Assignment+1 && c.getHistory(ledger.GetRecordKey(record)).isWaiting {
 		w.failf("%v got a slot during a pause", record)
 	}
+	if routed, isKnown := c.routedGenerations[record.GetFunction()]; isKnown && record.Version != nil && (command.GetAccept() != nil || command.GetPromote() != nil) &&
+		!slices.Contains(routed, record.Version.Generation) {
+		w.failf("%v got none of the generations %v", record, routed)
+	}
 	switch {
 	case command.GetEnqueue() != nil && record != nil:
 		past := c.getHistory(ledger.GetRecordKey(record))
@@ -62,7 +68,7 @@ func (c *checker) checkBacklogCommit(command *wire.LedgerCommand, outcome ledger
 	case command.GetPromote() != nil && record != nil && !ledger.IsInBacklog(record):
 		key := ledger.GetRecordKey(record)
 		past, due := c.getHistory(key), time.Duration(record.BacklogPosition.DueUnixNs)
-		if !ledger.IsInBacklog(past.record) || w.now < due || c.isPaused[key.Function] || c.isCancelled[key] || record.Version.Generation < c.deployedGenerations[key.Function] {
+		if !ledger.IsInBacklog(past.record) || w.now < due || c.isPaused[key.Function] || c.isCancelled[key] {
 			w.failf("%v was promoted from %v; paused: %t, cancelled: %t", record, past.record, c.isPaused[key.Function], c.isCancelled[key])
 		}
 		past.record, past.isWaiting, c.promotions = record, false, append(c.promotions, due)
@@ -86,6 +92,7 @@ func (c *checker) checkBacklogCommit(command *wire.LedgerCommand, outcome ledger
 
 // cancelQueue is the gateway. Once a shard has answered, it may promote nothing that it had acknowledged before the request.
 func (w *world) cancelQueue(request *wire.CancelRequest) {
+	request.ChangeId = uint64(w.eventCount)
 	for _, shard := range w.shards {
 		var covered []ledger.Key
 		for key, past := range w.checker.histories {
@@ -112,14 +119,23 @@ type simCatalog struct {
 	sequence uint64
 	version  *wire.Version
 	isPaused bool
+	// canary may be nil.
+	canary *wire.Version
 }
 
 func (s *simCatalog) propagate(done func()) {
 	s.sequence++
 	checker, version, isPaused := s.world.checker, s.version, s.isPaused
 	checker.isPaused[version.Function] = checker.isPaused[version.Function] && isPaused
-	s.world.setFunction(&wire.SetFunctionRequest{Version: version, Routing: &wire.FunctionRouting{Sequence: s.sequence, IsPaused: isPaused}}, func() {
+	routing, generations := &wire.FunctionRouting{Sequence: s.sequence, IsPaused: isPaused}, []uint64{version.Generation}
+	if s.canary != nil {
+		routing.Versions, routing.Canary = []*wire.Version{s.canary}, &wire.Canary{Manifest: s.canary.Manifest, BasisPoints: 3000}
+		generations = append(generations, s.canary.Generation)
+	}
+	checker.routedGenerations[version.Function] = append(checker.routedGenerations[version.Function], generations...)
+	s.world.setFunction(&wire.SetFunctionRequest{Version: version, Routing: routing}, func() {
 		checker.noteDeploy(version)
+		checker.routedGenerations[version.Function] = generations
 		checker.isPaused[version.Function] = isPaused
 		done()
 	})
@@ -132,6 +148,10 @@ func (s *simCatalog) makeRandomChanges(caps []uint32) {
 		s.version.Config.QueueTimeoutMs = []uint32{0, 300, 5000}[w.random.IntN(3)]
 		s.version.Config.MaxQueueAgeMs = []uint32{500, 60_000}[w.random.IntN(2)]
 		s.version.Config.QueueQuotaBytes = []uint64{10_000, 0, 0}[w.random.IntN(3)]
+	}
+	if s.canary = nil; w.drawChance(0.5) {
+		s.canary = buildVersion(s.version.Function, 1000+s.sequence, 0)
+		s.canary.Config = s.version.Config
 	}
 	s.propagate(func() {
 		if w.now < simLoadTime || s.isPaused {
@@ -245,5 +265,20 @@ func TestScheduleEnqueuesEachDueTimeOnceWhateverTheLeaders(t *testing.T) {
 		for second := range dueCount {
 			require.Len(t, w.checker.getHistory(ledger.Key{Function: testFunction, InvocationID: api.FormatScheduledID(time.Unix(int64(second+1), 0))}).runs, 1)
 		}
+	}
+}
+
+func TestDelayedTryOfACancellationSparesLaterInvocations(t *testing.T) {
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 1}, 0, time.Second)
+	w.queueShare = 1
+	var requests []*simRequest
+	for range 2 {
+		requests = append(requests, w.submitEvents(3, smallEvent)...)
+		w.advanceTime(decisionLimit)
+		w.shards[0].getCurrentLeader().coordinator.Cancel(&wire.CancelRequest{Function: testFunction, ChangeId: 7, IncludesRunning: true}, func(*wire.CancelResponse) {})
+		w.advanceTime(10 * time.Second)
+	}
+	for index, request := range requests {
+		require.Equal(t, index < 3, request.getLastReply().Result.FunctionError == CancelledError, index)
 	}
 }

@@ -25,11 +25,14 @@ func (c *Coordinator) Cancel(request *wire.CancelRequest, reply func(*wire.Cance
 		}
 		return
 	}
-	cancel := &wire.LedgerCommand_CancelBacklog{Function: request.Function}
+	cancel := &wire.LedgerCommand_CancelBacklog{Function: request.Function, ChangeId: request.ChangeId, NowUnixNs: c.env.GetClusterTime().UnixNano()}
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_CancelBacklog_{CancelBacklog: cancel}}, func(outcome ledger.Outcome) {
 		c.ObserveFunction(request.Function)
 		// The ledger, unlike the table, shows the promotions that precede the command whatever the order of the callbacks.
-		records := slices.DeleteFunc(c.config.Ledger.ListRecords(), func(record *wire.LedgerRecord) bool { return record.Function != request.Function })
+		records := slices.DeleteFunc(c.config.Ledger.ListRecords(), func(record *wire.LedgerRecord) bool {
+			return record.Function != request.Function ||
+				outcome.IsRepeat && record.ArrivalUnixNs > c.config.Ledger.GetBacklogAccount(request.Function).GetCancellationUnixNs()
+		})
 		slices.SortFunc(records, compareArrival)
 		for _, record := range records {
 			if inv := c.invocations[ledger.GetRecordKey(record)]; inv != nil {

@@ -156,7 +156,7 @@ func (c *Coordinator) startItem(p *partition, item ledger.BacklogItem, nowUnixNs
 	switch name, stored := ledger.LocateRecord(inv.record); {
 	case name != p.Partition || stored != item: // The ID has been used again.
 		c.unloadIfIdle(inv)
-	case isOverdue:
+	case isOverdue || c.selectVersion(inv.record) == nil:
 		c.endBacklogRecord(p, inv)
 	default:
 		c.setState(inv, stateSelected)
@@ -175,6 +175,11 @@ func (c *Coordinator) startItem(p *partition, item ledger.BacklogItem, nowUnixNs
 func (c *Coordinator) isPromotionBlocked(function string) bool {
 	return c.config.Ledger.IsPaused(function) || c.getQueue(function).delayedCount >= maxDelayedCount ||
 		c.findLongQueue(function) != "" || c.env.GetSpaceShortage(function, false) != ""
+}
+
+// selectVersion does not check the caller again, whose request has been accepted.
+func (c *Coordinator) selectVersion(record *wire.LedgerRecord) *wire.Version {
+	return c.config.Ledger.SelectVersion(record, wire.CallerKind_CALLER_KIND_UNSPECIFIED)
 }
 
 func (c *Coordinator) isCancelled(p *partition) bool {
@@ -199,6 +204,8 @@ func (c *Coordinator) endBacklogRecord(p *partition, inv *invocation) {
 	errorType, message := api.ErrorExpired, fmt.Sprintf("the invocation has not run, because it could not start within --max-queue-age %s", c.getMaxWait(p))
 	if c.isCancelled(p) {
 		errorType, message = CancelledError, "the invocation has not run, because its function's queue was cancelled or the function was deleted"
+	} else if c.selectVersion(inv.record) == nil {
+		errorType, message = CancelledError, fmt.Sprintf("the invocation has not run, because its function no longer has the qualifier %q", inv.record.Qualifier)
 	} else if p.Class == backlogRequest {
 		errorType, message = api.ErrorQueueTimeout, fmt.Sprintf("the invocation has not run, because it could not start within --queue-timeout %s", c.getMaxWait(p))
 	}
@@ -234,7 +241,7 @@ func (c *Coordinator) returnToBacklog(inv *invocation) {
 // placeSelected continues a selected record that has its token under maxConcurrency.
 func (c *Coordinator) placeSelected(inv *invocation, maxConcurrency uint32) {
 	record, p, startTime := inv.record, inv.partition, c.env.Now()
-	version := c.config.Ledger.GetVersion(record.Function)
+	version := c.selectVersion(record)
 	retry := func() {
 		c.env.StartTimer(max(0, minPlacementInterval-c.env.Now().Sub(startTime)), func() {
 			if inv.isInState(stateSelected, record) {

@@ -92,7 +92,7 @@ func newChecker(w *world) *checker {
 		histories:           map[ledger.Key]*history{},
 		deployedGenerations: map[string]uint64{},
 		unfinishedCounts:    map[cappedFunction]uint32{},
-		backlogChecker:      backlogChecker{isPaused: map[string]bool{}, isCancelled: map[ledger.Key]bool{}},
+		backlogChecker:      backlogChecker{isPaused: map[string]bool{}, isCancelled: map[ledger.Key]bool{}, routedGenerations: map[string][]uint64{}},
 	}
 }
 
