@@ -103,6 +103,8 @@ type FunctionConfig struct {
 // DeploySpec is the first part of a deploy request.
 type DeploySpec struct {
 	FunctionConfig
+	// Annotations are what Lambda's API reports and burst ignores, such as the role. An update keeps them.
+	Annotations map[string]string `json:"-"`
 	// NoPromote stages the version: it gets no traffic but that of its ID as a qualifier.
 	NoPromote    bool                `json:"no_promote,omitempty"`
 	Env          map[string]string   `json:"env,omitempty"`

@@ -53,7 +53,7 @@ func (u UpdateRequest) ApplyTo(current DeploySpec) (DeploySpec, error) {
 	encoded, _ := json.Marshal(fields) // every value is valid JSON
 	decoder := json.NewDecoder(bytes.NewReader(encoded))
 	decoder.DisallowUnknownFields()
-	next := DeploySpec{Env: map[string]string{}, WarmupEvents: current.WarmupEvents, PrimeEvents: current.PrimeEvents}
+	next := DeploySpec{Env: map[string]string{}, WarmupEvents: current.WarmupEvents, PrimeEvents: current.PrimeEvents, Annotations: current.Annotations}
 	if err := decoder.Decode(&next.FunctionConfig); err != nil {
 		return current, fmt.Errorf("config: %.300v", err) //nolint:errorlint // The message repeats a name or number of any length.
 	}

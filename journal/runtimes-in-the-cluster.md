@@ -50,6 +50,9 @@ Single runs on 3 cores of a shared 32-core AMD EPYC virtual machine at a load av
 | The same on the cluster's runtime | under 1 kB | 549 to 794 ms | 1.4 to 2.4 s |
 
 Wrong guess: that not uploading would be faster on one machine. The host reads the runtime with one call for each chunk, which costs more CPU than the stream did.
+A host now keeps those chunks in memory for two minutes. That took the root from 717 and 774 ms, in each host's first build, to between 228 and 389 ms, and a one-line change deployed in 1.1 to 1.6 s
+(six runs, load average 56). The goal of one second is missed on these cores, and was not measured on an idle machine. Hard links to an extracted copy would save most of the rest, but
+a build overwrites `/etc/hosts` in place, and the files would no longer be verified.
 
 `cluster up` took 12.5 s there with four languages, half of it for Java's 80 MB, so Java is not in the default list.
 

@@ -67,13 +67,13 @@ func Load(ctx context.Context, source chunk.Source, hash chunk.Hash) (*Input, er
 	return input, proto.Unmarshal(encoded, input.Spec)
 }
 
-// NewSource returns the source of the version's root file system.
-func (i *Input) NewSource(ctx context.Context) bundle.Source {
+// NewSource returns the source of one directory of the version's root file system, which is / for all of it.
+func (i *Input) NewSource(ctx context.Context, directory string) bundle.Source {
 	var headers []*tar.Header
 	var files []manifest.NodeID
 	for id := range manifest.NodeID(i.tree.NodeCount()) { // parents come first
 		name, isInRoot := strings.CutPrefix(i.tree.GetPath(id), sandbox.RootDirectory+"/")
-		if !isInRoot {
+		if !isInRoot || !strings.HasPrefix("/"+name+"/", strings.TrimSuffix(directory, "/")+"/") {
 			continue
 		}
 		node := i.tree.Node(id)

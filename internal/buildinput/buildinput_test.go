@@ -36,7 +36,7 @@ func TestInputSurvivesASnapshot(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"A": "1"}, input.Spec.Env)
 	extracted := t.TempDir()
-	require.NoError(t, bundle.Assemble(extracted, bundle.RuntimeProvided, input.NewSource(t.Context())))
+	require.NoError(t, bundle.Assemble(extracted, bundle.RuntimeProvided, input.NewSource(t.Context(), "/")))
 
 	files["link/small"] = files["a/b/small"]
 	for name, expected := range files {

@@ -113,6 +113,9 @@ func (g *Gateway) saveRefusal(ctx context.Context, cause error) error {
 // resolveChange checks that the ID in request was issued to the token of r, or has a new one issued if it is zero.
 func (g *Gateway) resolveChange(r *http.Request, request *wire.Change) (*wire.Change, error) {
 	grant, err := g.Tokens.GetBearerGrant(r)
+	if caller, isSigned := r.Context().Value(signedCallerKey{}).(signedCaller); isSigned {
+		grant, err, request.RequestKey = caller.grant, nil, caller.requestKey
+	}
 	// The token may have been revoked since its route checked it, and would then have the administrator's ID.
 	if err = cmp.Or(err, grant.Check(auth.Deploy, "")); err != nil {
 		return nil, err

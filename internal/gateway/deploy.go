@@ -64,7 +64,8 @@ func newRequestHasher(settings any) hash.Hash {
 	return hasher
 }
 
-// prepareVersion returns a version to make current. If it also returns a base, that must still be current.
+// prepareVersion returns a version to make current. If it also returns a base, that must still be current. An empty
+// base stands for a function that does not exist.
 type prepareVersion func(context.Context) (_ *wire.BuildResponse, base *wire.Version, _ error)
 
 // commitVersion returns an empty build if an earlier try has deployed the version. function may be the key of a runtime.
@@ -84,6 +85,7 @@ func (g *Gateway) commitVersion(ctx context.Context, function string, requestHas
 	}
 	version, err := g.catalog.CommitDeploy(ctx, &wire.CommitDeployRequest{
 		IntentId: intent.Id, Version: built.Version, BaseGeneration: base.GetGeneration(), UploadStores: built.UploadStores,
+		IsCreation: base != nil && base.Generation == 0,
 	})
 	if err != nil {
 		return nil, nil, err

@@ -59,10 +59,8 @@ func (g *Gateway) rebuild(ctx context.Context, base *wire.Version, request api.U
 		return nil, err
 	}
 	defer endTurn()
-	spec, err := g.loadSettings(ctx, base)
-	if errors.Is(err, buildinput.ErrNoSpec) {
-		return nil, problem.New(http.StatusConflict, "%v; deploy function %q once with all its settings", err, base.Function)
-	} else if err != nil {
+	spec, err := g.loadEditableSettings(ctx, base)
+	if err != nil {
 		return nil, err
 	}
 	if spec, err = request.ApplyTo(spec); err != nil {
@@ -71,13 +69,22 @@ func (g *Gateway) rebuild(ctx context.Context, base *wire.Version, request api.U
 	return g.build(ctx, encodeSpec(base.Function, spec), &wire.BuildSource{BaseManifest: base.Manifest}, nil)
 }
 
+// loadEditableSettings refuses a version whose settings are not all known.
+func (g *Gateway) loadEditableSettings(ctx context.Context, version *wire.Version) (api.DeploySpec, error) {
+	spec, err := g.loadSettings(ctx, version)
+	if errors.Is(err, buildinput.ErrNoSpec) {
+		err = problem.New(http.StatusConflict, "%v; deploy function %q once with all its settings", err, version.Function)
+	}
+	return spec, err
+}
+
 // loadSettings returns the FunctionConfig of version also with buildinput.ErrNoSpec.
 func (g *Gateway) loadSettings(ctx context.Context, version *wire.Version) (spec api.DeploySpec, _ error) {
 	spec.FunctionConfig = describeVersion(version).Config
 	input, err := buildinput.Load(ctx, g.chunks, chunk.Hash(version.Manifest))
 	if err == nil {
 		spec.Env, spec.WarmupEvents, spec.AcceptSharedRandom = input.Spec.Env, input.Spec.WarmupEvents, input.Spec.AcceptSharedRandom
-		spec.Snapshot, spec.PrimeEvents = input.Spec.SnapshotMode, input.Spec.PrimeEvents
+		spec.Snapshot, spec.PrimeEvents, spec.Annotations = input.Spec.SnapshotMode, input.Spec.PrimeEvents, input.Spec.Annotations
 	}
 	return spec, err
 }

@@ -15,6 +15,7 @@ func encodeSpec(function string, spec api.DeploySpec) *wire.BuildSpec {
 	runtime, runtimeName := encodeRuntime(spec.FunctionConfig)
 	return &wire.BuildSpec{
 		Function: function, Env: spec.Env, WarmupEvents: spec.WarmupEvents, PrimeEvents: spec.PrimeEvents, AcceptSharedRandom: spec.AcceptSharedRandom, SnapshotMode: spec.Snapshot,
+		Annotations: spec.Annotations,
 		Config: &wire.FunctionConfig{
 			Runtime: runtime, RuntimeName: runtimeName, Image: spec.Image, Port: uint32(spec.Port), Handler: spec.Handler, MemoryMb: spec.MemoryMB, TimeoutMs: spec.TimeoutMs,
 			MaxConcurrency: spec.MaxConcurrency, AllowEgress: spec.AllowEgress, NoReuse: spec.NoReuse, NoPreseed: spec.NoPreseed,

@@ -33,6 +33,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/logexport"
 	"github.com/burst-runtime/burst/internal/host/memory"
 	"github.com/burst-runtime/burst/internal/host/parallelism"
+	"github.com/burst-runtime/burst/internal/host/rootfs"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
@@ -211,7 +212,7 @@ func (h *Host) openMachineResources() (err error) {
 	h.builder, err = builder.New(builder.Config{
 		Directory: filepath.Join(config.DataDirectory, "builds"), FileSystem: h.fileSystem, Sandboxes: h.sandboxes,
 		ChunkSize:   cmp.Or(config.ChunkSize, DefaultChunkSize),
-		Bases:       origin.NewReplicaSource(config.Endpoint, config.Router),
+		Bases:       rootfs.NewChunkCache(origin.NewReplicaSource(config.Endpoint, config.Router)),
 		NewUploader: func() builder.Uploader { return origin.NewUploader(config.Endpoint, config.Router) }, Logger: config.Logger,
 	})
 	return err

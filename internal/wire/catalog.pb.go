@@ -33,6 +33,8 @@ type Change struct {
 	// Set for a request without an ID that was delayed in its gateway: the earliest cluster time of its arrival. Every change
 	// that was requested after that is a later one.
 	ArrivalUnixNs int64 `protobuf:"varint,5,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
+	// For a client that cannot repeat an ID: requests of one token with the same key get the same ID. Cluster version 6.
+	RequestKey    []byte `protobuf:"bytes,100,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *Change) GetArrivalUnixNs() int64 {
 		return x.ArrivalUnixNs
 	}
 	return 0
+}
+
+func (x *Change) GetRequestKey() []byte {
+	if x != nil {
+		return x.RequestKey
+	}
+	return nil
 }
 
 // Refusal is a reason against a change that was found outside the catalog's state.
@@ -271,7 +280,9 @@ type CommitDeployRequest struct {
 	// If set, the commit is Aborted unless this generation is current.
 	BaseGeneration uint64 `protobuf:"varint,4,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
 	// BuildResponse.upload_stores. The commit is Aborted if those that have left the stores may hold every copy of a chunk.
-	UploadStores  []string `protobuf:"bytes,5,rep,name=upload_stores,json=uploadStores,proto3" json:"upload_stores,omitempty"`
+	UploadStores []string `protobuf:"bytes,5,rep,name=upload_stores,json=uploadStores,proto3" json:"upload_stores,omitempty"`
+	// The commit is Aborted if the function exists. Cluster version 6.
+	IsCreation    bool `protobuf:"varint,100,opt,name=is_creation,json=isCreation,proto3" json:"is_creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +352,13 @@ func (x *CommitDeployRequest) GetUploadStores() []string {
 	return nil
 }
 
+func (x *CommitDeployRequest) GetIsCreation() bool {
+	if x != nil {
+		return x.IsCreation
+	}
+	return false
+}
+
 type VersionKey struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
@@ -407,6 +425,7 @@ type VersionList struct {
 	Versions []*Version             `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	// As in CatalogFunction, in a list of one function's versions.
 	PreviousConfig *FunctionConfig `protobuf:"bytes,2,opt,name=previous_config,json=previousConfig,proto3" json:"previous_config,omitempty"`
+	Labels         *FunctionLabels `protobuf:"bytes,100,opt,name=labels,proto3" json:"labels,omitempty"`
 	// By function, without their versions.
 	Routings      map[string]*FunctionRouting `protobuf:"bytes,80,rep,name=routings,proto3" json:"routings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -457,9 +476,147 @@ func (x *VersionList) GetPreviousConfig() *FunctionConfig {
 	return nil
 }
 
+func (x *VersionList) GetLabels() *FunctionLabels {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 func (x *VersionList) GetRoutings() map[string]*FunctionRouting {
 	if x != nil {
 		return x.Routings
+	}
+	return nil
+}
+
+// FunctionLabels are what Lambda's management API keeps about a function. Cluster version 6.
+type FunctionLabels struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Values map[string]string      `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By version number. Some may no longer be retained.
+	PublishedManifests map[uint64][]byte `protobuf:"bytes,2,rep,name=published_manifests,json=publishedManifests,proto3" json:"published_manifests,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	LastNumber         uint64            `protobuf:"varint,3,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *FunctionLabels) Reset() {
+	*x = FunctionLabels{}
+	mi := &file_catalog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FunctionLabels) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FunctionLabels) ProtoMessage() {}
+
+func (x *FunctionLabels) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FunctionLabels.ProtoReflect.Descriptor instead.
+func (*FunctionLabels) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FunctionLabels) GetValues() map[string]string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *FunctionLabels) GetPublishedManifests() map[uint64][]byte {
+	if x != nil {
+		return x.PublishedManifests
+	}
+	return nil
+}
+
+func (x *FunctionLabels) GetLastNumber() uint64 {
+	if x != nil {
+		return x.LastNumber
+	}
+	return 0
+}
+
+type LabelChange struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	Set      map[string]string      `protobuf:"bytes,2,rep,name=set,proto3" json:"set,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Removed  []string               `protobuf:"bytes,3,rep,name=removed,proto3" json:"removed,omitempty"`
+	// A retained version, which gets the next number unless it has one.
+	PublishedManifest []byte `protobuf:"bytes,4,opt,name=published_manifest,json=publishedManifest,proto3" json:"published_manifest,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *LabelChange) Reset() {
+	*x = LabelChange{}
+	mi := &file_catalog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelChange) ProtoMessage() {}
+
+func (x *LabelChange) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelChange.ProtoReflect.Descriptor instead.
+func (*LabelChange) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LabelChange) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *LabelChange) GetSet() map[string]string {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *LabelChange) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *LabelChange) GetPublishedManifest() []byte {
+	if x != nil {
+		return x.PublishedManifest
 	}
 	return nil
 }
@@ -478,7 +635,7 @@ type AddWorkingSetRequest struct {
 
 func (x *AddWorkingSetRequest) Reset() {
 	*x = AddWorkingSetRequest{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +647,7 @@ func (x *AddWorkingSetRequest) String() string {
 func (*AddWorkingSetRequest) ProtoMessage() {}
 
 func (x *AddWorkingSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +660,7 @@ func (x *AddWorkingSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWorkingSetRequest.ProtoReflect.Descriptor instead.
 func (*AddWorkingSetRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AddWorkingSetRequest) GetKey() *VersionKey {
@@ -546,7 +703,7 @@ type Roots struct {
 
 func (x *Roots) Reset() {
 	*x = Roots{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +715,7 @@ func (x *Roots) String() string {
 func (*Roots) ProtoMessage() {}
 
 func (x *Roots) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +728,7 @@ func (x *Roots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roots.ProtoReflect.Descriptor instead.
 func (*Roots) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Roots) GetVersions() []*Version {
@@ -600,7 +757,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +769,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +782,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetDrainingRequest) GetName() string {
@@ -664,7 +821,7 @@ type PrewarmRequest struct {
 
 func (x *PrewarmRequest) Reset() {
 	*x = PrewarmRequest{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +833,7 @@ func (x *PrewarmRequest) String() string {
 func (*PrewarmRequest) ProtoMessage() {}
 
 func (x *PrewarmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +846,7 @@ func (x *PrewarmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmRequest.ProtoReflect.Descriptor instead.
 func (*PrewarmRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PrewarmRequest) GetFunction() string {
@@ -732,7 +889,7 @@ type PrewarmResponse struct {
 
 func (x *PrewarmResponse) Reset() {
 	*x = PrewarmResponse{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +901,7 @@ func (x *PrewarmResponse) String() string {
 func (*PrewarmResponse) ProtoMessage() {}
 
 func (x *PrewarmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +914,7 @@ func (x *PrewarmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmResponse.ProtoReflect.Descriptor instead.
 func (*PrewarmResponse) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PrewarmResponse) GetScheduled() bool {
@@ -785,14 +942,16 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\rrouting.proto\"\xa6\x01\n" +
+	"\rcatalog.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\rrouting.proto\"\xc7\x01\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\x04R\atokenId\x12\x1d\n" +
 	"\n" +
 	"is_applied\x18\x03 \x01(\bR\tisApplied\x12*\n" +
 	"\x11requested_unix_ns\x18\x04 \x01(\x03R\x0frequestedUnixNs\x12&\n" +
-	"\x0farrival_unix_ns\x18\x05 \x01(\x03R\rarrivalUnixNs\"7\n" +
+	"\x0farrival_unix_ns\x18\x05 \x01(\x03R\rarrivalUnixNs\x12\x1f\n" +
+	"\vrequest_key\x18d \x01(\fR\n" +
+	"requestKey\"7\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"S\n" +
@@ -801,25 +960,47 @@ const file_catalog_proto_rawDesc = "" +
 	"\frequest_hash\x18\x02 \x01(\fR\vrequestHash\"\\\n" +
 	"\fDeployIntent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
-	"\x10deployed_version\x18\x02 \x01(\v2\x11.burst.v1.VersionR\x0fdeployedVersion\"\xd2\x01\n" +
+	"\x10deployed_version\x18\x02 \x01(\v2\x11.burst.v1.VersionR\x0fdeployedVersion\"\xf3\x01\n" +
 	"\x13CommitDeployRequest\x12\x1b\n" +
 	"\tintent_id\x18\x01 \x01(\x04R\bintentId\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12#\n" +
 	"\rbase_manifest\x18\x03 \x01(\fR\fbaseManifest\x12'\n" +
 	"\x0fbase_generation\x18\x04 \x01(\x04R\x0ebaseGeneration\x12#\n" +
-	"\rupload_stores\x18\x05 \x03(\tR\fuploadStores\"q\n" +
+	"\rupload_stores\x18\x05 \x03(\tR\fuploadStores\x12\x1f\n" +
+	"\vis_creation\x18d \x01(\bR\n" +
+	"isCreation\"q\n" +
 	"\n" +
 	"VersionKey\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12+\n" +
-	"\x11replaced_manifest\x18\b \x01(\fR\x10replacedManifest\"\x98\x02\n" +
+	"\x11replaced_manifest\x18\b \x01(\fR\x10replacedManifest\"\xca\x02\n" +
 	"\vVersionList\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12A\n" +
-	"\x0fprevious_config\x18\x02 \x01(\v2\x18.burst.v1.FunctionConfigR\x0epreviousConfig\x12?\n" +
+	"\x0fprevious_config\x18\x02 \x01(\v2\x18.burst.v1.FunctionConfigR\x0epreviousConfig\x120\n" +
+	"\x06labels\x18d \x01(\v2\x18.burst.v1.FunctionLabelsR\x06labels\x12?\n" +
 	"\broutings\x18P \x03(\v2#.burst.v1.VersionList.RoutingsEntryR\broutings\x1aV\n" +
 	"\rRoutingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.burst.v1.FunctionRoutingR\x05value:\x028\x01\"\xa3\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.burst.v1.FunctionRoutingR\x05value:\x028\x01\"\xd4\x02\n" +
+	"\x0eFunctionLabels\x12<\n" +
+	"\x06values\x18\x01 \x03(\v2$.burst.v1.FunctionLabels.ValuesEntryR\x06values\x12a\n" +
+	"\x13published_manifests\x18\x02 \x03(\v20.burst.v1.FunctionLabels.PublishedManifestsEntryR\x12publishedManifests\x12\x1f\n" +
+	"\vlast_number\x18\x03 \x01(\x04R\n" +
+	"lastNumber\x1a9\n" +
+	"\vValuesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aE\n" +
+	"\x17PublishedManifestsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xdc\x01\n" +
+	"\vLabelChange\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x120\n" +
+	"\x03set\x18\x02 \x03(\v2\x1e.burst.v1.LabelChange.SetEntryR\x03set\x12\x18\n" +
+	"\aremoved\x18\x03 \x03(\tR\aremoved\x12-\n" +
+	"\x12published_manifest\x18\x04 \x01(\fR\x11publishedManifest\x1a6\n" +
+	"\bSetEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa3\x01\n" +
 	"\x14AddWorkingSetRequest\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.burst.v1.VersionKeyR\x03key\x12\x1f\n" +
 	"\vworking_set\x18\x02 \x01(\fR\n" +
@@ -845,7 +1026,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\tscheduled\x18\x01 \x01(\bR\tscheduled\x12#\n" +
 	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x03 \x01(\rR\thostCount2\xec\x06\n" +
+	"host_count\x18\x03 \x01(\rR\thostCount2\xa4\a\n" +
 	"\aCatalog\x121\n" +
 	"\vBeginChange\x12\x10.burst.v1.Change\x1a\x10.burst.v1.Change\x123\n" +
 	"\fRefuseChange\x12\x11.burst.v1.Refusal\x1a\x10.burst.v1.Change\x12C\n" +
@@ -859,6 +1040,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"GetVersion\x12\x14.burst.v1.VersionKey\x1a\x11.burst.v1.Version\x12;\n" +
 	"\fListVersions\x12\x14.burst.v1.VersionKey\x1a\x15.burst.v1.VersionList\x126\n" +
+	"\fChangeLabels\x12\x15.burst.v1.LabelChange\x1a\x0f.burst.v1.Empty\x126\n" +
 	"\fListRuntimes\x12\x0f.burst.v1.Empty\x1a\x15.burst.v1.VersionList\x12-\n" +
 	"\tListRoots\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Roots\x12<\n" +
 	"\vSetDraining\x12\x1c.burst.v1.SetDrainingRequest\x1a\x0f.burst.v1.Empty\x12>\n" +
@@ -876,7 +1058,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_catalog_proto_goTypes = []any{
 	(*Change)(nil),               // 0: burst.v1.Change
 	(*Refusal)(nil),              // 1: burst.v1.Refusal
@@ -885,62 +1067,73 @@ var file_catalog_proto_goTypes = []any{
 	(*CommitDeployRequest)(nil),  // 4: burst.v1.CommitDeployRequest
 	(*VersionKey)(nil),           // 5: burst.v1.VersionKey
 	(*VersionList)(nil),          // 6: burst.v1.VersionList
-	(*AddWorkingSetRequest)(nil), // 7: burst.v1.AddWorkingSetRequest
-	(*Roots)(nil),                // 8: burst.v1.Roots
-	(*SetDrainingRequest)(nil),   // 9: burst.v1.SetDrainingRequest
-	(*PrewarmRequest)(nil),       // 10: burst.v1.PrewarmRequest
-	(*PrewarmResponse)(nil),      // 11: burst.v1.PrewarmResponse
-	nil,                          // 12: burst.v1.VersionList.RoutingsEntry
-	(*Version)(nil),              // 13: burst.v1.Version
-	(*FunctionConfig)(nil),       // 14: burst.v1.FunctionConfig
-	(*FunctionRouting)(nil),      // 15: burst.v1.FunctionRouting
-	(*RoutingChange)(nil),        // 16: burst.v1.RoutingChange
-	(*Empty)(nil),                // 17: burst.v1.Empty
+	(*FunctionLabels)(nil),       // 7: burst.v1.FunctionLabels
+	(*LabelChange)(nil),          // 8: burst.v1.LabelChange
+	(*AddWorkingSetRequest)(nil), // 9: burst.v1.AddWorkingSetRequest
+	(*Roots)(nil),                // 10: burst.v1.Roots
+	(*SetDrainingRequest)(nil),   // 11: burst.v1.SetDrainingRequest
+	(*PrewarmRequest)(nil),       // 12: burst.v1.PrewarmRequest
+	(*PrewarmResponse)(nil),      // 13: burst.v1.PrewarmResponse
+	nil,                          // 14: burst.v1.VersionList.RoutingsEntry
+	nil,                          // 15: burst.v1.FunctionLabels.ValuesEntry
+	nil,                          // 16: burst.v1.FunctionLabels.PublishedManifestsEntry
+	nil,                          // 17: burst.v1.LabelChange.SetEntry
+	(*Version)(nil),              // 18: burst.v1.Version
+	(*FunctionConfig)(nil),       // 19: burst.v1.FunctionConfig
+	(*FunctionRouting)(nil),      // 20: burst.v1.FunctionRouting
+	(*RoutingChange)(nil),        // 21: burst.v1.RoutingChange
+	(*Empty)(nil),                // 22: burst.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
-	13, // 0: burst.v1.DeployIntent.deployed_version:type_name -> burst.v1.Version
-	13, // 1: burst.v1.CommitDeployRequest.version:type_name -> burst.v1.Version
-	13, // 2: burst.v1.VersionList.versions:type_name -> burst.v1.Version
-	14, // 3: burst.v1.VersionList.previous_config:type_name -> burst.v1.FunctionConfig
-	12, // 4: burst.v1.VersionList.routings:type_name -> burst.v1.VersionList.RoutingsEntry
-	5,  // 5: burst.v1.AddWorkingSetRequest.key:type_name -> burst.v1.VersionKey
-	13, // 6: burst.v1.Roots.versions:type_name -> burst.v1.Version
-	15, // 7: burst.v1.VersionList.RoutingsEntry.value:type_name -> burst.v1.FunctionRouting
-	0,  // 8: burst.v1.Catalog.BeginChange:input_type -> burst.v1.Change
-	1,  // 9: burst.v1.Catalog.RefuseChange:input_type -> burst.v1.Refusal
-	2,  // 10: burst.v1.Catalog.BeginDeploy:input_type -> burst.v1.BeginDeployRequest
-	4,  // 11: burst.v1.Catalog.CommitDeploy:input_type -> burst.v1.CommitDeployRequest
-	3,  // 12: burst.v1.Catalog.AbortDeploy:input_type -> burst.v1.DeployIntent
-	3,  // 13: burst.v1.Catalog.RenewIntent:input_type -> burst.v1.DeployIntent
-	5,  // 14: burst.v1.Catalog.Rollback:input_type -> burst.v1.VersionKey
-	5,  // 15: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
-	16, // 16: burst.v1.Catalog.ChangeRouting:input_type -> burst.v1.RoutingChange
-	5,  // 17: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
-	5,  // 18: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
-	17, // 19: burst.v1.Catalog.ListRuntimes:input_type -> burst.v1.Empty
-	17, // 20: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
-	9,  // 21: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
-	10, // 22: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
-	0,  // 23: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
-	0,  // 24: burst.v1.Catalog.RefuseChange:output_type -> burst.v1.Change
-	3,  // 25: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
-	13, // 26: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
-	17, // 27: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
-	17, // 28: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
-	13, // 29: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
-	17, // 30: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
-	13, // 31: burst.v1.Catalog.ChangeRouting:output_type -> burst.v1.Version
-	13, // 32: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
-	6,  // 33: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
-	6,  // 34: burst.v1.Catalog.ListRuntimes:output_type -> burst.v1.VersionList
-	8,  // 35: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
-	17, // 36: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
-	11, // 37: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
-	23, // [23:38] is the sub-list for method output_type
-	8,  // [8:23] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	18, // 0: burst.v1.DeployIntent.deployed_version:type_name -> burst.v1.Version
+	18, // 1: burst.v1.CommitDeployRequest.version:type_name -> burst.v1.Version
+	18, // 2: burst.v1.VersionList.versions:type_name -> burst.v1.Version
+	19, // 3: burst.v1.VersionList.previous_config:type_name -> burst.v1.FunctionConfig
+	7,  // 4: burst.v1.VersionList.labels:type_name -> burst.v1.FunctionLabels
+	14, // 5: burst.v1.VersionList.routings:type_name -> burst.v1.VersionList.RoutingsEntry
+	15, // 6: burst.v1.FunctionLabels.values:type_name -> burst.v1.FunctionLabels.ValuesEntry
+	16, // 7: burst.v1.FunctionLabels.published_manifests:type_name -> burst.v1.FunctionLabels.PublishedManifestsEntry
+	17, // 8: burst.v1.LabelChange.set:type_name -> burst.v1.LabelChange.SetEntry
+	5,  // 9: burst.v1.AddWorkingSetRequest.key:type_name -> burst.v1.VersionKey
+	18, // 10: burst.v1.Roots.versions:type_name -> burst.v1.Version
+	20, // 11: burst.v1.VersionList.RoutingsEntry.value:type_name -> burst.v1.FunctionRouting
+	0,  // 12: burst.v1.Catalog.BeginChange:input_type -> burst.v1.Change
+	1,  // 13: burst.v1.Catalog.RefuseChange:input_type -> burst.v1.Refusal
+	2,  // 14: burst.v1.Catalog.BeginDeploy:input_type -> burst.v1.BeginDeployRequest
+	4,  // 15: burst.v1.Catalog.CommitDeploy:input_type -> burst.v1.CommitDeployRequest
+	3,  // 16: burst.v1.Catalog.AbortDeploy:input_type -> burst.v1.DeployIntent
+	3,  // 17: burst.v1.Catalog.RenewIntent:input_type -> burst.v1.DeployIntent
+	5,  // 18: burst.v1.Catalog.Rollback:input_type -> burst.v1.VersionKey
+	5,  // 19: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
+	21, // 20: burst.v1.Catalog.ChangeRouting:input_type -> burst.v1.RoutingChange
+	5,  // 21: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
+	5,  // 22: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
+	8,  // 23: burst.v1.Catalog.ChangeLabels:input_type -> burst.v1.LabelChange
+	22, // 24: burst.v1.Catalog.ListRuntimes:input_type -> burst.v1.Empty
+	22, // 25: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
+	11, // 26: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
+	12, // 27: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
+	0,  // 28: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
+	0,  // 29: burst.v1.Catalog.RefuseChange:output_type -> burst.v1.Change
+	3,  // 30: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
+	18, // 31: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
+	22, // 32: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
+	22, // 33: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
+	18, // 34: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
+	22, // 35: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
+	18, // 36: burst.v1.Catalog.ChangeRouting:output_type -> burst.v1.Version
+	18, // 37: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
+	6,  // 38: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
+	22, // 39: burst.v1.Catalog.ChangeLabels:output_type -> burst.v1.Empty
+	6,  // 40: burst.v1.Catalog.ListRuntimes:output_type -> burst.v1.VersionList
+	10, // 41: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
+	22, // 42: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
+	13, // 43: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
+	28, // [28:44] is the sub-list for method output_type
+	12, // [12:28] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -956,7 +1149,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ const (
 	Catalog_ChangeRouting_FullMethodName  = "/burst.v1.Catalog/ChangeRouting"
 	Catalog_GetVersion_FullMethodName     = "/burst.v1.Catalog/GetVersion"
 	Catalog_ListVersions_FullMethodName   = "/burst.v1.Catalog/ListVersions"
+	Catalog_ChangeLabels_FullMethodName   = "/burst.v1.Catalog/ChangeLabels"
 	Catalog_ListRuntimes_FullMethodName   = "/burst.v1.Catalog/ListRuntimes"
 	Catalog_ListRoots_FullMethodName      = "/burst.v1.Catalog/ListRoots"
 	Catalog_SetDraining_FullMethodName    = "/burst.v1.Catalog/SetDraining"
@@ -68,6 +69,8 @@ type CatalogClient interface {
 	// ListVersions returns a function's retained versions, newest first, or with no function the
 	// current version of every function.
 	ListVersions(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*VersionList, error)
+	// ChangeLabels is an administrative change.
+	ChangeLabels(ctx context.Context, in *LabelChange, opts ...grpc.CallOption) (*Empty, error)
 	// ListRuntimes returns the runtimes in the order of their names. A runtime is deployed and deleted under its key; see runtimes.go.
 	ListRuntimes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*VersionList, error)
 	// ListRoots returns what chunk collection must keep.
@@ -196,6 +199,16 @@ func (c *catalogClient) ListVersions(ctx context.Context, in *VersionKey, opts .
 	return out, nil
 }
 
+func (c *catalogClient) ChangeLabels(ctx context.Context, in *LabelChange, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Catalog_ChangeLabels_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogClient) ListRuntimes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*VersionList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(VersionList)
@@ -268,6 +281,8 @@ type CatalogServer interface {
 	// ListVersions returns a function's retained versions, newest first, or with no function the
 	// current version of every function.
 	ListVersions(context.Context, *VersionKey) (*VersionList, error)
+	// ChangeLabels is an administrative change.
+	ChangeLabels(context.Context, *LabelChange) (*Empty, error)
 	// ListRuntimes returns the runtimes in the order of their names. A runtime is deployed and deleted under its key; see runtimes.go.
 	ListRuntimes(context.Context, *Empty) (*VersionList, error)
 	// ListRoots returns what chunk collection must keep.
@@ -318,6 +333,9 @@ func (UnimplementedCatalogServer) GetVersion(context.Context, *VersionKey) (*Ver
 }
 func (UnimplementedCatalogServer) ListVersions(context.Context, *VersionKey) (*VersionList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListVersions not implemented")
+}
+func (UnimplementedCatalogServer) ChangeLabels(context.Context, *LabelChange) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeLabels not implemented")
 }
 func (UnimplementedCatalogServer) ListRuntimes(context.Context, *Empty) (*VersionList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRuntimes not implemented")
@@ -550,6 +568,24 @@ func _Catalog_ListVersions_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_ChangeLabels_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LabelChange)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).ChangeLabels(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_ChangeLabels_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).ChangeLabels(ctx, req.(*LabelChange))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Catalog_ListRuntimes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -672,6 +708,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListVersions",
 			Handler:    _Catalog_ListVersions_Handler,
+		},
+		{
+			MethodName: "ChangeLabels",
+			Handler:    _Catalog_ChangeLabels_Handler,
 		},
 		{
 			MethodName: "ListRuntimes",

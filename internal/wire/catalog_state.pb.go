@@ -59,6 +59,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_RecordDemand
 	//	*CatalogCommand_IssueChange
 	//	*CatalogCommand_ShortenSettings
+	//	*CatalogCommand_ChangeLabels
 	//	*CatalogCommand_SkipLostHistory
 	//	*CatalogCommand_ChangeRouting
 	//	*CatalogCommand_BeginLeave
@@ -358,6 +359,15 @@ func (x *CatalogCommand) GetShortenSettings() *Empty {
 	return nil
 }
 
+func (x *CatalogCommand) GetChangeLabels() *LabelChange {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_ChangeLabels); ok {
+			return x.ChangeLabels
+		}
+	}
+	return nil
+}
+
 func (x *CatalogCommand) GetSkipLostHistory() uint64 {
 	if x != nil {
 		if x, ok := x.Operation.(*CatalogCommand_SkipLostHistory); ok {
@@ -508,6 +518,11 @@ type CatalogCommand_ShortenSettings struct {
 	ShortenSettings *Empty `protobuf:"bytes,60,opt,name=shorten_settings,json=shortenSettings,proto3,oneof"`
 }
 
+type CatalogCommand_ChangeLabels struct {
+	// Cluster version 6.
+	ChangeLabels *LabelChange `protobuf:"bytes,120,opt,name=change_labels,json=changeLabels,proto3,oneof"`
+}
+
 type CatalogCommand_SkipLostHistory struct {
 	// The first term after an accepted loss of most replicas. Cluster version 6.
 	SkipLostHistory uint64 `protobuf:"varint,90,opt,name=skip_lost_history,json=skipLostHistory,proto3,oneof"`
@@ -577,6 +592,8 @@ func (*CatalogCommand_RecordDemand) isCatalogCommand_Operation() {}
 func (*CatalogCommand_IssueChange) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_ShortenSettings) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_ChangeLabels) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_SkipLostHistory) isCatalogCommand_Operation() {}
 
@@ -783,6 +800,7 @@ type CatalogFunction struct {
 	// Set with snapshot_generation: the settings before their last change, which a rollback returns to.
 	PreviousConfig *FunctionConfig `protobuf:"bytes,6,opt,name=previous_config,json=previousConfig,proto3" json:"previous_config,omitempty"`
 	History        *DemandHistory  `protobuf:"bytes,10,opt,name=history,proto3" json:"history,omitempty"`
+	Labels         *FunctionLabels `protobuf:"bytes,100,opt,name=labels,proto3" json:"labels,omitempty"`
 	// As in FunctionRouting. Cluster version 6.
 	IsPaused      bool              `protobuf:"varint,80,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	Canary        *Canary           `protobuf:"bytes,81,opt,name=canary,proto3" json:"canary,omitempty"`
@@ -866,6 +884,13 @@ func (x *CatalogFunction) GetPreviousConfig() *FunctionConfig {
 func (x *CatalogFunction) GetHistory() *DemandHistory {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *CatalogFunction) GetLabels() *FunctionLabels {
+	if x != nil {
+		return x.Labels
 	}
 	return nil
 }
@@ -1368,7 +1393,7 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\rrouting.proto\x1a\ftokens.proto\"\x83\x13\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\rrouting.proto\x1a\ftokens.proto\"\xc1\x13\n" +
 	"\x0eCatalogCommand\x12\x18\n" +
 	"\aversion\x18\x13 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
@@ -1402,7 +1427,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x14finish_store_removal\x18+ \x01(\tH\x00R\x12finishStoreRemoval\x12>\n" +
 	"\rrecord_demand\x18, \x01(\v2\x17.burst.v1.DemandRecordsH\x00R\frecordDemand\x125\n" +
 	"\fissue_change\x18- \x01(\v2\x10.burst.v1.ChangeH\x00R\vissueChange\x12<\n" +
-	"\x10shorten_settings\x18< \x01(\v2\x0f.burst.v1.EmptyH\x00R\x0fshortenSettings\x12,\n" +
+	"\x10shorten_settings\x18< \x01(\v2\x0f.burst.v1.EmptyH\x00R\x0fshortenSettings\x12<\n" +
+	"\rchange_labels\x18x \x01(\v2\x15.burst.v1.LabelChangeH\x00R\fchangeLabels\x12,\n" +
 	"\x11skip_lost_history\x18Z \x01(\x04H\x00R\x0fskipLostHistory\x12@\n" +
 	"\x0echange_routing\x18P \x01(\v2\x17.burst.v1.RoutingChangeH\x00R\rchangeRouting\x12!\n" +
 	"\vbegin_leave\x18d \x01(\x04H\x00R\n" +
@@ -1442,7 +1468,7 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x123\n" +
 	"\flast_members\x18\x03 \x03(\v2\x10.burst.v1.MemberR\vlastMembers\x12\"\n" +
-	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\"\xb7\x04\n" +
+	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\"\xe9\x04\n" +
 	"\x0fCatalogFunction\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12<\n" +
 	"\x10retired_versions\x18\x02 \x03(\v2\x11.burst.v1.VersionR\x0fretiredVersions\x12\x1a\n" +
@@ -1451,7 +1477,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x13snapshot_generation\x18\x05 \x01(\x04R\x12snapshotGeneration\x12A\n" +
 	"\x0fprevious_config\x18\x06 \x01(\v2\x18.burst.v1.FunctionConfigR\x0epreviousConfig\x121\n" +
 	"\ahistory\x18\n" +
-	" \x01(\v2\x17.burst.v1.DemandHistoryR\ahistory\x12\x1b\n" +
+	" \x01(\v2\x17.burst.v1.DemandHistoryR\ahistory\x120\n" +
+	"\x06labels\x18d \x01(\v2\x18.burst.v1.FunctionLabelsR\x06labels\x12\x1b\n" +
 	"\tis_paused\x18P \x01(\bR\bisPaused\x12(\n" +
 	"\x06canary\x18Q \x01(\v2\x10.burst.v1.CanaryR\x06canary\x12@\n" +
 	"\aaliases\x18R \x03(\v2&.burst.v1.CatalogFunction.AliasesEntryR\aaliases\x1a:\n" +
@@ -1514,13 +1541,15 @@ var file_catalog_state_proto_goTypes = []any{
 	(*Token)(nil),                         // 21: burst.v1.Token
 	(*Empty)(nil),                         // 22: burst.v1.Empty
 	(*DemandRecords)(nil),                 // 23: burst.v1.DemandRecords
-	(*RoutingChange)(nil),                 // 24: burst.v1.RoutingChange
-	(*Member)(nil),                        // 25: burst.v1.Member
-	(*Version)(nil),                       // 26: burst.v1.Version
-	(*FunctionConfig)(nil),                // 27: burst.v1.FunctionConfig
-	(*DemandHistory)(nil),                 // 28: burst.v1.DemandHistory
-	(*Canary)(nil),                        // 29: burst.v1.Canary
-	(*RegisterRequest)(nil),               // 30: burst.v1.RegisterRequest
+	(*LabelChange)(nil),                   // 24: burst.v1.LabelChange
+	(*RoutingChange)(nil),                 // 25: burst.v1.RoutingChange
+	(*Member)(nil),                        // 26: burst.v1.Member
+	(*Version)(nil),                       // 27: burst.v1.Version
+	(*FunctionConfig)(nil),                // 28: burst.v1.FunctionConfig
+	(*DemandHistory)(nil),                 // 29: burst.v1.DemandHistory
+	(*FunctionLabels)(nil),                // 30: burst.v1.FunctionLabels
+	(*Canary)(nil),                        // 31: burst.v1.Canary
+	(*RegisterRequest)(nil),               // 32: burst.v1.RegisterRequest
 }
 var file_catalog_state_proto_depIdxs = []int32{
 	12, // 0: burst.v1.CatalogCommand.refusal:type_name -> burst.v1.Refusal
@@ -1546,24 +1575,26 @@ var file_catalog_state_proto_depIdxs = []int32{
 	23, // 20: burst.v1.CatalogCommand.record_demand:type_name -> burst.v1.DemandRecords
 	20, // 21: burst.v1.CatalogCommand.issue_change:type_name -> burst.v1.Change
 	22, // 22: burst.v1.CatalogCommand.shorten_settings:type_name -> burst.v1.Empty
-	24, // 23: burst.v1.CatalogCommand.change_routing:type_name -> burst.v1.RoutingChange
-	25, // 24: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
-	26, // 25: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
-	26, // 26: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	27, // 27: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
-	28, // 28: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
-	29, // 29: burst.v1.CatalogFunction.canary:type_name -> burst.v1.Canary
-	11, // 30: burst.v1.CatalogFunction.aliases:type_name -> burst.v1.CatalogFunction.AliasesEntry
-	26, // 31: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	26, // 32: burst.v1.CatalogIntent.retired_runtimes:type_name -> burst.v1.Version
-	26, // 33: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	30, // 34: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	13, // 35: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	24, // 23: burst.v1.CatalogCommand.change_labels:type_name -> burst.v1.LabelChange
+	25, // 24: burst.v1.CatalogCommand.change_routing:type_name -> burst.v1.RoutingChange
+	26, // 25: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
+	27, // 26: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
+	27, // 27: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
+	28, // 28: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
+	29, // 29: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
+	30, // 30: burst.v1.CatalogFunction.labels:type_name -> burst.v1.FunctionLabels
+	31, // 31: burst.v1.CatalogFunction.canary:type_name -> burst.v1.Canary
+	11, // 32: burst.v1.CatalogFunction.aliases:type_name -> burst.v1.CatalogFunction.AliasesEntry
+	27, // 33: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	27, // 34: burst.v1.CatalogIntent.retired_runtimes:type_name -> burst.v1.Version
+	27, // 35: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	32, // 36: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	13, // 37: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }
@@ -1603,6 +1634,7 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_RecordDemand)(nil),
 		(*CatalogCommand_IssueChange)(nil),
 		(*CatalogCommand_ShortenSettings)(nil),
+		(*CatalogCommand_ChangeLabels)(nil),
 		(*CatalogCommand_SkipLostHistory)(nil),
 		(*CatalogCommand_ChangeRouting)(nil),
 		(*CatalogCommand_BeginLeave)(nil),

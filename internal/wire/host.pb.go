@@ -252,6 +252,8 @@ type BuildSpec struct {
 	AcceptSharedRandom []string `protobuf:"bytes,6,rep,name=accept_shared_random,json=acceptSharedRandom,proto3" json:"accept_shared_random,omitempty"`
 	// The only barrier.Mode to try. If it is empty, the build selects the fastest one that is safe.
 	SnapshotMode string `protobuf:"bytes,7,opt,name=snapshot_mode,json=snapshotMode,proto3" json:"snapshot_mode,omitempty"`
+	// As in api.DeploySpec.
+	Annotations map[string]string `protobuf:"bytes,100,rep,name=annotations,proto3" json:"annotations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Events that the handler gets before a full snapshot.
 	PrimeEvents   [][]byte `protobuf:"bytes,8,rep,name=prime_events,json=primeEvents,proto3" json:"prime_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -335,6 +337,13 @@ func (x *BuildSpec) GetSnapshotMode() string {
 		return x.SnapshotMode
 	}
 	return ""
+}
+
+func (x *BuildSpec) GetAnnotations() map[string]string {
+	if x != nil {
+		return x.Annotations
+	}
+	return nil
 }
 
 func (x *BuildSpec) GetPrimeEvents() [][]byte {
@@ -443,9 +452,11 @@ type BuildSource struct {
 	// Set to pull the image of the spec.
 	Pull *ImagePull `protobuf:"bytes,2,opt,name=pull,proto3" json:"pull,omitempty"`
 	// The root is stored without a snapshot.
-	IsRuntime     bool `protobuf:"varint,3,opt,name=is_runtime,json=isRuntime,proto3" json:"is_runtime,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRuntime bool `protobuf:"varint,3,opt,name=is_runtime,json=isRuntime,proto3" json:"is_runtime,omitempty"`
+	// A version whose package follows the base.
+	PackageManifest []byte `protobuf:"bytes,4,opt,name=package_manifest,json=packageManifest,proto3" json:"package_manifest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BuildSource) Reset() {
@@ -497,6 +508,13 @@ func (x *BuildSource) GetIsRuntime() bool {
 		return x.IsRuntime
 	}
 	return false
+}
+
+func (x *BuildSource) GetPackageManifest() []byte {
+	if x != nil {
+		return x.PackageManifest
+	}
+	return nil
 }
 
 type ImagePull struct {
@@ -907,7 +925,7 @@ const file_host_proto_rawDesc = "" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"F\n" +
 	"\vFaultSample\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12!\n" +
-	"\fpage_indexes\x18\x02 \x03(\rR\vpageIndexes\"\x83\x03\n" +
+	"\fpage_indexes\x18\x02 \x03(\rR\vpageIndexes\"\x8b\x04\n" +
 	"\tBuildSpec\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.burst.v1.FunctionConfigR\x06config\x12.\n" +
@@ -915,21 +933,26 @@ const file_host_proto_rawDesc = "" +
 	"\rwarmup_events\x18\x04 \x03(\fR\fwarmupEvents\x12!\n" +
 	"\fcpu_features\x18\x05 \x01(\x06R\vcpuFeatures\x120\n" +
 	"\x14accept_shared_random\x18\x06 \x03(\tR\x12acceptSharedRandom\x12#\n" +
-	"\rsnapshot_mode\x18\a \x01(\tR\fsnapshotMode\x12!\n" +
+	"\rsnapshot_mode\x18\a \x01(\tR\fsnapshotMode\x12F\n" +
+	"\vannotations\x18d \x03(\v2$.burst.v1.BuildSpec.AnnotationsEntryR\vannotations\x12!\n" +
 	"\fprime_events\x18\b \x03(\fR\vprimeEvents\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
+	"\x10AnnotationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8a\x01\n" +
 	"\fBuildRequest\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.burst.v1.BuildSpecH\x00R\x04spec\x12\x18\n" +
 	"\x06bundle\x18\x02 \x01(\fH\x00R\x06bundle\x12-\n" +
 	"\x06source\x18\x03 \x01(\v2\x15.burst.v1.BuildSourceR\x06sourceB\x06\n" +
-	"\x04part\"z\n" +
+	"\x04part\"\xa5\x01\n" +
 	"\vBuildSource\x12#\n" +
 	"\rbase_manifest\x18\x01 \x01(\fR\fbaseManifest\x12'\n" +
 	"\x04pull\x18\x02 \x01(\v2\x13.burst.v1.ImagePullR\x04pull\x12\x1d\n" +
 	"\n" +
-	"is_runtime\x18\x03 \x01(\bR\tisRuntime\"\xc0\x01\n" +
+	"is_runtime\x18\x03 \x01(\bR\tisRuntime\x12)\n" +
+	"\x10package_manifest\x18\x04 \x01(\fR\x0fpackageManifest\"\xc0\x01\n" +
 	"\tImagePull\x12-\n" +
 	"\x12allowed_registries\x18\x01 \x03(\tR\x11allowedRegistries\x12\x1a\n" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1a\n" +
@@ -978,7 +1001,7 @@ func file_host_proto_rawDescGZIP() []byte {
 	return file_host_proto_rawDescData
 }
 
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_host_proto_goTypes = []any{
 	(*HandlerTimeRequest)(nil), // 0: burst.v1.HandlerTimeRequest
 	(*HandlerTime)(nil),        // 1: burst.v1.HandlerTime
@@ -993,30 +1016,32 @@ var file_host_proto_goTypes = []any{
 	(*Barrier)(nil),            // 10: burst.v1.Barrier
 	(*WarmupFailure)(nil),      // 11: burst.v1.WarmupFailure
 	nil,                        // 12: burst.v1.BuildSpec.EnvEntry
-	(*FunctionConfig)(nil),     // 13: burst.v1.FunctionConfig
-	(*Version)(nil),            // 14: burst.v1.Version
+	nil,                        // 13: burst.v1.BuildSpec.AnnotationsEntry
+	(*FunctionConfig)(nil),     // 14: burst.v1.FunctionConfig
+	(*Version)(nil),            // 15: burst.v1.Version
 }
 var file_host_proto_depIdxs = []int32{
-	13, // 0: burst.v1.BuildSpec.config:type_name -> burst.v1.FunctionConfig
+	14, // 0: burst.v1.BuildSpec.config:type_name -> burst.v1.FunctionConfig
 	12, // 1: burst.v1.BuildSpec.env:type_name -> burst.v1.BuildSpec.EnvEntry
-	4,  // 2: burst.v1.BuildRequest.spec:type_name -> burst.v1.BuildSpec
-	6,  // 3: burst.v1.BuildRequest.source:type_name -> burst.v1.BuildSource
-	7,  // 4: burst.v1.BuildSource.pull:type_name -> burst.v1.ImagePull
-	14, // 5: burst.v1.BuildResponse.version:type_name -> burst.v1.Version
-	9,  // 6: burst.v1.BuildResponse.report:type_name -> burst.v1.BuildReport
-	11, // 7: burst.v1.BuildReport.warmup_failures:type_name -> burst.v1.WarmupFailure
-	10, // 8: burst.v1.BuildReport.barriers:type_name -> burst.v1.Barrier
-	5,  // 9: burst.v1.Host.Build:input_type -> burst.v1.BuildRequest
-	2,  // 10: burst.v1.Host.GetFaultSample:input_type -> burst.v1.FaultSampleRequest
-	0,  // 11: burst.v1.Host.GetHandlerTime:input_type -> burst.v1.HandlerTimeRequest
-	8,  // 12: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
-	3,  // 13: burst.v1.Host.GetFaultSample:output_type -> burst.v1.FaultSample
-	1,  // 14: burst.v1.Host.GetHandlerTime:output_type -> burst.v1.HandlerTime
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 2: burst.v1.BuildSpec.annotations:type_name -> burst.v1.BuildSpec.AnnotationsEntry
+	4,  // 3: burst.v1.BuildRequest.spec:type_name -> burst.v1.BuildSpec
+	6,  // 4: burst.v1.BuildRequest.source:type_name -> burst.v1.BuildSource
+	7,  // 5: burst.v1.BuildSource.pull:type_name -> burst.v1.ImagePull
+	15, // 6: burst.v1.BuildResponse.version:type_name -> burst.v1.Version
+	9,  // 7: burst.v1.BuildResponse.report:type_name -> burst.v1.BuildReport
+	11, // 8: burst.v1.BuildReport.warmup_failures:type_name -> burst.v1.WarmupFailure
+	10, // 9: burst.v1.BuildReport.barriers:type_name -> burst.v1.Barrier
+	5,  // 10: burst.v1.Host.Build:input_type -> burst.v1.BuildRequest
+	2,  // 11: burst.v1.Host.GetFaultSample:input_type -> burst.v1.FaultSampleRequest
+	0,  // 12: burst.v1.Host.GetHandlerTime:input_type -> burst.v1.HandlerTimeRequest
+	8,  // 13: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
+	3,  // 14: burst.v1.Host.GetFaultSample:output_type -> burst.v1.FaultSample
+	1,  // 15: burst.v1.Host.GetHandlerTime:output_type -> burst.v1.HandlerTime
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -1035,7 +1060,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -12,6 +12,7 @@ create_environment() {
 for version in 18 20 22 24; do create_environment "node$version" "nodejs=$version"; done
 for version in 3.9 3.14; do create_environment "python$version" "python=$version" simplejson; done
 create_environment python3.12 python=3.12 simplejson numpy
+create_environment opentofu opentofu terraform-provider-aws
 
 addon=aws-clients/node_modules/client4/rapid-client.node
 if [ ! -f $addon ]; then

@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"mime/multipart"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/lambda"
+	"github.com/aws/aws-sdk-go-v2/service/lambda/types"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -181,7 +184,10 @@ def handler(event, context):
 
 func TestImages(t *testing.T) {
 	registry := images.StartRegistry(t)
-	c := startCluster(t, localcluster.Options{Hosts: 1, Stores: 1, CombineRoles: true, NodeFlags: []string{"--allow-registry", registry.Host}})
+	publicRegistry := httptest.NewServer(registry.Handler)
+	t.Cleanup(publicRegistry.Close)
+	publicHost := publicRegistry.Listener.Addr().String()
+	c := startCluster(t, localcluster.Options{Hosts: 1, Stores: 1, CombineRoles: true, NodeFlags: []string{"--allow-registry", registry.Host + "," + publicHost}})
 	dockerConfig := writeDockerConfig(t, registry)
 	run := func(arguments ...string) *exec.Cmd {
 		command := c.newCommand(t, append(arguments, "--json")...)
@@ -211,6 +217,14 @@ func TestImages(t *testing.T) {
 		updated := decodeJSON[api.Version](t, runCommand(t, c.newCommand(t, "update", "pulled", "--env", "VENUE=club", "--snapshot", "exec", "--json")))
 		assert.Equal(t, version.Config.Image, updated.Config.Image)
 		assert.Contains(t, string(c.invoke(t, "pulled", "", "{}").Body), "/function club False True 0.")
+	})
+	t.Run("Lambda's API deploys an image", func(t *testing.T) {
+		created, err := c.newManagementClient(c.ClientConfig().Token, http.DefaultClient).CreateFunction(newContext(t), &lambda.CreateFunctionInput{
+			FunctionName: new("managed"), Role: new("ignored"), PackageType: types.PackageTypeImage, Code: &types.FunctionCode{ImageUri: new(publicHost + "/shop:1")},
+		})
+		require.NoError(t, err)
+		assert.Equal(t, digest.Hex, *created.CodeSha256)
+		assert.Contains(t, string(c.invoke(t, "managed", "", "{}").Body), "/function arena False True 0.")
 	})
 	t.Run("an image is a runtime", func(t *testing.T) {
 		runtime := decodeJSON[api.Runtime](t, runCommand(t, run("runtime", "add", "python3-debian", reference)))

@@ -56,3 +56,13 @@ func checkTokensURLsAndPackages(t *testing.T, released build) {
 	require.EqualValues(t, 2, updated.Config.MaxConcurrency)
 	c.checkCurrent(t, deployment{updated, 2})
 }
+
+func TestDeployToAnEarlierReleaseNamesTheCause(t *testing.T) {
+	t.Parallel()
+	c := lastRelease.startCluster(t, t.TempDir(), "--hosts", "1", "--stores", "1", "--combine-roles")
+	_, err := c.tryDeploy(t, current, "seats", examples.SeatHold, 1)
+	require.ErrorContains(t, err, "runs an earlier release; upgrade the cluster, or deploy with its version of burst")
+	functions, err := c.client.ListFunctions(newContext(t))
+	require.NoError(t, err)
+	require.Empty(t, functions)
+}

@@ -1,5 +1,5 @@
-// Package lambdaapi serves AWS Lambda's Invoke operation, so that the AWS CLI and SDKs can call
-// burst functions unmodified.
+// Package lambdaapi serves AWS Lambda's Invoke operation and its main management operations, so that the AWS CLI,
+// the SDKs and Terraform's provider work unmodified.
 //
 // An SDK sends the same amz-sdk-invocation-id or aws-sdk-invocation-id with every retry of a call. That
 // header, or the caller's own X-Amz-Durable-Execution-Name, is the invocation ID, so a retry joins the
@@ -39,14 +39,18 @@ var emptyPayloadHash = sha256.Sum256(nil)
 type Config struct {
 	Invoker *invoker.Invoker
 	// Tokens are the secret access keys. The access key ID is ignored.
-	Tokens  auth.Tokens
-	Catalog wire.CatalogClient
+	Tokens   auth.Tokens
+	Catalog  wire.CatalogClient
+	Deployer Deployer
 }
 
 type handler struct{ Config }
 
 // Mount adds the API's routes to mux.
-func Mount(mux *http.ServeMux, config Config) { Route(mux, (&handler{config}).serveInvoke) }
+func Mount(mux *http.ServeMux, config Config) {
+	Route(mux, (&handler{config}).serveInvoke)
+	mountManagement(mux, config)
+}
 
 // Route gives Invoke requests to serveInvoke, and sends its error in Lambda's format.
 func Route(mux *http.ServeMux, serveInvoke func(http.ResponseWriter, *http.Request) error) {
@@ -57,7 +61,7 @@ func Route(mux *http.ServeMux, serveInvoke func(http.ResponseWriter, *http.Reque
 		}
 	})
 	mux.HandleFunc("/2015-03-31/", func(w http.ResponseWriter, _ *http.Request) {
-		writeError(w, newError(kindUnknownOperation, "burst implements only Lambda's Invoke operation; manage functions with the burst command"))
+		writeError(w, newError(kindUnknownOperation, "this endpoint does not implement that operation of Lambda; docs/lambda.md lists those of a gateway"))
 	})
 }
 
@@ -98,6 +102,9 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	event.Accept(request.function)
+	if err := h.resolveVersionNumber(r.Context(), request); err != nil {
+		return err
+	}
 	if request.invocationType == typeDryRun {
 		if _, err := h.Catalog.GetVersion(r.Context(), &wire.VersionKey{Function: request.function}); err != nil {
 			return err

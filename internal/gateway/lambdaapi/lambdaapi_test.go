@@ -265,7 +265,7 @@ func TestBearerTokenReplacesTheSignature(t *testing.T) {
 
 func TestOtherOperationsAreUnknown(t *testing.T) {
 	client, _ := startAPI(t)
-	_, err := client.ListFunctions(t.Context(), nil)
+	_, err := client.ListEventSourceMappings(t.Context(), nil)
 	require.ErrorContains(t, err, "UnknownOperationException")
 }
 

@@ -48,14 +48,19 @@ func (r Request) Assemble(ctx context.Context, rootDirectory string) error {
 		return fmt.Errorf("receive bundle: %w", err)
 	}
 	var sources []bundle.Source
-	switch {
-	case len(r.Source.GetBaseManifest()) > 0:
-		base, err := buildinput.Load(ctx, r.Chunks, chunk.Hash(r.Source.BaseManifest))
-		if err != nil {
-			return err
+	for _, stored := range []struct {
+		manifest  []byte
+		directory string
+	}{{r.Source.GetBaseManifest(), "/"}, {r.Source.GetPackageManifest(), bundle.TaskRoot}} {
+		if len(stored.manifest) > 0 {
+			input, err := buildinput.Load(ctx, r.Chunks, chunk.Hash(stored.manifest))
+			if err != nil {
+				return err
+			}
+			sources = append(sources, input.NewSource(ctx, stored.directory))
 		}
-		sources = append(sources, base.NewSource(ctx))
-	case r.Source.GetPull() != nil:
+	}
+	if r.Source.GetPull() != nil {
 		image, err := r.pullImage(ctx)
 		if err != nil {
 			return err

@@ -74,7 +74,7 @@ func (s server) ListVersions(ctx context.Context, key *wire.VersionKey) (*wire.V
 	return list, s.readLatestState(ctx, func(state *state) error {
 		if key.Function != "" {
 			function, _, err := state.findVersionLocked(&wire.VersionKey{Function: key.Function})
-			list.Versions, list.PreviousConfig = function.GetVersions(), function.GetPreviousConfig()
+			list.Versions, list.PreviousConfig, list.Labels = function.GetVersions(), function.GetPreviousConfig(), function.GetLabels()
 			list.Routings[key.Function] = buildRouting(function)
 			return err
 		}

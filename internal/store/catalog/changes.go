@@ -87,6 +87,9 @@ func (s *state) issueChange(store kv.ReadWriter, request *wire.Change) outcome {
 	if !s.counters.HasIssuedChange {
 		s.adoptEarlierChanges(store)
 	}
+	if id := s.findKeyedChange(store, request); id != 0 {
+		return outcome{changeID: id}
+	}
 	s.counters.LastChangeId++
 	s.changeOwners.set(store, s.counters.LastChangeId, request)
 	owner, maxCount := s.getOwner(s.counters.LastChangeId), retainedScopedChangeCount

@@ -71,6 +71,9 @@ func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequ
 			return s.saveRuntime(store, version)
 		}
 		current, _ := s.getVersionLocked(&wire.VersionKey{Function: version.Function}) // nil matches no base
+		if request.IsCreation && current != nil {
+			return outcome{err: status.Errorf(codes.Aborted, "function %q already exists", version.Function)}
+		}
 		if request.BaseGeneration != 0 && request.BaseGeneration != current.GetGeneration() ||
 			len(request.BaseManifest) > 0 && !bytes.Equal(request.BaseManifest, current.GetManifest()) {
 			return outcome{err: status.Errorf(codes.Aborted, "function %q was changed during the update, which had no effect; run it again", version.Function)}
@@ -227,7 +230,7 @@ func (s *state) deleteFunction(store kv.ReadWriter, name string) outcome {
 	function := s.functions.copyRow(name)
 	if len(function.Versions) > 0 {
 		function.RetiredVersions, function.Versions = append(function.RetiredVersions, function.Versions...), nil
-		function.IsPaused, function.Canary, function.Aliases = false, nil, nil
+		function.IsPaused, function.Canary, function.Aliases, function.Labels = false, nil, nil, nil
 		s.advanceSequence(function)
 		s.saveFunction(store, name, function)
 		s.prewarms.delete(store, name)

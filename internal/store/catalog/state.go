@@ -186,6 +186,8 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 		return applyChange(describeDeletion(id, name), func() outcome { return s.deleteFunction(store, name) })
 	case *wire.CatalogCommand_ChangeRouting:
 		return applyChange(describeRoutingChange(id, operation.ChangeRouting), func() outcome { return s.changeRouting(store, id, operation.ChangeRouting) })
+	case *wire.CatalogCommand_ChangeLabels:
+		return applyChange(describeLabelChange(id, operation.ChangeLabels), func() outcome { return s.changeLabels(store, operation.ChangeLabels) })
 	case *wire.CatalogCommand_AddWorkingSet:
 		return s.addWorkingSet(store, operation.AddWorkingSet)
 	case *wire.CatalogCommand_MarkPropagated_:
