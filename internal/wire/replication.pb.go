@@ -832,9 +832,11 @@ func (x *GroupPlacement) GetStoreIds() []uint64 {
 type ReplicaSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Log index of the change that produced it. The highest index is the newest.
-	Index         uint64   `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Voters        []uint64 `protobuf:"fixed64,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Learners      []uint64 `protobuf:"fixed64,3,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	Index    uint64   `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Voters   []uint64 `protobuf:"fixed64,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learners []uint64 `protobuf:"fixed64,3,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	// The change has repeated the demotion of a learner, after that was committed. Cluster version 6.
+	IsSealed      bool `protobuf:"varint,4,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -888,6 +890,13 @@ func (x *ReplicaSet) GetLearners() []uint64 {
 		return x.Learners
 	}
 	return nil
+}
+
+func (x *ReplicaSet) GetIsSealed() bool {
+	if x != nil {
+		return x.IsSealed
+	}
+	return false
 }
 
 // AppliedState describes a replica's state machine at one log position.
@@ -2698,12 +2707,13 @@ const file_replication_proto_rawDesc = "" +
 	"\fis_evacuated\x18\x06 \x01(\bR\visEvacuated\x12\x12\n" +
 	"\x04zone\x18\x14 \x01(\tR\x04zone\"-\n" +
 	"\x0eGroupPlacement\x12\x1b\n" +
-	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\"V\n" +
+	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\"s\n" +
 	"\n" +
 	"ReplicaSet\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\x06R\blearners\"\x9f\x02\n" +
+	"\blearners\x18\x03 \x03(\x06R\blearners\x12\x1b\n" +
+	"\tis_sealed\x18\x04 \x01(\bR\bisSealed\"\x9f\x02\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +

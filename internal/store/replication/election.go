@@ -79,7 +79,8 @@ func (r *replica) getRank(excludedID uint64) int {
 
 func (r *replica) campaign() {
 	r.election.waitTicks = min(1+r.election.leaderlessTicks/10, 10)
-	if r.recovery.isCaughtUp(r.getLast()) && slices.Contains(r.replicas.GetVoters(), r.engine.storeID) && !r.isOutvoted(r.engine.storeID) {
+	if r.recovery.isCaughtUp(r.getLast()) && slices.Contains(r.replicas.GetVoters(), r.engine.storeID) && !r.isOutvoted(r.engine.storeID) &&
+		!r.isBeingDemoted(r.engine.storeID) {
 		mustSucceed(r.raw.Campaign())
 		r.isDirty = true
 	}

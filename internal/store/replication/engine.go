@@ -250,7 +250,7 @@ func (e *engine) tick() {
 // reconcileGroups lets each leader work toward its placement, and describes the replicas.
 func (e *engine) reconcileGroups() *wire.StoreReport {
 	report := &wire.StoreReport{HasDamagedDatabase: e.hasDamagedDatabase, Space: e.space, FounderId: e.founderID}
-	report.DirectoryVersion, report.Problems, report.Warnings = e.directory.Version, e.describeLostCommits(), e.listOwnWarnings()
+	report.DirectoryVersion, report.Problems, report.Warnings = e.directory.Version, append(e.describeLostCommits(), e.describeMissingVoters()...), e.listOwnWarnings()
 	report.DiskSpace, report.HasDeclinedWrites = e.disk.measured, e.tickCount < e.disk.declinedUntilTick
 	report.UnreachableStores, report.LiveStoreIds = e.listUnreachableStores(), e.listLivePeerIDs()
 	report.ResultRetentionsNs = e.exchangeResultRetentions()

@@ -21,6 +21,8 @@ type leadership struct {
 	// isChanging is set until a proposed change of replicas is applied. Proposals are held meanwhile, so a new voter
 	// saves its promotion as committed before it acknowledges a command whose commit may depend on it.
 	isChanging bool
+	// demotedID is the store that the last proposed change demotes, or zero.
+	demotedID uint64
 	// proposed holds the batches that are in the log but not committed, in log order.
 	proposed []*commandBatch
 	// confirming waits for the one ReadIndex in flight.

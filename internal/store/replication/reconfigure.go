@@ -52,6 +52,7 @@ func (r *replica) reconcile() bool {
 	case len(promoted) > 0:
 		r.proposeChange(raftpb.ConfChangeAddNode, promoted[0])
 	default:
+		r.demoteSilentVoter(current)
 		for _, id := range subtract(surplus, []uint64{r.engine.storeID}) {
 			// The voters that stay must be able to commit without it, and it must hold no record that they lack.
 			remaining := subtract(voters, []uint64{id})
@@ -130,10 +131,13 @@ func (r *replica) proposeChange(changeType raftpb.ConfChangeType, id uint64) {
 	case raftpb.ConfChangeAddNode:
 		next.Voters = append(next.Voters, id)
 	case raftpb.ConfChangeAddLearnerNode:
-		next.Learners = append(next.Learners, id)
+		next.Learners, next.IsSealed = append(next.Learners, id), slices.Contains(r.replicas.Learners, id)
 	}
 	err := r.raw.ProposeConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &id, Context: mustMarshal(next)})
-	r.leadership.isChanging = err == nil
+	r.leadership.isChanging, r.leadership.demotedID = err == nil, 0
+	if changeType == raftpb.ConfChangeAddLearnerNode && slices.Contains(r.replicas.Voters, id) {
+		r.leadership.demotedID = id
+	}
 	r.logger.Info("proposed a replica change", "type", changeType, "store", findEntry(r.engine.directory, id).GetName(), "error", err)
 	r.isDirty = true
 }

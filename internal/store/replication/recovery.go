@@ -151,7 +151,8 @@ func (r *replica) getAnsweredPosition() position {
 			replicas = logged
 		}
 	}
-	if term, err := r.Term(commitIndex); err == nil && r.pendingInstallCount == 0 && slices.Contains(replicas.GetLearners(), r.engine.storeID) {
+	isLearner := slices.Contains(replicas.GetLearners(), r.engine.storeID) || r.isBeingDemoted(r.engine.storeID)
+	if term, err := r.Term(commitIndex); err == nil && r.pendingInstallCount == 0 && isLearner {
 		return position{term, commitIndex}
 	}
 	return r.last
@@ -201,12 +202,15 @@ func (r *replica) listAwaitedStores() []uint64 {
 	return slices.DeleteFunc(r.listPollTargets(), func(id uint64) bool { return r.recovery.answers[id] != nil })
 }
 
-// canSkip reports whether the replica is safe without the answers of silent stores. It is if it only replaces them.
+// canSkip reports whether the replica is safe without the answers of silent stores. It is if they are demoted, or if it only replaces them.
 // For one store it is also safe if its disk is proven, or if the group has four voters: two quorums of three then
 // share a store besides this one.
 func (r *replica) canSkip(silentIDs []uint64) bool {
 	if slices.ContainsFunc(silentIDs, func(id uint64) bool { return !r.engine.peers[id].isSuspected() }) {
 		return false
+	}
+	if r.areDemoted(silentIDs) {
+		return true
 	}
 	if isReplacement := r.isReplacementOf(silentIDs); isReplacement || len(silentIDs) > 1 {
 		return isReplacement

@@ -162,7 +162,7 @@ func (r *replica) step(message *raftpb.Message) {
 // receive handles a Raft message from a peer.
 func (r *replica) receive(sender *peer, message *raftpb.Message) {
 	switch {
-	case r.raw == nil || !r.filterForRecovery(message) || !r.filterForElection(sender, message) || !r.filterForSpace(message):
+	case r.raw == nil || !r.filterForRecovery(message) || !r.filterForElection(sender, message) || !r.filterForSpace(message) || !r.filterForDemotion(message):
 	case message.GetSnapshot().GetMetadata().GetIndex() > r.appliedIndex:
 		r.startSnapshotFetch(sender, message)
 	default: // Raft answers any other MsgSnap with its commit index.

@@ -30,7 +30,7 @@ func (e *engine) recordShutdown() {
 	for _, r := range e.orderedReplicas {
 		r.applier.save()
 		candidates := slices.DeleteFunc(r.listPollTargets(), func(id uint64) bool {
-			return !isActive(findEntry(e.directory, id)) || !slices.Contains(e.peers[id].heartbeat.GetReceiverRunIds(), record.RunId)
+			return !isActive(findEntry(e.directory, id)) || !r.isLastingVoter(id) || !slices.Contains(e.peers[id].heartbeat.GetReceiverRunIds(), record.RunId)
 		})
 		if r.isRecovered() && r.pendingInstallCount == 0 && len(candidates) > 0 && e.isDirectorySettled() {
 			record.Witnesses[r.groupID] = slices.MinFunc(candidates, func(a, b uint64) int { return e.peers[a].getSilentTicks() - e.peers[b].getSilentTicks() })
