@@ -131,7 +131,11 @@ func TestStoreRestartsWhileAnotherIsLost(t *testing.T) {
 	require.NoError(t, c.Restart(t.Context(), "store-1"))
 	c.invoke(t, "unique", "", "{}") // Its commits need store-1, which has only one peer.
 
+	// The two fail together, so neither can be demoted.
+	require.NoError(t, c.Restart(t.Context(), "store-2"))
+	c.waitFullyReplicated(t)
 	require.NoError(t, c.Kill(t.Context(), "store-1"))
+	require.NoError(t, c.Kill(t.Context(), "store-2"))
 	require.NoError(t, c.Restart(t.Context(), "store-1"))
 	const remedy = "store-1 has restarted and waits for store-2 in 14 groups. Start store-2; if its disk is lost, start it with an empty data directory"
 	c.waitForStatus(t, func(status api.Status) bool { return strings.Contains(strings.Join(status.Problems, "\n"), remedy) })

@@ -53,6 +53,22 @@ func (r *replica) isBeingDemoted(id uint64) bool {
 	return (isProposed || slices.Contains(r.getLastReplicas().GetLearners(), id)) && slices.Contains(r.replicas.GetVoters(), id)
 }
 
+// isDemotion reports whether an entry that is not applied is a demotion or a seal.
+func (r *replica) isDemotion(entry *raftpb.Entry) bool {
+	if entry.GetType() != raftpb.EntryConfChange {
+		return false
+	}
+	change, _ := decodeConfChange(entry)
+	return change.GetType() == raftpb.ConfChangeAddLearnerNode && slices.Contains(listReplicaIDs(r.replicas), change.GetNodeId())
+}
+
+func (r *replica) countVotersAndDemoted() int {
+	if ids := listReplicaIDs(r.replicas); len(ids) == replicaCount && len(r.replicas.Learners) == 1 {
+		return replicaCount
+	}
+	return len(r.replicas.GetVoters())
+}
+
 // filterForDemotion reports whether to step a peer's message.
 func (r *replica) filterForDemotion(message *raftpb.Message) bool {
 	return message.GetType() != raftpb.MsgAppResp || !r.isBeingDemoted(message.GetFrom())

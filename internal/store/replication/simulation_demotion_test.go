@@ -47,6 +47,19 @@ func TestSimulationOfARestartWhileAnotherStoreIsDown(t *testing.T) {
 	})
 }
 
+func TestSimulationOfAnOrderlyRestartDuringADemotion(t *testing.T) {
+	runSeeds(t, *simulationCount/2, func(s *simulation, seed uint64) {
+		s.startSettled(replicaCount)
+		order := s.shuffleMembers()
+		s.stop(order[0], false)
+		s.run(demotionTicks + int(2*seed%maxOutageTicks))
+		s.stop(order[1], true)
+		s.start(order[1])
+		s.run(2 * maxOutageTicks)
+		s.requireProgress(100)
+	})
+}
+
 // The absent store returns, and the leader is cut off, at any moment of a demotion or a promotion. The third store then loses what the
 // other two may have committed, and meets the former leader alone.
 func TestSimulationOfARollbackDuringADemotion(t *testing.T) {

@@ -30,7 +30,8 @@ func (e *engine) recordShutdown() {
 	for _, r := range e.orderedReplicas {
 		r.applier.save()
 		candidates := slices.DeleteFunc(r.listPollTargets(), func(id uint64) bool {
-			return !isActive(findEntry(e.directory, id)) || !r.isLastingVoter(id) || !slices.Contains(e.peers[id].heartbeat.GetReceiverRunIds(), record.RunId)
+			return !isActive(findEntry(e.directory, id)) || !r.isLastingVoter(id) ||
+				slices.Contains(e.replicas[router.DirectoryGroup].getLastReplicas().GetLearners(), id) || !slices.Contains(e.peers[id].heartbeat.GetReceiverRunIds(), record.RunId)
 		})
 		if r.isRecovered() && r.pendingInstallCount == 0 && len(candidates) > 0 && e.isDirectorySettled() {
 			record.Witnesses[r.groupID] = slices.MinFunc(candidates, func(a, b uint64) int { return e.peers[a].getSilentTicks() - e.peers[b].getSilentTicks() })
@@ -72,11 +73,11 @@ func (e *engine) isDirectorySettled() bool {
 			memberCount++
 		}
 	}
-	if !r.isRecovered() || r.pendingInstallCount > 0 || len(r.replicas.GetVoters()) < min(memberCount, replicaCount+1) {
+	if !r.isRecovered() || r.pendingInstallCount > 0 || r.countVotersAndDemoted() < min(memberCount, replicaCount+1) {
 		return false
 	}
 	// An entry that is being written has not been acknowledged. A leader's first entry is empty. An entry is nil
-	// if the writer has just truncated it.
+	// if the writer has just truncated it. A demotion leaves every quorum with the witness.
 	entries, err := r.Entries(min(r.appliedIndex, r.getLast().index)+1, r.getLast().index+1, math.MaxUint64)
-	return err == nil && !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry == nil || len(entry.Data) > 0 })
+	return err == nil && !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry == nil || len(entry.Data) > 0 && !r.isDemotion(entry) })
 }
