@@ -38,3 +38,5 @@ Before, the two others could go on by themselves only if the first had been cut 
 
 The scripted simulations passed 100 to 300 seeds each. Without the check for a pending promotion, 17 of 30 seeds of `TestSimulationOfARollbackDuringADemotion` fail. With the delay
 lowered to 200 ms, so that demotions overlap every other fault, 666 seeds of the general simulations passed.
+
+Three stores at 100 invocations a second, on three cores of a busy machine: the second store's SIGKILL and restart cost 0.4 s, down from all 25 s observed, and no ID was lost.
