@@ -121,6 +121,18 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Cancelled"}
         "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/logs:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+    get:
+      operationId: followLogs
+      summary: Follow the output of a function's runs
+      responses:
+        "200":
+          description: JSON objects with time, host, id, version, text and notice, one to a line, and an empty line each second.
+          content:
+            application/x-ndjson: {}
+        "4XX": {$ref: "#/components/responses/Problem"}
   /v1/functions/{function}/cancel:
     parameters:
       - $ref: "#/components/parameters/Function"
@@ -804,9 +816,11 @@ components:
         absent_nodes: {$ref: "#/components/schemas/Status/properties/nodes"}
         problems: {type: array, items: {type: string}}
         shard_count: {type: integer}
-        unavailable_shard_count: {type: integer, description: Shards that the next two fields omit.}
+        unavailable_shard_count: {type: integer, description: Shards that the next four fields omit.}
         unfinished_count: {type: integer}
         oldest_unfinished_ms: {type: integer}
+        queued_count: {type: integer}
+        queue_age_ms: {type: integer, description: The time since the earliest queued invocation became due.}
         nodes:
           type: array
           items:

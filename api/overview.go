@@ -23,6 +23,8 @@ type Overview struct {
 
 	// Version is the current version of the requested function, if it is known to have one.
 	Version *Version `json:"version,omitempty"`
+	// Detail is set with Version.
+	Detail *FunctionDetail `json:"detail,omitempty"`
 	// IsVersionUnknown is set if the catalog did not say whether the function is deployed.
 	IsVersionUnknown bool `json:"is_version_unknown"`
 	// Hosts has an entry for each host that a scheduler reported, by node name.
@@ -47,6 +49,12 @@ type FunctionLoad struct {
 	State           string    `json:"state"`
 	DeployedAt      time.Time `json:"deployed_at,omitzero"`
 	UnfinishedCount uint64    `json:"unfinished_count"`
+	QueueLoad
+
+	// RefusalCount counts the submits that stores have refused. It omits those that an overloaded gateway has.
+	RefusalCount      uint64 `json:"refusal_count"`
+	LastRefusalReason string `json:"last_refusal_reason,omitempty"`
+	LastRefusalAgeMs  int64  `json:"last_refusal_age_ms,omitempty"`
 
 	ResultsPerSecond float64 `json:"results_per_second"`
 	SuccessCount     uint64  `json:"success_count"`
@@ -55,6 +63,26 @@ type FunctionLoad struct {
 	// The durations last from the handler's entry to the result. They are unset without a result.
 	DurationP50Ms *float64 `json:"duration_p50_ms,omitempty"`
 	DurationP99Ms *float64 `json:"duration_p99_ms,omitempty"`
+}
+
+// FunctionDetail describes the requested function.
+type FunctionDetail struct {
+	FunctionLoad
+	// Versions are those that get traffic, are staged, have an alias or had a result.
+	Versions  []Version `json:"versions"`
+	HostCount int       `json:"host_count"`
+	// Capacity is nil unless the schedulers have reported every host.
+	Capacity *FunctionCapacity `json:"capacity,omitempty"`
+}
+
+// FunctionCapacity describes what a function's current version could start.
+type FunctionCapacity struct {
+	// UsableSlotCount adds the slots that the function has to those that memory, its share and its cap leave it.
+	UsableSlotCount uint32 `json:"usable_slot_count"`
+	PrewarmedCount  uint32 `json:"prewarmed_count"`
+	// ReadySandboxCount could start without fetching the version, on ReadyHostCount hosts. See Readiness.
+	ReadySandboxCount uint64 `json:"ready_sandbox_count"`
+	ReadyHostCount    int    `json:"ready_host_count"`
 }
 
 // HostOverview is a host's last report to its scheduler.

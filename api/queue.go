@@ -85,3 +85,10 @@ func (c *FunctionConfig) validateQueue() (err error) {
 	}
 	return err
 }
+
+// QueueLoad describes queued invocations, whether they are due or not.
+type QueueLoad struct {
+	QueuedCount uint64 `json:"queued_count"`
+	// QueueAgeMs is the time since the earliest of them became due, or zero.
+	QueueAgeMs int64 `json:"queue_age_ms"`
+}

@@ -61,6 +61,8 @@ type Status struct {
 	// UnfinishedCount and OldestUnfinishedMs describe accepted invocations without a result.
 	UnfinishedCount    uint64 `json:"unfinished_count"`
 	OldestUnfinishedMs int64  `json:"oldest_unfinished_ms"`
+	// QueueLoad covers the queues of all functions, which UnfinishedCount omits.
+	QueueLoad
 }
 
 // SlotCounts compares the slots of the hosts that take work with those that the cluster needs.

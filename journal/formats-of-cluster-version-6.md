@@ -1,6 +1,6 @@
 # The formats of cluster version 6
 
-**Status:** the command version, golden logs and the first two rows of the table are built. The other rows are agreed, and not built.
+**Status:** built, except for payload references. The [backlog](durable-queue.md) and the [routing](staged-releases.md) differ in details that their entries explain.
 
 ## Problem
 

@@ -94,10 +94,6 @@ func newResultCommand() *cobra.Command {
 	return command
 }
 
-func newLogsCommand() *cobra.Command {
-	return newPayloadCommand("logs", "Print the end of a finished invocation's output", (*client.Client).GetLogs, func(logs []byte) any { return string(logs) })
-}
-
 func newEventCommand() *cobra.Command {
 	return newPayloadCommand("event", "Print the event of a failed invocation", (*client.Client).GetEvent, embedPayload)
 }

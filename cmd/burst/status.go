@@ -45,6 +45,9 @@ func writeStatus(w io.Writer, status api.Status) {
 	}
 	fmt.Fprintf(w, "Cluster version: %d\n", status.ClusterVersion)
 	fmt.Fprintf(w, "Unfinished invocations: %s\n", formatBacklog(status))
+	if status.QueuedCount > 0 {
+		fmt.Fprintf(w, "Queued invocations: %d, due for up to %s\n", status.QueuedCount, time.Duration(status.QueueAgeMs)*time.Millisecond)
+	}
 	for _, description := range status.Problems {
 		if !slices.ContainsFunc(status.Findings, func(finding api.Finding) bool { return finding.Text == description }) {
 			fmt.Fprintf(w, "Problem: %s\n", description)

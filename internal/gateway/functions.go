@@ -19,11 +19,7 @@ func (g *Gateway) listVersions(_ http.ResponseWriter, r *http.Request) (any, err
 	if err != nil {
 		return nil, err
 	}
-	versions := make([]api.Version, len(list.Versions))
-	for index, version := range list.Versions {
-		versions[index] = describeVersion(version)
-		describeRouting(&versions[index], list.Routings[version.Function], index == 0 || r.PathValue("function") == "")
-	}
+	versions := describeVersions(list)
 	if r.PathValue("function") != "" && r.URL.Query().Get("activity") == "true" {
 		g.addVersionActivity(r.Context(), versions)
 	}
@@ -31,6 +27,15 @@ func (g *Gateway) listVersions(_ http.ResponseWriter, r *http.Request) (any, err
 		versions[0].PreviousConfig = new(describeConfig(list.PreviousConfig))
 	}
 	return versions, nil
+}
+
+func describeVersions(list *wire.VersionList) []api.Version {
+	versions := make([]api.Version, len(list.Versions))
+	for index, version := range list.Versions {
+		versions[index] = describeVersion(version)
+		describeRouting(&versions[index], list.Routings[version.Function], index == 0 || version.Function != list.Versions[index-1].Function)
+	}
+	return versions
 }
 
 func (g *Gateway) getVersion(_ http.ResponseWriter, r *http.Request) (any, error) {

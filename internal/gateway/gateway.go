@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -65,6 +66,8 @@ type Gateway struct {
 	pauses   pauseDetector
 	activity activityHistory
 	chunks   chunk.Source
+	// followerCount counts the requests that follow logs.
+	followerCount atomic.Int32
 }
 
 // Mount adds the API's routes to mux, and returns the handler for those and for function URLs. It serves
@@ -91,6 +94,7 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		{"POST /v1/functions/{function}/invocations/{id}/cancel", auth.Invoke, withInvocationID(respond(http.StatusOK, g.cancelInvocation))},
 		{"POST /v1/functions/{function}/cancel", auth.Deploy, g.withChangeID(respond(http.StatusOK, g.cancelQueue))},
 		{"PUT /v1/functions/{function}/paused", auth.Deploy, g.withChangeID(respond(http.StatusNoContent, g.setPaused))},
+		{"GET /v1/functions/{function}/logs", auth.ReadLogs, g.followLogs},
 		{"GET /v1/functions", auth.Administer, respond(http.StatusOK, g.listVersions)},
 		{"DELETE /v1/functions/{function}", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.deleteFunction))},
 		{"POST /v1/functions/{function}/rollback", auth.Deploy, g.withChangeID(respond(http.StatusOK, g.rollBack))},

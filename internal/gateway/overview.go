@@ -41,7 +41,9 @@ const (
 // sampler adds an overview's queries to those of the status.
 type sampler struct {
 	*statusCollector
-	overview api.Overview // guarded by mu
+	// Both are guarded by mu. versions are those of the requested function.
+	overview api.Overview
+	versions []api.Version
 }
 
 func (g *Gateway) getOverview(_ http.ResponseWriter, r *http.Request) (any, error) {
@@ -51,8 +53,8 @@ func (g *Gateway) getOverview(_ http.ResponseWriter, r *http.Request) (any, erro
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), inspectTimeout)
 	defer cancel()
-	s := &sampler{g.newStatusCollector(), api.Overview{Totals: map[string]*api.Totals{}, Hosts: map[string]api.HostOverview{}}}
-	s.listsFunctions, s.getManifest = true, sync.OnceValue(func() []byte { return s.sampleVersion(ctx, function) })
+	s := &sampler{statusCollector: g.newStatusCollector(), overview: api.Overview{Totals: map[string]*api.Totals{}, Hosts: map[string]api.HostOverview{}}}
+	s.listsFunctions, s.getSampledVersion = true, sync.OnceValue(func() *wire.Version { return s.sampleVersion(ctx, function) })
 	s.waitForMembership(ctx)
 	s.startSamples(ctx)
 	var err error
@@ -68,7 +70,8 @@ func (g *Gateway) getOverview(_ http.ResponseWriter, r *http.Request) (any, erro
 	}
 	roster := s.selectRoster()
 	s.overview.IsCatalogAvailable, s.overview.IsActivityComplete = roster.GetIsLeader(), s.isActivityComplete(roster)
-	loads := describeFunctions(roster.GetDeployedUnixMs(), s.unfinishedCounts, s.observation.Functions)
+	loads := describeFunctions(roster.GetDeployedUnixMs(), s.unfinishedCounts, s.queues, s.observation.Functions)
+	s.overview.Detail = s.describeDetail(loads)
 	s.overview.Functions, s.overview.FunctionCount = selectFunctions(loads, r.URL.Query().Get("search"))
 	return s.overview, nil
 }
@@ -99,7 +102,7 @@ func (s *sampler) startSamples(ctx context.Context) {
 		s.queries.Go(func() { s.sampleNode(ctx, name, address) })
 	}
 	s.queries.Go(func() {
-		if manifest := s.getManifest(); manifest != nil {
+		if manifest := s.getSampledVersion().GetManifest(); manifest != nil {
 			if readBytes, err := origin.GetReadBytes(ctx, s.Endpoint, s.Router, chunk.Hash(manifest)); err == nil {
 				s.update(func() { s.overview.Version.OriginReadBytes = &readBytes })
 			}
@@ -134,27 +137,28 @@ func (s *sampler) sampleNode(ctx context.Context, name, address string) {
 	totals.Accepted, totals.Refused, totals.Unconfirmed = invoker.CountDecisions(response.Samples, invoker.MetricDecisions)
 }
 
-// sampleVersion returns the manifest of function's current version, or nil.
-func (s *sampler) sampleVersion(ctx context.Context, function string) []byte {
+// sampleVersion returns function's current version, or nil.
+func (s *sampler) sampleVersion(ctx context.Context, function string) *wire.Version {
 	if function == "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
 	defer cancel()
-	version, err := s.catalog.GetVersion(ctx, &wire.VersionKey{Function: function})
+	list, err := s.catalog.ListVersions(ctx, &wire.VersionKey{Function: function})
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {
 		s.overview.IsVersionUnknown = status.Code(err) != codes.NotFound
 		return nil
 	}
-	s.overview.Version = new(describeVersion(version))
-	return version.Manifest
+	s.overview.Version, s.versions = new(describeVersion(list.Versions[0])), describeVersions(list)
+	return list.Versions[0]
 }
 
 // describeFunctions returns every function that is deployed, has an unfinished invocation or had a recent result.
-func describeFunctions(deployedUnixMs map[string]int64, unfinishedCounts map[string]uint64, summaries activity.Summaries) []api.FunctionLoad {
+func describeFunctions(deployedUnixMs map[string]int64, unfinishedCounts map[string]uint64, queues map[string]api.QueueLoad, summaries activity.Summaries) []api.FunctionLoad {
 	names := slices.Concat(slices.Collect(maps.Keys(deployedUnixMs)), slices.Collect(maps.Keys(unfinishedCounts)), slices.Collect(maps.Keys(summaries)))
+	names = slices.AppendSeq(names, maps.Keys(queues))
 	slices.Sort(names)
 	loads := []api.FunctionLoad{}
 	for _, name := range slices.Compact(names) {
@@ -163,6 +167,7 @@ func describeFunctions(deployedUnixMs map[string]int64, unfinishedCounts map[str
 			Function: name, State: health.AssessFunction(summary), UnfinishedCount: unfinishedCounts[name],
 			ResultsPerSecond: summary.RatePerSecond, SuccessCount: summary.SuccessCount, FailureCount: summary.FailureCount, LastErrorType: summary.LastErrorType,
 			DurationP50Ms: estimateMilliseconds(summary, 0.5), DurationP99Ms: estimateMilliseconds(summary, 0.99),
+			QueueLoad: queues[name], RefusalCount: summary.RefusalCount, LastRefusalReason: summary.LastRefusalReason, LastRefusalAgeMs: summary.LastRefusalAge.Milliseconds(),
 		}
 		if unixMs, isDeployed := deployedUnixMs[name]; isDeployed {
 			load.DeployedAt = time.UnixMilli(unixMs).UTC()
@@ -179,6 +184,10 @@ func estimateMilliseconds(summary *activity.Summary, quantile float64) *float64 
 	return nil
 }
 
+func countRequests(load api.FunctionLoad) uint64 {
+	return load.SuccessCount + load.FailureCount + load.UnfinishedCount + load.QueuedCount + load.RefusalCount
+}
+
 // selectFunctions returns the listed loads whose name contains search, and the number of all that match.
 func selectFunctions(loads []api.FunctionLoad, search string) (selected []api.FunctionLoad, matchCount int) {
 	loads = slices.DeleteFunc(loads, func(load api.FunctionLoad) bool {
@@ -190,7 +199,7 @@ func selectFunctions(loads []api.FunctionLoad, search string) (selected []api.Fu
 		isRequired[load.Function] = true
 	}
 	slices.SortStableFunc(loads, func(a, b api.FunctionLoad) int {
-		return cmp.Or(health.CompareStates(a.State, b.State), cmp.Compare(b.SuccessCount+b.FailureCount+b.UnfinishedCount, a.SuccessCount+a.FailureCount+a.UnfinishedCount))
+		return cmp.Or(health.CompareStates(a.State, b.State), cmp.Compare(countRequests(b), countRequests(a)))
 	})
 	selected = []api.FunctionLoad{}
 	for rank, load := range loads {

@@ -17,7 +17,7 @@ func TestFailingFastAndNewFunctionsAreListedAmongThousands(t *testing.T) {
 	}
 	summaries["failing"], summaries["fast"] = &activity.Summary{FailureCount: 3}, &activity.Summary{SuccessCount: 1e4}
 	listNames := func(search string, expectedMatchCount int) (names []string) {
-		loads, matchCount := selectFunctions(describeFunctions(deployedUnixMs, map[string]uint64{"tail-7": 50}, summaries), search)
+		loads, matchCount := selectFunctions(describeFunctions(deployedUnixMs, map[string]uint64{"tail-7": 50}, nil, summaries), search)
 		require.Equal(t, expectedMatchCount, matchCount)
 		for _, load := range loads {
 			names = append(names, load.Function)

@@ -30,10 +30,10 @@ var roleNames = map[wire.Role]string{
 // statusCollector collects the answers of many nodes into one status. It calls no host that is not draining.
 type statusCollector struct {
 	*Gateway
-	// getManifest returns the version that hosts refers to, or nil. It may block.
-	getManifest    func() []byte
-	listsFunctions bool
-	queries        sync.WaitGroup
+	// getSampledVersion returns the version that hosts and usableSlotCount refer to, or nil. It may block.
+	getSampledVersion func() *wire.Version
+	listsFunctions    bool
+	queries           sync.WaitGroup
 
 	mu          sync.Mutex // guards the fields below
 	status      api.Status
@@ -44,6 +44,9 @@ type statusCollector struct {
 	replicationViews []*wire.StoreClusterStatus
 	rosters          []*wire.RosterReport
 	unfinishedCounts map[string]uint64
+	queues           map[string]api.QueueLoad
+	usableSlotCount  uint32
+	readiness        map[string]*wire.HostReadiness
 	storeWarnings    []string
 	// deadStores holds the stores that others have replaced, and that no operator has removed.
 	deadStores []*wire.StoreEntry
@@ -59,9 +62,9 @@ func (g *Gateway) getStatus(_ http.ResponseWriter, r *http.Request) (any, error)
 
 func (g *Gateway) newStatusCollector() *statusCollector {
 	return &statusCollector{
-		Gateway: g, getManifest: func() []byte { return nil }, observation: health.Observation{Functions: activity.Summaries{}},
+		Gateway: g, getSampledVersion: func() *wire.Version { return nil }, observation: health.Observation{Functions: activity.Summaries{}},
 		nodes: map[string]*api.Node{}, hosts: map[string]*wire.HostStatus{}, unfinishedCounts: map[string]uint64{},
-		activityReports: map[string]*wire.ActivityReport{},
+		activityReports: map[string]*wire.ActivityReport{}, queues: map[string]api.QueueLoad{}, readiness: map[string]*wire.HostReadiness{},
 	}
 }
 

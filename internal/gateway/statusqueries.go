@@ -114,13 +114,16 @@ func (s *statusCollector) queryOrigin(ctx context.Context) {
 }
 
 func (s *statusCollector) queryGateway(ctx context.Context, gateway *wire.Member) error {
-	request := &wire.MetricsRequest{Names: []string{invoker.MetricRecentDecisions}}
+	request := &wire.MetricsRequest{Names: []string{invoker.MetricRecentDecisions, invoker.MetricRecovery}}
 	response, err := wire.NewNodeClient(s.Endpoint.Conn(gateway.Address, transport.ClassControl)).GetMetrics(ctx, request)
 	acceptedCount, refusedCount, unconfirmedCount := invoker.CountDecisions(response.GetSamples(), invoker.MetricRecentDecisions)
 	s.update(func() {
 		s.observation.AcceptedCount += acceptedCount
 		s.observation.RefusedCount += refusedCount
 		s.observation.UnconfirmedCount += unconfirmedCount
+		if refusedCount+unconfirmedCount > 0 {
+			s.observation.RecoveryAges = append(s.observation.RecoveryAges, invoker.GetRecoveryAge(response.Samples))
+		}
 	})
 	return err
 }
@@ -166,8 +169,12 @@ func (s *statusCollector) probeAbsentGateways(ctx context.Context) {
 }
 
 func (s *statusCollector) queryScheduler(ctx context.Context, scheduler *wire.Member) error {
-	fleet, err := s.getSchedulerClient(scheduler).GetFleetStatus(ctx, &wire.FleetStatusRequest{Manifest: s.getManifest()})
+	fleet, err := s.getSchedulerClient(scheduler).GetFleetStatus(ctx, &wire.FleetStatusRequest{Version: s.getSampledVersion()})
 	s.update(func() {
+		s.usableSlotCount += fleet.GetUsableSlotCount()
+		for _, host := range fleet.GetReadiness() {
+			s.readiness[host.Name] = host
+		}
 		for _, host := range fleet.GetHosts() {
 			if node := s.nodes[host.Name]; node != nil {
 				node.BusyCount, node.IdleCount, node.Fault, node.HasSession = host.BusyCount, host.IdleCount, host.Fault, true
@@ -197,6 +204,7 @@ func (s *statusCollector) queryShard(ctx context.Context, shard uint32) {
 	for function, count := range backlog.UnfinishedCounts {
 		s.unfinishedCounts[function] += uint64(count)
 	}
+	s.addBacklogsLocked(backlog.Backlogs)
 	if backlog.SpaceShortage != "" {
 		s.observation.SpaceProblems = append(s.observation.SpaceProblems, api.SpaceProblemPrefix+backlog.SpaceShortage)
 	}

@@ -166,11 +166,15 @@ func New(config Config) (*Host, error) {
 		IsCPUShort: h.isCPUShort, GetCPUTime: (*meteredSandbox).GetCPUTime, MaxColdCount: max(1, runtime.NumCPU()/coresPerColdRun),
 	})
 	h.calls = calls.New(calls.Config{Endpoint: config.Endpoint, Router: config.Router, Clock: config.Clock})
+	followers := &logexport.Followers{WaitToSend: func(ctx context.Context, byteCount int) error {
+		return config.Endpoint.WaitToSend(ctx, transport.ClassBulk, byteCount)
+	}}
+	wire.RegisterLogsServer(config.Endpoint, followers)
 	h.runs = runs.New(runs.Config[*meteredSandbox]{
 		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canStart,
 		SelfTest: h.outageTest, WaitForOrigin: h.outageTest.waitForOrigin, NewCaller: h.calls.NewCaller, IsDraining: h.isDraining,
 		GetLastArrivalTime: h.swarm.GetLastArrivalTime,
-		Clock:              config.Clock, Logs: h.logs, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
+		Clock:              config.Clock, Logs: h.logs, Followers: followers, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	registerSandboxGauges(config.Metrics, h.slots.GetCounts)
 	config.Endpoint.RegisterStream(wire.RunsService, transport.RunStreamOptions, h.runs.ServeStream)

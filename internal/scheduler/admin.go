@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -73,7 +74,14 @@ func (s *Scheduler) runPrefetches(ctx context.Context, timeout time.Duration, st
 func (s *Scheduler) GetFleetStatus(_ context.Context, request *wire.FleetStatusRequest) (*wire.FleetStatus, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return &wire.FleetStatus{Hosts: s.planner.DescribeHosts(request.Manifest, time.Now())}, nil
+	fleet := &wire.FleetStatus{Hosts: s.planner.DescribeHosts(request.Version.GetManifest(), time.Now())}
+	for name, cell := range s.cells {
+		if request.Version != nil && slices.ContainsFunc(fleet.Hosts, func(host *wire.HostStatus) bool { return host.Cell == name }) {
+			fleet.UsableSlotCount += uint32(cell.CountUsableSlots(request.Version, time.Now()))
+			fleet.Readiness = append(fleet.Readiness, cell.ListReadiness(request.Version)...)
+		}
+	}
+	return fleet, nil
 }
 
 // GetReadiness implements wire.SchedulerServer.

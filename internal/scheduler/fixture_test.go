@@ -165,7 +165,7 @@ func (c *cluster) waitForFleet(condition func([]*wire.HostStatus) bool) {
 	require.Eventually(c.t, func() bool {
 		var hosts []*wire.HostStatus
 		for _, member := range c.members.View().Schedulers() {
-			fleet, err := c.getClient(c.schedulers[member.Name]).GetFleetStatus(c.t.Context(), &wire.FleetStatusRequest{Manifest: testManifest[:]})
+			fleet, err := c.getClient(c.schedulers[member.Name]).GetFleetStatus(c.t.Context(), &wire.FleetStatusRequest{Version: testVersion})
 			if err != nil {
 				return false
 			}

@@ -1646,7 +1646,7 @@ func (x *HostReadiness) GetStoredPermille() uint32 {
 type FleetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Optional: the version that HostStatus.has_version refers to.
-	Manifest      []byte `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Version       *Version `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1681,9 +1681,9 @@ func (*FleetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_scheduler_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *FleetStatusRequest) GetManifest() []byte {
+func (x *FleetStatusRequest) GetVersion() *Version {
 	if x != nil {
-		return x.Manifest
+		return x.Version
 	}
 	return nil
 }
@@ -1711,8 +1711,10 @@ type HostStatus struct {
 	Fault string `protobuf:"bytes,14,opt,name=fault,proto3" json:"fault,omitempty"`
 	// The host has not confirmed every copy that is awaited, as in PlanEntry.
 	LacksAwaitedCopies bool `protobuf:"varint,15,opt,name=lacks_awaited_copies,json=lacksAwaitedCopies,proto3" json:"lacks_awaited_copies,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Of the requested version.
+	PrewarmedCount uint32 `protobuf:"varint,80,opt,name=prewarmed_count,json=prewarmedCount,proto3" json:"prewarmed_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HostStatus) Reset() {
@@ -1850,9 +1852,20 @@ func (x *HostStatus) GetLacksAwaitedCopies() bool {
 	return false
 }
 
+func (x *HostStatus) GetPrewarmedCount() uint32 {
+	if x != nil {
+		return x.PrewarmedCount
+	}
+	return 0
+}
+
 type FleetStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hosts         []*HostStatus          `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hosts []*HostStatus          `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// What the requested version's function has in these cells, and could get now.
+	UsableSlotCount uint32 `protobuf:"varint,2,opt,name=usable_slot_count,json=usableSlotCount,proto3" json:"usable_slot_count,omitempty"`
+	// As in Readiness.
+	Readiness     []*HostReadiness `protobuf:"bytes,3,rep,name=readiness,proto3" json:"readiness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1890,6 +1903,20 @@ func (*FleetStatus) Descriptor() ([]byte, []int) {
 func (x *FleetStatus) GetHosts() []*HostStatus {
 	if x != nil {
 		return x.Hosts
+	}
+	return nil
+}
+
+func (x *FleetStatus) GetUsableSlotCount() uint32 {
+	if x != nil {
+		return x.UsableSlotCount
+	}
+	return 0
+}
+
+func (x *FleetStatus) GetReadiness() []*HostReadiness {
+	if x != nil {
+		return x.Readiness
 	}
 	return nil
 }
@@ -2026,9 +2053,9 @@ const file_scheduler_proto_rawDesc = "" +
 	"\rHostReadiness\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12'\n" +
-	"\x0fstored_permille\x18\x03 \x01(\rR\x0estoredPermille\"0\n" +
-	"\x12FleetStatusRequest\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\x8e\x04\n" +
+	"\x0fstored_permille\x18\x03 \x01(\rR\x0estoredPermille\"A\n" +
+	"\x12FleetStatusRequest\x12+\n" +
+	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\"\xb7\x04\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2051,9 +2078,12 @@ const file_scheduler_proto_rawDesc = "" +
 	"\vcache_bytes\x18\r \x01(\x04R\n" +
 	"cacheBytes\x12\x14\n" +
 	"\x05fault\x18\x0e \x01(\tR\x05fault\x120\n" +
-	"\x14lacks_awaited_copies\x18\x0f \x01(\bR\x12lacksAwaitedCopies\"9\n" +
+	"\x14lacks_awaited_copies\x18\x0f \x01(\bR\x12lacksAwaitedCopies\x12'\n" +
+	"\x0fprewarmed_count\x18P \x01(\rR\x0eprewarmedCount\"\x9c\x01\n" +
 	"\vFleetStatus\x12*\n" +
-	"\x05hosts\x18\x01 \x03(\v2\x14.burst.v1.HostStatusR\x05hosts*L\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x14.burst.v1.HostStatusR\x05hosts\x12*\n" +
+	"\x11usable_slot_count\x18\x02 \x01(\rR\x0fusableSlotCount\x125\n" +
+	"\treadiness\x18\x03 \x03(\v2\x17.burst.v1.HostReadinessR\treadiness*L\n" +
 	"\bPriority\x12\x14\n" +
 	"\x10PRIORITY_ARRIVAL\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_NESTED\x10\x01\x12\x15\n" +
@@ -2156,21 +2186,23 @@ var file_scheduler_proto_depIdxs = []int32{
 	28, // 25: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
 	28, // 26: burst.v1.ReadinessRequest.version:type_name -> burst.v1.Version
 	22, // 27: burst.v1.Readiness.hosts:type_name -> burst.v1.HostReadiness
-	24, // 28: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
-	2,  // 29: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
-	17, // 30: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
-	19, // 31: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
-	23, // 32: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
-	20, // 33: burst.v1.Scheduler.GetReadiness:input_type -> burst.v1.ReadinessRequest
-	18, // 34: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
-	36, // 35: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
-	25, // 36: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
-	21, // 37: burst.v1.Scheduler.GetReadiness:output_type -> burst.v1.Readiness
-	34, // [34:38] is the sub-list for method output_type
-	30, // [30:34] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	28, // 28: burst.v1.FleetStatusRequest.version:type_name -> burst.v1.Version
+	24, // 29: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
+	22, // 30: burst.v1.FleetStatus.readiness:type_name -> burst.v1.HostReadiness
+	2,  // 31: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
+	17, // 32: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
+	19, // 33: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
+	23, // 34: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
+	20, // 35: burst.v1.Scheduler.GetReadiness:input_type -> burst.v1.ReadinessRequest
+	18, // 36: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
+	36, // 37: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
+	25, // 38: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
+	21, // 39: burst.v1.Scheduler.GetReadiness:output_type -> burst.v1.Readiness
+	36, // [36:40] is the sub-list for method output_type
+	32, // [32:36] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }

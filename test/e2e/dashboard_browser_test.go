@@ -3,10 +3,12 @@
 package e2e
 
 import (
+	"net/http"
 	"net/url"
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
@@ -47,6 +49,14 @@ func TestDashboardAgreesWithStatusThroughFailures(t *testing.T) {
 	}
 	waitForState("Failing")
 	p.WaitForText("#functions", `^payment KeyError \S+ 100% `)
+	p.Run(chromedp.Click(chromedp.CSS("[value=payment]")))
+	p.WaitForText("#failure-error", "KeyError")
+	p.WaitForText("#failure-log", "Traceback")
+	require.NoError(t, c.client.SetPaused(t.Context(), "payment", true))
+	c.enqueue(t, "payment", "queued", 0)
+	response, _ := c.sendRequest(t, http.MethodPost, "/v1/functions/payment/invocations", nil, "{}")
+	require.Equal(t, http.StatusTooManyRequests, response.StatusCode)
+	p.WaitForText("#detail-values", `^State Paused Usable slots [1-9].* Queue 1, the oldest due .* the function is paused Version \S+ 100% of the traffic, 3 of 3 results failed$`)
 	p.SaveScreenshots("failing-function")
 
 	kill("host-0", "host-1", "host-2")

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
@@ -16,6 +17,9 @@ const (
 	// The thresholds are those of BurstFunctionFailing and BurstFunctionErrorRateHigh in packaging/alerts.yml.
 	failingShare, failingCount   = 0.5, 3
 	degradedShare, degradedCount = 0.02, 5
+
+	// recoveryDelay is how long failures or refusals must have ceased, with a success since, before they no longer decide a state.
+	recoveryDelay = 10 * time.Second
 
 	// maxListedCount bounds the names in one finding, and the findings about functions.
 	maxListedCount = 5
@@ -42,6 +46,8 @@ type Observation struct {
 	DuplicateNodes []string
 	// These count the decisions of all gateways in the last minute.
 	AcceptedCount, RefusedCount, UnconfirmedCount uint64
+	// RecoveryAges has the time since the last of those 429s and 503s for each gateway that has any, or zero if it has accepted nothing since.
+	RecoveryAges []time.Duration
 }
 
 var statesByRank = []string{api.StateFailing, api.StateDegraded, api.StateHealthy}
@@ -53,6 +59,9 @@ func CompareStates(a, b string) int {
 
 // AssessFunction returns the severity of a function's recent failures.
 func AssessFunction(summary *activity.Summary) string {
+	if summary.SuccessCount > 0 && summary.LastSuccessAge < summary.LastFailureAge && summary.LastFailureAge >= recoveryDelay {
+		return api.StateHealthy
+	}
 	return assessFailures(summary.FailureCount, summary.FailureCount+summary.SuccessCount)
 }
 
@@ -156,6 +165,9 @@ func isUnreportedHost(node api.Node) bool {
 }
 
 func (a *assessment) checkDecisions() {
+	if len(a.RecoveryAges) > 0 && slices.Min(a.RecoveryAges) >= recoveryDelay {
+		return
+	}
 	declinedCount := a.RefusedCount + a.UnconfirmedCount
 	if severity := assessFailures(declinedCount, declinedCount+a.AcceptedCount); severity != api.StateHealthy {
 		a.addFinding(severity, "%d of %d requests in the last minute were not accepted: %d got 429 and %d got 503",

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -100,4 +101,14 @@ func TestFullyReplicatedClusterSurvivesAnyOneLoss(t *testing.T) {
 			require.Equal(t, api.StateDegraded, AssessStatus(status, a.Observation).State)
 		}
 	})
+}
+
+func TestFailuresThatHaveEndedDoNotDecideTheState(t *testing.T) {
+	for age, expected := range map[time.Duration]string{0: api.StateFailing, recoveryDelay / 2: api.StateFailing, recoveryDelay: api.StateHealthy} {
+		a := buildCluster(3)
+		a.AcceptedCount, a.UnconfirmedCount, a.RecoveryAges = 1, 100, []time.Duration{time.Minute, age}
+		require.Equal(t, expected, AssessStatus(a.Status, a.Observation).State, age)
+		require.Equal(t, expected, AssessFunction(&activity.Summary{SuccessCount: 1, FailureCount: 100, LastFailureAge: age}), age)
+	}
+	require.Equal(t, api.StateFailing, AssessFunction(&activity.Summary{SuccessCount: 1, FailureCount: 100, LastFailureAge: recoveryDelay, LastSuccessAge: time.Minute}))
 }

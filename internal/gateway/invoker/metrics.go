@@ -1,6 +1,7 @@
 package invoker
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +25,19 @@ const (
 	MetricRecentDecisions = "burst_gateway_recent_decisions"
 )
 
+// MetricRecovery lets a status request tell refusals that have ended.
+const MetricRecovery = "burst_gateway_recovery_seconds"
+
+// GetRecoveryAge reads MetricRecovery from one gateway's samples.
+func GetRecoveryAge(samples []*wire.MetricSample) time.Duration {
+	for _, sample := range samples {
+		if sample.Name == MetricRecovery {
+			return time.Duration(sample.Total * float64(time.Second))
+		}
+	}
+	return 0
+}
+
 // CountDecisions reads the counts from one gateway's samples of metricName.
 func CountDecisions(samples []*wire.MetricSample, metricName string) (acceptedCount, refusedCount, unconfirmedCount uint64) {
 	counts := map[string]uint64{}
@@ -40,6 +54,8 @@ type metrics struct {
 	recentCounts    map[string]*recentCount
 	decisionSeconds map[string]prometheus.Observer
 	shedRequests    prometheus.Counter
+	// The times of the last acceptance, and of the last 429 or 503, in nanoseconds since creationTime.
+	acceptedAt, declinedAt atomic.Int64
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -60,6 +76,14 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			prometheus.GaugeOpts{Name: MetricRecentDecisions, Help: "Decisions in the last minute.", ConstLabels: prometheus.Labels{"decision": decision}},
 			func() float64 { return float64(recent.countEvents(time.Since(m.creationTime))) })
 	}
+	promauto.With(registerer).NewGaugeFunc(
+		prometheus.GaugeOpts{Name: MetricRecovery, Help: "Time since the last 429 or 503 if a request has been accepted after it, and otherwise zero."},
+		func() float64 {
+			if declinedAt := m.declinedAt.Load(); m.acceptedAt.Load() > declinedAt {
+				return (time.Since(m.creationTime) - time.Duration(declinedAt)).Seconds()
+			}
+			return 0
+		})
 	return m
 }
 
@@ -78,7 +102,13 @@ func (i *Invoker) RecordShedding(isDefinite bool, latency time.Duration) (retryA
 func (m *metrics) recordDecision(state *wire.InvocationState, latency time.Duration) {
 	decision := getDecision(state)
 	m.decisionSeconds[decision].Observe(latency.Seconds())
-	m.recentCounts[decision].addEvent(time.Since(m.creationTime))
+	now := time.Since(m.creationTime)
+	m.recentCounts[decision].addEvent(now)
+	if decision == decisionAccepted {
+		m.acceptedAt.Store(int64(now))
+	} else if decision != decisionInvalid {
+		m.declinedAt.Store(int64(now))
+	}
 }
 
 func getDecision(state *wire.InvocationState) string {

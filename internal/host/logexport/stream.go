@@ -31,7 +31,9 @@ type source struct {
 // concurrently, and do nothing on a nil Stream.
 type Stream struct {
 	source
-	queue *queue
+	// Either may be nil.
+	queue     *queue
+	followers *Followers
 	// partialLine is the output after the last line break.
 	partialLine  []byte
 	droppedCount int
@@ -46,15 +48,19 @@ func (e *Exporter) OpenStream(request *wire.ReleaseRequest) *Stream {
 	if e == nil {
 		return nil
 	}
-	return &Stream{queue: e.queue, source: source{
+	return &Stream{queue: e.queue, source: describeSource(request)}
+}
+
+func describeSource(request *wire.ReleaseRequest) source {
+	return source{
 		function: request.Run.Function, invocationID: request.Run.InvocationId, clientContext: request.ClientContext,
 		manifest: request.Version.GetManifest(), attempt: request.Attempt, amazonTraceHeader: request.TraceId,
-	}}
+	}
 }
 
 // Append queues the lines that output completes. It does not keep output.
 func (s *Stream) Append(output []byte) {
-	if s == nil {
+	if !s.hasReader() {
 		return
 	}
 	if end := bytes.LastIndexByte(output, '\n') + 1; end > 0 {
@@ -78,14 +84,26 @@ func findSplitIndex[T string | []byte](text T) int {
 	return end
 }
 
+func (s *Stream) hasReader() bool {
+	return s != nil && (s.queue != nil || s.followers.isFollowed(s.function))
+}
+
+// pushChunk returns the number of lines that the export has dropped.
+func (s *Stream) pushChunk(c *chunk) (droppedCount int) {
+	if s.followers.publish(c); s.queue == nil {
+		return 0
+	}
+	return s.queue.push(c)
+}
+
 func (s *Stream) pushLines(text string) {
-	s.droppedCount += s.queue.push(&chunk{stream: s, text: text})
+	s.droppedCount += s.pushChunk(&chunk{stream: s, text: text})
 }
 
 // Close queues the last partial line. It adds a record if lines were dropped, and one if the run ended
 // with functionError or platformErr, because a timeout or a crash may have printed nothing.
 func (s *Stream) Close(functionError string, platformErr error) {
-	if s == nil {
+	if !s.hasReader() {
 		return
 	}
 	if len(s.partialLine) > 0 {
@@ -93,12 +111,12 @@ func (s *Stream) Close(functionError string, platformErr error) {
 		s.partialLine = nil
 	}
 	if s.droppedCount > 0 {
-		s.queue.push(&chunk{stream: s, event: eventLinesDropped, text: fmt.Sprintf("%d lines were dropped, because the export queue was full", s.droppedCount)})
+		s.pushChunk(&chunk{stream: s, event: eventLinesDropped, text: fmt.Sprintf("%d lines were dropped, because the export queue was full", s.droppedCount)})
 	}
 	if platformErr != nil {
-		s.queue.push(&chunk{stream: s, event: eventRunFailed, text: "the platform failed this attempt"})
+		s.pushChunk(&chunk{stream: s, event: eventRunFailed, text: "the platform failed this attempt"})
 	} else if functionError != "" {
-		s.queue.push(&chunk{stream: s, event: eventInvocationFailed, errorType: functionError, text: "the invocation failed with " + functionError})
+		s.pushChunk(&chunk{stream: s, event: eventInvocationFailed, errorType: functionError, text: "the invocation failed with " + functionError})
 	}
 }
 

@@ -50,7 +50,7 @@ func (r *run) getAnswer() tombstone {
 // execute runs the invocation and returns its outcome. It frees the slot once the sandbox has finished.
 func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Claim[S]) *wire.CompleteRequest {
 	defer t.answerCalls(r)
-	output := t.config.Logs.OpenStream(request)
+	output := t.config.Followers.Attach(t.config.Logs.OpenStream(request), request)
 	caller := t.config.NewCaller(request)
 	result, err := t.invokeHandler(ctx, r, request, slot, caller, output.Append)
 	// One restart of a database makes every idle sandbox stale, and reruns through the store would try them one by one.

@@ -72,6 +72,8 @@ type Config[S Sandbox] struct {
 	Clock     *clock.Clock
 	// Logs is nil if output is not exported.
 	Logs *logexport.Exporter
+	// Followers may be nil.
+	Followers *logexport.Followers
 	// StageSeconds has one label, the stage.
 	StageSeconds prometheus.ObserverVec
 	Logger       *slog.Logger

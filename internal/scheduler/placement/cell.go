@@ -428,7 +428,7 @@ func (h *Host) describe(held *holding, now time.Time) *wire.HostStatus {
 		IsEvictingOwnedChunks: now.Sub(h.evictedAt) < evictionNoticePeriod,
 
 		HasVersion: held.isOpen() || held.state == wire.VersionState_VERSION_STATE_STORED, IsVersionArriving: held.isOpening(),
-		StoredPermille: uint32(held.storedPermille), InstalledPermille: uint32(held.installedPermille),
+		StoredPermille: uint32(held.storedPermille), InstalledPermille: uint32(held.installedPermille), PrewarmedCount: uint32(held.prewarmedCount),
 	}
 	for _, other := range h.holdings {
 		status.IdleCount += uint32(other.idleCount)

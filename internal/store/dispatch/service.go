@@ -140,7 +140,7 @@ func New(config Config) (*Service, error) {
 	s.registerBacklogMetrics()
 	s.registerSpaceMetrics()
 	if config.FunctionMetrics != nil {
-		config.FunctionMetrics.MustRegister(s.activity)
+		config.FunctionMetrics.MustRegister(s.activity, queueCollector{s})
 	}
 	config.Endpoint.RegisterStream(wire.LedgerService, gatewayStreamOptions, s.serveGateway)
 	wire.RegisterLedgerServer(config.Endpoint, &server{service: s})

@@ -72,6 +72,11 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+// createTerms returns the children of a description list.
+export function createTerms(valuesByTerm) {
+  return Object.entries(valuesByTerm).map(([term, value]) => createElement("div", "", createElement("dt", "", term), createElement("dd", "", value)));
+}
+
 export function createLegendItem(className, label, value) {
   return createElement("li", className, label, createElement("b", "", value));
 }

@@ -25,6 +25,11 @@ function formatValues(load, { status, is_activity_complete: isActivityComplete }
   ];
 }
 
+function formatCaption(load) {
+  const notes = [load.last_error_type, load.refusal_count && `refused: ${load.last_refusal_reason}`, load.queued_count && `${formatCount(load.queued_count)} queued`];
+  return notes.filter(Boolean).join("; ") || (Date.now() - Date.parse(load.deployed_at) < newDeployMs ? "just deployed" : "");
+}
+
 function describeList(overview, search) {
   const notes = [];
   if (!overview.is_catalog_available) {
@@ -49,7 +54,10 @@ export class FunctionTable {
   #isPointedAt = false;
 
   constructor(onSelect) {
-    this.#body.addEventListener("click", (event) => onSelect(event.target.closest("tr").querySelector("button").value));
+    this.#body.addEventListener("click", (event) => {
+      const row = event.target.closest("tr");
+      onSelect(row.querySelector("button").value, row.dataset.hasFailures === "true");
+    });
     this.#body.addEventListener("pointerenter", () => (this.#isPointedAt = true));
     this.#body.addEventListener("pointerleave", () => (this.#isPointedAt = false));
   }
@@ -63,9 +71,10 @@ export class FunctionTable {
       const load = loads.get(name);
       const values = load ? formatValues(load, overview) : Array(valueCount).fill("?");
       values.forEach((value, index) => setText(row.cells[index + 1], value));
+      row.dataset.hasFailures = load?.failure_count > 0;
       row.cells[2].className = load?.state ?? "";
       const caption = row.querySelector("small");
-      caption.title = load?.last_error_type ?? (Date.now() - Date.parse(load?.deployed_at) < newDeployMs ? "just deployed" : "");
+      caption.title = load ? formatCaption(load) : "";
       setText(caption, caption.title);
     }
     setText(findElement("functions-note"), describeList(overview, search));

@@ -1,5 +1,6 @@
 // Signs in and polls the gateway.
 
+import { FunctionDetail } from "./detail.js";
 import { findElement } from "./format.js";
 import { FunctionTable } from "./functiontable.js";
 import { showHealth, showOutage } from "./health.js";
@@ -14,10 +15,16 @@ let chosenFunction = "";
 let followedFunction = "";
 
 const hostMap = new HostMap();
-const functionTable = new FunctionTable((name) => {
+const functionDetail = new FunctionDetail((name) => chooseFunction(name, true));
+const functionTable = new FunctionTable(chooseFunction);
+
+function chooseFunction(name, listsFailures) {
   chosenFunction = name;
   functionTable.markSelected(name);
-});
+  if (listsFailures) {
+    functionDetail.listFailures(name);
+  }
+}
 
 // followBusiest changes function only for a clear lead, so that the map does not alternate.
 function followBusiest(loads) {
@@ -37,6 +44,7 @@ async function refreshPage() {
   showHealth(overview.status);
   showActivity(overview, requestedAt);
   showVersion(overview, name);
+  functionDetail.draw(overview, chosenFunction || name);
   hostMap.draw(overview);
   functionTable.draw(overview, search);
 

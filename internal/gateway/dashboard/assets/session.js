@@ -31,10 +31,11 @@ export function saveLinkToken() {
   }
 }
 
-export async function fetchOverview(parameters) {
+// fetchText returns the body of a successful response to a path below /v1/.
+export async function fetchText(path) {
   let response, text;
   try {
-    response = await fetch(`../v1/overview?${new URLSearchParams(parameters)}`, {
+    response = await fetch(`../v1/${path}`, {
       headers: { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}` },
       signal: AbortSignal.timeout(requestTimeoutMs),
     });
@@ -45,10 +46,15 @@ export async function fetchOverview(parameters) {
   if (response.status === 401 || response.status === 403) {
     throw new TokenError("That is not an administrator's token of this cluster.");
   }
-  const body = parseJSON(text);
   if (!response.ok) {
+    const body = parseJSON(text);
     throw new GatewayError(body?.detail ? `This gateway cannot report: ${body.detail}.` : `This gateway, or a proxy before it, answered with status ${response.status}.`);
   }
+  return text;
+}
+
+export async function fetchOverview(parameters) {
+  const body = parseJSON(await fetchText(`overview?${new URLSearchParams(parameters)}`));
   if (!body?.status?.state) {
     throw new GatewayError("The answer is not in this page's format. If burst was upgraded, reload the page.");
   }

@@ -1,7 +1,7 @@
 // Shows an overview's figures and the history.
 
 import { Chart } from "./chart.js";
-import { absent, createElement, findElement, formatBytes, formatCount, formatDuration, formatEstimate, formatQuantity, formatShare, replaceChanged, setText, unknown } from "./format.js";
+import { absent, createTerms, findElement, formatBytes, formatCount, formatDuration, formatEstimate, formatQuantity, formatShare, replaceChanged, setText, unknown } from "./format.js";
 import { History, listExpectedNodes } from "./history.js";
 
 // The limits of the promises and alerts, beyond which a figure is colored.
@@ -66,7 +66,7 @@ function describeArrivals({ status, totals }, recent) {
   return {
     value: `${last.partialRoles.has("gateway") ? "≥ " : ""}${formatCount(countArrivals(last) / last.seconds)}/s`,
     note: `${arrivalCount ? `${formatShare(recent.accepted, arrivalCount)} accepted` : "None"} ${describeWindow(recent)}${coverage}`,
-    color: recent.accepted < minAcceptedShare * arrivalCount ? "amber" : "",
+    color: recent.accepted < minAcceptedShare * arrivalCount && last.refused + last.unconfirmed > 0 ? "amber" : "",
   };
 }
 
@@ -101,7 +101,11 @@ function describeBacklog({ status }, recent) {
   if (unavailableCount > 0) {
     return { value: count ? `≥ ${formatCount(count)}` : unknown, note: `No answer from ${unavailableCount} of ${status.shard_count} shards`, color: "red" };
   }
-  const notes = [count && `Oldest ${formatDuration(status.oldest_unfinished_ms)}`, recent.reruns && `${formatQuantity(recent.reruns, "rerun")} ${describeWindow(recent)}`];
+  const notes = [
+    count && `Oldest ${formatDuration(status.oldest_unfinished_ms)}`,
+    status.queued_count && `${formatCount(status.queued_count)} more queued`,
+    recent.reruns && `${formatQuantity(recent.reruns, "rerun")} ${describeWindow(recent)}`,
+  ];
   return { value: formatCount(count), note: notes.filter(Boolean).join(", ") };
 }
 
@@ -126,5 +130,5 @@ export function showVersion({ version, is_version_unknown: isUnknown }, name) {
   } else if (name) {
     rows.Version = isUnknown ? unknown : "Not deployed";
   }
-  replaceChanged(findElement("version"), Object.entries(rows).map(([term, value]) => createElement("div", "", createElement("dt", "", term), createElement("dd", "", value))));
+  replaceChanged(findElement("version"), createTerms(rows));
 }

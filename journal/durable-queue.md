@@ -1,0 +1,64 @@
+# A durable queue for events and waiting requests
+
+**Status:** built. [docs/queue.md](../docs/queue.md) has the contract.
+
+## Problem
+
+Used as a team on Lambda would, 11,219 of 34,723 confirmation e-mails failed, because an `Event` beyond capacity got 429. Of 400 buyers who obeyed
+`Retry-After`, the 91st was served 394th. The [queue of calls](queued-calls.md) could not take that work: its records are in every replica's memory, each with a whole version, and a new leader sorts them all.
+
+## Where a queued invocation lives
+
+| Option | Verdict |
+| --- | --- |
+| Records in memory, as for calls | About 1 KB each on three stores, and a failover that grows with the backlog. |
+| The result buckets, which take no memory | A record leaves them only with its whole bucket. |
+| **A third kind of table, `kv.DiskTable`** | No hash or filter in memory. Each write reads the old value for the checksum, through Pebble's Bloom filters. A shard keeps a few counters for each function, so a function without a backlog reads nothing. |
+
+The leader caches the first 256 to 512 entries of the index by due time, and scans on a goroutine. A queued record is a `LedgerRecord` with assignment zero, so callers attach to it, and `Complete` saves its error, with the code that existed.
+
+Retries stay in memory. A million failing events would bring them all there, so promotion stops while 1,024 of a function's retries wait in a shard.
+
+## When it leaves
+
+The agreement had `Promote` make a record for the queue of calls. That costs a third commit (`Move`), fixes the version before the wait for a slot, and gives the invocation the priority
+of accepted work, ahead of synchronous requests. Instead **a record stays in the backlog until it has its token and its slot**, and `Promote` is its `Accept`. Waiting then costs no commit, a pause or a deploy covers
+everything that has no slot, and a timeout means that it has not run.
+
+## Order across shards
+
+Each of 12 shards has a twelfth of the line.
+
+| Option | Verdict |
+| --- | --- |
+| One shard for a function's queue | IDs are found by their hash, and one shard would take the whole opening. |
+| Each shard polls the scheduler, as reruns do | Whichever asks first wins. The shards drift apart like random walks. |
+| **Each shard offers its first 8, and the scheduler serves them by due time** | The merge happens where the slots are. A cap's owner already ordered tokens by rank. |
+
+With one offer for each shard, twelve slots that are freed together go to the twelve heads whatever their age, hence 8. Each offer is a request of its own, because the store's pools serve their waiters in the order of asking.
+The order is exact only within a cell.
+
+An arrival with `--queue-timeout` takes the ordinary path, and is queued where it would have been refused, or if its shard has waiting requests. Queueing every request would cost the checkout a commit and its pooled credits.
+It cannot overtake another shard's line, because the scheduler gives a freed slot to a waiting offer before it reads the next request.
+
+## Behind synchronous requests
+
+Nothing is preempted, so priority alone would still refuse a buyer while events fill every slot. Events therefore leave an eighth of the slots free, and stop for 250 ms after an arrival was refused.
+One slot is always theirs, or a sale that is overloaded for hours would expire its own e-mails.
+
+## Cancelling a million
+
+One command for each record would take minutes, during which the rest could start. The epoch is part of the index's key instead: `CancelBacklog` and a deletion start a new one, the ledger promotes no record
+of an old one, and the leader saves their errors at its own pace.
+
+The first version had no change ID. Writing the verifier's round showed that a delayed try would cancel work that was accepted after its repeat had been acknowledged. The shard now keeps the last change ID.
+My first fix read that ID in the gateway, where only outgoing metadata has it, so every cancellation counted as a repeat. Only the end-to-end test could see that.
+
+## Schedules
+
+A timer in the catalog's leader would need a second commit, in another group, to remember what it has sent. Each due time has one ID and so one shard, whose `Enqueue` also advances that shard's cursor.
+`@every` is refused, because its times depend on who evaluates it.
+
+## A saved result that depends on a clock
+
+Expiry and timeouts are the only ones. A wrong clock can end an invocation early, but only one that has not run, with its event kept for a replay.

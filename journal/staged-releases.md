@@ -1,0 +1,43 @@
+# Staged versions, a canary and aliases
+
+**Status:** built. [docs/releases.md](../docs/releases.md) has the contract.
+
+## Problem
+
+A broken deploy took all traffic at once, and `shop:live` was an error. A shard knew one version of a function, and hosts took every lower generation for dead.
+
+## Who picks the version
+
+| Option | Verdict |
+| --- | --- |
+| The gateway, from a cache | A stale cache starts old code, and two tries of one ID could differ. |
+| The leader, with the routing's sequence in `Accept` | A stale one has to be admitted again, which is a loop on the hot path during every change. |
+| **The ledger, when it applies the command** | As before. The leader computes the same function to ask for a credit, and a host already copes with a credit for another version. |
+
+The hash covers the canary's manifest and the ID. Raising the share keeps an ID in the canary, and the next canary gets other IDs.
+
+The routing carries every retained version, so that `NAME:VERSION` needs no change of state. That is up to 7 more descriptors of a few hundred bytes for each function and shard, and one for each alias beyond them.
+The agreement would have moved caps out of `Version`. The catalog instead copies the current cap into the other versions when it propagates them, which changes no format and no reader.
+
+## Staged versions are last in the list of versions
+
+A list of their own would have had to be added to collection, backups, the audit and the restore of URLs, and the one that was forgotten would lose data. In the same list, only rollback and retention look at the flag.
+
+## Generations
+
+A host kills the idle sandboxes of a generation that the catalog calls outdated, and never asks again. So a replaced version that gets an alias or a canary gets a new generation, and a promoted canary keeps its old one as the
+first valid generation. A property test checks that no version that gets traffic is outdated.
+
+## What `rollback` means during a canary
+
+Undoing the last deploy would leave the canary running and replace the good version. It ends the canary.
+
+## Anonymous callers
+
+Every response has `Burst-Version`. With `/fn/NAME:VERSION/` open to all, anybody could go on calling the version before a security fix. They get aliases only, and only if that version's own URL is public too.
+
+## Not done
+
+- An alias has one version. Only the plain name has weights.
+- The canary follows the invocation's ID, not the buyer.
+- Counts by version last a minute in `burst versions`, and otherwise belong to Prometheus. Counting them in the ledger would add a write to every result.
