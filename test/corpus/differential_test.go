@@ -16,6 +16,12 @@ const (
 	reuseStepCount = 1001
 )
 
+// acceptedSites has the only barriers that the compared programs may have, by handler.
+var acceptedSites = map[string][]string{
+	"constant_seeds": {"SplittableRandom", "libruby"}, "descriptors.handler": {"/tmp/state/log"}, "pebble": {"tmp/database"},
+	"use_jsonwebtoken.handler": {"use_jsonwebtoken.js:6"},
+}
+
 // compareWithFresh gives the events 0, 1, ... to a fresh process and to two
 // copies. The second copy would see any state that the first leaked into the image.
 func compareWithFresh(t *testing.T, f *function, stepCount int) {
@@ -26,7 +32,11 @@ func compareWithFresh(t *testing.T, f *function, stepCount int) {
 	}
 	fresh.Kill()
 
-	restore := f.takeSnapshot()
+	f.spec.AcceptedSites = acceptedSites[f.spec.Handler]
+	info, err := manager.Snapshot(t.Context(), f.directory, f.spec)
+	require.NoError(t, err)
+	require.Empty(t, info.Barriers)
+	restore := f.openSnapshot()
 	for copyIndex := range 2 {
 		restored := restore()
 		for step := range expected {
