@@ -32,7 +32,7 @@ func compareWithFresh(t *testing.T, f *function, stepCount int) {
 	}
 	fresh.Kill()
 
-	f.spec.AcceptedSites = acceptedSites[f.spec.Handler]
+	f.spec.AcceptedSites = append(f.spec.AcceptedSites, acceptedSites[f.spec.Handler]...)
 	info, err := manager.Snapshot(t.Context(), f.directory, f.spec)
 	require.NoError(t, err)
 	require.Empty(t, info.Barriers)

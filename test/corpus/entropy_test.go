@@ -102,7 +102,7 @@ await handler();`))
 
 func TestNodeCopiesKeepKeysAndKnowTheirProcessID(t *testing.T) {
 	t.Parallel()
-	compareWithFresh(t, node.newInlineFunction(t, ".mjs", `
+	f := node.newInlineFunction(t, ".mjs", `
 import { execSync } from "node:child_process";
 import { getRandomValues, randomBytes, randomFillSync } from "node:crypto";
 let lazyKey;
@@ -122,7 +122,9 @@ const digest = () => [...values, getKey(), rotatingKey].map((value) => JSON.stri
 const expected = digest();
 export const handler = async () => {
   if (digest() !== expected || Number(execSync("echo $PPID")) !== process.pid) throw new Error("a value or the process ID is wrong");
-};`), defaultStepCount)
+};`)
+	f.spec.AcceptedSites = []string{"main.mjs"}
+	compareWithFresh(t, f, defaultStepCount)
 }
 
 func TestNodeCopiesRenewTheGeneratorsOfContexts(t *testing.T) {
