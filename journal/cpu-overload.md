@@ -38,3 +38,22 @@ The pace removed the waves, and the limit could then be loose enough to refuse n
 
 **Rejected by argument.** A lower limit for all functions refuses sleeping handlers on a host that a neighbour saturates. A window of orders in flight refuses long handlers that use no CPU.
 `/proc/schedstat` would give each CPU's exact queue time, but the kernel of these runs lacks it.
+
+## Result
+
+Three alternating runs at 180 orders a second, about three times the capacity, with seeds 11 to 13. Before is 316a6786 without these changes. No outcome was wrong.
+
+| | Before | After | After, with a host killed in mid-step (one run) |
+| --- | --- | --- | --- |
+| Goodput, orders a second | 0.4; 0.4; 0.0 | 57.1; 69.8; 43.1 | 27.8 |
+| Overhead p50, ms | 15,124; 14,145; 22,058 | 187; 276; 262 | 448 |
+| Overhead p99, ms | 27,941; 28,283; 32,408 | 1,161; 1,569; 3,007 | 3,259 |
+| Start p99, ms | 5,666; 12,278; 20,779 | 478; 684; 313 | 1,319 |
+| Decision p99.9, ms | 38; 56; 36 | 26; 23; 27 | 23 |
+| CPU for each order, ms | 218; 157; 180 | 60; 50; 78 | 88 |
+| Another function's first tries, of 50 | 48; 40; 49 | 50; 50; 50 | 50 |
+| First tries in the next 3 s, of 15 | 15; 0; 0 | 15; 15; 15, at a p99 of 131 ms or less | 15 |
+
+**Missed.** Accepted orders start within 300 ms at p99 in no run, and the run with a killed host kept about half of the goodput.
+
+**Cost.** At 50 orders a second, 5% were refused, most of them in the first second. The former rule refused none of that load in one run and collapsed in another. Nothing was measured on more than 4 cores.
