@@ -27,7 +27,7 @@ These are single runs, and the machine's speed drifted by a third, so compare on
 | 150 | 7.8 | 15.1 | Deferral |
 | 150 | 15.1 | 19.3 | Calls left out of the shares |
 | 150 | 19.3 | 16.1, 17.6 | A deferral of up to 5 s. Rejected. |
-| 180 | 24.9 | 39.9 | 1.5 runs a core instead of 2, with the cell's sum |
+| 180 | 24.9 | 39.9 | Half of the 150 ms and 1.5 runs a core instead of 2, with the cell's sum |
 | 180 | 25.8 | 33.4 | The pace |
 | 180 | 51.6 | 47.8 | With the pace, 2.5 runs a core instead of 1.5. At 40 a second it refused none instead of 5 of 400, so the limit became 3. |
 | 180 | 45.2, 17.4 | 37.4, 49.2 | A caller's cost counts twice. The median overhead fell from 690 and 1,045 ms to 266 and 275. |
@@ -56,4 +56,7 @@ Three alternating runs at 180 orders a second, about three times the capacity, w
 
 **Missed.** Accepted orders start within 300 ms at p99 in no run, and the run with a killed host kept about half of the goodput.
 
-**Cost.** At 50 orders a second, 5% were refused, most of them in the first second. The former rule refused none of that load in one run and collapsed in another. Nothing was measured on more than 4 cores.
+**Cost.** At 50 orders a second, 5% were refused. The former rule refused none of that load in one run and collapsed in another. Nothing was measured on more than 4 cores.
+
+**Cheap handlers are unchanged.** `burst bench sustained --reuse --state-mb 4 --hosts 2 --slots 200 --starts 18000 --duration 6s` shared the same 4 cores with its generator, which retries refusals. It completed 9,229 and 8,418 before, and 10,073 and 8,327 after.
+The median start with retries was 6 to 10 s on both sides, and the decisions' p99.9 over 450 ms. That set-up saturates the gateways and stores too, so it does not show whether hosts alone meet the goal.
