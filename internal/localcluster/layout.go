@@ -183,7 +183,6 @@ func (o Options) resolveOrigin() string {
 
 func (o Options) formatFlags() []string {
 	flags := []string{"--cache-size", fmt.Sprint(cmp.Or(o.CacheBytes, defaultCacheBytes)), "--link-mbit", fmt.Sprint(o.LinkMbit), "--origin", o.Origin}
-	flags = append(flags, "--shards", "12") // It never grows, so it needs fewer than the default of a node.
 	if o.Slots != 0 {
 		flags = append(flags, "--slots", fmt.Sprint(o.Slots))
 	}

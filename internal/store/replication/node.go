@@ -20,8 +20,9 @@ import (
 
 const (
 	maxShardCount = 1024
-	// defaultShardCount gives 3, 4, 6, 9, 12 and 18 stores equal shares of the leaders.
-	defaultShardCount = 36
+	// defaultShardCount gives 3, 4, 6 and 12 stores equal shares of the leaders. More shards slow the functions that have a
+	// small cap, whose tokens move between them; see journal/slow-stores.md.
+	defaultShardCount = 12
 )
 
 // Node is one store.
