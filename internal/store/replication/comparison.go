@@ -112,7 +112,7 @@ func (r *replica) isOutvotedByLiveStores(storeID uint64) bool {
 // comparison resolves conflicts between the checksums of a group's replicas:
 //
 //   - A state that was loaded from the disk serves no request before it has been compared with the others.
-//   - A replica that is outvoted does not campaign, and as a leader hands over to a rival.
+//   - A replica that is outvoted campaigns only if no other can. It then serves nothing, and hands over to a rival.
 //   - A leader also hands over to a rival that is not outvoted and has all of its records.
 //   - A follower discards its state if all have voted, and the leader is not outvoted and has all of its records.
 //

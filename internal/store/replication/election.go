@@ -79,11 +79,21 @@ func (r *replica) getRank(excludedID uint64) int {
 
 func (r *replica) campaign() {
 	r.election.waitTicks = min(1+r.election.leaderlessTicks/10, 10)
-	if r.recovery.isCaughtUp(r.getLast()) && slices.Contains(r.replicas.GetVoters(), r.engine.storeID) && !r.isOutvoted(r.engine.storeID) &&
+	isOutvoted := r.isOutvoted(r.engine.storeID)
+	if r.recovery.isCaughtUp(r.getLast()) && slices.Contains(r.replicas.GetVoters(), r.engine.storeID) && (!isOutvoted || r.isOnlyCandidate()) &&
 		!r.isBeingDemoted(r.engine.storeID) {
+		r.comparison.isVerified = r.comparison.isVerified && !isOutvoted
 		mustSucceed(r.raw.Campaign())
 		r.isDirty = true
 	}
+}
+
+// isOnlyCandidate reports whether the other voters are live, and have long been unable to campaign for lack of entries.
+func (r *replica) isOnlyCandidate() bool {
+	return r.election.leaderlessTicks > 2*repollIntervalTicks && !slices.ContainsFunc(subtract(r.replicas.GetVoters(), []uint64{r.engine.storeID}), func(id uint64) bool {
+		report := r.getReplicaReport(id)
+		return report == nil || report.IsRecovered
+	})
 }
 
 // observeRoleChange is called after the term, the role or the leader has changed.
