@@ -99,6 +99,7 @@ func Open(config Config) (c *Cache, err error) {
 		if c.logs[class], err = openLog(filepath.Join(config.Directory, name), segmentBytes); err != nil {
 			return nil, errors.Join(err, c.close())
 		}
+		c.logs[class].UseChecksums()
 	}
 	c.metrics = newMetrics(config.Metrics, c)
 	if err := c.evictFor(0); err != nil {

@@ -3,6 +3,7 @@ package chunklog
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -78,10 +79,15 @@ func (l *Log) appendToSegment(entries []Entry) (count int, err error) {
 		l.activeHeaders = append(l.activeHeaders, headers...)
 	}
 
+	var checksums [maxWriteCount]uint32
+	for index := 0; index < count && l.usesChecksums; index++ {
+		checksums[index] = crc32.Checksum(entries[index].Stored, checksumTable)
+	}
+
 	l.indexMu.Lock()
 	defer l.indexMu.Unlock()
-	for _, entry := range entries[:count] {
-		l.insertLocked(entry.Hash, location{segmentID: target.id, offset: target.size + RecordOverhead, length: uint32(len(entry.Stored)), tag: entry.Tag})
+	for index, entry := range entries[:count] {
+		l.insertLocked(entry.Hash, location{segmentID: target.id, offset: target.size + RecordOverhead, length: uint32(len(entry.Stored)), tag: entry.Tag, checksum: checksums[index]})
 		target.size += RecordOverhead + int64(len(entry.Stored))
 	}
 	l.size += int64(byteCount)

@@ -79,6 +79,38 @@ func TestDamagedFileNeverYieldsWrongBytes(t *testing.T) {
 	})
 }
 
+func TestChecksumsDetectDamageWhileTheLogIsOpen(t *testing.T) {
+	chunks, directory := chunktest.GenerateSet(1, 8, 50), filepath.Join(t.TempDir(), "log")
+	recordSize := chunklog.RecordOverhead + len(chunks.Stored[0])
+	rapid.Check(t, func(t *rapid.T) {
+		require.NoError(t, os.RemoveAll(directory))
+		log, err := chunklog.Open(directory, 1<<20)
+		require.NoError(t, err)
+		defer log.Close()
+		log.UseChecksums()
+		for index, hash := range chunks.Hashes {
+			require.NoError(t, log.Append(hash, chunks.Stored[index], 0))
+		}
+		path := filepath.Join(directory, "0000000000000001.chunks")
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		damagedIndex := rapid.IntRange(1, len(chunks.Hashes)-1).Draw(t, "damagedIndex")
+		if record := content[damagedIndex*recordSize:][:recordSize]; rapid.Bool().Draw(t, "isMisplaced") {
+			copy(record, content)
+		} else {
+			record[rapid.IntRange(chunklog.RecordOverhead, recordSize-1).Draw(t, "offset")] ^= rapid.ByteMin(1).Draw(t, "mask")
+		}
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		for index, hash := range chunks.Hashes {
+			if stored, err := log.Read(hash); index == damagedIndex {
+				require.ErrorIs(t, err, chunk.ErrCorrupt)
+			} else {
+				require.Equal(t, chunks.Stored[index], stored)
+			}
+		}
+	})
+}
+
 func TestCorruptChunkIsReportedOnceAndRemoved(t *testing.T) {
 	directory, chunks := t.TempDir(), chunktest.GenerateSet(1, 4, 100)
 	writeLog(t, directory, chunks)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	// RecordOverhead is the size of a record's header: magic, little-endian length and hash.
 	RecordOverhead = 4 + 4 + chunk.HashSize
 )
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // segment is one file of records. Log.indexMu guards size, liveBytes, syncedSize and hashes.
 type segment struct {
@@ -89,6 +92,9 @@ func (s *segment) read(buffer []byte, hash chunk.Hash, position location) ([]byt
 			s.hasIOError.Store(true)
 		}
 		return nil, fmt.Errorf("read chunk %s: %w", hash, errors.Join(err, chunk.ErrCorrupt))
+	}
+	if position.checksum != 0 && crc32.Checksum(stored, checksumTable) == position.checksum {
+		return stored, nil
 	}
 	if err := chunk.Verify(hash, stored); err != nil {
 		return nil, err
