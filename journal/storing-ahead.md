@@ -53,8 +53,19 @@ ranked list has few such runs. It now announces 32 reads to the kernel and then 
 ## An idle host stores at the rate of its link
 
 At 100 Mbit/s, three versions of 320 MB in all were on the hosts 26 s after their deploy, so a sale that opened sooner met nearly empty caches. The cap
-protected traffic, and an idle host has none. It now applies only within a second of a running sandbox or of another host's fault. The pacer still holds the owners
+protected traffic, and an idle host has none. It now applies only within a second of a running sandbox. The pacer still holds the owners
 and the stores at half of their processors, and a surge still pauses storing. An explicit `--store-ahead-mbit` remains a limit at all times.
+
+My first version also kept the cap for a second after another host's fault, and began at 16 MB/s. But each host reads the manifest by faults before it stores a version, so
+the hosts capped each other. Time from the acknowledgement until three hosts had 129 MB, which the link carries in 1.03 s, with three stores on seven cores of a shared Xeon virtual machine:
+
+| Variant | Seconds, each run |
+| --- | --- |
+| 100 Mbit/s | 10.2 |
+| First version | 4.4, 4.3 |
+| That, with all processors for the Go runtime; with the link priority of subscriptions; with rounds of eight times the size | 4.3; 4.4; 4.3 |
+| That, without the pacer; with all four changes, under a heavier load of other programs | 1.8; 4.1 |
+| **Only sandboxes count, and the pacer begins at 128 MB/s** | 1.7 |
 
 `burst ready` asks the schedulers, which already have each host's share of the version, free slots and memory. It is a check and no command to fetch: the plan
 fetches whatever fits, so a version that stays missing needs a larger cache or another deploy, which its message names.

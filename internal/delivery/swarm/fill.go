@@ -20,7 +20,8 @@ import (
 const (
 	// DefaultStoreAheadMbit applies while a host has work. It is a tenth of a 1 Gbit/s link, and stores 750 MB a minute.
 	DefaultStoreAheadMbit = 100
-	// idleDelay is the time without a sandbox or a fault after which the default does not apply.
+	// idleDelay is the time without a running sandbox after which the default does not apply. Other hosts' faults do not
+	// count, because each host that stores a version reads its manifest that way.
 	idleDelay = time.Second
 	// fillRoundCount chunks are grouped by owner at a time, which makes one large message for each host of a cell.
 	fillRoundCount = 2048
@@ -64,9 +65,9 @@ type fillSet struct {
 func newFillSet(config Config) *fillSet {
 	return &fillSet{
 		config:      config,
-		sparePacer:  pacer{targetUtilization: spareUtilization},
-		aheadPacer:  pacer{targetUtilization: aheadUtilization},
-		urgentPacer: pacer{targetUtilization: aheadUtilization, minRate: getStoreAheadRate(config)},
+		sparePacer:  pacer{targetUtilization: spareUtilization, idleRate: idleFillRate},
+		aheadPacer:  pacer{targetUtilization: aheadUtilization, idleRate: idleAheadRate},
+		urgentPacer: pacer{targetUtilization: aheadUtilization, idleRate: idleAheadRate, minRate: getStoreAheadRate(config)},
 	}
 }
 
@@ -79,7 +80,7 @@ func (s *fillSet) getMaxRate(priority Priority, now time.Time) float64 {
 	if s.config.HasRunningSandbox != nil && s.config.HasRunningSandbox() {
 		s.sandboxTimeNs.Store(now.UnixNano())
 	}
-	isIdle := now.Sub(time.Unix(0, max(s.sandboxTimeNs.Load(), s.faultTimeNs.Load()))) > idleDelay
+	isIdle := now.Sub(time.Unix(0, s.sandboxTimeNs.Load())) > idleDelay
 	if priority > fillUrgent || isIdle && s.config.StoreAheadBitsPerSecond == 0 {
 		return math.MaxFloat64
 	}

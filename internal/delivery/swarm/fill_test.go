@@ -112,9 +112,8 @@ func TestOnlyAnIdleHostWithoutALimitStoresAtTheRateOfItsLink(t *testing.T) {
 		isRunning = false
 		require.InEpsilon(t, defaultRate, measureRate(fills), 0.3)
 		time.Sleep(idleDelay)
-		require.Greater(t, measureRate(fills), 10*defaultRate)
 		fills.observeFault()
-		require.Equal(t, defaultRate, fills.getMaxRate(fillAhead, time.Now()))
+		require.Greater(t, measureRate(fills), 10*defaultRate)
 	})
 }
 

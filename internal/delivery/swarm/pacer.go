@@ -14,17 +14,19 @@ const (
 	// quarter of one processor.
 	idleFillRate = 16 << 20
 	minFillRate  = 256 << 10
+	// idleAheadRate is about 1 Gbit/s. A host with traffic has a lower limit on storing ahead.
+	idleAheadRate = 128 << 20
 )
 
 // pacer limits the rate of fills to what the processors of this host, and of the nodes that its chunks come through,
 // have to spare. The exchange's windows do the same for the links. It is safe for concurrent use.
 //
 // The rate halves in an interval in which the processors are saturated, and up to doubles in one in which they are
-// below the target and a fill has had to wait. It is at least the share of idleFillRate that they have room for, so
+// below the target and a fill has had to wait. It is at least the share of idleRate that they have room for, so
 // a fill that begins in a surge takes nothing at first, and needs no time to recover after it. Senders do not delay a
 // reply, which a reader would take for a stall. They report their utilization in it.
 type pacer struct {
-	targetUtilization, minRate float64
+	targetUtilization, minRate, idleRate float64
 
 	mu sync.Mutex
 	// balanceBytes is negative while fills must wait.
@@ -70,7 +72,7 @@ func (p *pacer) getDelay(now time.Time, utilization, maxRate float64) time.Durat
 		if room < 0 || p.hasWaited && p.replyCount > 0 {
 			p.rate *= math.Exp2(room)
 		}
-		p.rate = min(max(p.rate, p.minRate, room*idleFillRate, float64(minFillRate*runtime.NumCPU())), maxRate)
+		p.rate = min(max(p.rate, p.minRate, room*p.idleRate, float64(minFillRate*runtime.NumCPU())), maxRate)
 		p.adjustTime, p.hasWaited, p.replyCount, p.utilizationSum = now, false, 0, 0
 	}
 	if p.balanceBytes >= 0 {
