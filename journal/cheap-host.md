@@ -63,3 +63,18 @@ for each at every size. The 20 cores were three quarters busy, and what limits t
 | The launcher and the stub | 1.0 | Two clones 0.3 |
 
 250 restores a second for each core would be 4 ms, which is less than the copies' own share. It needs fewer pages mapped and unmapped, not a faster host.
+
+## Against the release
+
+On that machine, in three alternating runs of `315b97f` and `39dd4cf`, which also has other work:
+
+| | `315b97f` | `39dd4cf` |
+| --- | --- | --- |
+| A warm call of the heap functions at 5,000 a second: host, ms | 0.97; 0.87; 0.89 | 0.94; 0.92; 0.85 |
+| Restores a second on 20 cores | 1,738; 1,749; 1,932 | 2,002; 2,118; 2,111 |
+| The checkout at 150 a second, one run each after a lead-in of 30 s: host, ms for each order | 14.4 | 12.9 |
+
+**The warm call did not get cheaper.** Those handlers return within the first sample's delay and open no socket, so none of these changes concerns them, and I did not profile that case. `21284de` was not run again.
+The checkout's gain is also smaller here than the 40% above. That table began at a commit after the release, and the two were not compared on one machine. Why four hosts on 16 mostly idle cores use as much for each order as one on 4 is not established.
+
+A wrong guess: I took much of the hosts' time for storing the new versions ahead. A lead-in of 30 s in place of 5 changed nothing (12.9 ms in both).

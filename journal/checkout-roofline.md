@@ -55,3 +55,16 @@ An order is four invocations, each with an acceptance and a result, and the jour
 So the goal of 1.5 times the floor's CPU is below what this design can reach with every invocation replicated, even with full batches and optimized code in every copy. The goal of 400 orders a second
 on 16 cores allows 38 ms, less the slack that a p99 of 100 ms needs. A sandbox serves one order at a time, so that rate needs about 130 copies each of `shop` and `payment`, and more at the step. Their first invocations
 must fit into the first 100 ms, which are 1.6 core-seconds for 40 orders: 40 ms for each order's four fresh copies.
+
+## The result
+
+[performance.md](../docs/performance.md#a-checkout-on-16-cores) has the last comparison. The steps to it, on 16 cores of an idle AMD EPYC machine, in single runs except the last row:
+
+| Commit | Added | Result |
+| --- | --- | --- |
+| `b27bfbe` | [A cheaper host](cheap-host.md) | With various settings, and two clusters at once on separate cores, 3 of 7 runs at 150 a second collapsed. The others used 56 to 61 ms for each order. Both runs at 300 collapsed. |
+| `39dd4cf` | Prepared first requests, cheaper rounds | 150 a second at a p99 of 109 to 122 ms, with 44 ms. 250 with a new Redis connection for each call, with 42 ms. Goodput 211 at 300, and 127 at 400. |
+| `08d663e` | Admission by CPU cost | Goodput 348 to 358 at 400, with 34 to 35 ms. |
+
+That machine ran `315b97f` at 150 a second without a collapse, in one run, so the first row's collapses owe something to its neighbours, which took up to an eighth of the CPU time.
+35 ms is 1.9 times the bound above. The handlers take 14 ms against the floor's 8.7, because each copy serves about 30 orders in the step. Hosts and stores take 19, mostly in wake-ups between threads and processes.
