@@ -66,5 +66,5 @@ must fit into the first 100 ms, which are 1.6 core-seconds for 40 orders: 40 ms 
 | `39dd4cf` | Prepared first requests, cheaper rounds | 150 a second at a p99 of 109 to 122 ms, with 44 ms. 250 with a new Redis connection for each call, with 42 ms. Goodput 211 at 300, and 127 at 400. |
 | `08d663e` | Admission by CPU cost | Goodput 348 to 358 at 400, with 34 to 35 ms. |
 
-That machine ran `315b97f` at 150 a second without a collapse, in one run, so the first row's collapses owe something to its neighbours, which took up to an eighth of the CPU time.
+That machine ran `315b97f` at 150 a second without a collapse, in one run, so the first row's collapses owe something to its neighbours, for which its CPUs waited up to a seventh as long as they ran.
 35 ms is 1.9 times the bound above. The handlers take 14 ms against the floor's 8.7, because each copy serves about 30 orders in the step. Hosts and stores take 19, mostly in wake-ups between threads and processes.
