@@ -99,3 +99,8 @@ lost entries. Skipped stores are now polled until they answer.
 
 On a busy machine, a follower once gave way to a leader with an extra record before the third replica had reported the same index. No record was lost, but the
 one that should have been outvoted spread. A follower now waits for the checksum of every voter.
+
+## An outvoted replica with the longest log
+
+A rare run of the simulation left a group without a leader. The replica that lacked records had an uncommitted entry, which became the others' floor after a restart, and it did not campaign because it was outvoted.
+It now campaigns after a second in which every other voter is live and below its floor. As a leader it is unverified, so it serves nothing, and hands over once a rival has its log.

@@ -55,3 +55,24 @@ The stream was not measured alone.
 The goal is missed at 10,000 a second: whole stores took 0.53 ms for each invocation on separate machines, and 0.32 ms at 25,000 before the last changes. Most of the
 remainder is system calls and wake-ups, which do not grow with the rate. Pebble syncs one write at a time, so an append waits for the running sync too.
 An idle store still uses about 2% of a core, for 50 heartbeats a second to each peer.
+
+## One follower for each round
+
+A commit needs one follower, so the other now gets a tick's entries in one append. A commit that takes twice the usual time and 1 ms more sends them at once, and swaps the roles for all of the store's groups.
+That happened for 0.4 to 3% of the calls. The price is that a commit waits for one chosen follower, not for the faster of two, and that the successor of a failed leader can be 20 ms behind.
+
+Four cores of an overloaded 32-core AMD EPYC virtual machine for the whole cluster, 500 calls a second, three alternating runs. Times vary by 15% between runs, and the counts do not.
+
+| Each row adds to the one named | Stores' CPU for each call, ms | Syncs | Context switches | Call p50, ms |
+| --- | --- | --- | --- | --- |
+| A: before | 3.15 to 3.64 | 4.5 to 4.9 | 76 to 79 | 6.3 to 8.8 |
+| **B: A with a deferred follower** | 2.69 to 2.80 | 3.5 to 3.7 | 63 to 66 | 5.5 to 6.7 |
+| **C: B with 4 ms of timer slack for the runtime's monitor thread** (1 ms is built) | 2.21 to 2.70 | 3.6 to 3.8 | 44 to 50 | 4.4 to 6.9 |
+| D: B with `runtime.entersyscallblock` around `fdatasync` | 2.58 to 2.89 | 3.4 to 3.8 | 67 to 71 | 5.4 to 6.1 |
+| E: C and D with `GOMAXPROCS` 1 | 1.69 to 2.10 | 3.7 to 3.9 | 26 to 27 | 4.2 to 5.9 |
+
+E is the cheapest, and is not built: with one processor, a compaction, a hash or a disk read stops every commit, and it saves CPU only at rates at which there is plenty. Without D, one processor made commits take 2.7 instead of 1.8 ms.
+
+Against 315b97f, with everything that is built: 2.71 to 3.07 ms against 3.25 to 3.43 at 500 a second, and 1.17 to 1.30 against 1.50 to 1.91 with 64 clients, who got 1,362 to 1,480 calls a second against 1,042 to 1,376.
+An idle call took 4.9 to 5.7 ms against 4.2 to 6.4. The goals of half the CPU and of 2.5 ms are missed. The profile is flat: `fdatasync` 16%, socket writes 10%, applying 9%.
+A credit for sequential callers is not built: a spare credit needs an idle sandbox, and three stores would compete for the caller's only one.
