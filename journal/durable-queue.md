@@ -46,6 +46,9 @@ It cannot overtake another shard's line, because the scheduler gives a freed slo
 Nothing is preempted, so priority alone would still refuse a buyer while events fill every slot. Events therefore leave an eighth of the slots free, and stop for 250 ms after an arrival was refused.
 One slot is always theirs, or a sale that is overloaded for hours would expire its own e-mails.
 
+I had taken slots for the only shared resource. With a handler that returns at once, the backlog drained as fast as the stores' processors allowed, and a synchronous function's p99 went from 7.6 ms to 169 ms.
+A store that gets synchronous requests now paces its promotions to keep its processors half idle. Each shard gets equal turns, so the order of events between shards drifts meanwhile; waiting requests are not paced.
+
 ## Cancelling a million
 
 One command for each record would take minutes, during which the rest could start. The epoch is part of the index's key instead: `CancelBacklog` and a deletion start a new one, the ledger promotes no record
@@ -62,3 +65,17 @@ A timer in the catalog's leader would need a second commit, in another group, to
 ## A saved result that depends on a clock
 
 Expiry and timeouts are the only ones. A wrong clock can end an invocation early, but only one that has not run, with its event kept for a replay.
+
+## Figures
+
+`go test ./test/e2e -run 'TestLoad(Of|During)' -v -queue.events N`. All nodes and the clients shared **three cores** of a busy machine, with 2 hosts of 25 slots. Each figure is from one run.
+
+| Goal | Measured | Verdict |
+| --- | --- | --- |
+| A million events, each with one result, through kills of a store, a host and a gateway | 100,000 from the Go SDK, all with one result | Met at a tenth of the size |
+| The stores' memory stays flat | Anonymous memory 200 MiB before, 240 MiB with 100,000 queued, 275 MiB after their results. In the run with 24,000, the store that had been restarted reached 340 MiB, and the others 230 MiB. | Not shown: Pebble's caches were still filling. A simulation bounds the leader's part. |
+| Enqueueing is as fast as invoking | 1,550 to 2,030 a second, against 780 to 910 synchronous invocations | Met; `burst bench sustained` was not run beside it |
+| A failover is as quick with the backlog | 40 invocations from the kill took 110 ms without it and 62 ms with 100,000; 54 and 76 ms with 24,000 | Met, within the noise |
+| A synchronous p99 rises by under 20% | Unpaced 7.6 to 169 ms. Paced 13.9 to 20.4 ms, and 30 ms in the first seconds, at 150 events a second | **Missed** by these cores, which the stores share with the sandboxes |
+| Of 2,000 buyers for 50 slots, none is overtaken by one who arrived a second later | At most 153 ms later, and 233 ms under a cap of 40 | Met |
+| They are accepted within 50 ms | p99 28 ms, and 88 ms under the cap | **Missed** under a cap, where shards poll the owner |

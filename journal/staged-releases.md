@@ -36,6 +36,17 @@ Undoing the last deploy would leave the canary running and replace the good vers
 
 Every response has `Burst-Version`. With `/fn/NAME:VERSION/` open to all, anybody could go on calling the version before a security fix. They get aliases only, and only if that version's own URL is public too.
 
+## Figures
+
+`TestLoadDuringARelease`, once, on three shared cores: 83 restores a second of a Python function with a million strings, on 3 hosts. The `burst` profile itself was not run.
+
+| Step of 500 invocations | On the new version, after the acknowledgement | Start latency p50, p99 | Accepted |
+| --- | --- | --- | --- |
+| Stable, from idle | 0 of 448 | 5.2, 232 ms | 500 |
+| 5% canary | 23 of 447 | 5.2, 20 ms | 500 |
+| Promoted | 449 of 449 | 4.3, 18 ms | 500 |
+| Rolled back | 0 of 449 | 4.3, 22 ms | 498 |
+
 ## Not done
 
 - An alias has one version. Only the plain name has weights.

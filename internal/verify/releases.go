@@ -19,7 +19,7 @@ const (
 	maxQueueDelay  = 500 * time.Millisecond
 	releaseAlias   = "live"
 	// roundInterval keeps the queue a small part of the load.
-	roundInterval = 200 * time.Millisecond
+	roundInterval = time.Second
 )
 
 // releaseOperator repeats one round on a function with two versions: pause, fill the queue, cancel a part of it, change the

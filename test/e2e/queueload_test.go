@@ -114,7 +114,11 @@ func TestLoadOfQueuedEvents(t *testing.T) {
 	startTime := time.Now()
 	require.NoError(t, cluster.client.SetPaused(ctx, "mail", false))
 	time.Sleep(2 * time.Second)
+	measureShop("from two seconds after the backlog's start")
+	before, _ := cluster.client.GetStatus(ctx)
 	measureShop("beside the backlog")
+	after, _ := cluster.client.GetStatus(ctx)
+	t.Logf("meanwhile %d events/s", (before.QueuedCount-after.QueuedCount)/10)
 	for _, node := range []string{"store-1", "host-0", "gateway-0"} {
 		require.NoError(t, cluster.Kill(ctx, node))
 		time.Sleep(time.Second)

@@ -42,6 +42,8 @@ func (l *leader) ListBacklogItems(partition ledger.Partition, after ledger.Backl
 	}()
 }
 
+func (l *leader) ReserveEventStart() time.Duration { return l.service.pacer.reserveStart(l.Now()) }
+
 func (l *leader) CancelRun(slot *wire.LedgerSlot, run *wire.RunID) {
 	if link := l.service.hosts[slot.HostEpoch]; link != nil && link.stream != nil {
 		l.service.loop.send(link.stream, &wire.RunCommands{Cancellations: []*wire.ReleaseRequest{{Run: run, ReservationId: slot.ReservationId}}})

@@ -162,6 +162,9 @@ func (s *Service) startCall(c *call, queueDelayUs uint32) {
 		c.sendState(stateShed)
 	default:
 		submit.DecisionTimeoutUs -= min(queueDelayUs, timeoutUs)
+		if !submit.IsQueued && submit.CallDepth == 0 {
+			s.pacer.lastForegroundTime = s.loop.now
+		}
 		c.leader.coordinator.Submit(submit, &c.Caller)
 		submit.Event = nil // The call outlives the event's part of the budget.
 	}

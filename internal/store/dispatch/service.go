@@ -26,6 +26,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/fence"
+	"github.com/burst-runtime/burst/internal/host/cpuload"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
@@ -92,6 +93,7 @@ type Service struct {
 	// The fields of this block belong to the loop. ctx ends with Run.
 	ctx      context.Context
 	budget   *bytebudget.Budget
+	pacer    eventPacer
 	gateways map[*gatewayStream]struct{}
 	// hosts is keyed by epoch. sweepTime is the clock of their failure detectors.
 	hosts     map[uint64]*hostLink
@@ -128,6 +130,7 @@ func New(config Config) (*Service, error) {
 		activity:           activity.NewTable(),
 		coordinatorMetrics: coordinator.NewMetrics(config.Metrics),
 		loop:               newLoop(),
+		pacer:              eventPacer{getUtilization: new(cpuload.Monitor).GetUtilization},
 		budget:             bytebudget.New(config.LinkBitsPerSecond, runtime.GOMAXPROCS(0)),
 		gateways:           map[*gatewayStream]struct{}{},
 		hosts:              map[uint64]*hostLink{},

@@ -35,6 +35,8 @@ type BacklogEnvironment interface {
 	FindBacklogRecord(key ledger.Key) *wire.LedgerRecord
 	// ListBacklogItems is ledger.ListBacklogItems on a state that is not older than the call.
 	ListBacklogItems(partition ledger.Partition, after ledger.BacklogItem, maxCount int, done func([]ledger.BacklogItem))
+	// ReserveEventStart returns the time after which one more queued event may be selected.
+	ReserveEventStart() time.Duration
 	// CancelRun asks a host to end an assignment. The request may be lost.
 	CancelRun(slot *wire.LedgerSlot, run *wire.RunID)
 }

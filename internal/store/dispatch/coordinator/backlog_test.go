@@ -21,6 +21,13 @@ func (l *simLeader) GetShardCount() int                    { return l.world.conf
 func (l *simLeader) IsOwnKey(key ledger.Key) bool          { return l.world.findShard(key) == l.shard }
 func (*simLeader) CancelRun(*wire.LedgerSlot, *wire.RunID) {} // Every such message is lost.
 
+func (l *simLeader) ReserveEventStart() time.Duration {
+	if l.world.drawChance(l.world.faults.longDelay) {
+		return l.world.drawDelay(50 * time.Millisecond)
+	}
+	return 0
+}
+
 func (l *simLeader) FindBacklogRecord(key ledger.Key) *wire.LedgerRecord {
 	return l.ledger.FindBacklogRecord(l.state, key)
 }

@@ -45,6 +45,8 @@ type partition struct {
 	endingCount int
 	// wakeTime is when the earliest timer expires, or zero.
 	wakeTime time.Time
+	// reservedStart is when the next event may be selected, or zero without a reservation.
+	reservedStart time.Time
 }
 
 func (c *Coordinator) getPartition(name ledger.Partition) *partition {
@@ -149,6 +151,9 @@ func (c *Coordinator) startItem(p *partition, item ledger.BacklogItem, nowUnixNs
 	if isOverdue && p.endingCount >= maxEndingCount || !isOverdue && (item.DueUnixNs > nowUnixNs || len(p.selected) >= maxSelectedCount || c.isPromotionBlocked(p.Function)) {
 		return false
 	}
+	if !isOverdue && p.Class == backlogEvent && !c.takeEventStart(p) {
+		return false
+	}
 	inv := c.findInvocation(ledger.Key{Function: p.Function, InvocationID: item.InvocationID})
 	if inv == nil || inv.state != stateInBacklog {
 		return true
@@ -168,6 +173,19 @@ func (c *Coordinator) startItem(p *partition, item ledger.BacklogItem, nowUnixNs
 		c.getQueue(p.Function).setLimit(c.config.Ledger.GetCap(inv.record))
 		c.joinQueue(inv, rank)
 	}
+	return true
+}
+
+// takeEventStart keeps one reservation for each partition, so the partitions of a store take turns.
+func (c *Coordinator) takeEventStart(p *partition) bool {
+	if p.reservedStart.IsZero() {
+		p.reservedStart = c.env.Now().Add(c.env.ReserveEventStart())
+	}
+	if delay := p.reservedStart.Sub(c.env.Now()); delay > 0 {
+		c.wakePartition(p, delay)
+		return false
+	}
+	p.reservedStart = time.Time{}
 	return true
 }
 
