@@ -75,7 +75,7 @@ def handler(event, context): return pool.read(16).hex()`})
 	fallback := getMode("deploy", "codes", source, "--runtime", "python", "--handler", "app.handler", "--env", "TABLE_MB=50", "--no-reuse")
 	require.NotEqual(t, api.SnapshotFull, fallback)
 	assert.NotEqual(t, cluster.invoke(t, "codes", "", "{}").Body, cluster.invoke(t, "codes", "", "{}").Body)
-	assert.Regexp(t, fallback+"\n$", runCommand(t, cluster.newCommand(t, "versions", "codes")))
+	assert.Regexp(t, `Z  `+fallback+`\s`, runCommand(t, cluster.newCommand(t, "versions", "codes")))
 
 	output, err := cluster.newCommand(t, "update", "codes", "--env", "TABLE_MB=110").CombinedOutput()
 	require.Error(t, err)
