@@ -1,4 +1,4 @@
-// Package knownfailure runs the tests of the README's known issues. Such a test asserts the right behavior, and is
+// Package knownfailure runs the tests of the entries of docs/known-issues.md. Such a test asserts the right behavior, and is
 // reported as skipped, never as passed, while that assertion fails. Its set-up uses the *testing.T, so an error
 // there is an ordinary failure.
 package knownfailure
