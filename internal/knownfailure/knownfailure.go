@@ -25,7 +25,7 @@ func Expect(t Test, issue string, assertions func(require.TestingT)) {
 		t.Skipf("known failure: %s\n%s", issue, failures)
 		return
 	}
-	t.Fatalf("known issue %q no longer occurs: remove it from README.md and make this an ordinary test", issue)
+	t.Fatalf("known issue %q no longer occurs: remove it from docs/known-issues.md and make this an ordinary test", issue)
 }
 
 // ExpectIntermittent ends a test of a bug that depends on a race, and skips it whether or not assertions pass.

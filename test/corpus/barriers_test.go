@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/host/barrier"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func (f *function) withAcceptedSites(sites ...string) *function {
@@ -171,6 +172,20 @@ started = asyncio.run(asyncio.wait_for(read_clock(), 60))`,
 		"process.pid": `const { pid } = process; Math.random(); const started = pid === Number(require("fs").readlinkSync("/proc/self")) && Date.now();`,
 	}, func(t *testing.T, source string) {
 		check(t, node.newInlineFunction(t, ".js", source+"\nMath.random(); exports.handler = async () => started;"))
+	})
+}
+
+func TestEarlySnapshotPrecedesAClockReadOfNativeCode(t *testing.T) {
+	t.Parallel()
+	selected := python.newInlineFunction(t, ".py", `import functools, os, time
+started = functools.partial(time.time)() * 1000
+os.urandom(8)
+def handler(event, context): return started`).deployAs(barrier.Early)
+	time.Sleep(10 * time.Millisecond)
+	earliest := time.Now().UnixMilli() - 2
+	started := decodeJSON[float64](t, selected.restore().call("0"))
+	knownfailure.Expect(t, "an early snapshot follows a clock read that native code makes", func(t require.TestingT) {
+		require.GreaterOrEqual(t, started, float64(earliest))
 	})
 }
 
