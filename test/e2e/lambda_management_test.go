@@ -131,6 +131,10 @@ func TestLambdaManagementAPI(t *testing.T) {
 		}
 		_, err := sdk.CreateFunctionUrlConfig(ctx, &lambda.CreateFunctionUrlConfigInput{FunctionName: name, AuthType: types.FunctionUrlAuthTypeAwsIam})
 		assert.ErrorContains(t, err, "AuthType")
+		_, err = sdk.CreateAlias(ctx, &lambda.CreateAliasInput{FunctionName: name, Name: aws.String("public"), FunctionVersion: aws.String("1")})
+		require.NoError(t, err)
+		_, err = sdk.CreateFunctionUrlConfig(ctx, &lambda.CreateFunctionUrlConfigInput{FunctionName: name, Qualifier: aws.String("public"), AuthType: types.FunctionUrlAuthTypeNone})
+		assert.ErrorContains(t, err, "first create a URL without a Qualifier")
 	})
 	t.Run("a token may do what it may in the native API", func(t *testing.T) {
 		token, err := c.client.CreateToken(ctx, api.TokenSpec{Functions: []string{"shop"}, Scopes: []string{api.ScopeDeploy}})

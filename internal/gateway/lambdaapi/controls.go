@@ -25,7 +25,7 @@ const (
 	maxTagCount, maxTagKeyBytes, maxTagValueBytes = 50, 128, 256
 )
 
-// putURL opens the function's one URL, which serves every qualifier.
+// putURL opens the function's one URL, which serves every qualifier. A request for one qualifier alone must therefore open nothing.
 func (c *call) putURL() (any, error) {
 	authType, encodedCORS := authTypeNone, json.RawMessage(nil)
 	var cors fields
@@ -39,6 +39,10 @@ func (c *call) putURL() (any, error) {
 	state, _, _, err := c.loadQualifiedVersion()
 	if err != nil {
 		return nil, err
+	}
+	if c.qualifier != "" && !state.Versions[0].GetConfig().GetUrl().GetIsPublic() {
+		return nil, newParameterError("a URL for Qualifier %.80q would also make $LATEST and every alias of function %q public; "+
+			"to allow that, first create a URL without a Qualifier", c.qualifier, c.function)
 	}
 	if c.r.Method == http.MethodPut { // An update may omit AuthType, so it must open nothing.
 		if _, err := c.describeURL(state); err != nil {
@@ -77,15 +81,13 @@ func (c *call) getURL() (any, error) {
 	return c.describeURL(state)
 }
 
-// listURLQualifiers has the empty one for a URL that the native API has opened.
+// listURLQualifiers has the empty one whenever the URL is open.
 func (s functionState) listURLQualifiers() []string {
 	qualifiers := slices.Collect(maps.Keys(s.selectLabels(urlLabelPrefix)))
 	if s.Versions[0].GetConfig().GetUrl() == nil {
 		return nil
-	} else if len(qualifiers) == 0 {
-		return []string{""}
 	}
-	return qualifiers
+	return append(qualifiers, "")
 }
 
 func (c *call) describeURL(state functionState) (document, error) {
@@ -111,13 +113,13 @@ func (c *call) describeURL(state functionState) (document, error) {
 	return description, nil
 }
 
-// deleteURL closes the URL with its last qualifier.
+// deleteURL closes the URL only without a qualifier, and then for all of them.
 func (c *call) deleteURL() (any, error) {
 	state, err := c.loadState()
 	if err != nil {
 		return nil, err
 	}
-	if slices.Equal(state.listURLQualifiers(), []string{c.qualifier}) {
+	if c.qualifier == "" && state.Versions[0].GetConfig().GetUrl() != nil {
 		if _, err := c.editFunction(Edit{Controls: map[string]any{"url": nil, "cors_origins": nil, "cors_credentials": nil}}); err != nil {
 			return nil, err
 		}

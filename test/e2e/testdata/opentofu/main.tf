@@ -42,7 +42,14 @@ resource "aws_lambda_alias" "live" {
   function_version = aws_lambda_function.shop.version
 }
 
+# burst has one URL setting for a function, so the URL of an alias needs this one.
+resource "aws_lambda_function_url" "shop" {
+  function_name      = aws_lambda_function.shop.function_name
+  authorization_type = "NONE"
+}
+
 resource "aws_lambda_function_url" "live" {
+  depends_on         = [aws_lambda_function_url.shop]
   function_name      = aws_lambda_function.shop.function_name
   qualifier          = aws_lambda_alias.live.name
   authorization_type = "NONE"
