@@ -42,3 +42,17 @@ Adding up the faults of all invocations was my first design, because it reacts s
 Nothing but the length of one invocation's chain of faults tells the two kinds apart. The price is 256 round trips, about 1 s between machines, before a search gets its fill.
 
 The starts during the installation are slower, because the installer competes with them.
+
+## With more processors
+
+Seven cores, `trades` (129 MB), which the rule was not tuned on, and a new seed for each pair. These runs also have [the checksum](cost-of-storing.md) and faster storing ahead. Old and new alternated.
+
+| p99 start / p99 overhead, ms | Before | After |
+| --- | --- | --- |
+| `cold`, 30 searches on 2 hosts | 39 / 2,045; 42 / 1,983; 45 / 1,738 | 42 / 860; 34 / 765; 116 / 1,145 |
+| Their median overhead | 339; 833; 195 | 40; 44; 63 |
+| `cold`, 120 lookups of three functions on 3 hosts | 101 / 341; 114 / 403 | 88 / 331; 97 / 399 |
+| `cold`, 30 `reviews` on 4 hosts, of which one crashes | Not run | 90 / 1,380 |
+
+Origin reads were 0.96 to 0.98x for the searches. Loopback hides the 256 round trips, so a run on many machines must still show the overhead there. Searches 4 s after a deploy also wait for the
+installer: on three cores, their p99 overhead went from 4,878 to 3,104 and 3,257 ms, where the handlers' own 73 ms of CPU time saturated the processors.
