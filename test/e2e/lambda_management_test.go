@@ -135,6 +135,10 @@ func TestLambdaManagementAPI(t *testing.T) {
 		require.NoError(t, err)
 		_, err = sdk.CreateFunctionUrlConfig(ctx, &lambda.CreateFunctionUrlConfigInput{FunctionName: name, Qualifier: aws.String("public"), AuthType: types.FunctionUrlAuthTypeNone})
 		assert.ErrorContains(t, err, "first create a URL without a Qualifier")
+		_, err = sdk.CreateFunctionUrlConfig(ctx, &lambda.CreateFunctionUrlConfigInput{FunctionName: name, AuthType: types.FunctionUrlAuthTypeNone})
+		require.NoError(t, err)
+		_, err = sdk.CreateFunctionUrlConfig(ctx, &lambda.CreateFunctionUrlConfigInput{FunctionName: name, Qualifier: aws.String("public"), AuthType: types.FunctionUrlAuthTypeNone})
+		assert.ErrorContains(t, err, "its URL would answer 404")
 	})
 	t.Run("a token may do what it may in the native API", func(t *testing.T) {
 		token, err := c.client.CreateToken(ctx, api.TokenSpec{Functions: []string{"shop"}, Scopes: []string{api.ScopeDeploy}})

@@ -36,13 +36,16 @@ func (c *call) putURL() (any, error) {
 	} else if authType != authTypeNone {
 		return nil, newParameterError("burst does not support AuthType = %.40q; `burst update --url token` requires a bearer token", authType)
 	}
-	state, _, _, err := c.loadQualifiedVersion()
+	state, version, _, err := c.loadQualifiedVersion()
 	if err != nil {
 		return nil, err
 	}
 	if c.qualifier != "" && !state.Versions[0].GetConfig().GetUrl().GetIsPublic() {
 		return nil, newParameterError("a URL for Qualifier %.80q would also make $LATEST and every alias of function %q public; "+
 			"to allow that, first create a URL without a Qualifier", c.qualifier, c.function)
+	} else if c.qualifier != "" && !version.GetConfig().GetUrl().GetIsPublic() {
+		return nil, newParameterError("the version of Qualifier %.80q has no public URL in its own settings, so its URL would answer 404; "+
+			"point the alias at a version that was current while function %q had one", c.qualifier, c.function)
 	}
 	if c.r.Method == http.MethodPut { // An update may omit AuthType, so it must open nothing.
 		if _, err := c.describeURL(state); err != nil {
