@@ -49,6 +49,7 @@ def handler(event, context):
 	require.Len(t, versions, 1)
 	deployed.PreviousConfig = new(deployed.Config)
 	deployed.PreviousConfig.URL = api.URLPublic
+	deployed.Percent = 100 // Only the list has the share of traffic.
 	require.Equal(t, deployed, versions[0])
 
 	for _, arguments := range [][]string{{"rollback", "shop", "--dry-run"}, {"rollback", "shop"}} {
