@@ -94,6 +94,9 @@ func (c *testCluster) writeReleasedState(t *testing.T, released build) releasedS
 		require.NoError(t, err)
 		for index := range versions {
 			versions[index].SnapshotMode = api.SnapshotFull // no release reports it, or has another
+			if versions[index].Version == function.Version {
+				versions[index].Percent = 100 // no release reports it, or has a canary
+			}
 		}
 		state.versions[function.Function] = versions
 	}
