@@ -89,9 +89,11 @@ def handler(event, context): return ready.result().status`)
 	}
 }
 
-// Whether a request ends before the first poll decides only the mode.
+// A request of an HTTP client is awaited, and a socket of the function's own is a barrier. In the cases without an expected
+// mode, the connection races with the first poll.
 func TestUnawaitedRequestOfNodeSucceedsInEverySandbox(t *testing.T) {
 	t.Parallel()
+	expectedModes := map[string]barrier.Mode{"fetch": barrier.Full, "agent": barrier.Full, "slow query": barrier.Early, "in a hook": barrier.Early}
 	for name, source := range map[string]string{
 		"fetch":         `const ready = fetch(url + "/300ms").then((response) => response.json()).catch(() => 40);`,
 		"agent":         `const ready = once(require("node:https").get(url + "/300ms"), "response").then(([response]) => json(response));`,
@@ -108,13 +110,18 @@ exports.handler = () => ready.then((socket) => socket.destroyed ? "closed" : que
 			t.Parallel()
 			f := node.newInlineFunction(t, ".js", pendingIOPrelude+source)
 			addPriceServer(t, f)
-			assertAnswerOfTwoSandboxes(t, "95", f.deploy())
+			deployed := f.deploy()
+			assertAnswerOfTwoSandboxes(t, "95", deployed)
+			if expected, isExpected := expectedModes[name]; isExpected {
+				assert.Equal(t, expected, deployed.Mode, "barriers %v", deployed.causes)
+			}
 		})
 	}
 }
 
 func assertAnswerOfTwoSandboxes(t *testing.T, expected string, deployed deployment) {
 	t.Helper()
+	assert.NotEqual(t, barrier.Exec, deployed.Mode, "barriers %v", deployed.causes)
 	for _, sandbox := range []process{deployed.restore(), deployed.restore()} {
 		assert.Equal(t, expected, sandbox.call("0"), "mode %s, barriers %v", deployed.Mode, deployed.causes)
 	}

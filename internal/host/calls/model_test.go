@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -28,8 +30,10 @@ type treeModel struct {
 	// faultCount is the number of faults left.
 	faultCount int
 	canExpire  bool
-	now        int64
-	results    map[string]*wire.InvocationState
+	// canReorder lets a handler make its calls in another order, after which hasReordered is set and runs may diverge.
+	canReorder, hasReordered bool
+	now                      int64
+	results                  map[string]*wire.InvocationState
 	// requestIDs has the ID of each logical call, by its path from the root, and paths is its inverse.
 	requestIDs, paths map[string]string
 	// submitRounds has the round in which each invocation was accepted.
@@ -98,8 +102,12 @@ func (m *treeModel) runRound(path string, release *wire.ReleaseRequest) *wire.Re
 		run := m.server.NewCaller(release)
 		_, err := run.LoadJournal(m.t.Context())
 		require.NoError(m.t, err)
-		run.StartClock(func() time.Duration { return 0 }, func() {})
-		hasSucceeded := m.runHandler(run, path, release, answerIDs) && !m.drawFault(path+" fails", 3)
+		ctx, expire := context.WithCancel(m.t.Context())
+		// The handlers are sequential, so a call that waits for a recorded one may time out at once.
+		run.StartClock(func() time.Duration { return time.Hour }, expire)
+		hasSucceeded := m.runHandler(ctx, run, path, release, answerIDs) && !m.drawFault(path+" fails", 3)
+		m.check(ctx.Err() == nil || m.hasReordered, "%s has waited for a recorded call until its timeout", path)
+		expire()
 		switch divergence := finishRun(m.t, run, nil); {
 		case m.drawFault(path+" is lost", 5):
 		case hasSucceeded:
@@ -111,13 +119,17 @@ func (m *treeModel) runRound(path string, release *wire.ReleaseRequest) *wire.Re
 	}
 }
 
-// runHandler makes its calls in an order that the seed fixes. answerIDs has the invocations that have answered the round's earlier runs.
-func (m *treeModel) runHandler(run Caller, path string, release *wire.ReleaseRequest, answerIDs map[string]string) (hasSucceeded bool) {
+// runHandler ends with ctx. answerIDs has the invocations that have answered the round's earlier runs.
+func (m *treeModel) runHandler(ctx context.Context, run Caller, path string, release *wire.ReleaseRequest, answerIDs map[string]string) (hasSucceeded bool) {
 	payloads, successCounts, answerCounts := m.payloads[release.CallDepth], map[string]int{}, map[string]int{}
+	if m.canReorder && m.drawFault(path+" reorders its calls", 3) {
+		payloads, m.hasReordered = slices.Clone(payloads), true
+		m.random.Shuffle(len(payloads), reflect.Swapper(payloads))
+	}
 	for _, payload := range payloads {
 		call := modelCall{path: fmt.Sprintf("%s/%s.%d", path, payload, successCounts[payload]), round: fmt.Sprint(release.ArrivalUnixNs, release.RetryCount)}
 		for {
-			response := m.sendCall(run, payload, call)
+			response := m.sendCall(ctx, run, payload, call)
 			if response == nil {
 				return false
 			}
@@ -140,7 +152,7 @@ func (m *treeModel) runHandler(run Caller, path string, release *wire.ReleaseReq
 }
 
 // sendCall returns nil if the handler ends before the call or before its answer.
-func (m *treeModel) sendCall(run Caller, payload string, call modelCall) *httptest.ResponseRecorder {
+func (m *treeModel) sendCall(runCtx context.Context, run Caller, payload string, call modelCall) *httptest.ResponseRecorder {
 	if m.canExpire && m.drawFault("results expire", 6) {
 		// Shards expire results independently. The mask selects them by a digit of the hash and the last digit.
 		mask := m.random.Uint32() | m.random.Uint32()
@@ -154,7 +166,7 @@ func (m *treeModel) sendCall(run Caller, payload string, call modelCall) *httpte
 	if m.drawFault(call.path+" is not sent", 12) {
 		return nil
 	}
-	ctx, cancel := context.WithCancel(m.t.Context())
+	ctx, cancel := context.WithCancel(runCtx)
 	defer cancel()
 	if m.drawFault(call.path+" is abandoned", 8) {
 		call.abandon = cancel
@@ -164,7 +176,7 @@ func (m *treeModel) sendCall(run Caller, payload string, call modelCall) *httpte
 	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/2015-03-31/functions/callee/invocations", strings.NewReader(payload))
 	request.Header.Set("Amz-Sdk-Invocation-Id", fmt.Sprint(m.random.Uint64()))
 	run.ServeHTTP(response, request)
-	if call.abandon != nil {
+	if call.abandon != nil || runCtx.Err() != nil {
 		synctest.Wait() // for the measurement of the abandoned call, which reads m.results
 		return nil
 	}
@@ -173,10 +185,10 @@ func (m *treeModel) sendCall(run Caller, payload string, call modelCall) *httpte
 
 func TestEachCallOfATreeHasOneRequestID(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for seed := range uint64(1000) {
+		for seed := range uint64(1500) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			m := &treeModel{
-				t: t, random: random, payloads: make([][]string, 2+random.IntN(3)), faultCount: random.IntN(30), canExpire: seed%2 == 0, now: 1,
+				t: t, random: random, payloads: make([][]string, 2+random.IntN(3)), faultCount: random.IntN(30), canExpire: seed%2 == 0, canReorder: seed >= 1000, now: 1,
 				results: map[string]*wire.InvocationState{}, requestIDs: map[string]string{}, paths: map[string]string{}, submitRounds: map[string]string{},
 				history: []string{fmt.Sprint("seed ", seed)},
 			}
@@ -188,7 +200,10 @@ func TestEachCallOfATreeHasOneRequestID(t *testing.T) {
 			m.server = &Server{invoker: invoker.New(invoker.Config{Router: m, Ledger: m}), journals: &m.journals, connect: func() {}}
 			root := &wire.ReleaseRequest{Run: &wire.RunID{Function: "shop", InvocationId: "order-1"}, ArrivalUnixNs: 1, CallContext: &wire.CallContext{}}
 			for result := m.runRound("", root); result.FunctionError != ""; result = m.runRound("", root) {
-				root.RetryCount++
+				// The journal of a reordered run can make every retry diverge.
+				if root.RetryCount++; m.hasReordered && root.RetryCount == 10 {
+					break
+				}
 				m.check(root.RetryCount < 100, "the retries make no progress")
 			}
 		}
