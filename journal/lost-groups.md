@@ -56,3 +56,11 @@ founder's snapshot and without its entries, which hold the functions.
 `--bootstrap auto` had only running nodes as witnesses. Every node now saves its cluster's ID. A node with one stops empty stores from founding a cluster, and if it starts too late for that,
 it refuses a cluster that was founded automatically. It follows one that an operator has restored or forced. If the stores and a gateway all have empty directories, their inputs are those of a first start, byte for byte,
 so only a flag can decide: `--bootstrap never`.
+
+## Repeats of the acceptance
+
+A replica reports an acceptance again, so that a repeat before the election succeeds. That hid a second loss: if the survivor was emptied before the others had caught up, the status asked for
+`accept-loss` again, the command took the old acceptance for the new one, and the shard stayed without a leader until those stores restarted. An acceptance now counts only while a survivor exists.
+
+After three of six disks were lost, three runs on overloaded cores did not become fully replicated, which looked like slow replication. The groups had caught up within a second. One version had been deployed 30 s before,
+and no host had stored all of it yet: they logged `chunk not found` too. Its chunks on just those three stores had no copy left, which the status said. When the hosts have the versions, the repair takes under 5 s.

@@ -119,3 +119,17 @@ with the remedy. It now waits 3 s, which only the first start of a one-store clu
 
 That guess at the cause was right, and the remedy wrong: gRPC's backoff ignored the resets. Stores now dial each other themselves, at most
 150 ms apart, and the wait is 0.5 s again. [store-evidence.md](store-evidence.md) has what happens if a call comes later.
+
+## A read that was answered once
+
+`TestForgetfulStoreDoesNotElectAStaleLeader` once got an answer where it expected none, did not print the value, and passed 300 repeats. The test was wrong. Its network drops
+a frame when the receiver reads it, and it ends the loss from B to C right after it has killed B, the leader. A frame that C had not read by then delivered the write, so C reached the floor and was rightly elected.
+Since a leader defers one follower's append to the next tick, that frame can leave just before the kill.
+
+| Forced schedule: C reads the append only after the loss has ended | Reads answered | Value |
+| --- | --- | --- |
+| The test as it was | 6 of 8 | the acknowledged one |
+| With the killed run's frames dropped, as now | 0 of 8 | |
+| No forced schedule, and the floor removed from the product | both variants with a holder that is cut off | the old one, which the failure now prints |
+
+Only the variant in which the holder answers the poll can fail so, and that is the one that did. Wrong guess: holding all of B's frames does not force it. C's next heartbeat ends the stream, with what it has not read.

@@ -23,7 +23,7 @@ func TestUnconfirmedLeaderAnswersNothingFromItsState(t *testing.T) {
 			t.Parallel()
 			var isCut atomic.Bool
 			f := startFixture(t, 0, 0, func(store *replicationtest.Store) {
-				store.Config.DropFrame = func(string) bool { return isCut.Load() }
+				store.Config.DropFrame = func(string, uint64) bool { return isCut.Load() }
 			})
 			go func() { f.gate <- struct{}{} }()
 			require.Equal(t, statusCompleted, f.submit("finished", []byte("event"), true).Status)

@@ -82,6 +82,6 @@ type Config struct {
 	TrustDisk bool
 	// FileSystem is the operating system's by default.
 	FileSystem vfs.FS
-	// DropFrame injects message loss in tests: a frame from senderName is dropped if it returns true.
-	DropFrame func(senderName string) bool
+	// DropFrame injects message loss in tests: a frame from one run of the store senderName is dropped if it returns true.
+	DropFrame func(senderName string, runID uint64) bool
 }

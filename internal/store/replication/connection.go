@@ -113,7 +113,7 @@ func (s *peerService) serveStream(stream *transport.Stream, hasDialed bool) {
 		}
 		// A real stream loses no directory without ending.
 		frame.Directories, droppedDirectories = append(droppedDirectories, frame.Directories...), nil
-		if e.config.DropFrame != nil && e.config.DropFrame(link.hello.Sender.Name) {
+		if e.config.DropFrame != nil && e.config.DropFrame(link.hello.Sender.Name, link.hello.RunId) {
 			droppedDirectories = frame.Directories
 		} else {
 			e.postEvent(func() { e.receiveFrame(link, frame) })

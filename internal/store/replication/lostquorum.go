@@ -94,13 +94,14 @@ func (e *engine) describeLostQuorums() []string {
 		describeGroups(groupIDs), strings.Join(slices.Compact(names), ", "), lossRemedy, formatAcceptLossCommand(groupIDs))}
 }
 
-// acceptQuorumLoss returns those of groupIDs in which this store's replica has awaited or got the acceptance, or leads after an earlier one.
+// acceptQuorumLoss returns those of groupIDs in which this store's replica has awaited the acceptance, has got it and still has a survivor
+// to continue from, or leads after an earlier one.
 func (e *engine) acceptQuorumLoss(groupIDs []uint32) (acceptedIDs []uint32) {
 	for _, groupID := range groupIDs {
 		if r := e.replicas[groupID]; r != nil && r.awaitsAcceptedLoss() {
 			r.logger.Warn("an operator has accepted the loss of most replicas; continuing from the others", "stores", r.listSurvivors())
 			r.recovery.isLossAccepted, acceptedIDs = true, append(acceptedIDs, groupID)
-		} else if r != nil && (r.recovery.isLossAccepted || r.isServing() && r.getTerm() >= LossTermStep) {
+		} else if r != nil && (r.recovery.isLossAccepted && len(r.listSurvivors()) > 0 || r.isServing() && r.getTerm() >= LossTermStep) {
 			acceptedIDs = append(acceptedIDs, groupID)
 		}
 	}

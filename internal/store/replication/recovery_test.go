@@ -58,20 +58,21 @@ func TestForgetfulStoreDoesNotElectAStaleLeader(t *testing.T) {
 				c.Kill(1)
 				c.SetDisk(1, disk)
 				c.Kill(0)
+				c.network.dropUnreadFrames(1) // They may hold the write.
 				c.network.setLoss(1, 2, 0)
 
 				if holderFault == "killed before the poll" {
 					c.Restart(1)
-					_, err := c.execute(unavailableTime, 1, operationRead, 1, nil)
-					require.Error(t, err, "no store that has the write is running")
+					value, err := c.execute(unavailableTime, 1, operationRead, 1, nil)
+					require.Error(t, err, "no store that has the write %q is running, but a read returned %q", savedValue, value)
 					c.Restart(0)
 				} else {
 					// Store 0 answers store 1 but cannot finish its own poll, so it never leads.
 					c.network.setLoss(2, 0, 1)
 					c.Restart(0)
 					c.Restart(1)
-					_, err := c.execute(unavailableTime, 1, operationRead, 1, nil)
-					require.Error(t, err, "no store that has the write can be elected")
+					value, err := c.execute(unavailableTime, 1, operationRead, 1, nil)
+					require.Error(t, err, "no store that has the write %q can be elected, but a read returned %q", savedValue, value)
 				}
 				c.network.heal()
 				c.requireAll(1, savedValue)

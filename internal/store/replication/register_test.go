@@ -130,7 +130,7 @@ type testCluster struct {
 func startCluster(t testing.TB, config replicationtest.Config, configure func(*replicationtest.Store)) *testCluster {
 	c := &testCluster{t: t, registers: map[int]*registerStore{}, network: newLossyNetwork()}
 	config.NewStore = func(store *replicationtest.Store) (newStateMachine func(uint32) replication.StateMachine) {
-		store.Config.DropFrame = func(senderName string) bool { return c.network.isDropped(senderName, store.Name) }
+		store.Config.DropFrame = func(senderName string, runID uint64) bool { return c.network.isDropped(senderName, runID, store.Name) }
 		if c.isFirstStoreListedAlone && store.Index == 0 {
 			store.Config.Stores = store.Config.Stores[:1]
 		}
@@ -174,13 +174,28 @@ func (c *testCluster) requireAll(key byte, expected []byte) {
 	}
 }
 
-// lossyNetwork drops a share of the frames on each directed link between stores.
+// lossyNetwork drops a share of the frames on each directed link between stores. It decides when the receiver reads a frame,
+// which can be after its sender was killed.
 type lossyNetwork struct {
 	mutex      sync.Mutex
 	lossShares map[[2]string]float64
+	// senderNames holds the store of each run that has sent a frame.
+	senderNames map[uint64]string
+	droppedRuns map[uint64]bool
 }
 
-func newLossyNetwork() *lossyNetwork { return &lossyNetwork{lossShares: map[[2]string]float64{}} }
+func newLossyNetwork() *lossyNetwork {
+	return &lossyNetwork{lossShares: map[[2]string]float64{}, senderNames: map[uint64]string{}, droppedRuns: map[uint64]bool{}}
+}
+
+// dropUnreadFrames drops all that the earlier runs of a killed store have left in their receivers' sockets.
+func (n *lossyNetwork) dropUnreadFrames(sender int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for runID, name := range n.senderNames {
+		n.droppedRuns[runID] = n.droppedRuns[runID] || name == getStoreName(sender)
+	}
+}
 
 func getStoreName(index int) string { return fmt.Sprintf("store-%d", index) }
 
@@ -196,8 +211,9 @@ func (n *lossyNetwork) heal() {
 	clear(n.lossShares)
 }
 
-func (n *lossyNetwork) isDropped(senderName, receiverName string) bool {
+func (n *lossyNetwork) isDropped(senderName string, runID uint64, receiverName string) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return rand.Float64() < n.lossShares[[2]string{senderName, receiverName}]
+	n.senderNames[runID] = senderName
+	return n.droppedRuns[runID] || rand.Float64() < n.lossShares[[2]string{senderName, receiverName}]
 }

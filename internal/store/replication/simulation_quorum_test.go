@@ -66,6 +66,51 @@ func TestSimulationOfAShardThatKeepsOneLaggingReplica(t *testing.T) {
 	})
 }
 
+// loseQuorum wipes two replicas of shard 1, and returns once both await the acceptance of the loss.
+func (s *simulation) loseQuorum() (survivor *simulatedStore, lost []*simulatedStore) {
+	stores := s.listPlacedMembers(1)
+	survivor, lost = stores[0], stores[1:]
+	s.wipeTogether(lost)
+	s.startGradually(lost)
+	s.runUntil("both empty replicas await the acceptance", func() bool {
+		return !slices.ContainsFunc(lost, func(store *simulatedStore) bool {
+			return store.engine == nil || !store.engine.replicas[1].awaitsAcceptedLoss()
+		})
+	})
+	clear(s.acknowledgedKeys[:])
+	return survivor, lost
+}
+
+func TestSimulationOfAnAcceptedLossThatIsRepeatedAtEveryTick(t *testing.T) {
+	runSeeds(t, *simulationCount/12, func(s *simulation, _ uint64) {
+		s.startSettled(replicaCount)
+		s.loseQuorum()
+		require.Contains(s.t, s.acceptQuorumLoss(), uint32(1))
+		s.runUntil("the groups serve again", func() bool {
+			require.Contains(s.t, s.acceptQuorumLoss(), uint32(1), "tick %d: a repeat is refused", s.tickCount)
+			return s.isSettled()
+		})
+		s.commitWrites(1)
+	})
+}
+
+// The earlier acceptance must not count as one of the loss of all replicas, which AcceptLoss would then not pass on to the directory.
+func TestSimulationOfASurvivorThatIsLostAfterTheAcceptance(t *testing.T) {
+	runSeeds(t, *simulationCount/12, func(s *simulation, _ uint64) {
+		s.startSettled(simulatedStoreCount)
+		survivor, _ := s.loseQuorum()
+		require.Contains(s.t, s.acceptQuorumLoss(), uint32(1))
+		s.wipeTogether([]*simulatedStore{survivor})
+		s.start(survivor)
+		s.run(stableTicks)
+		s.requireLost(1, "every replica of shards 1 is lost")
+		require.NotContains(s.t, s.acceptQuorumLoss(), uint32(1))
+		s.acknowledgedKeys[1] = slices.Clone(foundingKeys)
+		s.runUntil("the shard serves again", func() bool { s.requestAcceptedLoss(1); return s.isSettled() })
+		s.commitWrites(1)
+	})
+}
+
 // No schedule of emptied disks loses an acknowledged write. sendRequests checks every read.
 func TestSimulationOfDisksThatAreEmptiedAtAnyTime(t *testing.T) {
 	runSeeds(t, *simulationCount, func(s *simulation, seed uint64) {
