@@ -36,7 +36,19 @@ Each of 12 shards has a twelfth of the line.
 | **Each shard offers its first 8, and the scheduler serves them by due time** | The merge happens where the slots are. A cap's owner already ordered tokens by rank. |
 
 With one offer for each shard, twelve slots that are freed together go to the twelve heads whatever their age, hence 8. Each offer is a request of its own, because the store's pools serve their waiters in the order of asking.
-The order is exact only within a cell.
+
+That merge orders only what has reached it. After a `resume` at a cap of 1, the first shard to ask got the token: 40 events started as 13, 0, 1, 2, 3, 33, up to 3 s out of order. A shard's demand is also
+missing between its grant and its next request, while it scans, after a change of leader, and while the pacer holds its events back. The manual was weakened at first, which fixed nothing.
+
+| Option | Verdict |
+| --- | --- |
+| The cap's owner waits a moment before its first grant | A timer for one of five causes, and nothing for a function without a cap. |
+| The owner computes a window of the first N records from all shards' reports | It must also poll the shards that have nothing, and all shards poll it. |
+| **A shard selects a record only once every other shard's watermark has reached its due time** | One rule ahead of tokens, slots, cells and the pacer. A watermark is the earliest due time that has not been promoted, or the present. It only advances, so it is cached, and the request is a long poll. |
+
+Exact order costs about six calls for each event, and serializes the promotions. That is free at a cap of 1, where the next record is selected while the last one runs. Other functions get a tolerance of 250 ms, so a round of 11 calls
+covers 250 ms of arrivals. A sparse backlog still drains one record for each commit, which is about 100 times as fast as it grew. The watermark advances at the commit and not at the proposal, because a pause can fail a promotion.
+A shard that does not answer for a second is overtaken: stopping every queue for one shard's outage would be worse.
 
 An arrival with `--queue-timeout` takes the ordinary path, and is queued where it would have been refused, or if its shard has waiting requests. Queueing every request would cost the checkout a commit and its pooled credits.
 It cannot overtake another shard's line, because the scheduler gives a freed slot to a waiting offer before it reads the next request.
@@ -47,7 +59,7 @@ Nothing is preempted, so priority alone would still refuse a buyer while events 
 One slot is always theirs, or a sale that is overloaded for hours would expire its own e-mails.
 
 I had taken slots for the only shared resource. With a handler that returns at once, the backlog drained as fast as the stores' processors allowed, and a synchronous function's p99 went from 7.6 ms to 169 ms.
-A store that gets synchronous requests now paces its promotions to keep its processors half idle. Each shard gets equal turns, so the order of events between shards drifts meanwhile; waiting requests are not paced.
+A store that gets synchronous requests now paces its promotions to keep its processors half idle. The slowest store's pace holds for a function's whole backlog; waiting requests are not paced.
 
 ## Cancelling a million
 

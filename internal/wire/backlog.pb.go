@@ -399,6 +399,120 @@ func (x *CancelResponse) GetCancelledCount() int64 {
 	return 0
 }
 
+// BacklogProgressRequest asks a shard to answer once it has started all records of a class that are due before due_unix_ns.
+type BacklogProgressRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Function      string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
+	Class         BacklogClass           `protobuf:"varint,3,opt,name=class,proto3,enum=burst.v1.BacklogClass" json:"class,omitempty"`
+	DueUnixNs     int64                  `protobuf:"varint,4,opt,name=due_unix_ns,json=dueUnixNs,proto3" json:"due_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BacklogProgressRequest) Reset() {
+	*x = BacklogProgressRequest{}
+	mi := &file_backlog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BacklogProgressRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BacklogProgressRequest) ProtoMessage() {}
+
+func (x *BacklogProgressRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backlog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BacklogProgressRequest.ProtoReflect.Descriptor instead.
+func (*BacklogProgressRequest) Descriptor() ([]byte, []int) {
+	return file_backlog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BacklogProgressRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BacklogProgressRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *BacklogProgressRequest) GetClass() BacklogClass {
+	if x != nil {
+		return x.Class
+	}
+	return BacklogClass_BACKLOG_CLASS_UNSPECIFIED
+}
+
+func (x *BacklogProgressRequest) GetDueUnixNs() int64 {
+	if x != nil {
+		return x.DueUnixNs
+	}
+	return 0
+}
+
+type BacklogProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No acknowledged record that is due before this time still waits in the shard. It is below the request's if the wait has timed out.
+	WatermarkUnixNs int64 `protobuf:"varint,1,opt,name=watermark_unix_ns,json=watermarkUnixNs,proto3" json:"watermark_unix_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *BacklogProgress) Reset() {
+	*x = BacklogProgress{}
+	mi := &file_backlog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BacklogProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BacklogProgress) ProtoMessage() {}
+
+func (x *BacklogProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_backlog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BacklogProgress.ProtoReflect.Descriptor instead.
+func (*BacklogProgress) Descriptor() ([]byte, []int) {
+	return file_backlog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BacklogProgress) GetWatermarkUnixNs() int64 {
+	if x != nil {
+		return x.WatermarkUnixNs
+	}
+	return 0
+}
+
 // Partition counts the records of one class and epoch. It is never empty.
 type BacklogAccount_Partition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -412,7 +526,7 @@ type BacklogAccount_Partition struct {
 
 func (x *BacklogAccount_Partition) Reset() {
 	*x = BacklogAccount_Partition{}
-	mi := &file_backlog_proto_msgTypes[5]
+	mi := &file_backlog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +538,7 @@ func (x *BacklogAccount_Partition) String() string {
 func (*BacklogAccount_Partition) ProtoMessage() {}
 
 func (x *BacklogAccount_Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_backlog_proto_msgTypes[5]
+	mi := &file_backlog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +617,14 @@ const file_backlog_proto_rawDesc = "" +
 	"\x10includes_running\x18\x04 \x01(\bR\x0fincludesRunning\x12\x1b\n" +
 	"\tchange_id\x18\x05 \x01(\x04R\bchangeId\"9\n" +
 	"\x0eCancelResponse\x12'\n" +
-	"\x0fcancelled_count\x18\x01 \x01(\x03R\x0ecancelledCount*a\n" +
+	"\x0fcancelled_count\x18\x01 \x01(\x03R\x0ecancelledCount\"\x98\x01\n" +
+	"\x16BacklogProgressRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\bfunction\x18\x02 \x01(\tR\bfunction\x12,\n" +
+	"\x05class\x18\x03 \x01(\x0e2\x16.burst.v1.BacklogClassR\x05class\x12\x1e\n" +
+	"\vdue_unix_ns\x18\x04 \x01(\x03R\tdueUnixNs\"=\n" +
+	"\x0fBacklogProgress\x12*\n" +
+	"\x11watermark_unix_ns\x18\x01 \x01(\x03R\x0fwatermarkUnixNs*a\n" +
 	"\fBacklogClass\x12\x1d\n" +
 	"\x19BACKLOG_CLASS_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15BACKLOG_CLASS_REQUEST\x10\x01\x12\x17\n" +
@@ -522,7 +643,7 @@ func file_backlog_proto_rawDescGZIP() []byte {
 }
 
 var file_backlog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_backlog_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_backlog_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_backlog_proto_goTypes = []any{
 	(BacklogClass)(0),                // 0: burst.v1.BacklogClass
 	(*BacklogPosition)(nil),          // 1: burst.v1.BacklogPosition
@@ -530,17 +651,20 @@ var file_backlog_proto_goTypes = []any{
 	(*BacklogStatus)(nil),            // 3: burst.v1.BacklogStatus
 	(*CancelRequest)(nil),            // 4: burst.v1.CancelRequest
 	(*CancelResponse)(nil),           // 5: burst.v1.CancelResponse
-	(*BacklogAccount_Partition)(nil), // 6: burst.v1.BacklogAccount.Partition
+	(*BacklogProgressRequest)(nil),   // 6: burst.v1.BacklogProgressRequest
+	(*BacklogProgress)(nil),          // 7: burst.v1.BacklogProgress
+	(*BacklogAccount_Partition)(nil), // 8: burst.v1.BacklogAccount.Partition
 }
 var file_backlog_proto_depIdxs = []int32{
 	0, // 0: burst.v1.BacklogPosition.class:type_name -> burst.v1.BacklogClass
-	6, // 1: burst.v1.BacklogAccount.partitions:type_name -> burst.v1.BacklogAccount.Partition
-	0, // 2: burst.v1.BacklogAccount.Partition.class:type_name -> burst.v1.BacklogClass
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 1: burst.v1.BacklogAccount.partitions:type_name -> burst.v1.BacklogAccount.Partition
+	0, // 2: burst.v1.BacklogProgressRequest.class:type_name -> burst.v1.BacklogClass
+	0, // 3: burst.v1.BacklogAccount.Partition.class:type_name -> burst.v1.BacklogClass
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_backlog_proto_init() }
@@ -554,7 +678,7 @@ func file_backlog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backlog_proto_rawDesc), len(file_backlog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

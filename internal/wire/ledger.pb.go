@@ -2780,7 +2780,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1cINVOCATION_STATUS_NOT_LEADER\x10\b\x12 \n" +
 	"\x1cINVOCATION_STATUS_TERM_ENDED\x10\t\x12\x1a\n" +
 	"\x16INVOCATION_STATUS_SHED\x10\n" +
-	"2\x89\b\n" +
+	"2\xde\b\n" +
 	"\x06Ledger\x12M\n" +
 	"\x0fListInvocations\x12 .burst.v1.ListInvocationsRequest\x1a\x18.burst.v1.InvocationList\x12G\n" +
 	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12>\n" +
@@ -2795,7 +2795,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\rAcquireTokens\x12\x1e.burst.v1.AcquireTokensRequest\x1a\x14.burst.v1.TokenGrant\x12E\n" +
 	"\fRecallTokens\x12\x1d.burst.v1.RecallTokensRequest\x1a\x16.burst.v1.TokenHolding\x12@\n" +
 	"\rDeclareTokens\x12\x1e.burst.v1.AcquireTokensRequest\x1a\x0f.burst.v1.Empty\x12=\n" +
-	"\tCheckCall\x12\x1a.burst.v1.CheckCallRequest\x1a\x14.burst.v1.CallStatus\x12;\n" +
+	"\tCheckCall\x12\x1a.burst.v1.CheckCallRequest\x1a\x14.burst.v1.CallStatus\x12S\n" +
+	"\x14AwaitBacklogProgress\x12 .burst.v1.BacklogProgressRequest\x1a\x19.burst.v1.BacklogProgress\x12;\n" +
 	"\x06Cancel\x12\x17.burst.v1.CancelRequest\x1a\x18.burst.v1.CancelResponseB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
@@ -2859,9 +2860,11 @@ var file_ledger_proto_goTypes = []any{
 	(*BacklogStatus)(nil),          // 43: burst.v1.BacklogStatus
 	(*Empty)(nil),                  // 44: burst.v1.Empty
 	(*CheckCallRequest)(nil),       // 45: burst.v1.CheckCallRequest
-	(*CancelRequest)(nil),          // 46: burst.v1.CancelRequest
-	(*CallStatus)(nil),             // 47: burst.v1.CallStatus
-	(*CancelResponse)(nil),         // 48: burst.v1.CancelResponse
+	(*BacklogProgressRequest)(nil), // 46: burst.v1.BacklogProgressRequest
+	(*CancelRequest)(nil),          // 47: burst.v1.CancelRequest
+	(*CallStatus)(nil),             // 48: burst.v1.CallStatus
+	(*BacklogProgress)(nil),        // 49: burst.v1.BacklogProgress
+	(*CancelResponse)(nil),         // 50: burst.v1.CancelResponse
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
@@ -2903,24 +2906,26 @@ var file_ledger_proto_depIdxs = []int32{
 	31, // 36: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
 	25, // 37: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
 	45, // 38: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
-	46, // 39: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
-	15, // 40: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	12, // 41: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	32, // 42: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	44, // 43: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
-	29, // 44: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
-	30, // 45: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
-	8,  // 46: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	17, // 47: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	44, // 48: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	23, // 49: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	26, // 50: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	24, // 51: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	44, // 52: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
-	47, // 53: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
-	48, // 54: burst.v1.Ledger.Cancel:output_type -> burst.v1.CancelResponse
-	40, // [40:55] is the sub-list for method output_type
-	25, // [25:40] is the sub-list for method input_type
+	46, // 39: burst.v1.Ledger.AwaitBacklogProgress:input_type -> burst.v1.BacklogProgressRequest
+	47, // 40: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
+	15, // 41: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	12, // 42: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	32, // 43: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	44, // 44: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	29, // 45: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
+	30, // 46: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
+	8,  // 47: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	17, // 48: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	44, // 49: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	23, // 50: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	26, // 51: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	24, // 52: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	44, // 53: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	48, // 54: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
+	49, // 55: burst.v1.Ledger.AwaitBacklogProgress:output_type -> burst.v1.BacklogProgress
+	50, // 56: burst.v1.Ledger.Cancel:output_type -> burst.v1.CancelResponse
+	41, // [41:57] is the sub-list for method output_type
+	25, // [25:41] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name

@@ -19,21 +19,22 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ledger_ListInvocations_FullMethodName    = "/burst.v1.Ledger/ListInvocations"
-	Ledger_ReadResultPart_FullMethodName     = "/burst.v1.Ledger/ReadResultPart"
-	Ledger_ReadFailedEvent_FullMethodName    = "/burst.v1.Ledger/ReadFailedEvent"
-	Ledger_MarkReplayed_FullMethodName       = "/burst.v1.Ledger/MarkReplayed"
-	Ledger_FindEqualCall_FullMethodName      = "/burst.v1.Ledger/FindEqualCall"
-	Ledger_GetExpiryWatermark_FullMethodName = "/burst.v1.Ledger/GetExpiryWatermark"
-	Ledger_GetFunctionURL_FullMethodName     = "/burst.v1.Ledger/GetFunctionURL"
-	Ledger_GetActivity_FullMethodName        = "/burst.v1.Ledger/GetActivity"
-	Ledger_SetFunction_FullMethodName        = "/burst.v1.Ledger/SetFunction"
-	Ledger_GetShardStatus_FullMethodName     = "/burst.v1.Ledger/GetShardStatus"
-	Ledger_AcquireTokens_FullMethodName      = "/burst.v1.Ledger/AcquireTokens"
-	Ledger_RecallTokens_FullMethodName       = "/burst.v1.Ledger/RecallTokens"
-	Ledger_DeclareTokens_FullMethodName      = "/burst.v1.Ledger/DeclareTokens"
-	Ledger_CheckCall_FullMethodName          = "/burst.v1.Ledger/CheckCall"
-	Ledger_Cancel_FullMethodName             = "/burst.v1.Ledger/Cancel"
+	Ledger_ListInvocations_FullMethodName      = "/burst.v1.Ledger/ListInvocations"
+	Ledger_ReadResultPart_FullMethodName       = "/burst.v1.Ledger/ReadResultPart"
+	Ledger_ReadFailedEvent_FullMethodName      = "/burst.v1.Ledger/ReadFailedEvent"
+	Ledger_MarkReplayed_FullMethodName         = "/burst.v1.Ledger/MarkReplayed"
+	Ledger_FindEqualCall_FullMethodName        = "/burst.v1.Ledger/FindEqualCall"
+	Ledger_GetExpiryWatermark_FullMethodName   = "/burst.v1.Ledger/GetExpiryWatermark"
+	Ledger_GetFunctionURL_FullMethodName       = "/burst.v1.Ledger/GetFunctionURL"
+	Ledger_GetActivity_FullMethodName          = "/burst.v1.Ledger/GetActivity"
+	Ledger_SetFunction_FullMethodName          = "/burst.v1.Ledger/SetFunction"
+	Ledger_GetShardStatus_FullMethodName       = "/burst.v1.Ledger/GetShardStatus"
+	Ledger_AcquireTokens_FullMethodName        = "/burst.v1.Ledger/AcquireTokens"
+	Ledger_RecallTokens_FullMethodName         = "/burst.v1.Ledger/RecallTokens"
+	Ledger_DeclareTokens_FullMethodName        = "/burst.v1.Ledger/DeclareTokens"
+	Ledger_CheckCall_FullMethodName            = "/burst.v1.Ledger/CheckCall"
+	Ledger_AwaitBacklogProgress_FullMethodName = "/burst.v1.Ledger/AwaitBacklogProgress"
+	Ledger_Cancel_FullMethodName               = "/burst.v1.Ledger/Cancel"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -70,6 +71,8 @@ type LedgerClient interface {
 	DeclareTokens(ctx context.Context, in *AcquireTokensRequest, opts ...grpc.CallOption) (*Empty, error)
 	// CheckCall tells the shard of a suspended caller about its call, or that of a queued call about its caller.
 	CheckCall(ctx context.Context, in *CheckCallRequest, opts ...grpc.CallOption) (*CallStatus, error)
+	// AwaitBacklogProgress keeps the shards' parts of a queue in one order.
+	AwaitBacklogProgress(ctx context.Context, in *BacklogProgressRequest, opts ...grpc.CallOption) (*BacklogProgress, error)
 	// Cancel returns once the invocations that it covers can no longer start or save another result.
 	Cancel(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*CancelResponse, error)
 }
@@ -222,6 +225,16 @@ func (c *ledgerClient) CheckCall(ctx context.Context, in *CheckCallRequest, opts
 	return out, nil
 }
 
+func (c *ledgerClient) AwaitBacklogProgress(ctx context.Context, in *BacklogProgressRequest, opts ...grpc.CallOption) (*BacklogProgress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BacklogProgress)
+	err := c.cc.Invoke(ctx, Ledger_AwaitBacklogProgress_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Cancel(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*CancelResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CancelResponse)
@@ -266,6 +279,8 @@ type LedgerServer interface {
 	DeclareTokens(context.Context, *AcquireTokensRequest) (*Empty, error)
 	// CheckCall tells the shard of a suspended caller about its call, or that of a queued call about its caller.
 	CheckCall(context.Context, *CheckCallRequest) (*CallStatus, error)
+	// AwaitBacklogProgress keeps the shards' parts of a queue in one order.
+	AwaitBacklogProgress(context.Context, *BacklogProgressRequest) (*BacklogProgress, error)
 	// Cancel returns once the invocations that it covers can no longer start or save another result.
 	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)
 	mustEmbedUnimplementedLedgerServer()
@@ -319,6 +334,9 @@ func (UnimplementedLedgerServer) DeclareTokens(context.Context, *AcquireTokensRe
 }
 func (UnimplementedLedgerServer) CheckCall(context.Context, *CheckCallRequest) (*CallStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckCall not implemented")
+}
+func (UnimplementedLedgerServer) AwaitBacklogProgress(context.Context, *BacklogProgressRequest) (*BacklogProgress, error) {
+	return nil, status.Error(codes.Unimplemented, "method AwaitBacklogProgress not implemented")
 }
 func (UnimplementedLedgerServer) Cancel(context.Context, *CancelRequest) (*CancelResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Cancel not implemented")
@@ -596,6 +614,24 @@ func _Ledger_CheckCall_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_AwaitBacklogProgress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BacklogProgressRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).AwaitBacklogProgress(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_AwaitBacklogProgress_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).AwaitBacklogProgress(ctx, req.(*BacklogProgressRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Cancel_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CancelRequest)
 	if err := dec(in); err != nil {
@@ -676,6 +712,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckCall",
 			Handler:    _Ledger_CheckCall_Handler,
+		},
+		{
+			MethodName: "AwaitBacklogProgress",
+			Handler:    _Ledger_AwaitBacklogProgress_Handler,
 		},
 		{
 			MethodName: "Cancel",

@@ -16,6 +16,9 @@ import (
 
 // This file implements coordinator.BacklogEnvironment.
 
+// backlogProgressTimeout is how long the other shards wait for one without a leader before they overtake its records.
+const backlogProgressTimeout = time.Second
+
 func (l *leader) GetClusterTime() time.Time { return l.service.config.Clock.Now() }
 
 func (l *leader) GetShardCount() int { return l.group.GetShardCount() }
@@ -43,6 +46,21 @@ func (l *leader) ListBacklogItems(partition ledger.Partition, after ledger.Backl
 }
 
 func (l *leader) ReserveEventStart() time.Duration { return l.service.pacer.reserveStart(l.Now()) }
+
+func (l *leader) AwaitBacklogProgress(request *wire.BacklogProgressRequest, done func(*wire.BacklogProgress)) {
+	go func() {
+		progress := callShard(l, request.Shard, backlogProgressTimeout, wire.LedgerClient.AwaitBacklogProgress, request)
+		l.post(func() { done(progress) })
+	}()
+}
+
+func (s *server) AwaitBacklogProgress(ctx context.Context, request *wire.BacklogProgressRequest) (*wire.BacklogProgress, error) {
+	l, err := s.service.getLeader(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return askLeader(ctx, l, func(reply func(*wire.BacklogProgress)) { l.coordinator.AwaitBacklogProgress(request, reply) })
+}
 
 func (l *leader) CancelRun(slot *wire.LedgerSlot, run *wire.RunID) {
 	if link := l.service.hosts[slot.HostEpoch]; link != nil && link.stream != nil {

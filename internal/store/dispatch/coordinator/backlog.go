@@ -37,6 +37,8 @@ type BacklogEnvironment interface {
 	ListBacklogItems(partition ledger.Partition, after ledger.BacklogItem, maxCount int, done func([]ledger.BacklogItem))
 	// ReserveEventStart returns the time after which one more queued event may be selected.
 	ReserveEventStart() time.Duration
+	// AwaitBacklogProgress passes nil to done if request.Shard did not answer.
+	AwaitBacklogProgress(request *wire.BacklogProgressRequest, done func(*wire.BacklogProgress))
 	// CancelRun asks a host to end an assignment. The request may be lost.
 	CancelRun(slot *wire.LedgerSlot, run *wire.RunID)
 }
@@ -174,7 +176,7 @@ func (c *Coordinator) DescribeBacklogs() map[string]*wire.BacklogStatus {
 		}
 	}
 	for _, p := range c.partitions {
-		if status, due := statuses[p.Function], p.getEarliestDue(); status != nil && due != 0 && !c.isCancelled(p) {
+		if status, due := statuses[p.Function], p.getEarliestDue(); status != nil && due != noDueTime && !c.isCancelled(p) {
 			status.EarliestDueUnixNs = min(cmp.Or(status.EarliestDueUnixNs, due), due)
 		}
 	}

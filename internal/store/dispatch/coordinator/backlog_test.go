@@ -39,6 +39,24 @@ func (l *simLeader) ListBacklogItems(partition ledger.Partition, after ledger.Ba
 	})
 }
 
+// AwaitBacklogProgress repeats the call for a second, as the router does.
+func (l *simLeader) AwaitBacklogProgress(request *wire.BacklogProgressRequest, done func(*wire.BacklogProgress)) {
+	deadline := l.world.now + time.Second
+	var callShard func()
+	callShard = func() {
+		callFromLeader(l, func(reply func(*wire.BacklogProgress)) {
+			l.world.shards[request.Shard-1].routeRequest(func(peer *simLeader) { peer.coordinator.AwaitBacklogProgress(request, reply) })
+		}, func(progress *wire.BacklogProgress) {
+			if progress == nil && l.world.now < deadline {
+				callShard()
+			} else {
+				done(progress)
+			}
+		})
+	}
+	callShard()
+}
+
 // isEventOf allows for the event of a schedule, which unlike a client's does not stand in for its own hash.
 func isEventOf(event []byte, record *wire.LedgerRecord) bool {
 	return bytes.Equal(event, record.EventHash) || len(record.EventHash) == sha256.Size && sha256.Sum256(event) == [sha256.Size]byte(record.EventHash)

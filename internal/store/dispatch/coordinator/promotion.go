@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -12,7 +13,8 @@ import (
 )
 
 // A record stays in the backlog until it has a token and a slot, so waiting costs no commit. The leader selects the first few
-// due records of each partition. The owner of the cap and the schedulers order those of all shards by due time.
+// due records of each partition, once they are in order with the other shards (dueorder.go). The owner of the cap and the
+// schedulers serve the selected records of all shards by due time.
 // journal/durable-queue.md has the reasons.
 const (
 	// maxSelectedCount bounds the records of a partition that wait for a token or a slot.
@@ -29,6 +31,7 @@ const (
 	minPlacementInterval = 50 * time.Millisecond
 	// maxTimerDelay bounds the effect of a change of the cluster's clock on a due time.
 	maxTimerDelay = time.Minute
+	noDueTime     = int64(math.MaxInt64)
 )
 
 // partition is the leader's cache of the start of a ledger.Partition.
@@ -40,9 +43,12 @@ type partition struct {
 	scannedTo  ledger.BacklogItem
 	isComplete bool
 	// isScanning makes head take every new item, because the scan may miss it.
-	isScanning  bool
-	selected    []*invocation
+	isScanning bool
+	selected   []*invocation
+	// promoting has the due times of the records whose promotion is being committed.
+	promoting   []int64
 	endingCount int
+	dueOrder
 	// wakeTime is when the earliest timer expires, or zero.
 	wakeTime time.Time
 	// reservedStart is when the next event may be selected, or zero without a reservation.
@@ -56,12 +62,22 @@ func (c *Coordinator) getPartition(name ledger.Partition) *partition {
 	return c.partitions[name]
 }
 
+// getEarliestDue returns noDueTime if the leader knows no record.
 func (p *partition) getEarliestDue() (unixNs int64) {
-	if len(p.head) > 0 {
-		unixNs = p.head[0].DueUnixNs
+	if unixNs = p.getEarliestStartingDue(); len(p.head) > 0 {
+		return min(unixNs, p.head[0].DueUnixNs)
 	}
+	return unixNs
+}
+
+// getEarliestStartingDue covers the records that are selected or being promoted. It returns noDueTime if there is none.
+func (p *partition) getEarliestStartingDue() int64 {
+	unixNs := noDueTime
 	for _, inv := range p.selected {
-		unixNs = min(cmp.Or(unixNs, inv.record.BacklogPosition.DueUnixNs), inv.record.BacklogPosition.DueUnixNs)
+		unixNs = min(unixNs, inv.record.BacklogPosition.DueUnixNs)
+	}
+	for _, dueUnixNs := range p.promoting {
+		unixNs = min(unixNs, dueUnixNs)
 	}
 	return unixNs
 }
@@ -119,6 +135,7 @@ func (c *Coordinator) servePartition(p *partition) {
 	if !p.isComplete && !p.isScanning && len(p.head) <= c.headLength/2 {
 		c.scanPartition(p)
 	}
+	c.reportProgress(p)
 	switch {
 	case len(p.head)+len(p.selected) > 0:
 		delay := time.Duration(p.getEarliestDue() - now)
@@ -151,7 +168,7 @@ func (c *Coordinator) startItem(p *partition, item ledger.BacklogItem, nowUnixNs
 	if isOverdue && p.endingCount >= maxEndingCount || !isOverdue && (item.DueUnixNs > nowUnixNs || len(p.selected) >= maxSelectedCount || c.isPromotionBlocked(p.Function)) {
 		return false
 	}
-	if !isOverdue && p.Class == backlogEvent && !c.takeEventStart(p) {
+	if !isOverdue && (!c.isInDueOrder(p, item.DueUnixNs) || p.Class == backlogEvent && !c.takeEventStart(p)) {
 		return false
 	}
 	inv := c.findInvocation(ledger.Key{Function: p.Function, InvocationID: item.InvocationID})
@@ -280,10 +297,14 @@ func (c *Coordinator) placeSelected(inv *invocation, maxConcurrency uint32) {
 		}
 		c.setState(inv, statePromoting)
 		c.deselectRecord(inv)
+		p.promoting = append(p.promoting, record.BacklogPosition.DueUnixNs)
 		promote := &wire.LedgerCommand_Promote{Run: c.buildRunID(record), Slot: call.getSlot(), MaxConcurrency: maxConcurrency, NowUnixNs: now}
 		c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Promote_{Promote: promote}}, func(outcome ledger.Outcome) {
 			c.cancelUnusedSlot(call, outcome)
 			c.finishPromotion(inv, record, outcome)
+			index := slices.Index(p.promoting, record.BacklogPosition.DueUnixNs)
+			p.promoting = slices.Delete(p.promoting, index, index+1)
+			c.servePartition(p)
 		})
 		c.servePartition(p)
 	})
