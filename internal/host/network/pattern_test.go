@@ -66,6 +66,19 @@ func TestPatternReachesMoreAddressesThanItKeepsListeners(t *testing.T) {
 	assert.Len(t, private.denials.Load().patternGates.gates, maxIdlePatternGates)
 }
 
+func TestRepeatedConnectionsOfAPatternReachTheirOwnAddresses(t *testing.T) {
+	pool, getLastAddress := openPatternPool(t, startServer(t, echoAfterEOF))
+	private := openNetwork(t, pool, "192.0.2.0/24:80")
+	// Gates are used again from the start, the middle and the end of the list.
+	for _, lastOctet := range []byte{1, 2, 3, 1, 3, 3, 2, 2, 1} {
+		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, lastOctet}), 80)
+		reply, err := exchange(t, private, address, "query")
+		require.NoError(t, err, address)
+		require.Equal(t, []string{"query", address.String()}, []string{reply, getLastAddress()})
+	}
+	assert.Len(t, private.denials.Load().patternGates.gates, 3)
+}
+
 func TestWriteAfterTheCloseOfAPatternsServerFails(t *testing.T) {
 	pool, _ := openPatternPool(t, startServer(t, func(*net.TCPConn) {}))
 	socket := connectSocket(t, openNetwork(t, pool, "192.0.2.0/24:80"), netip.MustParseAddrPort("192.0.2.1:80"))

@@ -36,7 +36,8 @@ func (p *patternGates) handleSYN(syn synSegment, allowed rule, raw *net.IPConn) 
 	}
 	var current patternGate
 	if index := slices.IndexFunc(p.gates, func(g patternGate) bool { return g.rule == allowed }); index >= 0 {
-		current, p.gates = p.gates[index], slices.Delete(p.gates, index, index+1)
+		current = p.gates[index]
+		p.gates = slices.Delete(p.gates, index, index+1)
 	} else {
 		p.closeIdleGateLocked()
 		current.gate = &gate{forwarder: p.forwarder, rule: allowed, raw: raw, handshakes: map[netip.AddrPort]*handshake{}}
