@@ -190,6 +190,8 @@ type LedgerRecord struct {
 	// Both are set only for an invocation that was accepted into the backlog, the second from its promotion on.
 	BacklogPosition *BacklogPosition `protobuf:"bytes,62,opt,name=backlog_position,json=backlogPosition,proto3" json:"backlog_position,omitempty"`
 	PromotionUnixNs int64            `protobuf:"varint,63,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
+	// The suspension has used an attempt, which the move that ends it may return. Since cluster version 6.
+	IsAttemptRefundable bool `protobuf:"varint,69,opt,name=is_attempt_refundable,json=isAttemptRefundable,proto3" json:"is_attempt_refundable,omitempty"`
 	// As in SubmitRequest. Since cluster version 6.
 	Qualifier     string `protobuf:"bytes,80,opt,name=qualifier,proto3" json:"qualifier,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -406,6 +408,13 @@ func (x *LedgerRecord) GetPromotionUnixNs() int64 {
 		return x.PromotionUnixNs
 	}
 	return 0
+}
+
+func (x *LedgerRecord) GetIsAttemptRefundable() bool {
+	if x != nil {
+		return x.IsAttemptRefundable
+	}
+	return false
 }
 
 func (x *LedgerRecord) GetQualifier() string {
@@ -1669,7 +1678,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xb1\b\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xe5\b\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -1704,7 +1713,8 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x05state\x18< \x01(\x0e2\x15.burst.v1.RecordStateR\x05state\x12:\n" +
 	"\rawaited_calls\x18= \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x12D\n" +
 	"\x10backlog_position\x18> \x01(\v2\x19.burst.v1.BacklogPositionR\x0fbacklogPosition\x12*\n" +
-	"\x11promotion_unix_ns\x18? \x01(\x03R\x0fpromotionUnixNs\x12\x1c\n" +
+	"\x11promotion_unix_ns\x18? \x01(\x03R\x0fpromotionUnixNs\x122\n" +
+	"\x15is_attempt_refundable\x18E \x01(\bR\x13isAttemptRefundable\x12\x1c\n" +
 	"\tqualifier\x18P \x01(\tR\tqualifier\"^\n" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +

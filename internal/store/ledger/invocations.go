@@ -111,6 +111,7 @@ func (l *Ledger) applyMove(state kv.ReadWriter, commandVersion uint32, move *wir
 	record := proto.CloneOf(current.Record)
 	record.Assignment++
 	record.Slot, record.AwaitedCalls = move.Slot, move.AwaitedCalls
+	record.IsAttemptRefundable = len(move.AwaitedCalls) > 0 && move.Rerun && !move.IsAttemptExempt
 	if commandVersion == 0 {
 		setNeedsToken(record, move)
 	} else if l.IsPaused(key.Function) {

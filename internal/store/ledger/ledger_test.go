@@ -71,6 +71,7 @@ func (m *model) Accept(t *rapid.T) {
 	accept := &wire.LedgerCommand_Accept{Record: &wire.LedgerRecord{Function: key.Function, InvocationId: key.InvocationID}, Event: []byte(event)}
 	outcome := m.ledger.Apply(m.state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_Accept_{Accept: accept}})
 	require.Equal(t, m.invocations[key] == nil, outcome.Record == nil && outcome.Result == nil)
+	require.Equal(t, ledger.Outcome{Record: outcome.Record, Result: outcome.Result}, outcome)
 }
 
 func (m *model) Move(t *rapid.T) {

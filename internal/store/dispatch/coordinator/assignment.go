@@ -31,9 +31,9 @@ const (
 type runState struct {
 	// mayHaveRun makes the next move count as an attempt.
 	mayHaveRun bool
-	// isAttemptRefundable is set from a suspension that has used an attempt until the next move, which returns that attempt
+	// isFirstPoll is set from a suspension in this term until a poll has had to wait. The move that ends a suspension returns its attempt
 	// unless the calls were answered at once. A caller could otherwise lose all of them in races for the room in a full queue.
-	isAttemptRefundable bool
+	isFirstPoll bool
 	// avoidEpoch is the host that last failed the invocation.
 	avoidEpoch uint64
 	// failedAddresses lists the hosts that have cost the invocation an attempt, and excludedAddresses those
@@ -289,7 +289,7 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 	}
 	if move := command.GetMove(); move != nil && len(request.AwaitedCalls) > 0 {
 		c.metrics.suspensions.Inc()
-		move.AwaitedCalls, inv.run.isAttemptRefundable = request.AwaitedCalls, move.Rerun && !move.IsAttemptExempt
+		move.AwaitedCalls, inv.run.isFirstPoll = request.AwaitedCalls, true
 	}
 	c.env.Propose(command, func(outcome ledger.Outcome) {
 		c.observeOutcome(inv, outcome)
@@ -309,7 +309,7 @@ func (c *Coordinator) buildRunID(record *wire.LedgerRecord) *wire.RunID {
 
 func (c *Coordinator) buildMove(inv *invocation, slot *wire.LedgerSlot, isRerun bool) *wire.LedgerCommand {
 	move := &wire.LedgerCommand_Move{Run: c.buildRunID(inv.record), Slot: slot, Rerun: isRerun, StartedUnixNs: inv.run.startedUnixNs}
-	move.IsAttemptExempt = inv.run.isAttemptRefundable && inv.record.State == wire.RecordState_RECORD_STATE_SUSPENDED
+	move.IsAttemptExempt = inv.record.IsAttemptRefundable && !inv.run.isFirstPoll
 	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Move_{Move: move}}
 }
 

@@ -123,8 +123,9 @@ func TestSimulationOfCalls(t *testing.T) {
 					if past.result != nil {
 						functionError := past.result.State.Result.FunctionError
 						errorCounts[functionError]++
-						// Faults can use up the attempts. A restore can lack the caller of a queued call, and a failed caller leaves its calls behind.
-						isExcused := seed%2 == 1 && (functionError == simTimerError && past.result.State.Result.Attempt-past.outageCount >= simFinalAttempt || functionError == AttemptsExhaustedError ||
+						// Lost runs can use up the attempts. A restore can lack the caller of a queued call, and a failed caller leaves its calls behind.
+						isExcused := seed%2 == 1 && (functionError == simTimerError && past.lostCount >= simFinalAttempt-1 ||
+							functionError == AttemptsExhaustedError && past.lostCount+w.checker.countLostAssignment(past) >= w.config.maxAttempts ||
 							functionError == CancelledError && (seed%4 == 3 || w.checker.getCallerHistory(past.record).result.GetState().GetResult().GetFunctionError() != ""))
 						if functionError != "" && functionError != scenario.expectedError && !isExcused {
 							w.failf("%v saved %v", past.record, past.result)
@@ -221,6 +222,8 @@ func (w *world) restoreBackup(backup []ledgertest.State) *world {
 		shard := restored.findShard(key).committed
 		if result := shard.ledger.FindResult(shard.state, key); result != nil {
 			restored.checker.histories[key] = &history{record: past.record, result: result, completionTime: w.now}
+		} else if resumed := restored.checker.histories[key]; resumed != nil {
+			resumed.lostCount, resumed.waitCount = resumed.lostCount+past.lostCount, past.waitCount
 		}
 	}
 	return restored

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -124,6 +125,25 @@ func TestCallersAtAStalledCapRunTwiceWhateverTheCallGraph(t *testing.T) {
 			require.Empty(t, past.result.State.Result.FunctionError)
 			require.Len(t, past.runs, 2)
 		}
+	}
+}
+
+// The only token of a recursive function is on a host that has stalled, while the leaders keep changing.
+func TestOutageUsesNoAttemptOfARecursiveFunctionAtItsOwnCap(t *testing.T) {
+	for _, shardCount := range []int{1, 3} {
+		w := newQuietWorld(t, worldConfig{shardCount: shardCount, hostCount: 1, slotCount: 4, maxAttempts: 1}, 0, time.Millisecond)
+		steps := slices.Repeat([][]simCall{listCalls(testFunction, 1)}, 3)
+		w.deployHandlers(map[string]*simHandler{testFunction: buildCaller(2, steps...).limitDepth(1).setTimer(false)})
+		w.fillCap(time.Hour)
+		w.drawRunTime = func() time.Duration { return time.Second }
+		order := w.checker.histories[w.submitRoot(testFunction).key]
+		for range 100 {
+			w.advanceTime(400 * time.Millisecond)
+			w.shards[w.random.IntN(shardCount)].replaceLeader(0)
+		}
+		require.NotNil(t, order.result)
+		require.Empty(t, order.result.State.Result.FunctionError)
+		require.Len(t, order.runs, len(steps)+1)
 	}
 }
 

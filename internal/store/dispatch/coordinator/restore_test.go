@@ -64,8 +64,10 @@ func (w *world) restoreShard(shard *simShard, state ledgertest.State) {
 	require.NoError(w.t, shard.committed.ledger.Load(state))
 	for _, record := range shard.committed.ledger.ListRecords() {
 		past := w.checker.getHistory(ledger.GetRecordKey(record))
-		past.record, past.retryCount, past.outageCount = record, record.RetryCount, record.ExemptAttemptCount
-		if past.isWaiting = !ledger.HoldsToken(record); !past.isWaiting {
+		past.record, past.current, past.retryCount = record, record, record.RetryCount
+		// The restore itself has lost the run that the backup shows.
+		past.lostCount, past.restoreCount = 1, 1
+		if past.isWaiting = record.Slot == nil; !past.isWaiting {
 			w.checker.countToken(past, getCappedFunction(record))
 		}
 	}

@@ -37,16 +37,11 @@ func TestSimulationOfRetries(t *testing.T) {
 	require.Positive(t, testutil.ToFloat64(metrics.reruns.WithLabelValues("async_retry")))
 }
 
-// checkRetryState follows a record after each commit.
-func (c *checker) checkRetryState(record *wire.LedgerRecord) {
-	past := c.getHistory(ledger.GetRecordKey(record))
-	if c.world.handlers != nil {
-		// A suspension returns its attempt if it has waited. One that ends the last attempt resumes in any case, once.
-		past.outageCount = record.ExemptAttemptCount
-		if countLimitedAttempts(record) > c.world.config.maxAttempts {
-			past.outageCount++
-		}
-	}
+// checkMove follows a record after each move that has taken effect.
+func (c *checker) checkMove(move *wire.LedgerCommand_Move, record *wire.LedgerRecord) {
+	key := ledger.GetRecordKey(record)
+	past, isPaused := c.getHistory(key), c.world.findShard(key).committed.ledger.IsPaused(key.Function)
+	c.followMove(past, move, record)
 	switch {
 	case record.RetryCount > past.retryCount:
 		failureTime := past.runs[len(past.runs)-1].failureTime
@@ -55,7 +50,7 @@ func (c *checker) checkRetryState(record *wire.LedgerRecord) {
 		}
 		c.unfinishedCounts[past.counted]--
 		past.retryHistory = retryHistory{retryCount: record.RetryCount, earliestStart: failureTime + simRetryDelay<<past.retryCount, isWaiting: true}
-	case !past.isWaiting && !ledger.HoldsToken(record):
+	case !past.isWaiting && record.Slot == nil && (len(move.AwaitedCalls) > 0 || isPaused):
 		past.isWaiting = true
 		c.unfinishedCounts[past.counted]--
 	case past.isWaiting && record.Slot != nil:
@@ -71,9 +66,6 @@ func (c *checker) checkRetryState(record *wire.LedgerRecord) {
 func (c *checker) checkRetriesUsed(past *history, result *wire.Result) {
 	if result.FunctionError == simHandlerError && past.record.IsAsync && past.retryCount != api.DefaultAsyncRetries {
 		c.world.failf("%v saved a failure after %d retries", past.record, past.retryCount)
-	}
-	if result.FunctionError == AttemptsExhaustedError && result.Attempt != c.world.config.maxAttempts+past.retryCount+past.outageCount {
-		c.world.failf("%v gave up at attempt %d, after %d retries", past.record, result.Attempt, past.retryCount)
 	}
 }
 

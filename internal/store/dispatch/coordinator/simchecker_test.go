@@ -37,6 +37,8 @@ type simRequest struct {
 	// call has the type, depth and context of a handler's request, whose replies go to onReply.
 	call    *wire.SubmitRequest
 	onReply func(*wire.InvocationState)
+	// isCall is set once the request has been sent with a call depth.
+	isCall bool
 }
 
 func (r *simRequest) getLastReply() *wire.InvocationState {
@@ -47,8 +49,9 @@ func (r *simRequest) getLastReply() *wire.InvocationState {
 }
 
 type simRun struct {
-	host      *simHost
-	hasFailed bool
+	host                        *simHost
+	assignment                  uint32
+	hasFailed, hasPlatformError bool
 	// failureTime is set if the handler has failed.
 	failureTime time.Duration
 }
@@ -60,6 +63,7 @@ type history struct {
 	result *wire.LedgerResult
 	runs   []*simRun
 	retryHistory
+	attemptHistory
 	// outageCount counts the failed runs that use no attempt.
 	outageCount    uint32
 	completionTime time.Duration
@@ -77,6 +81,8 @@ type checker struct {
 	deployedGenerations map[string]uint64
 	// unfinishedCounts counts the records of each function by the cap of their version.
 	unfinishedCounts map[cappedFunction]uint32
+	// awaiters holds the suspended record that each call belongs to.
+	awaiters map[*wire.AwaitedCall]*wire.LedgerRecord
 	backlogChecker
 }
 
@@ -92,6 +98,7 @@ func newChecker(w *world) *checker {
 		histories:           map[ledger.Key]*history{},
 		deployedGenerations: map[string]uint64{},
 		unfinishedCounts:    map[cappedFunction]uint32{},
+		awaiters:            map[*wire.AwaitedCall]*wire.LedgerRecord{},
 		backlogChecker:      backlogChecker{isPaused: map[string]bool{}, isCancelled: map[ledger.Key]bool{}, routedGenerations: map[string][]uint64{}},
 	}
 }
@@ -154,7 +161,7 @@ func (w *world) deliverRequest(request *simRequest, wait, isOffer bool) {
 	if call := request.call; call != nil {
 		submit.IsAsync, submit.CallDepth, submit.CallContext, submit.ArrivalUnixNs = call.IsAsync, call.CallDepth, call.CallContext, w.getTime().UnixNano()
 	}
-	if isOffer || request.isLookupOnly {
+	if request.isCall = submit.CallDepth > 0; isOffer || request.isLookupOnly {
 		submit.Event, submit.OfferedEventHash = nil, request.event
 		submit.OfferedEventBytes = uint32(len(request.event) + w.extraEventBytes)
 	}
@@ -204,11 +211,14 @@ func (c *checker) checkCommit(command *wire.LedgerCommand, outcome ledger.Outcom
 	if accept := command.GetAccept(); accept != nil && outcome.Record != nil {
 		c.checkAcceptance(outcome.Record)
 	}
+	if command.GetPromote() != nil && outcome.Record != nil {
+		c.getHistory(ledger.GetRecordKey(outcome.Record)).current = outcome.Record
+	}
 	if c.checkBacklogCommit(command, outcome) {
 		return
 	}
-	if outcome.Record != nil {
-		c.checkRetryState(outcome.Record)
+	if record := outcome.Record; record != nil && record.Assignment > c.getHistory(ledger.GetRecordKey(record)).current.Assignment {
+		c.checkMove(command.GetMove(), record)
 	}
 	if complete := command.GetComplete(); complete != nil && outcome.Result != nil {
 		c.checkCompletion(c.getHistory(ledger.GetRunKey(complete.Run)), outcome.Result)
@@ -230,8 +240,9 @@ func (c *checker) checkAcceptance(record *wire.LedgerRecord) {
 	if record.Version.Generation < request.deployedGeneration {
 		c.world.failf("%v was sent after generation %d was deployed", record, request.deployedGeneration)
 	}
-	past.record = record
-	if past.isWaiting = !ledger.HoldsToken(record); !past.isWaiting {
+	past.record, past.current = record, record
+	// Only a call may be accepted without a token, and then it has no slot.
+	if past.isWaiting = request.isCall && record.Slot == nil; !past.isWaiting {
 		c.countToken(past, getCappedFunction(record))
 	}
 }
@@ -256,9 +267,7 @@ func (c *checker) checkCompletion(past *history, result *wire.LedgerResult) {
 	}
 	c.checkRetriesUsed(past, result.State.Result)
 	c.checkRunsEnded(past, result.State.Result.FunctionError == "")
-	if attempt := result.State.Result.Attempt; attempt < uint32(len(past.runs)) || attempt > c.world.config.maxAttempts+past.retryCount+past.outageCount {
-		c.world.failf("%v completed as attempt %d after %d runs", past.record, attempt, len(past.runs))
-	}
+	c.checkAttemptsOfResult(past, result.State.Result)
 }
 
 // checkRunsEnded fails if a run on a healthy host was given up.
@@ -280,7 +289,8 @@ func (c *checker) checkStart(host *simHost, release *wire.ReleaseRequest) *simRu
 	if c.world.now < past.earliestStart || release.RetryCount != past.retryCount {
 		c.world.failf("%v started, but retry %d is due at %v", release, past.retryCount, past.earliestStart)
 	}
-	past.runs = append(past.runs, &simRun{host: host})
+	c.checkAttemptOfStart(past, release)
+	past.runs = append(past.runs, &simRun{host: host, assignment: release.Run.Assignment})
 	return past.runs[len(past.runs)-1]
 }
 

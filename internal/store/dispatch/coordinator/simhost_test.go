@@ -132,7 +132,7 @@ func (h *simHost) startRun(request *wire.ReleaseRequest) {
 			run.hasFailed = true
 			report.Result, report.PlatformError, report.HasWaitedForOrigin = nil, "origin unavailable", true
 		} else if h.world.drawChance(h.world.faults.platformError) {
-			run.hasFailed = true
+			run.hasFailed, run.hasPlatformError = true, true
 			report.Result, report.PlatformError = nil, "chunk unavailable"
 		} else if h.world.asyncShare > 0 && h.world.drawChance(0.5) {
 			run.hasFailed, run.failureTime = true, h.world.now

@@ -61,6 +61,11 @@ func (s *simShard) electLeader() {
 	}
 	require.NoError(s.world.t, l.ledger.Load(l.state))
 	s.leaders = append(s.leaders, l)
+	if s.world.handlers != nil {
+		for _, record := range l.ledger.ListRecords() {
+			s.world.checker.noteAwaitedCalls(record)
+		}
+	}
 	l.coordinator = New(Config{
 		Shard:       s.id,
 		Term:        uint64(len(s.leaders)),
@@ -190,6 +195,7 @@ func (l *simLeader) applyNext() {
 	next := l.unapplied[0]
 	l.unapplied = l.unapplied[1:]
 	outcome := l.applyCommand(next.command)
+	l.world.checker.noteAwaitedCalls(outcome.Record)
 	l.schedule(l.world.drawLatency(), func() { next.done(outcome) })
 }
 
@@ -273,7 +279,10 @@ func (l *simLeader) Release(address string, request *wire.ReleaseRequest, stored
 func (l *simLeader) CheckCall(request *wire.CheckCallRequest, done func(*wire.CallStatus)) {
 	callFromLeader(l, func(reply func(*wire.CallStatus)) {
 		l.world.findShard(getCallKey(request.Call)).routeRequest(func(callee *simLeader) { callee.coordinator.CheckCall(request, reply) })
-	}, done)
+	}, func(status *wire.CallStatus) {
+		l.world.checker.noteCallStatus(request.Call, status)
+		done(proto.CloneOf(status))
+	})
 }
 
 func (l *simLeader) AcquireTokens(request *wire.AcquireTokensRequest, done func(*wire.TokenGrant)) {

@@ -123,7 +123,7 @@ func (c *Coordinator) continuePoll(poll *callPoll) {
 			}
 		})
 	case len(poll.isVisited) == 0, isInCycle && poll.hasAnswer: // The handler may need only one of its answers.
-		inv.run.isAttemptRefundable = inv.run.isAttemptRefundable && poll.pollCount > 0
+		inv.run.isFirstPoll = inv.run.isFirstPoll && poll.pollCount == 0 && !isInCycle
 		c.enqueueRecord(inv, c.computeRank(poll.record))
 	case isInCycle && !poll.hasGreaterKey: // The others in the cycle get this error as their answer.
 		call := poll.record.AwaitedCalls[0]
