@@ -47,9 +47,9 @@ A next try of such a callee sends nothing. A connection attempt counts as a writ
 **Wrong guess.** Writes were first matched by their count since the call began. That gave 7 wrong outcomes in 200: a concurrent write preceded the call in one run, followed it in the next, and passed for the release. They are now matched by the call's age.
 
 **The nonce** is beside the invocation ID, not in it. A result with another nonce is passed like an old failure, so the first try's ID still equals its `aws_request_id`. This reverses half of
-[an earlier fix](calls-of-a-reused-id.md): the second use of an expired ID runs its callees, but under the old keys, as its own handler does.
+[an earlier fix](bugs/calls-of-a-reused-id.md): the second use of an expired ID runs its callees, but under the old keys, as its own handler does.
 
-**Kept.** The expiry watermark and the search for equal calls guard `burst replay`, which no caller's journal covers. Deleting them would bring back [two](replay-after-a-longer-retention.md) [bugs](replay-of-an-earlier-releases-nested-call.md).
+**Kept.** The expiry watermark and the search for equal calls guard `burst replay`, which no caller's journal covers. Deleting them would bring back [two](bugs/replay-after-a-longer-retention.md) [bugs](bugs/replay-of-an-earlier-releases-nested-call.md).
 
 **Admission.** An append counts in its store's byte budget, and is never refused: its bytes have arrived, and its caller holds a slot. It takes the room of arrivals instead.
 
@@ -60,7 +60,7 @@ A next try of such a callee sends nothing. A connection attempt counts as a writ
 - **An undo by egress after successful calls.** With both the charge and the release by egress, 487 of 2,000 are wrong. With an answer between the handler's timer and its release, 82 are. Both are outside the table. The host sees a success and then opaque bytes,
   exactly as when the handler stores its order. Replay is wrong for the one, and a fresh call or an error for the other. The same holds for a write within 100 ms of an open call's start, or before its age has tripled since the last recorded write.
 - **A failed request, a compensation, and then a write or a crash.** An error report after the release looks like a failed mail after the payment, which a retry must repeat. The rerun sends the request again, and ends in `Platform.ReplayDiverged`.
-- **Clients without an ID.** A retry and a second call are the same bytes, and Lambda runs both. One request ID lets polling work and the provider deduplicate. The price is that two intended identical charges become one. This replaces [the watching of resets](retry-of-an-sdk-without-an-invocation-id.md).
+- **Clients without an ID.** A retry and a second call are the same bytes, and Lambda runs both. One request ID lets polling work and the provider deduplicate. The price is that two intended identical charges become one. This replaces [the watching of resets](bugs/retry-of-an-sdk-without-an-invocation-id.md).
 - **Earlier releases** did not store what a run observed. Their IDs depend on an arrival time that is gone with the record. While the record exists, its calls keep their keys, now also after a callee's failure.
   A retry that is due after the upgrade can confirm a released seat, as it would have before it. Version 5 lists only a run's failed calls, and a callee's record does not name its caller, so nothing shows the release.
   Ending all such retries would lose every ticket whose mail had failed. The upgrade steps let them finish first.

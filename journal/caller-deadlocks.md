@@ -12,7 +12,7 @@ Independent testers (models) of the checkout and of request histories saw accept
 | A callee of 500 MB on hosts of 1 GiB | 43 of 43 | Callers left a part of their own bytes, summed over the cell. | A caller starts only where one chain of its callees still finds hosts. |
 
 Keeping the spare slots on every host would also cover failed hosts, but leaves a host of 6 slots room for 2 callers. Callers that lose their room with a host, or whose chains are
-longer than the cell has levels, now [run again](callers-charged-for-the-platform.md) and save no timeout.
+longer than the cell has levels, now [run again](bugs/callers-charged-for-the-platform.md) and save no timeout.
 
 The first memory rule checked the cell as a whole, and assumed that the caller would start on the emptiest host. A test with two callees of 600 MB showed that placement can choose the other.
 The same test found that a large callee which calls was charged its own size for each of its small callers.

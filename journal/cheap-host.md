@@ -12,7 +12,7 @@ divides by the stores' CPU time, which none of these changes touches. About a te
 | | Host, ms for each order | Host / stores | p50 overhead, ms |
 | --- | --- | --- | --- |
 | Before | 20.7 | 0.62 | 64 |
-| [Sockets are listed](socket-buffers.md) only if their full queues could exceed the memory limit | 20.2 | 0.54 | 99 |
+| [Sockets are listed](bugs/socket-buffers.md) only if their full queues could exceed the memory limit | 20.2 | 0.54 | 99 |
 | One read for each file of `/proc`, parsed in place. A freeze reads the processes' CPU clocks in place of each thread's `schedstat`, and the states once instead of twice. | 15.4 | 0.46 | 68 |
 | A caller's request for a report takes no sample of a callee whose CPU clock has stood still | 14.5 | 0.46 | 60 |
 | A thaw waits for the threads only after input, or after a second | 13.1 | 0.43 | 55 |
@@ -34,8 +34,8 @@ On 16 quiet cores at 150 orders a second, a fixed `GOMAXPROCS=3` alone took the 
 - **CPU clocks.** The kernel adds a thread's wait to `schedstat` when the thread runs, which also moves its process's clock. While that clock stands still, only a wait that has not ended can be missing. The meter skips the sample, and
   does not repeat the old one, so its next interval contains the whole wait. It still looks at the states at its timeout's own interval.
 - **The thaw.** The wait exists so that a pool sees its server's close before it gets an event. The relay counts all that it sends to a sandbox, and a freeze records that count before it waits for the threads.
-- **Kept connections.** The host [had closed each](call-connections-in-a-shared-pool.md) because a client with one pool may poll the Runtime API on it next. `net/http` now only borrows the connection for one call. The host never closes an idle one, so no
-  client races with a close. Beyond 8 connections it keeps none, so [new clients](idle-call-connections.md) cannot fill the limit.
+- **Kept connections.** The host [had closed each](bugs/call-connections-in-a-shared-pool.md) because a client with one pool may poll the Runtime API on it next. `net/http` now only borrows the connection for one call. The host never closes an idle one, so no
+  client races with a close. Beyond 8 connections it keeps none, so [new clients](bugs/idle-call-connections.md) cannot fill the limit.
 
 ## Tried or considered, and not kept
 

@@ -29,7 +29,7 @@ The code blocks of the checkout, settings, failures and function URL pages ran u
 and a shell function stood in for `uuidgen`. All behaved as described. With a host killed among 30 parallel orders, each was charged under one key.
 The procedures of the operations page were not run, apart from growth from one store and a store's drain.
 
-One sentence of the API page was false: under `burst cluster isolate`, a gateway without a lease held each read for its whole `wait` and a second, because [its check](cut-off-gateway-held-reads.md) covered only reads that cannot be sent.
+One sentence of the API page was false: under `burst cluster isolate`, a gateway without a lease held each read for its whole `wait` and a second, because [its check](bugs/cut-off-gateway-held-reads.md) covered only reads that cannot be sent.
 
 ## Tests that changed after 8b4118d
 

@@ -118,8 +118,8 @@ No test covers the rerun at the limit of the wait for a CPU, which ran on real b
 
 ## Leads that proved real
 
-[Rejoined stores](rejoined-stores-lost-a-deploy.md), two stores at one address, a restore beside a starting store, an empty store during an outage of S3, and a replay after its named callee had expired were all bugs, and are fixed.
-So are [a drain that ended at a 503](drain-ended-at-a-temporary-error.md) and [`--trust-disk` on an empty store](trust-disk-on-an-empty-store.md).
+[Rejoined stores](bugs/rejoined-stores-lost-a-deploy.md), two stores at one address, a restore beside a starting store, an empty store during an outage of S3, and a replay after its named callee had expired were all bugs, and are fixed.
+So are [a drain that ended at a 503](bugs/drain-ended-at-a-temporary-error.md) and [`--trust-disk` on an empty store](bugs/trust-disk-on-an-empty-store.md).
 Restarts during a drain with a missing store stop the catalog until that store returns, which the manual now says. After a function has lost its manifests, a deploy ends the wait of its invocations.
 
 A restore did reissue change and token IDs, so revoking a token of the old cluster could hit a new one. It now skips 10^9 IDs (`TestRestoredCatalogReissuesNoChangeID`).

@@ -20,4 +20,4 @@ program with 100 MB live was killed at 200 MB. It gets `DOTNET_GCHeapHardLimit` 
 
 Go reads neither source and gets `GOMEMLIMIT`. At 90%, a program with 120 MB live and a limit of 220 MB was killed in 1 of
 48 runs on two overloaded cores. The pacer lets the heap pass its goal by 10%, so the value is 80%, with 0 of 48.
-That bound [proved wrong](go-heap-passes-its-soft-limit.md).
+That bound [proved wrong](bugs/go-heap-passes-its-soft-limit.md).

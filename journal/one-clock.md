@@ -1,7 +1,7 @@
 # One clock for a handler's timeout
 
 **Problem.** A call's lost time was its wait less the callee's whole time, measured recursively when the timeout was due. That charged
-[late joins](caller-that-joins-late.md) and [joins of shallow invocations](caller-that-joins-a-replay.md) for faults. Both earlier fixes were undone: one stopped the clocks of a cycle,
+[late joins](bugs/caller-that-joins-late.md) and [joins of shallow invocations](bugs/caller-that-joins-a-replay.md) for faults. Both earlier fixes were undone: one stopped the clocks of a cycle,
 and the other measured every path through shared callees. Waits at a cap needed verdicts on its holders.
 
 **Design.** The caller's host asks the callee's for a reading of its clock, after 100 ms and then every 100 to 500 ms. The answer comes from memory, so the cost is one message for each open call.

@@ -1,7 +1,7 @@
 # One rule for provisional failures
 
 **Problem.** A handler's timers run while the platform delays it, so lost time can cause any error. Seven rules guessed when it had: from the error's text, the kernel's times of relayed bytes, the distance to the
-deadline, and verdicts on caps. Each left a gap, and [some confirmed undone orders](rerun-after-a-compensation.md).
+deadline, and verdicts on caps. Each left a gap, and [some confirmed undone orders](bugs/rerun-after-a-compensation.md).
 
 ## Options
 
@@ -35,7 +35,7 @@ is zero while any thread runs.
 
 ## Go's collector
 
-[A heap passes its limit](go-heap-passes-its-soft-limit.md) while the handler's thread runs and the collector's waits. Two clients invoked the program that provokes this for 30 s, on one host with 4 shared cores.
+[A heap passes its limit](bugs/go-heap-passes-its-soft-limit.md) while the handler's thread runs and the collector's waits. Two clients invoked the program that provokes this for 30 s, on one host with 4 shared cores.
 
 | Binary | Saved `out of memory` |
 | --- | --- |

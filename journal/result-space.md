@@ -66,4 +66,4 @@ Several functions together can still come near the limit, each leaving 1/17 of w
 - A host repeats a held result through the schedulers every few seconds, which wastes its link.
 - A disk that another program fills to the last byte needs an operator.
 
-[A store that filled its own disk](store-fills-its-disk.md) and [one that refused all work](one-store-short-of-space.md) changed the rules above.
+[A store that filled its own disk](bugs/store-fills-its-disk.md) and [one that refused all work](bugs/one-store-short-of-space.md) changed the rules above.

@@ -32,7 +32,7 @@ first. So a rule needs either evidence from another node, or a change to one of 
 
 | Rule | Sound | Verdict |
 | --- | --- | --- |
-| A sole store admits no other until its own `--stores` lists one | Yes, unless the flags are rolled back with the disk, as by an image of the machine | [Built later](fork-of-a-grown-cluster.md). It was first rejected because growth then needs a restart of the only store. |
+| A sole store admits no other until its own `--stores` lists one | Yes, unless the flags are rolled back with the disk, as by an image of the machine | [Built later](bugs/fork-of-a-grown-cluster.md). It was first rejected because growth then needs a restart of the only store. |
 | The cluster is not fully replicated until the flags list another store | The same | Not built, for the same procedure waits for that status. |
 | Every restart of a sole store needs `--trust-disk` | Yes | Not built. A supervisor would always pass it. |
 | A node whose own `--stores` lists several stores, or that has seen several, does not use a store that knows only itself | For a node that starts afterwards. One that keeps running stops when the store's announcement arrives. | Chosen. No cluster shrinks below three stores, so it has no false alarm, apart from flags that list stores before they have joined. |

@@ -49,7 +49,7 @@ neither be drained nor time out, and 40% of submits still failed after 150 s.
 | Option for the directory | Why not, or why |
 | --- | --- |
 | Declare a store lost without the directory group | A second, weaker way to change membership, which can fork the directory. Not built. |
-| Accept the answers of a majority of peers | Unsafe with five voters: quorums {X, A, Z} and {Y, A, W} share only the forgetful A. Not built. A later [attempt with fences](drain-after-a-power-loss.md) was undone. |
+| Accept the answers of a majority of peers | Unsafe with five voters: quorums {X, A, Z} and {Y, A, W} share only the forgetful A. Not built. A later [attempt with fences](bugs/drain-after-a-power-loss.md) was undone. |
 | Up to five replicas for the directory and the catalog | Chosen. With five, the three untouched replicas are a quorum. With four, any two quorums share a store besides the forgetful one, so it may skip one answer, provided that no change of voters is in the log. |
 
 The catalog is included because a drain needs a change ID from it, and because leases depend on it. The first

@@ -11,7 +11,7 @@ import (
 //
 //	class TimerQueueTimer { object queue, next, previous, callback, state, context, notify; long startTicks; uint dueTime, period; }
 //
-// The times are milliseconds of the monotonic clock. See journal/dotnet-client-timeout.md.
+// The times are milliseconds of the monotonic clock. See journal/bugs/dotnet-client-timeout.md.
 const (
 	// DotnetClientTimeout is the timeout of that client.
 	DotnetClientTimeout = 12 * time.Hour

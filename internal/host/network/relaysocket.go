@@ -21,7 +21,7 @@ const (
 
 const minRetryInterval, maxRetryInterval = 20 * time.Millisecond, time.Second
 
-// relaySocket is a socket that one direction of a relay reads and the other writes. See journal/egress-reset-as-eof.md.
+// relaySocket is a socket that one direction of a relay reads and the other writes. See journal/bugs/egress-reset-as-eof.md.
 type relaySocket struct {
 	*net.TCPConn
 	beforeWrite  func() error // may be nil; copyStream calls it

@@ -11,7 +11,7 @@ import (
 
 // A copy starts outside any system call, so no tracer could tell that a count is short. The checkpoint therefore
 // leaves such a thread in a continuation: code in its own memory that transfers the rest, adds up the counts, and
-// jumps to the instruction after the interrupted call. See journal/blocked-transfers.md.
+// jumps to the instruction after the interrupted call. See journal/bugs/blocked-transfers.md.
 
 // continuationData follows the code at continuationDataOffset, and is followed by the array of iovec.
 type continuationData struct {

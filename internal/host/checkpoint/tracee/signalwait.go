@@ -14,7 +14,7 @@ import (
 
 // rt_sigtimedwait and a read of a signalfd take a signal without the stop that precedes a delivery. A thread that
 // may do either stops at its system calls instead, and the supervisor reads the sender from what the call returns.
-// See journal/signals-taken-by-sigwait.md.
+// See journal/bugs/signals-taken-by-sigwait.md.
 
 const (
 	signalInfoBytes = 128 // of siginfo_t and of struct signalfd_siginfo

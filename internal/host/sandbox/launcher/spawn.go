@@ -110,7 +110,7 @@ func buildSpawnProgram(innerPID int, attachment cgroup.Attachment) *stub.Program
 
 	const initFlags = unix.CLONE_PARENT | unix.CLONE_VM | unix.CLONE_PIDFD | unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWIPC
 	// The kernel adds a namespace's inotify instances, watches and queued signals to its owner's, and applies the limits
-	// of one user to that sum. The owner is the creator's effective user. See journal/shared-user-limits.md.
+	// of one user to that sum. The owner is the creator's effective user. See journal/bugs/shared-user-limits.md.
 	appendEffectiveUser(p, firstOwnerUserID+rand.Uint64N(ownerUserCount))
 	cloneInit := p.CallPrivileged(unix.SYS_CLONE, initFlags, 0, unused)
 	cloneInit.StoreResult(pids)

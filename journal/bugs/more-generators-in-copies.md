@@ -33,7 +33,7 @@ offsets expected two adjacent ints after the seed, and chose another field on Ja
 **Why a short seed stays open.** `HMAC(secret, counter)` with 32 random bytes is a generator of codes. It is also a signer of
 numbered messages, whose key initialization may have registered elsewhere. The code, the draws and the memory are the same, so renewal
 breaks the second program, and a refusal hits every session secret: 13 of 24 ordinary applications in
-[refusing-random-state.md](refusing-random-state.md). The deploy lists the call site.
+[refusing-random-state.md](../refusing-random-state.md). The deploy lists the call site.
 The same holds for a seed from the clock (`TestCopiesRenewAnOwnGeneratorWithAClockSeed`, an expected failure): a number that is computed from the time is a generator's state in one program, and a start time that must stay in another.
 
 The tester's cases were rerun: three are renewed, the worker's pool is refused, and the short seed still repeats.

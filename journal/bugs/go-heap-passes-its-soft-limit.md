@@ -1,11 +1,11 @@
 # A Go heap passes its soft limit while the collector waits for a CPU
 
-Such an exit now [runs again](one-rerun-rule.md). CI found it: `TestGoCollectsBeforeItReachesTheMemoryLimit` failed once with `out of memory`, in the fresh process and before any snapshot. The program keeps 120 MB and
+Such an exit now [runs again](../one-rerun-rule.md). CI found it: `TestGoCollectsBeforeItReachesTheMemoryLimit` failed once with `out of memory`, in the fresh process and before any snapshot. The program keeps 120 MB and
 allocates as fast as it can, with `--memory` 220 and so `GOMEMLIMIT=176MiB`.
 
 ## Cause
 
-[The choice of 80%](memory-size.md) assumed that the heap passes its goal by at most 10%, and rested on 48 runs. That was wrong. With 100 sandboxes and 24 busy loops on 12 cores,
+[The choice of 80%](../memory-size.md) assumed that the heap passes its goal by at most 10%, and rested on 48 runs. That was wrong. With 100 sandboxes and 24 busy loops on 12 cores,
 7 of 600 runs were killed. `gctrace` showed mark phases of 100 to 300 ms for under 1 ms of work, and heaps of up to 208 MB against a goal of 164 MB. The handler goes on allocating
 while the thread that would end the mark phase waits for a CPU. The same loop as a plain process, outside any sandbox, reached a resident size of 208 MB in 600 such runs.
 

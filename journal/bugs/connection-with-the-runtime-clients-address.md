@@ -1,6 +1,6 @@
 # A connection with the runtime client's local address became the Runtime API's in every copy
 
-Found by a developer (a model), as one failure in about 260 restored snapshots of the tests of [unawaited work](unawaited-initialization.md).
+Found by a developer (a model), as one failure in about 260 restored snapshots of the tests of [unawaited work](../unawaited-initialization.md).
 
 **Symptom.** A copy's bootstrap exited with `EAGAIN` from its blocking connection to the Runtime API.
 

@@ -5,7 +5,7 @@
 **Symptom.** The first store kept its first `--stores`. After a power loss it started alone with an old or empty disk: 40 of 40 saved results
 got 404, and the one result that it then accepted was lost when it rejoined.
 
-**Cause.** That store reads the same bytes and flags as the store of a cluster that never grew, which must serve ([store-evidence.md](store-evidence.md)).
+**Cause.** That store reads the same bytes and flags as the store of a cluster that never grew, which must serve ([store-evidence.md](../store-evidence.md)).
 The only fix is to make the two differ outside the data directory. A warning asked for that, and nothing enforced it.
 
 **Fix.** No member of a larger cluster runs with a `--stores` that lists only itself.

@@ -12,4 +12,4 @@ in its run, even a refused one.
 **Cost.** One connection for each call; not timed. A client that handles an event, posts nothing, closes the connection and polls again
 still gets the event once more, because that looks like an abandoned poll.
 
-A call's connection now returns to the Runtime API's loop; see [cheap-host.md](cheap-host.md). `TestCallConnectionCarriesTheRuntimeAPIAndFewStayIdle` replaces the first test.
+A call's connection now returns to the Runtime API's loop; see [cheap-host.md](../cheap-host.md). `TestCallConnectionCarriesTheRuntimeAPIAndFewStayIdle` replaces the first test.

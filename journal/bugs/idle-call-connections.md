@@ -9,4 +9,4 @@ The tester's case was rerun and passed.
 The host now closes a connection after each call, so none is idle; see `call-connections-in-a-shared-pool.md`. `TestCallConnectionNeverReturnsToAClientsPool`
 makes 512 calls from new clients. More than 255 calls at once are still refused.
 
-Since then up to 8 connections [stay open](cheap-host.md), and that test is `TestCallConnectionCarriesTheRuntimeAPIAndFewStayIdle`.
+Since then up to 8 connections [stay open](../cheap-host.md), and that test is `TestCallConnectionCarriesTheRuntimeAPIAndFewStayIdle`.

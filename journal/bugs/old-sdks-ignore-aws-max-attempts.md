@@ -9,4 +9,4 @@
 **Cause.** That SDK neither sends `amz-sdk-invocation-id` nor reads the variable. The source of `aws-sdk-go` 1.55.8 has neither name in `aws/`, `private/` or `service/lambda/`,
 and documents `Config.MaxRetries`.
 
-**Fix.** [lambda.md](../docs/lambda.md) names each client's setting. A gateway cannot tell such a retry from another client's identical call, so no code changes and there is no test.
+**Fix.** [lambda.md](../../docs/lambda.md) names each client's setting. A gateway cannot tell such a retry from another client's identical call, so no code changes and there is no test.
