@@ -38,6 +38,13 @@ so it reads the statements: a seccomp stop at `write`, and the last debug regist
 that links such a client. One that leaves state makes every pooled connection of that protocol a barrier, unless it is sent below the
 client's handshake or `AfterConnect`, which a new connection repeats.
 
-State that no statement shows remains: a stored function that calls `set_config`, `lastval`, or HTTP authentication that is bound to
-a connection (NTLM). These pools choose any connection for a request and replace one at any time, and servers close idle ones, so
-such a function fails on Lambda without a fault too. A client that repeats its authentication at a 401 works in a copy.
+The next version listed the statements that leave state, and called `lastval` and a stored function's settings a limit, because a pool may
+replace a connection at any time. That argument was wrong: `database/sql` keeps its one connection for ever by default, so such a function works
+on Lambda, and the statement is on the wire. The list is now of the statements that leave none: transaction control, definitions without a
+query, and queries that call only listed built-in functions. A write can run a trigger or advance a sequence, so it is a barrier. A
+prepared statement counts when it is bound, since preparing an `INSERT` during initialization is common. The migration by GORM and the
+loads of 300 MB stay `full`. Asking the server would be exact, but the host would have to take over the program's TLS session.
+
+Two cases remain in every language. A view or policy can make a custom setting while it is read: the statement is an ordinary `SELECT`, and PostgreSQL
+lists no custom settings. HTTP authentication can be bound to a connection (NTLM). Servers close idle connections, so that fails on Lambda
+without a fault too, and a client that repeats its authentication at a 401 works in a copy.

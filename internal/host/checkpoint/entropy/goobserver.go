@@ -35,6 +35,7 @@ type goObserver struct {
 	isHarmlessFunction map[string]bool
 	// sessionSites is nil unless the program links a database client. See Tracker.SessionSites.
 	sessionSites map[Protocol]string
+	postgres     postgresReader
 	// cgo gets the draws of C code.
 	cgo *libcObserver
 }
@@ -49,7 +50,7 @@ type draw struct {
 func newGoObserver(pid int, program *GoProgram) *goObserver {
 	o := &goObserver{
 		pid: pid, program: program, startedAt: time.Now(), pools: map[uint64]pool{}, drawnSeeds: map[uint64]*draw{},
-		isHarmlessFunction: map[string]bool{}, cgo: newLibcObserver(pid, 0),
+		isHarmlessFunction: map[string]bool{}, postgres: postgresReader{map[string]bool{}}, cgo: newLibcObserver(pid, 0),
 	}
 	for index, name := range goFunctions {
 		o.breakpoints[index] = program.FindFunction(name).Address

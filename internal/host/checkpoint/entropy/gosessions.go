@@ -3,7 +3,6 @@ package entropy
 import (
 	"bytes"
 	"debug/gosym"
-	"encoding/binary"
 	"io"
 	"regexp"
 	"slices"
@@ -27,11 +26,7 @@ var (
 	// connectingFunction matches the callers of a handshake and of its hooks, which a new connection repeats.
 	connectingFunction = regexp.MustCompile(`\.initConn$|/puddle.*\.(initResourceValue|CreateResource)|/stdlib\.\(?\*?connector\)?\.Connect$|/pq\.\(\*Connector\)\.open$`)
 
-	postgresSessionStatement = regexp.MustCompile(`(?is)(^|;)(\s|--[^\n]*\n|/\*.*?\*/)*(set\s+(session\s+)?(\w+)|listen\b|load\b|prepare\b|declare\b)|` +
-		`\b(create(\s+\w+){0,2}|into)\s+temp(orary)?\b|\b(set_config|setseed|dblink_connect|pg_(try_)?advisory_lock\w*)\s*\(`)
-	// postgresTransactionStatement matches those of them whose effect ends with the transaction.
-	postgresTransactionStatement = regexp.MustCompile(`(?i)\bset\s+(local|transaction|constraints)$`)
-	redisSessionCommand          = regexp.MustCompile(`(?i)\*\d+\r\n\$\d+\r\n(auth|hello|readonly|select|client\r\n\$\d+\r\n(no-\w+|reply|setname|tracking))\r\n`)
+	redisSessionCommand = regexp.MustCompile(`(?i)\*\d+\r\n\$\d+\r\n(auth|hello|readonly|select|client\r\n\$\d+\r\n(no-\w+|reply|setname|tracking))\r\n`)
 )
 
 // linksDatabaseClient reports whether the program's writes need to be observed.
@@ -48,29 +43,11 @@ func (o *goObserver) recordWrite(memory io.ReaderAt, buffer Span, registers unix
 	if content[0] == '*' {
 		protocol = Redis
 	}
-	if o.sessionSites[protocol] != "" || protocol == Redis && !redisSessionCommand.Match(content) || protocol == Postgres && !hasPostgresSessionStatement(content) {
+	if o.sessionSites[protocol] != "" || protocol == Redis && !redisSessionCommand.Match(content) || protocol == Postgres && !o.postgres.mayLeaveState(content) {
 		return
 	}
 	stack := o.program.readStack(memory, registers)
 	if slices.ContainsFunc(stack.callers, databaseClientFunction.MatchString) && !slices.ContainsFunc(stack.allCallers, connectingFunction.MatchString) {
 		o.sessionSites[protocol] = o.program.describeCallSite(stack.getSite())
 	}
-}
-
-// hasPostgresSessionStatement reads the Query and Parse messages of the frontend protocol.
-func hasPostgresSessionStatement(messages []byte) bool {
-	const headerBytes = 5
-	for len(messages) > headerBytes {
-		end := min(max(1+int(binary.BigEndian.Uint32(messages[1:])), headerBytes), len(messages))
-		text := messages[headerBytes:end]
-		if messages[0] == 'P' {
-			_, text, _ = bytes.Cut(text, []byte{0}) // after the statement's name
-		}
-		if (messages[0] == 'P' || messages[0] == 'Q') &&
-			slices.ContainsFunc(postgresSessionStatement.FindAll(text, -1), func(match []byte) bool { return !postgresTransactionStatement.Match(match) }) {
-			return true
-		}
-		messages = messages[end:]
-	}
-	return false
 }

@@ -79,6 +79,12 @@ var clients = map[string]func() request{
 		pool := must(pgxpool.NewWithConfig(ctx, config))
 		return loadConcurrently(func() (string, error) { return scanRow(pool.QueryRow(ctx, "show search_path")) })
 	},
+	"sql_prepared_insert": func() request {
+		database := must(sql.Open("postgres", url))
+		must(database.Exec("create table if not exists replies (id serial, body text)"))
+		statement := must(database.Prepare("insert into replies (body) values ($1) returning body"))
+		return func() (string, error) { return scanRow(statement.QueryRow("reply")) }
+	},
 
 	// The connections below have session state.
 	"pgxpool_setting": func() request {
@@ -90,6 +96,18 @@ var clients = map[string]func() request{
 		database := must(sql.Open("postgres", url))
 		must(database.Exec(setSearchPath))
 		return func() (string, error) { return scanRow(database.QueryRow("show search_path")) }
+	},
+	"sql_lastval": func() request {
+		database := must(sql.Open("pgx", url))
+		must(database.Exec("create table if not exists orders (id serial)"))
+		must(must(database.Prepare("insert into orders default values")).Exec())
+		return func() (string, error) { return scanRow(database.QueryRow("select 'reply' where lastval() > 0")) }
+	},
+	"pgxpool_stored_function": func() request {
+		pool := must(pgxpool.New(ctx, url))
+		must(pool.Exec(ctx, "create or replace function choose(name text) returns text return set_config('app.tenant', name, false)"))
+		must(pool.Exec(ctx, "select choose($1)", "reply"))
+		return func() (string, error) { return scanRow(pool.QueryRow(ctx, "select current_setting('app.tenant')")) }
 	},
 	"redis_select": func() request {
 		client := redis.NewClient(must(redis.ParseURL(url)))
