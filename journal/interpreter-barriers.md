@@ -52,5 +52,24 @@ Faker for JavaScript and Chance keep their state in closures and are not renewed
 - `lastval()` failed in a copy after an `INSERT` of initialization. The server lists no such state, so the probe calls it in a `DO` block.
 - redis-py's pipelines bypass `execute_command`, so commands are now read where a connection sends them. A node-redis client without a
   handshake made a raw `SELECT` look like one; a handshake's commands must now follow from the client's options.
-- An early snapshot follows a clock read that native code makes, as in `functools.partial(datetime.now)` or `Intl`. It is shared like any
-  clock read before a full snapshot. A signed request is not affected, because its libraries read the clock from Python or JavaScript.
+
+## Clock reads that no wrapper sees
+
+An early snapshot followed a read by native code (`functools.partial(datetime.now)`, SQLite, `Intl`, a `vm` context), and one by a
+preload, which runs before the bootstrap's wrappers. Copies then had the deploy's time.
+
+| Option | Outcome |
+| --- | --- |
+| More wrappers | Rejected: the list has no end. |
+| Compare the memory of two initializations | Rejected: addresses and hash seeds differ too. |
+| Take the snapshot inside the read | Rejected: the bootstrap must report and reseed, which it cannot do below arbitrary native code. |
+| Observe every read, and select `exec` | Chosen |
+
+In an early run the vDSO's clock functions make system calls, and a seccomp filter stops those of the wall clock. The wrappers still choose the
+point of the snapshot, so they now decide only speed. A bootstrap brackets its own reads and those of log lines with two `access` calls: a
+count of them could have hidden a native read behind a call that read nothing, and a preload has no client for a request.
+
+With 23 applications forced to `early`, two libraries read the clock without returning it: OpenSSL's generator, and ICU under Node.js (the first
+`toISOString`, the constructor of `Intl.DateTimeFormat`). They are recognized by a function on the stack, not by their file, because OpenSSL also dates
+certificates, and ICU may be linked into Node.js. V8's own functions were tried first, but conda-forge's Node.js 24 hides them. A build that hides
+these too selects `exec`.

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/host/barrier"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func (f *function) withAcceptedSites(sites ...string) *function {
@@ -175,18 +174,47 @@ started = asyncio.run(asyncio.wait_for(read_clock(), 60))`,
 	})
 }
 
-func TestEarlySnapshotPrecedesAClockReadOfNativeCode(t *testing.T) {
+// No wrapper sees these reads, so only exec precedes them.
+func TestClockReadOfNativeCodeOrAPreloadSelectsExec(t *testing.T) {
 	t.Parallel()
-	selected := python.newInlineFunction(t, ".py", `import functools, os, time
-started = functools.partial(time.time)() * 1000
-os.urandom(8)
-def handler(event, context): return started`).deployAs(barrier.Early)
-	time.Sleep(10 * time.Millisecond)
-	earliest := time.Now().UnixMilli() - 2
-	started := decodeJSON[float64](t, selected.restore().call("0"))
-	knownfailure.Expect(t, "an early snapshot follows a clock read that native code makes", func(t require.TestingT) {
-		require.GreaterOrEqual(t, started, float64(earliest))
+	check := func(t *testing.T, f *function) {
+		selected := f.deployAs(barrier.Exec)
+		assert.Equal(t, barrier.Clock, selected.causes[len(selected.causes)-1].Kind)
+		time.Sleep(10 * time.Millisecond)
+		earliest := time.Now().UnixMilli() - 2
+		assert.GreaterOrEqual(t, decodeJSON[float64](t, selected.restore().call("0")), float64(earliest))
+	}
+	runSources(t, map[string]string{
+		"partial":          `started = functools.partial(time.time)() * 1000`,
+		"after a log line": `logging.warning("line"); started = functools.partial(time.time)() * 1000`,
+		"SQLite":           `started, = __import__("sqlite3").connect(":memory:").execute("select (julianday() - 2440587.5) * 864e5").fetchone()`,
+		"time":             `started = __import__("ctypes").CDLL(None).time(None) * 1000 + 1100`,
+	}, func(t *testing.T, source string) {
+		check(t, python.newInlineFunction(t, ".py", "import functools, logging, os, time\n"+source+"\nos.urandom(8)\ndef handler(event, context): return started"))
 	})
+	const nodeHandler = "\nMath.random(); exports.handler = async () => started;"
+	runSources(t, map[string]string{
+		"context": `console.log("line"); const started = require("node:vm").runInNewContext("Date.now()");`,
+		"Intl": `const options = { timeZone: "UTC", year: "numeric", month: "2-digit", day: "2-digit", hour: "2-digit", minute: "2-digit", second: "2-digit", fractionalSecondDigits: 3 };
+const started = Date.parse(new Intl.DateTimeFormat("en-US", { ...options, hourCycle: "h23" }).format() + " UTC");`,
+	}, func(t *testing.T, source string) { check(t, node.newInlineFunction(t, ".js", source+nodeHandler)) })
+	t.Run("preload", func(t *testing.T) {
+		t.Parallel()
+		check(t, node.newInlineFunction(t, ".js", nodeHandler).withFile("preload.cjs", "globalThis.started = Date.now();").
+			withVariable("NODE_OPTIONS", "--require /var/task/preload.cjs"))
+	})
+}
+
+func TestLogLinesAndTLSContextsMayPrecedeAnEarlySnapshot(t *testing.T) {
+	t.Parallel()
+	for _, f := range []*function{python.newInlineFunction(t, ".py", `import logging, os, ssl
+logging.warning("line"); ssl.create_default_context()
+os.urandom(8)
+def handler(event, context): pass`), node.newInlineFunction(t, ".js", `
+console.log("line"); require("node:tls").createSecureContext(); new Intl.DateTimeFormat("en").format(0);
+Math.random(); exports.handler = async () => {};`)} {
+		require.Len(t, f.deployAs(barrier.Early).causes, 1)
+	}
 }
 
 // No platform can tell this seed from a timestamp, which docs/snapshots.md states as a limit.

@@ -1,6 +1,7 @@
 // Collects barriers: the steps of initialization that copies cannot share.
 "use strict";
 
+const { existsSync } = require("node:fs");
 const { BroadcastChannel, isMainThread, receiveMessageOnPort } = require("node:worker_threads");
 
 const MODE = process.env.BURST_SNAPSHOT_MODE ?? "full";
@@ -38,6 +39,26 @@ function reachBarrier(kind, location, description) {
   }
 }
 
+/** In an early run, tells the host whether a read of the wall clock is a barrier from here on. */
+function setClockObservation(isActive) {
+  if (MODE === "early") {
+    existsSync(`/var/runtime/${isActive ? "resume" : "pause"}-clock-observation`);
+  }
+}
+
+/** Returns the result of read, whose reads of the wall clock are no barrier. */
+function readClockUnobserved(read) {
+  if (earlyRun.stop === undefined) {
+    return read();
+  }
+  setClockObservation(false);
+  try {
+    return read();
+  } finally {
+    setClockObservation(true);
+  }
+}
+
 /** Returns the barriers that precede the snapshot, those of workers included. */
 function takeBarriers() {
   for (let received; channel !== undefined && (received = receiveMessageOnPort(channel)); ) {
@@ -51,4 +72,4 @@ function takeBarriers() {
   return barriers.splice(0);
 }
 
-module.exports = { earlyRun, MODE, openWorkerChannel, reachBarrier, takeBarriers };
+module.exports = { earlyRun, MODE, openWorkerChannel, reachBarrier, readClockUnobserved, setClockObservation, takeBarriers };

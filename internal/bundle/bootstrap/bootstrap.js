@@ -9,7 +9,7 @@ const fs = require("node:fs");
 
 const { setTimeout: sleep } = require("node:timers/promises");
 const { getHeapCodeStatistics, setFlagsFromString } = require("node:v8");
-const { MODE } = require("./barriers.js");
+const { MODE, readClockUnobserved, setClockObservation } = require("./barriers.js");
 const { Client, connect, formatPost, INVOCATION_NEXT, PRIME_NEXT, RESTORE_NEXT } = require("./client.js");
 const { closeIdleConnections, runPendingCallbacks, waitForIO } = require("./connections.js");
 const { runDry } = require("./dry-run.js");
@@ -234,7 +234,7 @@ async function finishInitialization() {
   // In an early run, any callback may reach a barrier, and so continue in a copy.
   const reconnects = isInitializing() ? await closeIdleConnections() : [];
   if (isInitializing()) {
-    mayHavePendingCallbacks = hasActiveHandle();
+    mayHavePendingCallbacks = readClockUnobserved(hasActiveHandle);
     collectGarbage();
     fillHeap();
     await runPendingCallbacks();
@@ -253,6 +253,7 @@ async function finishInitialization() {
 }
 
 async function main() {
+  setClockObservation(false);
   client = await connect(process.env.AWS_LAMBDA_RUNTIME_API);
   configureLogging();
   if (process.env.AWS_EXECUTION_ENV === "AWS_Lambda_nodejs") {

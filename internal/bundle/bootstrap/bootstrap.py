@@ -224,6 +224,7 @@ def finish_initialization(client: Client) -> None:
 
 def main() -> NoReturn:
     """Initialize the function and serve its invocations."""
+    burst_barriers.set_clock_observation(False)
     client = Client(connect())
     configure_logging(lambda: _request_id)
     if os.environ.get("AWS_EXECUTION_ENV") == "AWS_Lambda_python":  # a host does not know the version

@@ -78,6 +78,12 @@ def is_listed_call(sites: tuple[str, ...]) -> bool:
     return False
 
 
+def set_clock_observation(is_active: bool) -> None:
+    """In an early run, tell the host whether a read of the wall clock is a barrier from here on."""
+    if MODE == "early":
+        os.access(f"/var/runtime/{'resume' if is_active else 'pause'}-clock-observation", os.F_OK)
+
+
 def add_barrier(kind: str, location: str, description: str) -> None:
     """Record a step that has already happened."""
     barrier = {"kind": kind, "location": location, "description": description}

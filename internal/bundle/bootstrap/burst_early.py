@@ -1,6 +1,7 @@
 """Finds the point of an early snapshot: before the first draw, clock read, connection, thread or subprocess.
 
 A profile function sees every call of a built-in function from Python code, and leaves no wrapper in the copies.
+The host finds the reads of the clock that it cannot see, and then selects exec.
 """
 
 from __future__ import annotations
@@ -12,7 +13,7 @@ from types import FrameType
 from typing import Any
 
 import burst_barriers
-from burst_barriers import Barrier, matches_site, reach_barrier
+from burst_barriers import Barrier, matches_site, reach_barrier, set_clock_observation
 from burst_client import Client
 from burst_sites import CONNECTING_FUNCTIONS, HARMLESS_CLOCK_IMPORTS
 
@@ -37,6 +38,8 @@ _AUDIT_EVENTS = {
     **dict.fromkeys(("os.fork", "os.forkpty", "os.posix_spawn", "os.system", "subprocess.Popen"), _SUBPROCESS),
 }
 
+_harmless_read: Any = None  # the clock function that is running unobserved
+
 
 def _is_harmless_import() -> bool:
     for frame in burst_barriers.iterate_frames():
@@ -46,9 +49,16 @@ def _is_harmless_import() -> bool:
 
 
 def _observe_call(frame: FrameType, event: str, function: Any) -> None:
-    if event == "c_call":
+    global _harmless_read
+    if _harmless_read is not None and event in ("c_return", "c_exception") and function is _harmless_read:
+        _harmless_read = None
+        set_clock_observation(True)
+    elif event == "c_call":
         name = function.__module__, function.__name__
-        if name in _CLOCK_FUNCTIONS and frame.f_globals.get("__name__") != "logging" and not _is_harmless_import():
+        if name in _CLOCK_FUNCTIONS and (frame.f_globals.get("__name__") == "logging" or _is_harmless_import()):
+            _harmless_read = function
+            set_clock_observation(False)
+        elif name in _CLOCK_FUNCTIONS:
             reach_barrier("clock", "a read of the process ID" if name[1] == "getpid" else "a read of the clock")
         elif name in _BARRIER_FUNCTIONS and frame.f_code is not stop_observing.__code__:
             reach_barrier(*_BARRIER_FUNCTIONS[name])
@@ -85,11 +95,13 @@ def start_observing(client: Client, wait_for_restore: Callable[[], None]) -> Non
 
     burst_barriers.stop_at_barrier = stop_at_barrier
     sys.addaudithook(_observe_audit_event)
+    set_clock_observation(True)
     sys.setprofile(_observe_call)
 
 
 def stop_observing() -> None:
     """End the search for the first barrier."""
     burst_barriers.stop_at_barrier = None
+    set_clock_observation(False)
     if sys.getprofile() is _observe_call:
         sys.setprofile(None)

@@ -60,3 +60,7 @@ if burst_barriers.is_tracking and "BURST_PORT" in os.environ:
 elif burst_barriers.is_tracking and sys.argv[0] != os.path.join(os.path.dirname(__file__), "bootstrap.py"):
     _watch_for_poll("send")
     _watch_for_poll("sendall")
+if burst_barriers.MODE == "early":
+    import burst_logging  # noqa: F401 (its import reads the clock)
+
+    burst_barriers.set_clock_observation(True)

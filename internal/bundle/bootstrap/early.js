@@ -1,4 +1,5 @@
 // Finds the point of an early snapshot: before the first draw, clock read, connection, worker or subprocess.
+// The host finds the reads of the clock that no wrapper sees, and then selects exec.
 "use strict";
 
 const childProcess = require("node:child_process");
@@ -9,7 +10,7 @@ const { syncBuiltinESMExports } = require("node:module");
 const { Socket } = require("node:net");
 const { resolve } = require("node:path");
 
-const { earlyRun, reachBarrier } = require("./barriers.js");
+const { earlyRun, reachBarrier, readClockUnobserved, setClockObservation } = require("./barriers.js");
 const { captureFrames, describeCallSite, isFunctionFrame, matchesSite } = require("./frames.js");
 const { observer } = require("./generators.js");
 const { observeCalls, runObserver, undoSteps } = require("./patches.js");
@@ -39,16 +40,22 @@ function observeProperty(owner, name, announce) {
   undoSteps.push(() => (original ? Reflect.defineProperty(owner, name, original) : Reflect.deleteProperty(owner, name)));
 }
 
+/** Returns the result of read, in a copy unless the read is harmless. */
+function readClock(read) {
+  runObserver(announceClockRead);
+  return readClockUnobserved(read);
+}
+
 /** The proxy stays in the copies, without its traps, because libraries compare the Date that they have kept. */
-function observeDateConstructor() {
+function observeDate() {
+  const { now } = Date;
+  const wrapper = (Date.now = Object.defineProperties(() => readClock(now), Object.getOwnPropertyDescriptors(now)));
+  undoSteps.push(() => Date.now === wrapper && Reflect.set(Date, "now", now));
   const traps = {
-    apply(target) {
-      runObserver(announceClockRead);
-      return target();
-    },
+    apply: (target) => readClock(target),
     construct(target, args, newTarget) {
-      runObserver(args.length === 0 ? announceClockRead : undefined);
-      return Reflect.construct(target, args, newTarget);
+      const construct = () => Reflect.construct(target, args, newTarget);
+      return args.length === 0 ? readClock(construct) : construct();
     },
   };
   globalThis.Date = Date.prototype.constructor = new Proxy(Date, traps);
@@ -68,7 +75,6 @@ function observeBarriers(stop) {
   const listLookups = (owner) => Object.getOwnPropertyNames(owner).filter((name) => /^(lookup|resolve|reverse)/.test(name));
   const resolvers = [dns, dns.promises, dns.Resolver.prototype, dns.promises.Resolver.prototype];
   for (const [owner, names, observe] of [
-    [Date, ["now"], announceClockRead],
     [Socket.prototype, ["connect"], onConnection],
     [dgram.Socket.prototype, ["connect", "send"], onConnection],
     ...resolvers.map((resolver) => [resolver, listLookups(resolver), onConnection]),
@@ -80,11 +86,12 @@ function observeBarriers(stop) {
   ]) {
     names.forEach((name) => observeCalls(owner, name, observe));
   }
-  observeDateConstructor();
+  observeDate();
   observeProperty(process, "pid", () => announceRead("a read of the process ID"));
   observeProperty(performance, "timeOrigin", announceClockRead);
   observer.onWorker = createObserver("state", "a worker thread");
   syncBuiltinESMExports();
+  setClockObservation(true);
 }
 
 module.exports = { observeBarriers };

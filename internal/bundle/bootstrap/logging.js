@@ -3,9 +3,11 @@
 
 const { format } = require("node:util");
 
-const { now } = Date; // the time of a log line is no barrier
-
+const { readClockUnobserved } = require("./barriers.js");
 const { describeError } = require("./errors.js");
+
+const { now } = Date;
+const formatTime = () => new Date(readClockUnobserved(now)).toISOString(); // the time of a log line is no barrier
 
 const LEVELS = ["TRACE", "DEBUG", "INFO", "WARN", "ERROR", "FATAL"];
 /** Logging libraries read the invocation ID from this property of globalThis. */
@@ -17,12 +19,12 @@ const splitStack = ({ stack }) => (typeof stack === "string" ? stack.split("\n")
 const listErrorFields = (error) => ({ errorType: error.constructor?.name, errorMessage: error.message, stackTrace: splitStack(error) });
 
 function formatTextRecord(level, message, ...parameters) {
-  return `${new Date(now()).toISOString()}\t${globalThis[REQUEST_ID]}\t${level}\t${format(message, ...parameters)}`;
+  return `${formatTime()}\t${globalThis[REQUEST_ID]}\t${level}\t${format(message, ...parameters)}`;
 }
 
 /** A single argument keeps its structure, if it can be encoded. */
 function formatJSONRecord(level, message, ...parameters) {
-  const record = { timestamp: new Date(now()).toISOString(), level, requestId: globalThis[REQUEST_ID] };
+  const record = { timestamp: formatTime(), level, requestId: globalThis[REQUEST_ID] };
   if (parameters.length > 0) {
     const error = parameters.find((parameter) => parameter instanceof Error);
     return JSON.stringify({ ...record, message: format(message, ...parameters), ...(error && listErrorFields(error)) });

@@ -12,6 +12,7 @@ if (isSaved && isMainThread) {
   } else if (process.argv[1] !== `${__dirname}/bootstrap.js`) {
     require("./provided.js").watchForPoll();
   }
+  require("./barriers.js").setClockObservation(true);
 } else if (isSaved) {
   require("./draws.js").trackDraws();
 }

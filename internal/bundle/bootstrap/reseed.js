@@ -4,7 +4,7 @@
 
 const { readlinkSync } = require("node:fs");
 
-const { earlyRun, takeBarriers } = require("./barriers.js");
+const { earlyRun, setClockObservation, takeBarriers } = require("./barriers.js");
 const { describeSockets, trackConnections } = require("./connections.js");
 const { trackDraws } = require("./draws.js");
 const { endInitialization, expireSeeds } = require("./generators.js");
@@ -42,6 +42,7 @@ function listBarriers() {
 
 /** Reports the barriers, and chooses what a copy renews. No callback may run between this and the snapshot. */
 function prepareSnapshot(client) {
+  setClockObservation(false);
   const sockets = describeSockets();
   earlyRun.stop = undefined;
   endInitialization();

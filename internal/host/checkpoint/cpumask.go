@@ -51,7 +51,7 @@ func (m *CPUMask) handleStop(stop tracee.Stop) error {
 		if err := thread.StepToSyscallStop(); err != nil {
 			return err
 		}
-		if err := errors.Join(m.trapCPUID(thread), occupyV8Hints(thread), disableVDSOGetrandom(thread), m.Entropy.Reset(thread, injectSyscall)); err != nil {
+		if err := errors.Join(m.trapCPUID(thread), occupyV8Hints(thread), bypassVDSO(thread, m.Entropy.IsEarlyRun), m.Entropy.Reset(thread, injectSyscall)); err != nil {
 			return err
 		} else if m.HasEgress {
 			m.goRoots = prepareGoRootsCall(thread, m.Entropy.GoProgram)

@@ -20,22 +20,28 @@ var entropyInstructions = func() cpufeature.Set {
 	return rdrand | rdseed
 }()
 
-// disableVDSOGetrandom makes that function fail in a process that has just executed a program. Go and glibc then
-// make a system call for every draw.
-func disableVDSOGetrandom(thread *tracee.Thread) error {
-	failureCode := []byte{0x48, 0x83, 0xc8, 0xff, 0xc3} // or rax, -1; ret
+// bypassVDSO makes a process that has just executed a program use a system call for every draw and, if includesClocks, for
+// every read of a clock.
+func bypassVDSO(thread *tracee.Thread, includesClocks bool) error {
+	replacements := map[string][]byte{stub.VDSOGetrandom: {0x48, 0x83, 0xc8, 0xff, 0xc3}} // or rax, -1; ret. Go and glibc then fall back.
+	if includesClocks {
+		for name, number := range map[string]byte{"__vdso_clock_gettime": unix.SYS_CLOCK_GETTIME, "__vdso_gettimeofday": unix.SYS_GETTIMEOFDAY, "__vdso_time": unix.SYS_TIME} {
+			replacements[name] = []byte{0x31, 0xc0, 0xb0, number, 0x0f, 0x05, 0xc3} // xor eax, eax; mov al, number; syscall; ret
+		}
+	}
 	vdso, image, err := ReadVDSO(thread.ID)
 	if err != nil {
 		return errors.Join(err, thread.Interrupt()) // adds ErrExited if the thread is gone
 	}
-	offset, err := stub.FindVDSOGetrandom(image)
-	if err != nil || offset == 0 {
-		return err
+	offsets, err := stub.FindVDSOFunctions(image)
+	for index, offset := range offsets {
+		if code := replacements[stub.VDSOFunctions[index]]; code != nil && offset != 0 {
+			if _, err := unix.PtracePokeText(thread.ID, uintptr(vdso.Start+offset), code); err != nil {
+				return errors.Join(fmt.Errorf("write to the vDSO: %w", err), thread.Interrupt())
+			}
+		}
 	}
-	if _, err := unix.PtracePokeText(thread.ID, uintptr(vdso.Start+offset), failureCode); err != nil {
-		return errors.Join(fmt.Errorf("write to the vDSO: %w", err), thread.Interrupt())
-	}
-	return nil
+	return err
 }
 
 // inspectMemory passes inspect the stopped process, and returns the first error of its scans.

@@ -127,7 +127,7 @@ func (m *Manager) saveInitialization(ctx context.Context, directory string, spec
 		if err = errors.Join(prepareErr, err, statErr, limitsErr); err != nil {
 			return err
 		}
-		mask.HasEgress = target.HasEgress
+		mask.HasEgress, mask.Entropy.IsEarlyRun = target.HasEgress, spec.Mode == barrier.Early
 		poll, err := s.initializeWithMask(ctx, spec, mask)
 		if err != nil {
 			return err

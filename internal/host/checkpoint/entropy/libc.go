@@ -55,6 +55,11 @@ type libcObserver struct {
 	sqliteFunctions map[uint64][]uint64
 	unwinder        unwinder
 	unwindingCount  int
+	// observesClock is set between a bootstrap's two paths. clockReader names the first read there.
+	observesClock bool
+	clockReader   string
+	// clockFunctions has the results of listClockFunctions, by the start of a mapping.
+	clockFunctions map[uintptr]map[uint64]string
 	// vm is nil until a Java virtual machine reads a random device.
 	vm *hotSpot
 }
@@ -62,7 +67,7 @@ type libcObserver struct {
 func newLibcObserver(pid int, entryPoint uint64) *libcObserver {
 	return &libcObserver{
 		pid: pid, startedAt: time.Now(), breakpoints: breakpoints{entryPoint}, sites: map[nativeCall]nativeSite{}, allowedCounts: map[int]int{}, resolverCode: map[uintptr][]Span{},
-		sqliteFunctions: map[uint64][]uint64{}, unwinder: unwinder{pid: pid, tables: map[Span]dwarf.FrameDescriptionEntries{}},
+		clockFunctions: map[uintptr]map[uint64]string{}, sqliteFunctions: map[uint64][]uint64{}, unwinder: unwinder{pid: pid, tables: map[Span]dwarf.FrameDescriptionEntries{}},
 	}
 }
 
@@ -130,6 +135,7 @@ func (o *libcObserver) findFunctions() {
 
 func (o *libcObserver) finish(process StoppedProcess, findings *Findings) {
 	o.reportDraws(process.HasBootstrap, findings)
+	o.reportClockRead(findings)
 	o.resetSQLiteGenerators(process)
 	mappings := listMappings(o.pid)
 	hasCode := func(matches func(file string) bool) bool {

@@ -99,14 +99,19 @@ func (o *libcObserver) describeCall(call nativeCall) nativeSite {
 	if IsRubyInterpreter(fileName) && !call.readsDevice {
 		function = "rand, Random or SecureRandom"
 	} else if !call.readsDevice {
-		function = fmt.Sprintf("offset %#x", call.returnAddress-uint64(mapping.StartAddr)+uint64(mapping.Offset))
-		functions := readSymbols(o.pid, mapping, elf.STT_FUNC)
-		if index := slices.IndexFunc(functions, func(symbol elf.Symbol) bool { return call.returnAddress-1-symbol.Value < symbol.Size }); index >= 0 {
-			function = functions[index].Name
-		}
+		function = o.findFunctionName(mapping, call.returnAddress)
 	}
 	site.location = formatNativeLocation(function, fileName)
 	return site
+}
+
+// findFunctionName returns the offset of returnAddress in its file if no symbol covers it.
+func (o *libcObserver) findFunctionName(mapping *procfs.ProcMap, returnAddress uint64) string {
+	functions := readSymbols(o.pid, mapping, elf.STT_FUNC)
+	if index := slices.IndexFunc(functions, func(symbol elf.Symbol) bool { return returnAddress-1-symbol.Value < symbol.Size }); index >= 0 {
+		return functions[index].Name
+	}
+	return fmt.Sprintf("offset %#x", returnAddress-uint64(mapping.StartAddr)+uint64(mapping.Offset))
 }
 
 // findCaller returns the innermost address of code outside the C library, for a thread in a system call.

@@ -85,6 +85,14 @@ func (t *Tracker) HandleSyscallEntry(thread *tracee.Thread, inject Injector) err
 		if !t.isSubprocess(thread) {
 			t.observer.recordProcessIDRead(memory, registers)
 		}
+	case unix.SYS_ACCESS:
+		if libc, isLibc := t.observer.(*libcObserver); isLibc && !t.isSubprocess(thread) {
+			libc.recordAccess(memory, registers.Rdi)
+		}
+	case unix.SYS_CLOCK_GETTIME, unix.SYS_GETTIMEOFDAY, unix.SYS_TIME:
+		if libc, isLibc := t.observer.(*libcObserver); isLibc && !t.isSubprocess(thread) {
+			libc.recordClockRead(memory, registers)
+		}
 	case unix.SYS_OPEN:
 		err = t.observeOpen(thread, inject, registers.Rdi)
 	case unix.SYS_OPENAT, unix.SYS_OPENAT2:

@@ -69,6 +69,8 @@ type observer interface {
 
 // Tracker follows one process. The zero value is ready. Its methods must be called on the tracer's thread.
 type Tracker struct {
+	// IsEarlyRun makes a read of the wall clock a barrier. It must be set before Reset.
+	IsEarlyRun bool
 	// GoProgram is nil unless the process runs one.
 	GoProgram *GoProgram
 	// ConnectSites has the call site of a Go program's last connect on each descriptor.
@@ -98,6 +100,10 @@ func (t *Tracker) Reset(thread *tracee.Thread, inject Injector) error {
 		t.pid, t.isWatched, t.ConnectSites = thread.ID, map[uint64]bool{}, map[uint64]string{}
 		if err := t.installFilter(thread, inject, buildDrawFilter()); err != nil {
 			return err
+		} else if t.IsEarlyRun {
+			if err := t.installClockFilters(thread, inject); err != nil {
+				return err
+			}
 		}
 	} else if previous, isLibc := t.observer.(*libcObserver); isLibc { // a script can pass a draw on in the environment
 		previous.reportDraws(false, &t.findings)

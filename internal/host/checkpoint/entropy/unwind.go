@@ -18,7 +18,9 @@ const framePointerRegister, stackPointerRegister = 6, 7
 type nativeFrame struct {
 	// function is the address of the calling function, or 0 if its file has no unwinding table for it.
 	function uint64
-	mapping  *procfs.ProcMap
+	// address is in the instruction that is running.
+	address uint64
+	mapping *procfs.ProcMap
 }
 
 // unwinder reads native stacks by the .eh_frame tables. A search for return addresses would also find stale ones.
@@ -46,7 +48,7 @@ func (u *unwinder) listFrames(memory io.ReaderAt, registers unix.PtraceRegs, isI
 		mapping := u.findCode(address)
 		if mapping == nil {
 			break
-		} else if frames = append(frames, nativeFrame{mapping: mapping}); !isInside(mapping) {
+		} else if frames = append(frames, nativeFrame{address: address, mapping: mapping}); !isInside(mapping) {
 			return frames, true
 		}
 		entry, err := u.getTable(memory, mapping).FDEForPC(address)

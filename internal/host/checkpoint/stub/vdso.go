@@ -15,15 +15,16 @@ import (
 // snapshot therefore keeps that vDSO as ordinary memory, with each function
 // replaced by a jump through the table, which leads to the running kernel's.
 var VDSOFunctions = [...]string{
-	"__vdso_clock_gettime", "__vdso_gettimeofday", "__vdso_time", "__vdso_getcpu", "__vdso_clock_getres", vdsoGetrandom,
+	"__vdso_clock_gettime", "__vdso_gettimeofday", "__vdso_time", "__vdso_getcpu", "__vdso_clock_getres", VDSOGetrandom,
 }
 
-const vdsoGetrandom = "__vdso_getrandom"
+// VDSOGetrandom is the one of VDSOFunctions that a kernel may lack.
+const VDSOGetrandom = "__vdso_getrandom"
 
 // RedirectVDSO overwrites the functions in the vDSO image with jumps through
 // the table.
 func RedirectVDSO(image []byte) error {
-	offsets, err := findVDSOFunctions(image)
+	offsets, err := FindVDSOFunctions(image)
 	if err != nil {
 		return err
 	}
@@ -43,13 +44,13 @@ func RedirectVDSO(image []byte) error {
 
 // BuildVDSOTable returns the table for the vDSO image mapped at address.
 func BuildVDSOTable(image []byte, address uint64) ([]uint64, error) {
-	table, err := findVDSOFunctions(image)
+	table, err := FindVDSOFunctions(image)
 	if err != nil {
 		return nil, err
 	}
 	for index, name := range VDSOFunctions {
 		switch {
-		case name == vdsoGetrandom:
+		case name == VDSOGetrandom:
 			table[index] = getrandomAddress
 		case table[index] == 0:
 			return nil, fmt.Errorf("the kernel's vDSO lacks %s", name)
@@ -60,18 +61,9 @@ func BuildVDSOTable(image []byte, address uint64) ([]uint64, error) {
 	return table, nil
 }
 
-// FindVDSOGetrandom returns the offset of getrandom in the vDSO image, or 0 if it has none.
-func FindVDSOGetrandom(image []byte) (uint64, error) {
-	offsets, err := findVDSOFunctions(image)
-	if err != nil {
-		return 0, err
-	}
-	return offsets[slices.Index(VDSOFunctions[:], vdsoGetrandom)], nil
-}
-
-// findVDSOFunctions returns the offset of each of VDSOFunctions, or 0 for one
+// FindVDSOFunctions returns the offset of each of VDSOFunctions, or 0 for one
 // that image lacks.
-func findVDSOFunctions(image []byte) ([]uint64, error) {
+func FindVDSOFunctions(image []byte) ([]uint64, error) {
 	file, err := elf.NewFile(bytes.NewReader(image))
 	if err != nil {
 		return nil, fmt.Errorf("parse vDSO: %w", err)

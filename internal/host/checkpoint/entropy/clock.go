@@ -1,0 +1,98 @@
+package entropy
+
+import (
+	"bytes"
+	"debug/elf"
+	"errors"
+	"io"
+	"path"
+	"regexp"
+	"slices"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/barrier"
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
+	"github.com/burst-runtime/burst/internal/host/sandbox/seccomp"
+)
+
+// An early snapshot must precede the first read of the wall clock. A bootstrap stops before the reads that it can see, and the
+// tracker finds all others at their system calls. See journal/interpreter-barriers.md.
+
+// A bootstrap passes these paths to access(2) around the code whose reads count.
+const (
+	resumeClockPath = "/var/runtime/resume-clock-observation\x00"
+	pauseClockPath  = "/var/runtime/pause-clock-observation\x00"
+)
+
+var (
+	// openSSLGeneratorFunction reads the clock to reseed by age.
+	openSSLGeneratorFunction = regexp.MustCompile(`^(EVP_)?RAND_`)
+	// icuClockFunction gives Node.js no time, since V8 reads the clock by itself. ICU prepares calendars and time zones with it.
+	icuClockFunction = regexp.MustCompile(`^uprv_get(Raw)?UTCtime`)
+)
+
+// installClockFilters stops the process at its reads of the wall clock. The vDSO's functions must make system calls.
+func (t *Tracker) installClockFilters(thread *tracee.Thread, inject Injector) error {
+	err := t.installFilter(thread, inject, seccomp.BuildTraceFilter(seccomp.AnyArgument, unix.SYS_ACCESS, unix.SYS_GETTIMEOFDAY, unix.SYS_TIME))
+	for _, clock := range []int{unix.CLOCK_REALTIME, unix.CLOCK_REALTIME_COARSE, unix.CLOCK_TAI} {
+		err = errors.Join(err, t.installFilter(thread, inject, seccomp.BuildTraceFilter(clock, unix.SYS_CLOCK_GETTIME)))
+	}
+	return err
+}
+
+func (o *libcObserver) recordAccess(memory io.ReaderAt, pathAddress uint64) {
+	if content := readBytes(memory, pathAddress, len(resumeClockPath)); string(content) == resumeClockPath {
+		o.observesClock = true
+	} else if bytes.HasPrefix(content, []byte(pauseClockPath)) {
+		o.observesClock = false
+	}
+}
+
+func (o *libcObserver) recordClockRead(memory io.ReaderAt, registers unix.PtraceRegs) {
+	if !o.observesClock || o.clockReader != "" {
+		return
+	}
+	if mapping := o.unwinder.findCode(registers.Rip); mapping != nil && mapping.Pathname == "[vdso]" { // it has no stack frame
+		registers.Rip, registers.Rsp = readWord(memory, registers.Rsp)-1, registers.Rsp+8
+	}
+	frames, _ := o.unwinder.listFrames(memory, registers, func(mapping *procfs.ProcMap) bool { return mapping.Inode != 0 })
+	frames = slices.DeleteFunc(frames, func(frame nativeFrame) bool { return frame.mapping.Inode == 0 || isLibc(frame.mapping) })
+	if len(frames) == 0 || o.recordUnwinding() {
+		o.clockReader = wholeProcess
+	} else if !o.isHarmlessClockRead(frames) {
+		o.clockReader = formatNativeLocation(o.findFunctionName(frames[0].mapping, frames[0].address+1), path.Base(frames[0].mapping.Pathname))
+	}
+}
+
+func (o *libcObserver) isHarmlessClockRead(frames []nativeFrame) bool {
+	isInNode := slices.ContainsFunc(frames, func(frame nativeFrame) bool { return nodeFile.MatchString(frame.mapping.Pathname) })
+	return slices.ContainsFunc(frames, func(frame nativeFrame) bool {
+		name := o.listClockFunctions(frame.mapping)[frame.function]
+		return openSSLGeneratorFunction.MatchString(name) || isInNode && icuClockFunction.MatchString(name)
+	})
+}
+
+// listClockFunctions returns, by address, the names in mapping that isHarmlessClockRead looks for.
+func (o *libcObserver) listClockFunctions(mapping *procfs.ProcMap) map[uint64]string {
+	names, isKnown := o.clockFunctions[mapping.StartAddr]
+	if !isKnown {
+		names = map[uint64]string{}
+		for _, symbol := range readSymbols(o.pid, mapping, elf.STT_FUNC) {
+			if openSSLGeneratorFunction.MatchString(symbol.Name) || icuClockFunction.MatchString(symbol.Name) {
+				names[symbol.Value] = symbol.Name
+			}
+		}
+		o.clockFunctions[mapping.StartAddr] = names
+	}
+	return names
+}
+
+func (o *libcObserver) reportClockRead(findings *Findings) {
+	if o.clockReader != "" {
+		findings.Barriers = append(findings.Barriers, barrier.Barrier{
+			Kind: barrier.Clock, Location: o.clockReader, Description: "a read of the clock by native code or a preload, which an early snapshot cannot precede",
+		})
+	}
+}
