@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"strings"
 	"time"
 
@@ -29,21 +31,29 @@ Otherwise name what is missing. It reserves nothing.`,
 			if wait < 0 {
 				return fmt.Errorf("--wait is %s, but must not be negative", wait)
 			}
-			for deadline := time.Now().Add(wait); ; {
-				readiness, err := c.GetReadiness(ctx, arguments[0], concurrency)
-				if err != nil {
-					return err
-				}
-				if readiness.Ready || !time.Now().Before(deadline) || !clock.Sleep(ctx, min(readinessPollInterval, time.Until(deadline))) {
-					return printReadiness(readiness, concurrency)
-				}
+			readiness, err := waitUntilReady(ctx, c, arguments[0], concurrency, wait)
+			if err != nil {
+				return err
 			}
+			return printReadiness(readiness, concurrency)
 		}),
 	}
 	command.Flags().Uint32Var(&concurrency, "concurrency", 0, "number of sandboxes")
 	command.Flags().DurationVar(&wait, "wait", 0, "how long to repeat the check until it passes")
 	cobra.CheckErr(command.MarkFlagRequired("concurrency"))
 	return command
+}
+
+// waitUntilReady returns the result of its last check. Only a rejected request, with a status of 4xx, ends it early with an error.
+func waitUntilReady(ctx context.Context, c *client.Client, function string, concurrency uint32, timeout time.Duration) (api.Readiness, error) {
+	for deadline := time.Now().Add(timeout); ; {
+		readiness, err := c.GetReadiness(ctx, function, concurrency)
+		problem, isProblem := errors.AsType[*api.Problem](err)
+		isRejected := isProblem && problem.Status < http.StatusInternalServerError
+		if readiness.Ready || isRejected || !time.Now().Before(deadline) || !clock.Sleep(ctx, min(readinessPollInterval, time.Until(deadline))) {
+			return readiness, err
+		}
+	}
 }
 
 // printReadiness fails unless the function is ready.
