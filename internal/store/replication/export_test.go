@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -151,4 +152,11 @@ func (n *Node) CountOutvotedReplicas() (count int) {
 		return nil
 	})
 	return count
+}
+
+// GetDelay returns the mean delay by which the stores compare each other.
+func (n *Node) GetDelay() time.Duration {
+	var delay time.Duration
+	mustSucceed(n.callEngine(func(e *engine) error { delay = e.delays.getTotal(); return nil }))
+	return delay
 }

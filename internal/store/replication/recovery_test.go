@@ -307,8 +307,9 @@ func TestStoreWithSlowDiskLeadsNoShardUntilItIsFastAgain(t *testing.T) {
 	})
 	c.waitUntilLeadsShard(0)
 	checkHistory := c.startClients(1)
-	syncDelay.Store(int64(25 * time.Millisecond))
 	c.WaitForStatus("store 0 leads no shard", func(status *wire.StoreClusterStatus) bool {
+		// A store is slow only in relation to the others, whose delay depends on the machine's load.
+		syncDelay.Store(int64(25*time.Millisecond + 2*max(c.Store(1).Node.GetDelay(), c.Store(2).Node.GetDelay())))
 		return !slices.ContainsFunc(status.Groups[:3], func(group *wire.GroupStatus) bool { return group.Leader == "" || group.Leader == getStoreName(0) })
 	})
 	syncDelay.Store(0)
