@@ -118,6 +118,7 @@ type Network struct {
 	bufferLimit     BufferLimit
 	listThreadIDs   func() []int
 	hooks           hooks
+	setupClock      setupClock
 	denials         atomic.Pointer[denialMonitor] // nil until the first socket
 	isClosed        atomic.Bool
 	// currentAllowlist is allowlist with the names that the sandbox has looked up through wildcards.
@@ -165,7 +166,7 @@ func (n *Network) OpenSocket(domain, socketType, protocol int) (int, error) {
 		return -1, unix.ENETDOWN
 	}
 	if n.namespace == nil {
-		if err := n.openLocked(); err != nil {
+		if err := n.setupClock.measure(n.openLocked); err != nil {
 			return -1, fmt.Errorf("set up the sandbox's network: %v", err) //nolint:errorlint // its errno is not the call's
 		}
 	}
@@ -175,7 +176,7 @@ func (n *Network) OpenSocket(domain, socketType, protocol int) (int, error) {
 	fd := -1
 	err := n.namespace.run(func() (err error) {
 		if baseType == unix.SOCK_DGRAM && domain != unix.AF_UNIX && n.datagrams == nil {
-			if err := n.openDatagramsLocked(); err != nil {
+			if err := n.setupClock.measure(n.openDatagramsLocked); err != nil {
 				return fmt.Errorf("set up UDP: %v", err) //nolint:errorlint // its errno is not the call's
 			}
 		}
@@ -224,7 +225,9 @@ func (n *Network) AllowLocalPort(readPort func() (uint16, error)) error {
 		return nil
 	}
 	n.boundPorts = append(n.boundPorts, port)
-	return n.namespace.run(func() error { return n.namespace.allowDatagrams(netip.Addr{}, ports, true) })
+	return n.setupClock.measure(func() error {
+		return n.namespace.run(func() error { return n.namespace.allowDatagrams(netip.Addr{}, ports, true) })
+	})
 }
 
 // checkSocket matters because the socket is created with the host's privileges.

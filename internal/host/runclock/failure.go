@@ -27,12 +27,12 @@ const (
 
 // Loss is the time for which a run has waited for the platform, by cause.
 type Loss struct {
-	Pause, Pages, CPU time.Duration
-	Calls             CallLoss
+	Pause, Pages, CPU, Network time.Duration
+	Calls                      CallLoss
 }
 
 // GetTotal counts overlapping waits with different causes twice, which can only delay a timeout.
-func (l Loss) GetTotal() time.Duration { return l.Pause + l.Pages + l.CPU + l.Calls.Total }
+func (l Loss) GetTotal() time.Duration { return l.Pause + l.Pages + l.CPU + l.Network + l.Calls.Total }
 
 // BuildReport leaves out all lost time, also beyond the limits of the run's own extension.
 func (l Loss) BuildReport(elapsed time.Duration) Report {
@@ -61,7 +61,7 @@ type Failure struct {
 }
 
 // Interval is the last part of a run, with its losses.
-type Interval struct{ Elapsed, Pause, Pages, CPU time.Duration }
+type Interval struct{ Elapsed, Pause, Pages, CPU, Network time.Duration }
 
 // IsProvisional reports whether the invocation runs again. A handler's own timers run on during lost time, so that time
 // can cause any error.
@@ -84,13 +84,13 @@ func (f Failure) hasLostTime() bool {
 	case f.IsExit && f.ThreadDelay >= MinFaultLoss: // A heap can grow by tens of MB while its collector waits for that long.
 		return true
 	case after != nil:
-		return after.Pause >= MinFaultLoss || after.Pages+after.CPU >= minLossAfterWrite
+		return after.Pause >= MinFaultLoss || after.Pages+after.CPU+after.Network >= minLossAfterWrite
 	default:
-		return f.Pause >= MinFaultLoss || f.Pages+f.ThreadDelay+f.Calls.Total >= minRoutineLoss || f.GetTotal() >= max(f.Timeout/deadlineLossDivisor, MinFaultLoss)
+		return f.Pause >= MinFaultLoss || f.Pages+f.ThreadDelay+f.Network+f.Calls.Total >= minRoutineLoss || f.GetTotal() >= max(f.Timeout/deadlineLossDivisor, MinFaultLoss)
 	}
 }
 
 func (f Failure) String() string {
-	return fmt.Sprintf("%d ms in pauses, %d ms for pages, %d ms for a CPU and %d ms in calls", f.Pause.Milliseconds(), f.Pages.Milliseconds(),
-		max(f.CPU, f.ThreadDelay).Milliseconds(), max(f.Calls.Total, f.Calls.Abandoned).Milliseconds())
+	return fmt.Sprintf("%d ms in pauses, %d ms for pages, %d ms for a CPU, %d ms for its network and %d ms in calls", f.Pause.Milliseconds(), f.Pages.Milliseconds(),
+		max(f.CPU, f.ThreadDelay).Milliseconds(), f.Network.Milliseconds(), max(f.Calls.Total, f.Calls.Abandoned).Milliseconds())
 }

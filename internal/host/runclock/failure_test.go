@@ -99,7 +99,7 @@ func (h modelHandler) runOnce(random *rand.Rand, attempt uint32, lostTime time.D
 		}
 	}
 	if before := r.AfterLastWrite; before != nil {
-		r.AfterLastWrite = &Interval{r.elapsed - before.Elapsed, r.Pause - before.Pause, r.Pages - before.Pages, r.CPU - before.CPU}
+		r.AfterLastWrite = &Interval{r.elapsed - before.Elapsed, r.Pause - before.Pause, r.Pages - before.Pages, r.CPU - before.CPU, 0}
 	}
 	return r
 }
@@ -110,7 +110,7 @@ func (r *modelRun) recordOperation(op operation) {
 	case opCall:
 		r.hasCalled, r.AfterLastWrite = true, nil
 	case opEgress:
-		r.AfterLastWrite = &Interval{r.elapsed, r.Pause, r.Pages, r.CPU}
+		r.AfterLastWrite = &Interval{r.elapsed, r.Pause, r.Pages, r.CPU, 0}
 	}
 }
 

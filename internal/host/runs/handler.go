@@ -39,11 +39,13 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		return handlerResult{}, err
 	}
 	restoredAt, initialStall, initialSuspension := time.Now(), sandbox.StallTime(), t.suspension.advance()
+	initialNetworkSetup := sandbox.GetNetworkSetupTime()
 	t.observeStage("release_to_restored", restoredAt.Sub(r.releasedAt))
 	clock := &handlerClock{
 		startedAt: restoredAt, caller: caller, isRerun: request.Attempt > 1,
-		getPageStall:  func() time.Duration { return sandbox.StallTime() - initialStall },
-		getSuspension: func() time.Duration { return t.suspension.advance() - initialSuspension },
+		getPageStall:    func() time.Duration { return sandbox.StallTime() - initialStall },
+		getNetworkSetup: func() time.Duration { return sandbox.GetNetworkSetupTime() - initialNetworkSetup },
+		getSuspension:   func() time.Duration { return t.suspension.advance() - initialSuspension },
 	}
 	r.clock.Store(clock)
 	timeout := time.Duration(request.Version.GetConfig().GetTimeoutMs()) * time.Millisecond

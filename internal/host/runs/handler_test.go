@@ -16,6 +16,7 @@ import (
 // failingRun describes a run that loses time at its start, and ends handlerTime later.
 type failingRun struct {
 	functionError                           string
+	networkSetup                            time.Duration
 	timeout, pause, pageStall, threadDelay  time.Duration
 	caller                                  *fakeCaller
 	writesBeforeLoss, writesAfterLoss       bool
@@ -35,7 +36,7 @@ func (r failingRun) getOutcome(t *testing.T) (outcome *wire.CompleteRequest) {
 			require.NoError(t, f.invocations[0].BeforeNetworkWrite())
 		}
 		f.update(func() {
-			f.pageStall = r.pageStall
+			f.pageStall, f.networkSetup = r.pageStall, r.networkSetup
 			meter, threads := f.invocations[0].CPUWait, threadstate.Sample{Times: threadstate.Times{RunTime: time.Second}}
 			meter.Start(0, func() threadstate.Sample { return threads }, func() time.Duration { return 0 })
 			meter.GetTotal()
@@ -61,6 +62,7 @@ func (r failingRun) isSaved(t *testing.T) bool { return r.getOutcome(t).Result !
 var runsThatLostTime = map[string]failingRun{
 	"pause":            {pause: 20 * time.Millisecond},
 	"pages":            {pageStall: 100 * time.Millisecond},
+	"network setup":    {networkSetup: 100 * time.Millisecond},
 	"pages and a call": {pageStall: 100 * time.Millisecond, caller: &fakeCaller{}},
 	"CPU":              {threadDelay: 100 * time.Millisecond},
 	"CPU and a call":   {threadDelay: 100 * time.Millisecond, caller: &fakeCaller{}},
@@ -101,7 +103,7 @@ func TestOwnErrorAfterRoutineWaitsIsSavedAtOnce(t *testing.T) {
 // A write after the loss may have released a seat, and a rerun would confirm it.
 func TestOnlyALossAfterTheLastWriteRepeatsARun(t *testing.T) {
 	t.Parallel()
-	for _, run := range []failingRun{{pause: 20 * time.Millisecond}, {pageStall: 250 * time.Millisecond}} {
+	for _, run := range []failingRun{{pause: 20 * time.Millisecond}, {pageStall: 250 * time.Millisecond}, {networkSetup: 250 * time.Millisecond}} {
 		run.functionError, run.writesBeforeLoss = "PaymentFailed", true
 		for _, run.caller = range []*fakeCaller{nil, {hasWritten: true}} {
 			for _, run.writesAfterLoss = range []bool{false, true} {

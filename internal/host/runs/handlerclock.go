@@ -14,8 +14,8 @@ import (
 type handlerClock struct {
 	startedAt time.Time
 	isRerun   bool
-	// getPageStall and getSuspension return the times for which this host has kept the sandbox from running.
-	getPageStall, getSuspension func() time.Duration
+	// These return the times for which this host has kept the sandbox from running.
+	getPageStall, getSuspension, getNetworkSetup func() time.Duration
 	// cpuWait is started by the sandbox, which adds it to getStall.
 	cpuWait cpuwait.Meter
 	// caller is nil if the function may make no calls.
@@ -28,11 +28,11 @@ type handlerClock struct {
 
 // getStall is runtimeapi.Invocation.StallTime.
 func (c *handlerClock) getStall() time.Duration {
-	return c.getSuspension() + min(c.getPageStall(), runclock.MaxPageLoss)
+	return c.getSuspension() + c.getNetworkSetup() + min(c.getPageStall(), runclock.MaxPageLoss)
 }
 
 func (c *handlerClock) getLoss() runclock.Loss {
-	loss := runclock.Loss{Pause: c.getSuspension(), Pages: c.getPageStall(), CPU: c.cpuWait.GetTotal()}
+	loss := runclock.Loss{Pause: c.getSuspension(), Pages: c.getPageStall(), CPU: c.cpuWait.GetTotal(), Network: c.getNetworkSetup()}
 	if c.caller != nil {
 		loss.Calls = c.caller.GetLoss()
 	}
@@ -40,7 +40,9 @@ func (c *handlerClock) getLoss() runclock.Loss {
 }
 
 func (c *handlerClock) recordWrite() {
-	c.beforeLastWrite.Store(&runclock.Interval{Elapsed: time.Since(c.startedAt), Pause: c.getSuspension(), Pages: c.getPageStall(), CPU: c.cpuWait.GetTotal()})
+	c.beforeLastWrite.Store(&runclock.Interval{
+		Elapsed: time.Since(c.startedAt), Pause: c.getSuspension(), Pages: c.getPageStall(), CPU: c.cpuWait.GetTotal(), Network: c.getNetworkSetup(),
+	})
 }
 
 func (c *handlerClock) measureSinceLastWrite() *runclock.Interval {
@@ -50,7 +52,7 @@ func (c *handlerClock) measureSinceLastWrite() *runclock.Interval {
 	}
 	return &runclock.Interval{
 		Elapsed: time.Since(c.startedAt) - before.Elapsed, Pause: c.getSuspension() - before.Pause, Pages: c.getPageStall() - before.Pages,
-		CPU: c.cpuWait.GetTotal() - before.CPU,
+		CPU: c.cpuWait.GetTotal() - before.CPU, Network: c.getNetworkSetup() - before.Network,
 	}
 }
 

@@ -42,6 +42,8 @@ type Sandbox interface {
 	Invoke(context.Context, runtimeapi.Invocation) (runtimeapi.Result, error)
 	// StallTime is a cumulative count of the time for which the sandbox has waited for pages.
 	StallTime() time.Duration
+	// GetNetworkSetupTime is such a count for the setup of its network.
+	GetNetworkSetupTime() time.Duration
 }
 
 // SelfTest is implemented by *selftest.Tester.

@@ -44,6 +44,11 @@ func (s *fakeSandbox) Kill()     { s.exit() }
 func (s *fakeSandbox) Freeze()   {}
 func (s *fakeSandbox) WaitExit() { <-s.exited.Done() }
 
+func (s *fakeSandbox) GetNetworkSetupTime() (total time.Duration) {
+	s.fixture.update(func() { total = s.fixture.networkSetup })
+	return total
+}
+
 func (s *fakeSandbox) StallTime() (stall time.Duration) {
 	s.fixture.update(func() { stall = s.fixture.pageStall })
 	return stall
@@ -79,6 +84,7 @@ type fixture struct {
 	lease         membership.State
 	isLedgerDown  bool
 	pageStall     time.Duration
+	networkSetup  time.Duration
 	functionError string
 	hookError     string
 	startErr      error

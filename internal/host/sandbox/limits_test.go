@@ -42,6 +42,16 @@ func TestTemporaryFilesDoNotCountAgainstTheMemoryLimit(t *testing.T) {
 	}
 }
 
+// A creation that waits for another thread of the host takes up to a millisecond, so a handler that makes many files times out.
+func TestOnlyTheFirstFileCreationLeavesTheListenersThread(t *testing.T) {
+	t.Parallel()
+	s := restore(t, python.openImage(t))
+	invoke[any](t, s, `open("/tmp/first", "w").close()`)
+	s.callMu.Lock() // blocks every call that another goroutine completes
+	defer s.callMu.Unlock()
+	assert.Equal(t, 101, invoke[int](t, s, "for index in range(100): open(f'/tmp/{index}', 'w').close()\nreturn len(os.listdir('/tmp'))"))
+}
+
 func TestSandboxThatLeaksDescriptorsIsNotReused(t *testing.T) {
 	t.Parallel()
 	for _, initialization := range []string{"", `[os.open("/dev/null", os.O_RDONLY) for _ in range(600)]`} {

@@ -295,6 +295,9 @@ func (s *Sandbox) ListThreadIDs() []int {
 // GetCPUTime returns the CPU time of the sandbox's first process, or zero once that has been reaped.
 func (s *Sandbox) GetCPUTime() time.Duration { return threadstate.ReadCPUTime(s.process.PID) }
 
+// GetNetworkSetupTime is network.Network.GetSetupTime.
+func (s *Sandbox) GetNetworkSetupTime() time.Duration { return s.network.GetSetupTime() }
+
 // Kill ends the sandbox and does not wait. An invocation in progress returns an error.
 func (s *Sandbox) Kill() { s.fail(errKilled) }
 

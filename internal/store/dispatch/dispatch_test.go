@@ -81,9 +81,11 @@ type echoSandbox struct {
 	exit    context.CancelFunc
 }
 
-func (s *echoSandbox) Kill()                  { s.exit() }
-func (*echoSandbox) Freeze()                  {}
-func (s *echoSandbox) WaitExit()              { <-s.exited.Done() }
+func (s *echoSandbox) Kill()                            { s.exit() }
+func (*echoSandbox) Freeze()                            {}
+func (s *echoSandbox) WaitExit()                        { <-s.exited.Done() }
+func (*echoSandbox) GetNetworkSetupTime() time.Duration { return 0 }
+
 func (*echoSandbox) StallTime() time.Duration { return 0 }
 
 func (*echoSandbox) HasAbandonedDelayedBytes(time.Time) bool { return false }
