@@ -35,6 +35,8 @@ type Result struct {
 	Step      Traffic `json:"step"`
 	Recovery  Traffic `json:"recovery"`
 	Bystander Traffic `json:"bystander"`
+	// Uninterrupted is Step without the orders that were open when a host was killed. It is empty without a crash.
+	Uninterrupted Traffic `json:"uninterrupted"`
 	// Seconds divides the step and the recovery by the orders' send times.
 	Seconds []Traffic `json:"seconds"`
 	// Goodput is the number of the step's orders per second that were completed within goodputLimit of overhead.
@@ -42,6 +44,8 @@ type Result struct {
 	// CPUMsByRole is the CPU time of the step for each completed order. CPUMs is its sum, without Redis, the generator and the provider.
 	CPUMsByRole map[string]float64 `json:"cpu_ms_by_role"`
 	CPUMs       float64            `json:"cpu_ms"`
+	// FirstRunCount is the number of invocations of the whole trial that had a fresh sandbox.
+	FirstRunCount int `json:"first_runs"`
 
 	SnapshotModes  map[string]string `json:"snapshot_modes,omitempty"`
 	ViolationCount int               `json:"violations"`
@@ -78,6 +82,9 @@ func summarizeTrial(t *trial, holders map[int]string, usage stepUsage) *Result {
 		LeadIn: summarizePhase(phaseLeadIn), Step: summarizePhase(phaseStep), Recovery: summarizePhase(phaseRecovery), Bystander: summarizePhase(phaseBystander),
 		CPUMsByRole: map[string]float64{},
 	}
+	result.Uninterrupted = summarizeTraffic(t, func(o *order) bool {
+		return t.killedAt > 0 && o.phase == phaseStep && (o.sendAt > t.killedAt || o.sendAt+o.latency < t.killedAt)
+	})
 	result.Goodput = float64(result.Step.TimelyCount) / t.Settings.Duration.Seconds()
 	for from := time.Duration(0); from < t.Settings.Duration+t.Settings.Recovery; from += time.Second {
 		result.Seconds = append(result.Seconds, summarizeTraffic(t, func(o *order) bool {
@@ -188,15 +195,17 @@ func (r *Result) writeText(w io.Writer, title string) {
 	}
 	if len(r.SnapshotModes) > 0 {
 		fmt.Fprintln(w, "  snapshot modes:", r.SnapshotModes)
+		fmt.Fprintln(w, "  runs in fresh sandboxes:", r.FirstRunCount)
 	}
 	fmt.Fprintln(w, "  p50/p99 in ms\tsent\tfirst try\trefused\tunknown\toverhead\tstart\thold\tpayment\tticket\trefusal\tp99.9 decision\tp99 send lag")
 	r.LeadIn.writeRow(w, "lead-in")
 	r.Step.writeRow(w, "step")
+	r.Uninterrupted.writeRow(w, "uninterrupted")
 	r.Recovery.writeRow(w, "recovery")
 	r.Bystander.writeRow(w, "bystander")
-	fmt.Fprint(w, "  completed (p99 overhead) by second:")
+	fmt.Fprint(w, "  completed (p50/p99 overhead) by second:")
 	for _, second := range r.Seconds {
-		fmt.Fprintf(w, " %d (%.0f)", second.CompletedCount, second.Overhead.P99)
+		fmt.Fprintf(w, " %d (%.0f/%.0f)", second.CompletedCount, second.Overhead.P50, second.Overhead.P99)
 	}
 	fmt.Fprint(w, "\n  CPU per order in ms:")
 	for _, role := range slices.Sorted(maps.Keys(r.CPUMsByRole)) {

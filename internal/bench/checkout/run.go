@@ -49,6 +49,9 @@ type trial struct {
 	generator   generator
 	// killedCPU is what a killed host had used.
 	killedCPU cpuTimes
+	// killedAt counts from the beginning of the step, and is zero without a crash. killedFirstRunCount belongs to that host.
+	killedAt            time.Duration
+	killedFirstRunCount int
 }
 
 // NewReport checks the application's directory, and returns a report without results.
@@ -117,9 +120,15 @@ func runTrial(ctx context.Context, options Options, warmup time.Duration, startA
 	if err != nil {
 		return nil, err
 	}
+	firstRunCount := t.killedFirstRunCount
+	if t.Cluster != nil {
+		firstRunCount += countFirstRuns(ctx, t.Cluster.ListNodes()...)
+	}
 	t.provider.mu.Lock()
 	defer t.provider.mu.Unlock()
-	return summarizeTrial(t, holders, usage), nil
+	result := summarizeTrial(t, holders, usage)
+	result.FirstRunCount = firstRunCount
+	return result, nil
 }
 
 // stepUsage is the CPU time from the beginning of the step until its last order has its answer and its ticket.
@@ -197,6 +206,8 @@ func (t *trial) killBusiestHost(ctx context.Context) error {
 	hosts := slices.DeleteFunc(t.Cluster.ListNodes(), func(node localcluster.Node) bool { return !node.HasRole(api.RoleHost) })
 	host := slices.MaxFunc(hosts, func(a, b localcluster.Node) int { return len(a.ListDescendants()) - len(b.ListDescendants()) })
 	t.killedCPU.addNode(host)
+	t.killedFirstRunCount = countFirstRuns(ctx, host)
+	t.killedAt = time.Since(t.generator.stepStart)
 	fmt.Fprintln(t.Progress, "Killing", host.Name)
 	return t.KillHost(ctx, api.Node{Name: host.Name})
 }
