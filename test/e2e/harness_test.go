@@ -4,6 +4,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -183,14 +184,17 @@ var undecidedReason = regexp.MustCompile(`the shard's (leader is unknown|leader 
 
 // sendRequest makes an HTTP/1.1 request to the first gateway with the administrator's token, unless
 // header has another. It repeats the request after a 503 (500 in the Lambda API), which a busy machine can cause at any time, and after
-// the 429 that the same causes give a submit without an ID.
+// the 429 that the same causes give a submit without an ID. Like an SDK, it sends all tries of a Lambda request under one ID.
 func (c *testCluster) sendRequest(t *testing.T, method, path string, header http.Header, body string) (*http.Response, string) {
 	t.Helper()
-	config, ctx := c.ClientConfig(), newContext(t)
+	config, ctx, sdkInvocationID := c.ClientConfig(), newContext(t), rand.Text()
 	for {
 		request, err := http.NewRequestWithContext(ctx, method, config.Endpoints[0]+path, strings.NewReader(body))
 		require.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+config.Token)
+		if strings.HasPrefix(path, "/2015-03-31/") {
+			request.Header.Set("Amz-Sdk-Invocation-Id", sdkInvocationID)
+		}
 		for name, values := range header {
 			request.Header[name] = values
 		}
