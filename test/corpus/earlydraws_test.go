@@ -8,7 +8,7 @@ import (
 )
 
 // pythonEarlyDraws needs a dictionary named generators. The thread's first draws under a new process ID are the
-// result. The profile function delays the main thread's next Python call in a copy, so the thread reaches them first.
+// result. The profile function delays the main thread's next Python call in a copy until the thread has drawn or is blocked.
 const pythonEarlyDraws = `
 import os, sys, threading, time
 initial_process_id, draws, has_drawn = os.getpid(), {}, threading.Event()
@@ -19,8 +19,10 @@ def draw_in_copy():
 def wait_for_draws(*args):
     if os.getpid() != initial_process_id:
         sys.setprofile(None)
-        has_drawn.wait(0.2)
-threading.Thread(target=draw_in_copy, daemon=True).start()
+        while not has_drawn.wait(0.001) and not is_blocked(sys._current_frames().get(thread.ident)): pass
+def is_blocked(frame): return frame and frame.f_code.co_name == "wait_if_reported"
+thread = threading.Thread(target=draw_in_copy, daemon=True)
+thread.start()
 sys.setprofile(wait_for_draws)
 def handler(event, context): return has_drawn.wait() and draws
 `
@@ -46,6 +48,7 @@ function drawInCopy(report, intervalMs) {
 }
 `
 
+// The main thread cannot reseed until the worker has drawn or is blocked, because the reply to its poll passes through latin1Slice.
 func TestNodeWorkersDrawUniqueValuesAsSoonAsTheyResume(t *testing.T) {
 	t.Parallel()
 	requireUniqueDrawsFrom(t, node.newInlineFunction(t, ".mjs", `
@@ -57,12 +60,14 @@ const worker = new Worker("/var/task/worker.cjs", { workerData: hasDrawn });
 await once(worker, "message");
 const draws = once(worker, "message"), { latin1Slice } = Buffer.prototype;
 Buffer.prototype.latin1Slice = function (...args) {
-  if (readlinkSync("/proc/self") !== initialProcessId) Atomics.wait(hasDrawn, 0, 0, 50); // delays the reseeding
+  if (readlinkSync("/proc/self") !== initialProcessId) Atomics.wait(hasDrawn, 0, 0);
   return latin1Slice.apply(this, args);
 };
 export const handler = async () => (await draws)[0];`).withFile("worker.cjs", nodeEarlyDraws+`
 const { parentPort, workerData: hasDrawn } = require("node:worker_threads");
-drawInCopy((draws) => (parentPort.postMessage(draws), Atomics.store(hasDrawn, 0, 1), Atomics.notify(hasDrawn, 0)), 10);
+const { wait } = Atomics, releaseMainThread = () => (Atomics.store(hasDrawn, 0, 1), Atomics.notify(hasDrawn, 0));
+Atomics.wait = (...args) => (releaseMainThread(), wait(...args));
+drawInCopy((draws) => (parentPort.postMessage(draws), releaseMainThread()), 10);
 parentPort.postMessage("ready");`), fewCopyCount)
 }
 

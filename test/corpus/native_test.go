@@ -3,6 +3,7 @@ package corpus
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -48,6 +49,9 @@ func requireFreshDraws(t *testing.T, f *function, selected deployment) {
 	sandboxCount := 3
 	if selected.Mode == barrier.Full { // a renewal may have few bits, or a race
 		sandboxCount = 30
+		if slices.Contains([]string{"random", "used"}, f.spec.Handler) { // these use every generator of their language
+			sandboxCount = 100
+		}
 	}
 	first, second := listAnswerValues(t, f.boot()), listAnswerValues(t, f.boot())
 	seenValues := map[[2]string]bool{}

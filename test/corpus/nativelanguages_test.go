@@ -3,6 +3,7 @@
 package corpus
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -64,6 +65,13 @@ func TestJavaHeapOfAnUnknownLayoutIsABarrier(t *testing.T) {
 	f := java.newFunction(t, "equal_seeds")
 	f.spec.Env["JAVA_TOOL_OPTIONS"] = "-XX:-UseCompressedOops"
 	requireFreshDraws(t, f, deployWithCause(t, f, "without compressed references"))
+
+	f = java.newFunction(t, "random").withVariable("JAVA_TOOL_OPTIONS", "-XX:-UseCompressedOops")
+	info, err := manager.Snapshot(t.Context(), f.directory, f.spec)
+	require.NoError(t, err)
+	for _, generator := range []string{"SecureRandom SHA1PRNG", "SecureRandom DRBG", "java.util.Random and ThreadLocalRandom"} {
+		require.Contains(t, fmt.Sprint(info.Barriers), generator+": a generator in a heap without compressed references")
+	}
 }
 
 func TestDotnetSandboxesDrawAsFreshProcessesDo(t *testing.T) {
