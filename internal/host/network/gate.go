@@ -71,8 +71,14 @@ func configureRawSocket(fd, level, headerOption int) error {
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, synBufferBytes))
 }
 
-// dropUnadmittedSYNs is the ListenConfig.Control of a gate's listener.
-var dropUnadmittedSYNs = controlSocket(func(fd int) error { return errors.Join(attachSYNFilter(fd, noHeader, false), allowForeignAddress(fd)) })
+// configureGateListener is the ListenConfig.Control of a gate's listener.
+//
+// With Fast Open, the kernel creates a connection's socket at its SYN. It would otherwise do so at the last ACK, which the gate's CPU
+// handles while the client's sends its first bytes, and could reset those. See journal/bugs/egress-reset-during-the-handshake.md.
+var configureGateListener = controlSocket(func(fd int) error {
+	return errors.Join(attachSYNFilter(fd, noHeader, false), allowForeignAddress(fd),
+		unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_FASTOPEN, maxEgressConnections), unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_FASTOPEN_NO_COOKIE, 1))
+})
 
 // allowForeignAddress lets a socket bind to, and answer from, an IPv4 address that is not local. See Allowlist.isOnDemand.
 func allowForeignAddress(fd int) error {
@@ -145,7 +151,7 @@ func (g *gate) handleSYN(syn synSegment) {
 	if pending := g.handshakes[syn.client]; pending != nil {
 		// The first SYN may have only ended an earlier connection from the same port.
 		if pending.syn = syn; pending.isAdmitted {
-			g.send(syn.client, syn.encode())
+			g.send(syn.client, syn.encodeFastOpen())
 		}
 		return
 	}
@@ -179,7 +185,7 @@ func (g *gate) finishHandshake(pending *handshake, dialErr error) *net.TCPConn {
 func encodeAnswer(syn synSegment, dialErr error) (packet []byte, isAdmitted bool) {
 	switch {
 	case dialErr == nil, errors.Is(dialErr, errEpochEnded), errors.Is(dialErr, unix.ECONNRESET), errors.Is(dialErr, unix.EPIPE):
-		return syn.encode(), true
+		return syn.encodeFastOpen(), true
 	case errors.Is(dialErr, unix.ECONNREFUSED):
 		return syn.encodeReset(), false
 	case isTemporary(dialErr):

@@ -5,6 +5,9 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -90,4 +93,23 @@ func TestConnectToASilentServerWaitsAndIsRetried(t *testing.T) {
 	require.Equal(t, unix.EINPROGRESS, waitForConnect(t, fd, 200*time.Millisecond))
 	isAnswering.Store(true)
 	require.Zero(t, waitForConnect(t, fd, time.Minute))
+}
+
+// Otherwise the kernel resets about one in 20,000 connections whose client sends while the last ACK is handled on another CPU.
+func TestConnectionGetsItsSocketBeforeTheHandshakeEnds(t *testing.T) {
+	t.Parallel()
+	server, _ := startPassiveServer(t)
+	pool, _ := openPatternPool(t, server)
+	addresses := append([]netip.AddrPort{netip.MustParseAddrPort("198.51.100.1:80")}, innerAddresses...)
+	private := openNetwork(t, pool, "198.51.100.0/24:80", addresses[1].String(), addresses[2].String(), addresses[3].String())
+	for _, address := range addresses {
+		require.Zero(t, waitForConnect(t, startConnect(t, private, address), time.Minute), address)
+	}
+	var counters []byte
+	require.NoError(t, private.namespace.run(func() (err error) {
+		counters, err = os.ReadFile("/proc/thread-self/net/netstat")
+		return err
+	}))
+	lines := strings.Split(string(counters), "\n")
+	assert.Equal(t, strconv.Itoa(len(addresses)), strings.Fields(lines[1])[slices.Index(strings.Fields(lines[0]), "TCPFastOpenPassive")])
 }

@@ -309,7 +309,7 @@ func (n *Network) openGateLocked(allowed rule) error {
 		return err
 	}
 	n.listeners, n.gates[allowed.listenAddress] = append(n.listeners, gate.raw), gate
-	return n.listenLocked(allowed.listenAddress, dropUnadmittedSYNs, gate.accept)
+	return n.listenLocked(allowed.listenAddress, configureGateListener, gate.accept)
 }
 
 // listenLocked must run inside the namespace.

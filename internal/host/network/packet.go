@@ -11,6 +11,7 @@ import (
 // Offsets and flags of a TCP header.
 const (
 	tcpSequenceOffset = 4
+	tcpLengthOffset   = 12
 	tcpFlagsOffset    = 13
 	tcpChecksumOffset = 16
 	tcpHeaderBytes    = 20
@@ -32,6 +33,18 @@ type synSegment struct {
 // encode returns the segment itself. Loopback had left its checksum incomplete.
 func (s synSegment) encode() []byte {
 	return encodePacket(s.client.Addr(), s.server.Addr(), unix.IPPROTO_TCP, s.data, tcpChecksumOffset)
+}
+
+// encodeFastOpen returns the segment without any data, and with a request for a Fast Open cookie as its first option.
+func (s synSegment) encodeFastOpen() []byte {
+	const maxHeaderBytes = 60
+	request := []byte{34, 2, 1, 1} // kind, length and padding
+	headerBytes := min(max(4*int(s.data[tcpLengthOffset]>>4), tcpHeaderBytes), len(s.data))
+	if s.data = s.data[:headerBytes]; headerBytes+len(request) <= maxHeaderBytes {
+		s.data = slices.Concat(s.data[:tcpHeaderBytes], request, s.data[tcpHeaderBytes:])
+		s.data[tcpLengthOffset] += 1 << 4
+	}
+	return s.encode()
 }
 
 // encodeReset returns the answer of a closed port.

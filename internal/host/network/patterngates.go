@@ -42,7 +42,7 @@ func (p *patternGates) handleSYN(syn synSegment, allowed rule, raw *net.IPConn) 
 		p.closeIdleGateLocked()
 		current.gate = &gate{forwarder: p.forwarder, rule: allowed, raw: raw, handshakes: map[netip.AddrPort]*handshake{}}
 		err := p.forwarder.namespace.run(func() (err error) {
-			current.listener, err = listen(allowed.listenAddress, dropUnadmittedSYNs, current.accept, p.forwarder.hooks)
+			current.listener, err = listen(allowed.listenAddress, configureGateListener, current.accept, p.forwarder.hooks)
 			return err
 		})
 		if err != nil {
