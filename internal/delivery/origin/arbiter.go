@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -24,6 +25,8 @@ const (
 	ownerProbeTimeout = time.Second
 	// timeoutStepCount is several times the number of goroutine hand-offs in a call.
 	timeoutStepCount = 60
+	// latenessFactor is the further wait as a multiple of the time that those steps have lost.
+	latenessFactor = 4
 	// silenceLifetime is how long a store counts as silent after a call to it has timed out.
 	silenceLifetime = statusTimeout + time.Second
 )
@@ -157,9 +160,11 @@ func (a *arbiter) askOwner(ctx context.Context, store *wire.Store, request *wire
 	return reply, err == nil && verdict(reply.Verdict) <= grantExcessRead
 }
 
-// cancelAfterScheduledTime cancels ctx after timeout plus timeoutStepCount waits in this process's run queue.
+// cancelAfterScheduledTime cancels ctx after timeout plus timeoutStepCount waits in this process's run queue,
+// and latenessFactor times those waits again, up to maxOwnerTimeout, because a call also queues behind other messages.
 // An overloaded store would otherwise take its own delay for the owner's silence, and start a second budget.
 func cancelAfterScheduledTime(ctx context.Context, cancel context.CancelCauseFunc, timeout time.Duration) {
+	expectedEnd := time.Now().Add(timeout)
 	for range timeoutStepCount {
 		select {
 		case <-time.After(timeout / timeoutStepCount):
@@ -168,7 +173,9 @@ func cancelAfterScheduledTime(ctx context.Context, cancel context.CancelCauseFun
 			return
 		}
 	}
-	cancel(context.DeadlineExceeded)
+	if clock.Sleep(ctx, min(latenessFactor*time.Since(expectedEnd), maxOwnerTimeout-timeout)) {
+		cancel(context.DeadlineExceeded)
+	}
 }
 
 // startPingLocked finds out in the background whether a silent store is only slow.
