@@ -225,6 +225,18 @@ func TestImages(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, digest.Hex, *created.CodeSha256)
 		assert.Contains(t, string(c.invoke(t, "managed", "", "{}").Body), "/function arena False True 0.")
+
+		sdk, update := c.newManagementClient(c.ClientConfig().Token, http.DefaultClient), lambda.UpdateFunctionConfigurationInput{FunctionName: new("managed")}
+		update.ImageConfig = &types.ImageConfig{Command: []string{"operator.is_"}}
+		updated, err := sdk.UpdateFunctionConfiguration(newContext(t), &update)
+		require.NoError(t, err)
+		assert.Equal(t, update.ImageConfig.Command, updated.ImageConfigResponse.ImageConfig.Command)
+		assert.Equal(t, "true", string(c.invoke(t, "managed", "", "null").Body))
+		for expected, config := range map[string]types.ImageConfig{"EntryPoint": {EntryPoint: []string{"/other"}}, "white space": {Command: []string{"a b"}}} {
+			update.ImageConfig = &config
+			_, err = sdk.UpdateFunctionConfiguration(newContext(t), &update)
+			assert.ErrorContains(t, err, expected)
+		}
 	})
 	t.Run("an image is a runtime", func(t *testing.T) {
 		runtime := decodeJSON[api.Runtime](t, runCommand(t, run("runtime", "add", "python3-debian", reference)))

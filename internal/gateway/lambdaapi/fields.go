@@ -19,7 +19,6 @@ var neutralValues = map[string][]any{
 	"EphemeralStorage": {map[string]any{"Size": 512.0}},
 	"InvokeMode":       {"BUFFERED"},
 	"LoggingConfig":    {map[string]any{"LogFormat": "Text"}},
-	"SnapStart":        {map[string]any{"ApplyOn": "None"}, map[string]any{"ApplyOn": "PublishedVersions"}},
 	"TracingConfig":    {map[string]any{"Mode": "PassThrough"}},
 }
 

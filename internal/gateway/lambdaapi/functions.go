@@ -30,6 +30,7 @@ const (
 	annotationCodeHash    = "code_sha256"
 	annotationCodeBytes   = "code_size"
 	annotationImage       = "image_uri"
+	annotationSnapStart   = "snap_start"
 )
 
 type environment struct{ Variables map[string]string }
@@ -40,13 +41,30 @@ type settings struct {
 	memoryMB                            *uint32
 	timeoutSeconds                      *uint16
 	environment                         *environment
+	// snapStart has no effect, because every version has a snapshot.
+	snapStart *struct{ ApplyOn string }
+	// With hasImageConfig, command replaces the image's CMD, unless it is empty.
+	hasImageConfig bool
+	command        []string
 }
 
 func (s *settings) take(f fields) error {
-	return f.take(map[string]any{
+	var imageConfig fields
+	err := f.take(map[string]any{
 		"Runtime": &s.runtime, "Handler": &s.handler, "Role": &s.role, "Description": &s.description,
 		"MemorySize": &s.memoryMB, "Timeout": &s.timeoutSeconds, "Environment": &s.environment,
+		"SnapStart": &s.snapStart, "ImageConfig": &imageConfig,
 	})
+	if s.hasImageConfig = imageConfig != nil; err != nil || !s.hasImageConfig {
+		return err
+	}
+	if err := imageConfig.takeAll(map[string]any{"Command": &s.command}); err != nil {
+		return err
+	}
+	if !slices.Equal(s.command, strings.Fields(strings.Join(s.command, " "))) {
+		return newParameterError("burst does not support an empty argument or one with white space in ImageConfig.Command = %.200q; put it in the image's CMD", s.command)
+	}
+	return nil
 }
 
 func assign[Value any](target, value *Value) {
@@ -65,7 +83,16 @@ func (s *settings) applyTo(spec *api.DeploySpec) error {
 	if s.environment != nil {
 		spec.Env = s.environment.Variables
 	}
-	for key, value := range map[string]*string{annotationRole: s.role, annotationDescription: s.description} {
+	if s.hasImageConfig && runsImageCommand(*spec) {
+		spec.Handler = strings.Join(s.command, " ")
+	} else if len(s.command) > 0 {
+		return newParameterError("ImageConfig.Command needs a function that runs the entry point of its image")
+	}
+	annotations := map[string]*string{annotationRole: s.role, annotationDescription: s.description}
+	if s.snapStart != nil {
+		annotations[annotationSnapStart] = &s.snapStart.ApplyOn
+	}
+	for key, value := range annotations {
 		if value != nil && len(*value) > maxAnnotationBytes {
 			return newParameterError("the %s has %d bytes, above the limit of %d", key, len(*value), maxAnnotationBytes)
 		} else if value != nil {
@@ -73,6 +100,10 @@ func (s *settings) applyTo(spec *api.DeploySpec) error {
 		}
 	}
 	return nil
+}
+
+func runsImageCommand(spec api.DeploySpec) bool {
+	return spec.Image != "" && (spec.Runtime == "" || spec.Runtime == "provided")
 }
 
 // newCodeEdit returns an edit that gives the function the call's zip file or image, after apply.
@@ -108,7 +139,10 @@ func (c *call) createFunction() (_ any, err error) {
 	if c.function, c.qualifier, err = parseFunction(name, ""); err != nil {
 		return nil, err
 	}
-	edit, err := c.newCodeEdit(image, given.applyTo)
+	edit, err := c.newCodeEdit(image, func(spec *api.DeploySpec) error {
+		spec.Image = image
+		return given.applyTo(spec)
+	})
 	if edit.IsCreation = true; err != nil {
 		return nil, err
 	}
@@ -222,8 +256,16 @@ func formatConfiguration(version *wire.Version, spec api.DeploySpec, number, qua
 		"Role": spec.Annotations[annotationRole], "Description": spec.Annotations[annotationDescription],
 		"MemorySize": spec.MemoryMB, "Timeout": (spec.TimeoutMs + 999) / 1000,
 	}
-	for _, name := range []string{"Architectures", "EphemeralStorage", "TracingConfig"} {
+	for _, name := range []string{"Architectures", "EphemeralStorage", "LoggingConfig", "TracingConfig"} {
 		configuration[name] = neutralValues[name][0]
+	}
+	if applyOn := spec.Annotations[annotationSnapStart]; applyOn != "" {
+		configuration["SnapStart"] = document{"ApplyOn": applyOn}
+	}
+	if runsImageCommand(spec) {
+		if delete(configuration, "Handler"); spec.Handler != "" {
+			configuration["ImageConfigResponse"] = document{"ImageConfig": document{"Command": strings.Fields(spec.Handler)}}
+		}
 	}
 	if len(spec.Env) > 0 {
 		configuration["Environment"] = environment{spec.Env}

@@ -60,10 +60,16 @@ func Route(mux *http.ServeMux, serveInvoke func(http.ResponseWriter, *http.Reque
 			writeError(w, err)
 		}
 	})
-	mux.HandleFunc("/2015-03-31/", func(w http.ResponseWriter, _ *http.Request) {
-		writeError(w, newError(kindUnknownOperation, "this endpoint does not implement that operation of Lambda; docs/lambda.md lists those of a gateway"))
-	})
+	for _, version := range apiVersions {
+		mux.HandleFunc("/"+version+"/", func(w http.ResponseWriter, _ *http.Request) {
+			writeError(w, newError(kindUnknownOperation, "this endpoint does not implement that operation of Lambda; docs/lambda-management.md lists those of a gateway"))
+		})
+	}
 }
+
+// apiVersions begin the paths of Lambda's operations.
+var apiVersions = strings.Fields(`2014-11-13 2015-03-31 2016-08-19 2017-03-31 2017-10-31 2018-10-31 2019-09-25 2019-09-30 2020-04-22 2020-06-30
+	2021-07-20 2021-10-31 2021-11-15 2024-08-31 2025-11-30 2025-12-01 2026-07-09`)
 
 func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 	findGrant, isSigned, err := h.parseCredentials(r)

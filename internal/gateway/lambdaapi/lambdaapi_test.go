@@ -267,6 +267,8 @@ func TestOtherOperationsAreUnknown(t *testing.T) {
 	client, _ := startAPI(t)
 	_, err := client.ListEventSourceMappings(t.Context(), nil)
 	require.ErrorContains(t, err, "UnknownOperationException")
+	_, err = client.ListLayers(t.Context(), nil) // Its path has another API version.
+	require.ErrorContains(t, err, "UnknownOperationException")
 }
 
 // fakeCatalog has every function but "missing".

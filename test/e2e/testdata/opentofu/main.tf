@@ -30,6 +30,12 @@ resource "aws_lambda_function" "shop" {
   publish                        = true
   reserved_concurrent_executions = 2 + var.release
   tags                           = { "release-${var.release}" = "yes" }
+  logging_config {
+    log_format = "Text"
+  }
+  snap_start {
+    apply_on = "PublishedVersions"
+  }
   environment {
     variables = { RELEASE = var.release }
   }
