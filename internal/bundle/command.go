@@ -74,6 +74,9 @@ func selectProgram(root string, f Function) (program Program, err error) {
 		if inLayer := path.Join(layerDirectory, bootstrapName); getModeInRoot(root, program.Arguments[0]) == 0 && isExecutableInRoot(root, inLayer) {
 			program.Arguments[0] = inLayer
 		}
+		if image != nil && err == nil && getModeInRoot(root, program.Arguments[0]) == 0 {
+			err = newInvalidError("the image has no ENTRYPOINT, CMD or %s; give it one, or pass --runtime and --handler", program.Arguments[0])
+		}
 	}
 	return program, err
 }
@@ -93,19 +96,6 @@ func listInterpreterArguments(f Function, directory string) []string {
 		return slices.Concat(options, strings.Fields(f.Handler))
 	}
 	return slices.Concat(options, bootstrap)
-}
-
-// getImageProgram runs the image's entry point. As on Lambda, a handler replaces CMD.
-func getImageProgram(root string, f Function, image *ImageConfig, variables []string) (program Program, err error) {
-	program = Program{Arguments: slices.Concat(image.Entrypoint, image.Cmd)}
-	if words := strings.Fields(f.Handler); len(words) > 0 {
-		program.Arguments = slices.Concat(image.Entrypoint, words)
-	}
-	program.Environment = slices.Concat(variables, pythonVariables, nodeVariables, []string{"PATH=" + defaultImagePath})
-	program.setWorkingDirectory(image.WorkingDirectory)
-	program.Environment = appendImageVariables(program.Environment, image)
-	program.Arguments[0], err = image.findProgram(root, program.Arguments[0])
-	return program, err
 }
 
 // setWorkingDirectory also makes it the task root, in which the bootstraps find the function's code, unless it is the whole root.

@@ -105,6 +105,8 @@ func (c *ImageConfig) findProgram(root, name string) (string, error) {
 		}
 		if isExecutableInRoot(root, candidate) {
 			return candidate, nil
+		} else if len(directories) == 1 && getModeInRoot(root, candidate) != 0 {
+			return "", newInvalidError("%.200q in the image is not an executable file; set its mode with chmod +x or COPY --chmod", candidate)
 		}
 	}
 	return "", newInvalidError("the image has no executable %.200q (its PATH is %.400q)", name, c.getSearchPath())

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -29,7 +30,7 @@ var supportedZipMethods = []uint16{zip.Store, zip.Deflate, zipMethodBzip2, zstd.
 func readZip(ctx context.Context, zipPath string, quota *quota) (tree, error) {
 	archive, err := zip.OpenReader(zipPath)
 	if err != nil && !errors.Is(err, zip.ErrInsecurePath) {
-		return nil, newInvalidError("%s is neither a directory nor a complete zip file (%v); deploy the directory that holds the function, or a zip of it", zipPath, err)
+		return nil, newInvalidError("%s is neither a directory nor a complete zip file (%v); deploy the directory that holds the function, or a zip of it", filepath.Base(zipPath), err)
 	}
 	context.AfterFunc(ctx, func() { archive.Close() })
 	archive.RegisterDecompressor(zipMethodBzip2, func(r io.Reader) io.ReadCloser { return io.NopCloser(bzip2.NewReader(r)) })

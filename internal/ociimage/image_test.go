@@ -3,6 +3,7 @@ package ociimage_test
 import (
 	"archive/tar"
 	"bytes"
+	"compress/gzip"
 	"errors"
 	"io/fs"
 	"maps"
@@ -295,4 +296,48 @@ func TestTruncatedLayerIsNotTheImagesFault(t *testing.T) {
 	require.ErrorContains(t, err, "layer 1")
 	var invalid *bundle.InvalidError
 	assert.NotErrorAs(t, err, &invalid)
+}
+
+func TestShellFormReplacesTheShellOnlyWithASingleProgram(t *testing.T) {
+	t.Parallel()
+	layer := images.NewLayer(t, images.NewFile("bin/sh", "", 0o755), images.NewFile("bin/serve", "", 0o755))
+	for command, prefix := range map[string]string{
+		"serve --port ${PORT:-80}": "exec ", "/bin/serve": "exec ",
+		"exec serve": "", "MODE=1 serve": "", "serve --migrate && serve": "", "serve | serve": "", "serve\nserve": "", "serve; serve": "",
+	} {
+		root, err := assembleLocal(t, images.WriteLayout(t, images.NewImage(t, v1.Config{Cmd: []string{"/bin/sh", "-c", command}}, layer)))
+		require.NoError(t, err)
+		program, err := bundle.Command(root, bundle.Function{Runtime: bundle.RuntimeProvided})
+		require.NoError(t, err)
+		assert.Equal(t, []string{"/bin/sh", "-c", prefix + command}, program.Arguments)
+	}
+}
+
+func TestEntryPointThatCannotRunIsRefusedWithItsCause(t *testing.T) {
+	t.Parallel()
+	layer := images.NewLayer(t, images.NewFile("bin/sh", "", 0o755), images.NewFile("crlf", "#!/bin/sh\r\n", 0o755),
+		images.NewFile("bash", "#! /bin/bash -e\n", 0o755), newFile("plain", "#!/bin/sh\n"))
+	for expected, entryPoint := range map[string][]string{
+		"CRLF": {"/crlf"}, `a script for "/bin/bash"`: {"/bash"}, "chmod": {"/plain"}, "no ENTRYPOINT": nil,
+	} {
+		root, err := assembleLocal(t, images.WriteLayout(t, images.NewImage(t, v1.Config{Entrypoint: entryPoint}, layer)))
+		require.NoError(t, err)
+		_, err = bundle.Command(root, bundle.Function{Runtime: bundle.RuntimeProvided})
+		requireInvalid(t, err, expected)
+	}
+}
+
+func TestCompressedArchiveIsReadAndAnotherFileRefused(t *testing.T) {
+	t.Parallel()
+	var archive bytes.Buffer
+	compressor, archivePath := gzip.NewWriter(&archive), filepath.Join(t.TempDir(), "shop.tar.gz")
+	image := images.NewImage(t, v1.Config{}, images.NewLayer(t, newFile("srv/file", "content")))
+	require.NoError(t, errors.Join(tarball.Write(nil, image, compressor), compressor.Close(), os.WriteFile(archivePath, archive.Bytes(), 0o644)))
+	root, err := assembleLocal(t, archivePath)
+	require.NoError(t, err)
+	assert.Equal(t, map[string]string{"file": "content"}, describeFiles(t, filepath.Join(root, "srv")))
+
+	require.NoError(t, os.Truncate(archivePath, 100))
+	_, err = assembleLocal(t, archivePath)
+	requireInvalid(t, err, "not an archive of `docker save`")
 }

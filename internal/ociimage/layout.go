@@ -1,7 +1,10 @@
 package ociimage
 
 import (
+	"compress/gzip"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -35,13 +38,40 @@ func OpenLocal(path string) (*Image, error) {
 	return opened, nil
 }
 
+type compressedFile struct {
+	io.Reader
+	io.Closer
+}
+
+// readArchive accepts gzip, as `docker load` does.
+func readArchive(path string) (v1.Image, error) {
+	image, err := tarball.Image(func() (io.ReadCloser, error) {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		if content, err := gzip.NewReader(file); err == nil {
+			return compressedFile{content, file}, nil
+		}
+		if _, err := file.Seek(0, io.SeekStart); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		return file, nil
+	}, nil)
+	if err != nil {
+		//nolint:errorlint // A truncated file must not count as a temporary failure.
+		return nil, fmt.Errorf("the file is not an archive of `docker save` with one image (%v); unpack an OCI archive, and pass its directory", err)
+	}
+	return image, nil
+}
+
 func readLocal(path string) (v1.Image, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
 	if !info.IsDir() {
-		return tarball.ImageFromPath(path, nil)
+		return readArchive(path)
 	}
 	index, err := layout.ImageIndexFromPath(path)
 	if err != nil {
