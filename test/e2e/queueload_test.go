@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"cmp"
-	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -56,7 +59,7 @@ func formatPercentiles(durations []time.Duration) string {
 }
 
 func (c *testCluster) logStoreMemory(t *testing.T, stage string) {
-	var sizes []int
+	var sizes, heapSizes []int
 	for _, name := range c.NodeNames(api.RoleStore) {
 		node, err := c.GetNode(name)
 		require.NoError(t, err)
@@ -64,9 +67,80 @@ func (c *testCluster) logStoreMemory(t *testing.T, stage string) {
 		require.NoError(t, err)
 		kilobytes, err := strconv.Atoi(string(regexp.MustCompile(`RssAnon:\s+(\d+)`).FindSubmatch(status)[1]))
 		require.NoError(t, err)
-		sizes = append(sizes, kilobytes>>10)
+		response, err := http.Get(node.MetricsURL)
+		require.NoError(t, err)
+		metrics, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		heapBytes, err := strconv.ParseFloat(string(regexp.MustCompile(`\ngo_memstats_next_gc_bytes (\S+)`).FindSubmatch(metrics)[1]), 64)
+		require.NoError(t, err)
+		sizes, heapSizes = append(sizes, kilobytes>>10), append(heapSizes, int(heapBytes)>>20)
 	}
-	t.Logf("stores' anonymous memory %s: %v MiB", stage, sizes)
+	t.Logf("stores' MiB %s: anonymous %v, Go's heap goal %v", stage, sizes, heapSizes)
+}
+
+// sendEvents returns the Event calls per second of a stock SDK.
+func (c *testCluster) sendEvents(t *testing.T, function string, count int) float64 {
+	config := c.ClientConfig()
+	const senderCount = 256
+	sdk := lambda.New(newGoLambdaClient(config.Endpoints[0], config.Token, 100).Options(), func(options *lambda.Options) {
+		options.HTTPClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: senderCount}}
+	})
+	return runConcurrently(count, senderCount, func(index int) {
+		_, err := sdk.Invoke(t.Context(), &lambda.InvokeInput{FunctionName: &function, InvocationType: types.InvocationTypeEvent, Payload: fmt.Append(nil, index)})
+		assert.NoError(t, err)
+	})
+}
+
+func TestLoadOfEnqueueing(t *testing.T) {
+	cluster, ctx := startLoadCluster(t, localcluster.Options{Hosts: 4, Slots: 300}), t.Context()
+	for _, function := range []string{"mail", "shop"} {
+		cluster.deployPython(t, function, "def handler(event, context): return event")
+	}
+	require.NoError(t, cluster.client.SetPaused(ctx, "mail", true))
+	for range 3 {
+		t.Logf("%.0f invocations/s, %.0f queued events/s", runConcurrently(*loadEventCount, 800, func(int) {
+			_, err := cluster.client.Invoke(ctx, client.Request{Function: "shop", Event: []byte("{}")})
+			assert.NoError(t, err)
+		}), runConcurrently(*loadEventCount, 800, func(int) {
+			_, err := cluster.client.Enqueue(ctx, client.Request{Function: "mail", Event: []byte("{}"), IsQueued: true})
+			assert.NoError(t, err)
+		}))
+	}
+}
+
+func TestLoadBesideABacklog(t *testing.T) {
+	cluster, ctx := startLoadCluster(t, localcluster.Options{Hosts: 2, Slots: 25}), t.Context()
+	const source = "import time\ndef handler(event, context): time.sleep(%v)"
+	cluster.deployPython(t, "shop", "import time\ndef handler(event, context): time.sleep(event)")
+	cluster.deployPython(t, "mail", fmt.Sprintf(source, 0))
+	require.NoError(t, cluster.client.SetPaused(ctx, "mail", true))
+	cluster.sendEvents(t, "mail", *loadEventCount)
+	// measureShop also returns the events per second.
+	measureShop := func(isPaused bool, shopSeconds string, interval time.Duration) (string, uint64) {
+		const warmupTime, measuredTime = 2 * time.Second, 5 * time.Second
+		require.NoError(t, cluster.client.SetPaused(ctx, "mail", isPaused))
+		durations, startTime, warmupCount := make([]time.Duration, (warmupTime+measuredTime)/interval), time.Now(), int(warmupTime/interval)
+		var before api.Status
+		runConcurrently(len(durations), 32, func(index int) {
+			if time.Sleep(time.Until(startTime.Add(time.Duration(index) * interval))); index == warmupCount-1 {
+				before, _ = cluster.client.GetStatus(ctx)
+			}
+			sentAt := time.Now()
+			_, err := cluster.client.Invoke(ctx, client.Request{Function: "shop", Event: []byte(shopSeconds)})
+			durations[index] = time.Since(sentAt)
+			assert.NoError(t, err)
+		})
+		after, _ := cluster.client.GetStatus(ctx)
+		return formatPercentiles(durations[warmupCount:]), (before.QueuedCount - after.QueuedCount) / uint64(measuredTime.Seconds())
+	}
+	for _, mailSeconds := range []float64{0.2, 0.05, 0} {
+		cluster.deployPython(t, "mail", fmt.Sprintf(source, mailSeconds))
+		for shopSeconds, interval := range map[string]time.Duration{"0": 5 * time.Millisecond, "0.02": 10 * time.Millisecond} {
+			alone, _ := measureShop(true, shopSeconds, interval)
+			beside, rate := measureShop(false, shopSeconds, interval)
+			t.Logf("shop of %s s alone: %s; beside %d events/s of %v s: %s", shopSeconds, alone, rate, mailSeconds, beside)
+		}
+	}
 }
 
 func TestLoadOfQueuedEvents(t *testing.T) {
@@ -78,15 +152,6 @@ func TestLoadOfQueuedEvents(t *testing.T) {
 		_, err := cluster.client.Invoke(ctx, client.Request{Function: "shop", Event: []byte("{}")})
 		assert.NoError(t, err)
 	}
-	measureShop := func(stage string) {
-		var durations []time.Duration
-		for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
-			startTime := time.Now()
-			invokeShop(0)
-			durations = append(durations, time.Since(startTime))
-		}
-		t.Logf("synchronous function %s: %s", stage, formatPercentiles(durations))
-	}
 	measureFailover := func(stage string) {
 		cluster.waitFullyReplicated(t)
 		require.NoError(t, cluster.Kill(ctx, "store-0"))
@@ -95,39 +160,32 @@ func TestLoadOfQueuedEvents(t *testing.T) {
 		cluster.waitFullyReplicated(t)
 	}
 	t.Logf("synchronous invocations: %.0f/s", runConcurrently(10_000, 40, invokeShop))
-	measureShop("alone")
 	measureFailover("without a backlog")
 	cluster.logStoreMemory(t, "without a backlog")
 
 	require.NoError(t, cluster.client.SetPaused(ctx, "mail", true))
-	config := cluster.ClientConfig()
-	sdk := newGoLambdaClient(config.Endpoints[0], config.Token, 100)
 	for quarter := range 4 {
-		rate := runConcurrently(eventCount/4, 64, func(index int) {
-			_, err := sdk.Invoke(ctx, &lambda.InvokeInput{FunctionName: new("mail"), InvocationType: types.InvocationTypeEvent, Payload: fmt.Appendf(nil, "[%d, %d]", quarter, index)})
-			assert.NoError(t, err)
-		})
-		cluster.logStoreMemory(t, fmt.Sprintf("after quarter %d at %.0f events/s", quarter+1, rate))
+		cluster.logStoreMemory(t, fmt.Sprintf("after quarter %d at %.0f events/s", quarter+1, cluster.sendEvents(t, "mail", eventCount/4)))
 	}
 	measureFailover("with the backlog")
 
 	startTime := time.Now()
 	require.NoError(t, cluster.client.SetPaused(ctx, "mail", false))
-	time.Sleep(2 * time.Second)
-	measureShop("from two seconds after the backlog's start")
-	before, _ := cluster.client.GetStatus(ctx)
-	measureShop("beside the backlog")
-	after, _ := cluster.client.GetStatus(ctx)
-	t.Logf("meanwhile %d events/s", (before.QueuedCount-after.QueuedCount)/10)
-	for _, node := range []string{"store-1", "host-0", "gateway-0"} {
-		require.NoError(t, cluster.Kill(ctx, node))
-		time.Sleep(time.Second)
-		require.NoError(t, cluster.Restart(ctx, node))
+	victims, queuedCounts := []string{"store-1", "host-0", "gateway-0", "store-2", "host-1", "gateway-1"}, []uint64{}
+	for second, isDrained := 0, false; !isDrained; second++ {
+		if second%10 == 5 && len(victims) > 0 {
+			require.NoError(t, cluster.Kill(ctx, victims[0]))
+			time.Sleep(time.Second)
+			require.NoError(t, cluster.Restart(ctx, victims[0]))
+			victims = victims[1:]
+		}
 		status, err := cluster.client.GetStatus(ctx)
-		t.Logf("restarted %s with %d queued, error %v", node, status.QueuedCount, err)
-	}
-	for status, err := (api.Status{}), context.Canceled; err != nil || status.QueuedCount+status.UnfinishedCount > 0 || status.UnavailableShardCount > 0; time.Sleep(time.Second) {
-		status, err = cluster.client.GetStatus(ctx)
+		isDrained = err == nil && status.QueuedCount+status.UnfinishedCount == 0 && status.UnavailableShardCount == 0
+		if queuedCounts = append(queuedCounts, status.QueuedCount/1000); second%30 == 29 || isDrained {
+			t.Logf("thousands queued in each second: %v", queuedCounts)
+			queuedCounts = nil
+		}
+		time.Sleep(time.Second)
 	}
 	cluster.logStoreMemory(t, fmt.Sprintf("after the results, at %.0f/s", float64(eventCount)/time.Since(startTime).Seconds()))
 
@@ -174,10 +232,21 @@ func TestLoadOfWaitingBuyers(t *testing.T) {
 }
 
 func TestLoadDuringARelease(t *testing.T) {
-	cluster := startLoadCluster(t, localcluster.Options{Hosts: 3, Slots: 30})
+	// Each processor adds 20 restores a second of a function with 300 MB of state.
+	const holdTime, stepTime = 2 * time.Second, 4 * time.Second
+	const source = `
+import random, time
+state = [f"{index * %d:020}" for index in range(4000000)]
+def handler(event, context):
+    records = [random.choice(state) for _ in range(20)]
+    time.sleep(%v)
+    return records`
+	interval := time.Second / time.Duration(20*runtime.NumCPU())
+	perStep := int(stepTime / interval)
+	cluster := startLoadCluster(t, localcluster.Options{Hosts: max(3, runtime.NumCPU()*3/8), Slots: 150, LinkMbit: 1000})
 	var versions [2]string
 	for label := range versions {
-		deployment := newPythonDeployment(t, "shop", fmt.Sprintf("import time\nstate = [str(index * %d) for index in range(1000000)]\ndef handler(event, context): time.sleep(0.2)", label+1))
+		deployment := newPythonDeployment(t, "shop", fmt.Sprintf(source, label+1, holdTime.Seconds()))
 		deployment.NoPromote, deployment.NoReuse = label > 0, true
 		versions[label] = cluster.deploy(t, deployment).Version
 	}
@@ -194,10 +263,10 @@ func TestLoadDuringARelease(t *testing.T) {
 		{"promoted", func() (api.Version, error) { return promote(100) }, 1},
 		{"rolled back", func() (api.Version, error) { return cluster.client.Rollback(t.Context(), "shop", "") }, 0},
 	}
-	const perStep, interval = 500, 12 * time.Millisecond
 	acknowledgedAt, opening := make([]time.Time, len(steps)), time.Now()
 	sentAt, results := make([]time.Time, perStep*len(steps)), make([]*client.Invocation, perStep*len(steps))
-	runConcurrently(len(results), 200, func(index int) {
+	overheads := make([]time.Duration, len(results))
+	runConcurrently(len(results), perStep, func(index int) {
 		time.Sleep(time.Until(opening.Add(time.Duration(index) * interval)))
 		if index%perStep == 0 {
 			_, err := steps[index/perStep].change()
@@ -206,6 +275,7 @@ func TestLoadDuringARelease(t *testing.T) {
 		}
 		sentAt[index] = time.Now()
 		results[index], _ = cluster.client.Submit(t.Context(), client.Request{Function: "shop", Event: []byte("{}")}, time.Minute) // Refusals are counted.
+		overheads[index] = time.Since(sentAt[index]) - holdTime
 	})
 	for stepIndex, step := range steps {
 		var latencies []time.Duration
@@ -218,7 +288,8 @@ func TestLoadDuringARelease(t *testing.T) {
 				}
 			}
 		}
-		t.Logf("%s: %d of %d on the new version; start latency %s accepted", step.name, newCount, coveredCount, formatPercentiles(latencies))
+		t.Logf("%s: %d of %d on the new version; start latency %s accepted; overhead %s", step.name, newCount, coveredCount,
+			formatPercentiles(latencies), formatPercentiles(overheads[stepIndex*perStep:(stepIndex+1)*perStep]))
 		assert.InDelta(t, step.expectedShare, float64(newCount)/float64(cmp.Or(coveredCount, 1)), step.expectedShare*(1-step.expectedShare)*0.8)
 	}
 }
