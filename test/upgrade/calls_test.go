@@ -54,7 +54,7 @@ func TestInterruptedCallerAndWaitingRetryKeepTheirCalls(t *testing.T) {
 	runForReleases(t, checkCallsKeepTheirIDs, thirdRelease, lastRelease)
 }
 
-func checkCallsKeepTheirIDs(t *testing.T, released build) {
+func checkCallsKeepTheirIDs(t *testing.T, released *build) {
 	t.Parallel()
 	var isUpgraded atomic.Bool
 	var mutex sync.Mutex

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -32,39 +33,49 @@ const (
 	stateMB     = 2
 )
 
-// build is one commit's executable and the directory of its example packages.
-type build struct{ binary, exampleDirectory string }
+// build is one commit's executable and example packages, which are compiled at their first use.
+type build struct {
+	name string
+	// getDirectory blocks until they are compiled.
+	getDirectory func() string
+}
+
+const checkout = "../.."
 
 var (
-	firstRelease, secondRelease, thirdRelease, lastRelease, current build
+	firstRelease, secondRelease, thirdRelease, lastRelease = newBuild("5f5ce0b"), newBuild("2f3ee6b"), newBuild("21284de"), newBuild("315b97f")
+	// lastOfVersion4 was deployed between two releases.
+	lastOfVersion4 = newBuild("8b4118d")
+	current        = newBuild("current")
 	// releasedExamples has one example for each runtime.
 	releasedExamples = []examples.Example{examples.SeatHold, examples.SeatHoldNode, examples.Payment}
 )
 
-func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "burst-upgrade-")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(directory)
-	const checkout = "../.."
-	buildRelease := func(commit string) build {
-		source := "source-" + commit
-		archivePath := filepath.Join(directory, source+".tar")
-		mustRun(checkout, "git", "archive", "--prefix", source+"/", "--output", archivePath, commit)
-		mustRun(directory, "tar", "-xf", archivePath)
-		return mustBuild(commit, filepath.Join(directory, source), directory)
-	}
-	firstRelease, secondRelease, thirdRelease, lastRelease = buildRelease("5f5ce0b"), buildRelease("2f3ee6b"), buildRelease("21284de"), buildRelease("315b97f")
-	current = mustBuild("current", checkout, directory)
-	m.Run()
+// newBuild takes a commit, or "current" for the working tree.
+func newBuild(name string) *build {
+	return &build{name, sync.OnceValue(func() string {
+		directory, source := filepath.Join(os.TempDir(), name), checkout
+		if name != "current" {
+			source = directory + "-source"
+			mustRun(checkout, "git", "archive", "--prefix", filepath.Base(source)+"/", "--output", source+".tar", name)
+			mustRun(os.TempDir(), "tar", "-xf", source+".tar")
+		}
+		// With -trimpath, the build cache serves a source tree that is in a new directory in each run. Without DWARF, linking takes half the time.
+		compile := []string{"go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-w", "-o"}
+		mustRun(source, append(compile, filepath.Join(directory, "burst"), "./cmd/burst")...)
+		mustRun(source, "cp", "-rT", "examples", filepath.Join(directory, "examples"))
+		mustRun(source, append(compile, filepath.Join(directory, "examples", "payment", "bootstrap"), "./examples/payment")...)
+		return directory
+	})}
 }
 
+func (b *build) getBinary() string { return filepath.Join(b.getDirectory(), "burst") }
+
 // runForReleases runs test in parallel for each release.
-func runForReleases(t *testing.T, test func(*testing.T, build), releases ...build) {
+func runForReleases(t *testing.T, test func(*testing.T, *build), releases ...*build) {
 	t.Parallel()
 	for _, released := range releases {
-		t.Run(filepath.Base(filepath.Dir(released.binary)), func(t *testing.T) { test(t, released) })
+		t.Run(released.name, func(t *testing.T) { test(t, released) })
 	}
 }
 
@@ -76,25 +87,16 @@ func mustRun(directory string, arguments ...string) {
 	}
 }
 
-func mustBuild(name, sourceDirectory, outputDirectory string) build {
-	b := build{filepath.Join(outputDirectory, name, "burst"), filepath.Join(outputDirectory, name, "examples")}
-	// With -trimpath, the build cache serves a source tree that is in a new directory in each run.
-	mustRun(sourceDirectory, "go", "build", "-trimpath", "-buildvcs=false", "-o", b.binary, "./cmd/burst")
-	mustRun(sourceDirectory, "cp", "-rT", "examples", b.exampleDirectory)
-	mustRun(sourceDirectory, "go", "build", "-trimpath", "-buildvcs=false", "-o", filepath.Join(b.exampleDirectory, "payment", "bootstrap"), "./examples/payment")
-	return b
-}
-
 // run returns the standard output of a burst command that must succeed.
-func (b build) run(t *testing.T, environment []string, arguments ...string) []byte {
+func (b *build) run(t *testing.T, environment []string, arguments ...string) []byte {
 	t.Helper()
 	output, err := b.execute(t.Context(), environment, arguments...)
 	require.NoError(t, err)
 	return output
 }
 
-func (b build) execute(ctx context.Context, environment []string, arguments ...string) ([]byte, error) {
-	command := exec.CommandContext(ctx, b.binary, arguments...)
+func (b *build) execute(ctx context.Context, environment []string, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, b.getBinary(), arguments...)
 	var stderr bytes.Buffer
 	command.Env, command.Stderr = append(os.Environ(), environment...), &stderr
 	output, err := command.Output()
@@ -113,9 +115,9 @@ type testCluster struct {
 }
 
 // startCluster runs `burst cluster up` on directory. The cluster stops when the test ends.
-func (b build) startCluster(t *testing.T, directory string, flags ...string) *testCluster {
+func (b *build) startCluster(t *testing.T, directory string, flags ...string) *testCluster {
 	t.Helper()
-	if b.binary == current.binary { // The cluster must hold only what the test or the release has stored.
+	if b == current { // The cluster must hold only what the test or the release has stored.
 		flags = append([]string{"--runtimes="}, flags...)
 	}
 	b.run(t, []string{"XDG_CACHE_HOME=" + t.TempDir()}, append([]string{"cluster", "up", "--detach", "--dir", directory}, flags...)...)
@@ -156,16 +158,16 @@ type deployment struct {
 }
 
 // deployExample deploys with b's command line, so the bundle has b's language bootstrap.
-func (c *testCluster) deployExample(t *testing.T, b build, example examples.Example, seed uint64, flags ...string) deployment {
+func (c *testCluster) deployExample(t *testing.T, b *build, example examples.Example, seed uint64, flags ...string) deployment {
 	t.Helper()
 	d, err := c.tryDeploy(t, b, example.Name, example, seed, flags...)
 	require.NoError(t, err)
 	return d
 }
 
-func (c *testCluster) tryDeploy(t *testing.T, b build, function string, example examples.Example, seed uint64, flags ...string) (deployment, error) {
+func (c *testCluster) tryDeploy(t *testing.T, b *build, function string, example examples.Example, seed uint64, flags ...string) (deployment, error) {
 	arguments := []string{
-		"deploy", function, filepath.Join(b.exampleDirectory, example.Name), "--json", "--runtime", example.Runtime, "--handler", example.Handler,
+		"deploy", function, filepath.Join(b.getDirectory(), "examples", example.Name), "--json", "--runtime", example.Runtime, "--handler", example.Handler,
 		"--timeout", "5m", "--env", "STATE_SEED=" + strconv.FormatUint(seed, 10), "--env", "STATE_MB=" + strconv.Itoa(stateMB),
 	}
 	output, err := b.execute(t.Context(), c.environment, append(arguments, flags...)...)

@@ -32,7 +32,7 @@ func TestCommandsOfAReleaseHaveTheSameEffectHere(t *testing.T) {
 }
 
 // writeScopedChangesAndRetries logs the commands that the third release added.
-func (c *testCluster) writeScopedChangesAndRetries(t *testing.T, released build, d deployment) {
+func (c *testCluster) writeScopedChangesAndRetries(t *testing.T, released *build, d deployment) {
 	token := decodeJSON[api.Token](t, released.run(t, c.environment, "token", "create", "--function", d.Function, "--scope", api.ScopeDeploy, "--json"))
 	scoped := append(slices.Clone(c.environment), "BURST_TOKEN="+token.Secret)
 	released.run(t, c.environment, "update", d.Function, "--allow-invoke", "other")
@@ -79,7 +79,7 @@ func (c *testCluster) countFaultReruns(t *testing.T) (rerunCount int) {
 	return rerunCount
 }
 
-func checkCommandsHaveTheSameEffect(t *testing.T, released build) {
+func checkCommandsHaveTheSameEffect(t *testing.T, released *build) {
 	t.Parallel()
 	c := released.startCluster(t, t.TempDir(), "--hosts", "2")
 	require.NoError(t, c.Kill(t.Context(), lagging))

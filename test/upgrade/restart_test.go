@@ -29,7 +29,7 @@ import (
 // and checks the history. Meanwhile the cluster's own command line, and after the upgrade older ones too, deploy every runtime,
 // and the earlier snapshots keep answering.
 // Only a deploy that meets a restart of the whole cluster may fail.
-func (c *testCluster) verifyUpgrade(t *testing.T, first build, upgradeFlag, seed string, expectedFaultCount int) {
+func (c *testCluster) verifyUpgrade(t *testing.T, first *build, upgradeFlag, seed string, expectedFaultCount int) {
 	var deployments []deployment
 	for _, example := range releasedExamples {
 		deployments = append(deployments, c.deployExample(t, first, example, 1, "--no-reuse"))
@@ -47,7 +47,7 @@ func (c *testCluster) verifyUpgrade(t *testing.T, first build, upgradeFlag, seed
 	startTime, failedRound := time.Now(), -1
 	for round := 0; verified.Err() == nil || round == failedRound; {
 		index, callTime := round%len(releasedExamples), time.Since(startTime)
-		commandLine := []build{current, thirdRelease, current, lastRelease}[round%4]
+		commandLine := []*build{current, thirdRelease, current, lastRelease}[round%4]
 		if !c.isUpgraded(t) {
 			commandLine = first
 		}
@@ -94,7 +94,7 @@ func (c *testCluster) verifyUpgrade(t *testing.T, first build, upgradeFlag, seed
 func (c *testCluster) isUpgraded(t *testing.T) bool {
 	description, err := c.Describe()
 	require.NoError(t, err)
-	return !slices.ContainsFunc(description.Nodes, func(node localcluster.Node) bool { return node.Command[0] != current.binary })
+	return !slices.ContainsFunc(description.Nodes, func(node localcluster.Node) bool { return node.Command[0] != current.getBinary() })
 }
 
 // keepUnfinished has invocations of d running at all times, until check is called. That requires the answer of each that
@@ -131,13 +131,13 @@ func TestUpgradeByRestartUnderLoadLosesNothing(t *testing.T) {
 	runForReleases(t, checkUpgradeByRestart, secondRelease, thirdRelease, lastRelease)
 }
 
-func checkUpgradeByRestart(t *testing.T, released build) {
+func checkUpgradeByRestart(t *testing.T, released *build) {
 	t.Parallel()
 	for name, combinesRoles := range map[string]bool{"separate roles": false, "combined roles": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster, err := localcluster.Up(t.Context(), localcluster.Options{
-				Directory: t.TempDir(), Binary: released.binary, Hosts: 3, Slots: 16, CombineRoles: combinesRoles,
+				Directory: t.TempDir(), Binary: released.getBinary(), Hosts: 3, Slots: 16, CombineRoles: combinesRoles,
 			})
 			require.NoError(t, err)
 			c := adoptCluster(t, cluster)
@@ -160,7 +160,7 @@ func TestNodesOfDifferentReleasesRefuseEachOther(t *testing.T) {
 	runForReleases(t, checkNodesRefuseEachOther, secondRelease, thirdRelease, lastRelease)
 }
 
-func checkNodesRefuseEachOther(t *testing.T, released build) {
+func checkNodesRefuseEachOther(t *testing.T, released *build) {
 	t.Parallel()
 	c := released.startCluster(t, t.TempDir(), "--hosts", "2")
 	d := c.deployExample(t, released, examples.SeatHold, 1)
@@ -168,7 +168,7 @@ func checkNodesRefuseEachOther(t *testing.T, released build) {
 	for _, name := range []string{"host-0", "scheduler-0", "store-0"} {
 		require.NoError(t, c.Stop(t.Context(), name))
 		// A node opens its HTTP port only when its roles are set up, which may need the stores.
-		go func() { _ = c.RestartWithBinary(t.Context(), name, current.binary) }()
+		go func() { _ = c.RestartWithBinary(t.Context(), name, current.getBinary()) }()
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
 			log, err := os.ReadFile(c.LogPath(name))
 			require.NoError(t, err)
@@ -186,7 +186,7 @@ func checkNodesRefuseEachOther(t *testing.T, released build) {
 func TestRollingRestartUnderLoad(t *testing.T) {
 	t.Parallel()
 	firstBinary := filepath.Join(t.TempDir(), "burst")
-	mustRun(".", "cp", current.binary, firstBinary)
+	mustRun(".", "cp", current.getBinary(), firstBinary)
 	cluster, err := localcluster.Up(t.Context(), localcluster.Options{Directory: t.TempDir(), Binary: firstBinary, Hosts: 3, Slots: 16})
 	require.NoError(t, err)
 	c := adoptCluster(t, cluster)

@@ -32,7 +32,7 @@ func TestTokensURLsAndPackagesOfAReleaseKeepWorking(t *testing.T) {
 	runForReleases(t, checkTokensURLsAndPackages, secondRelease, thirdRelease, lastRelease)
 }
 
-func checkTokensURLsAndPackages(t *testing.T, released build) {
+func checkTokensURLsAndPackages(t *testing.T, released *build) {
 	t.Parallel()
 	c := released.startCluster(t, t.TempDir(), "--hosts", "1")
 	d := c.deployExample(t, released, examples.SeatHold, 1, "--url", api.URLToken, "--max-concurrency", "2")

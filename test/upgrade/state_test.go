@@ -63,7 +63,7 @@ func (c *testCluster) checkCurrent(t *testing.T, d deployment) (results []savedR
 	return results
 }
 
-func (c *testCluster) writeReleasedState(t *testing.T, released build) releasedState {
+func (c *testCluster) writeReleasedState(t *testing.T, released *build) releasedState {
 	state := releasedState{versions: map[string][]api.Version{}}
 	warmupPath := filepath.Join(t.TempDir(), "event.json")
 	require.NoError(t, os.WriteFile(warmupPath, []byte("{}"), 0o644))
@@ -132,7 +132,7 @@ func (c *testCluster) checkResults(t *testing.T, results []savedResult) {
 	}
 }
 
-func (c *testCluster) checkReleasedState(t *testing.T, released build, state releasedState) {
+func (c *testCluster) checkReleasedState(t *testing.T, released *build, state releasedState) {
 	c.checkResults(t, state.results)
 	require.Equal(t, string(state.log), string(current.run(t, c.environment, "logs", "outcome", "id-0")))
 
@@ -150,7 +150,7 @@ func (c *testCluster) checkReleasedState(t *testing.T, released build, state rel
 		c.checkCurrent(t, d)
 		d.checkAnswer(t, "unfinished", unfinishedEvent, c.invoke(t, d.newRequest("unfinished", unfinishedEvent, 0)))
 		commandLine := released
-		if filepath.Base(filepath.Dir(released.binary)) == "5f5ce0b" { // Its rollback has no change ID.
+		if released == firstRelease { // Its rollback has no change ID.
 			_, err := released.execute(t.Context(), c.environment, "rollback", d.Function)
 			require.ErrorContains(t, err, "needs Burst-Change-Id")
 			commandLine = current
@@ -167,7 +167,7 @@ func TestReleasedDirectoryAndBackupOpenIntact(t *testing.T) {
 	runForReleases(t, checkDirectoryAndBackup, firstRelease, secondRelease, thirdRelease, lastRelease)
 }
 
-func checkDirectoryAndBackup(t *testing.T, released build) {
+func checkDirectoryAndBackup(t *testing.T, released *build) {
 	t.Parallel()
 	c := released.startCluster(t, t.TempDir(), "--hosts", "2")
 	state := c.writeReleasedState(t, released)
