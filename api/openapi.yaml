@@ -548,6 +548,20 @@ paths:
       responses:
         "204": {description: The shards serve again.}
         "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/finalize:
+    post:
+      operationId: finalizeUpgrade
+      summary: Enable the formats of the release that all nodes run, after which none can be rolled back
+      responses:
+        "200":
+          description: The cluster runs at this version, also if it did before.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  cluster_version: {type: integer}
+        "4XX": {$ref: "#/components/responses/Problem"}
   /v1/nodes/{node}:
     delete:
       operationId: forgetNode
@@ -814,7 +828,16 @@ components:
           description: Absent while the catalog or a shard has no leader.
           properties: {total: {type: integer}, demand: {type: integer}, prewarm: {type: integer}, needed: {type: integer}}
         absent_nodes: {$ref: "#/components/schemas/Status/properties/nodes"}
-        problems: {type: array, items: {type: string}}
+        conditions:
+          type: array
+          items:
+            type: object
+            properties:
+              code: {type: string, description: docs/monitoring.md lists the codes.}
+              node: {type: string}
+              text: {type: string}
+        problems: {type: array, items: {type: string}, description: The texts of the conditions.}
+        cluster_version: {type: integer}
         shard_count: {type: integer}
         unavailable_shard_count: {type: integer, description: Shards that the next four fields omit.}
         unfinished_count: {type: integer}
@@ -833,6 +856,9 @@ components:
               url: {type: string}
               draining: {type: boolean}
               remaining_work: {type: string, description: Why a draining host or gateway cannot be stopped yet.}
+              work_unknown: {type: boolean, description: The draining node did not answer.}
+              in_store_directory: {type: boolean, description: The node is or was a store.}
+              supported_version: {type: integer, description: The highest cluster version of the node's binary.}
               down: {type: boolean}
               down_since: {type: string, format: date-time}
               cell: {type: string}

@@ -26,6 +26,34 @@ type Finding struct {
 	Text     string `json:"text"`
 }
 
+// Condition is a problem with a code, by which a program can decide. Its text may change between releases.
+type Condition struct {
+	Code string `json:"code"`
+	// Node is set for ConditionNodeUnreachable.
+	Node string `json:"node,omitempty"`
+	Text string `json:"text"`
+}
+
+// Codes of conditions. A later release may add some.
+const (
+	ConditionNodeUnreachable       = "node_unreachable"
+	ConditionMembershipUnknown     = "membership_unknown"
+	ConditionHostsUnreported       = "hosts_unreported"
+	ConditionShardUnavailable      = "shard_unavailable"
+	ConditionGroupsUnderReplicated = "groups_under_replicated"
+	ConditionChunksUnderReplicated = "chunks_under_replicated"
+	ConditionDataLost              = "data_lost"
+	ConditionSpaceExhausted        = "space_exhausted"
+	// These two need an operator, and their text has the remedy.
+	ConditionStoreProblem  = "store_problem"
+	ConditionOriginProblem = "origin_problem"
+)
+
+// Finalization is the outcome of finalizing an upgrade.
+type Finalization struct {
+	ClusterVersion uint32 `json:"cluster_version"`
+}
+
 // Status describes the cluster.
 type Status struct {
 	// State is the worst severity of Findings, which lists the worst first.
@@ -41,15 +69,16 @@ type Status struct {
 	Zones []Zone `json:"zones,omitempty"`
 	// Slots is for an autoscaler. It is nil unless the catalog and every shard have a leader.
 	Slots *SlotCounts `json:"slots,omitempty"`
-	// Problems says which stores, shards and schedulers did not answer or need an operator, with the errors.
-	Problems []string `json:"problems,omitempty"`
-	Nodes    []Node   `json:"nodes"`
+	// Conditions says which stores, shards and schedulers did not answer or need an operator, with the errors. Problems has their texts.
+	Conditions []Condition `json:"conditions,omitempty"`
+	Problems   []string    `json:"problems,omitempty"`
+	Nodes      []Node      `json:"nodes"`
 	// IsMembershipUnknown is set if Nodes has only the stores, because no catalog has answered since the gateway started.
 	IsMembershipUnknown bool `json:"membership_unknown,omitempty"`
 	// AbsentNodes have left the cluster. Each is listed until it returns or is forgotten.
 	AbsentNodes []Node `json:"absent_nodes,omitempty"`
 
-	// ClusterVersion is the version of the stores' data.
+	// ClusterVersion is the version of the formats and the protocol in use. It is below a node's SupportedVersion until the upgrade is finalized.
 	ClusterVersion uint32 `json:"cluster_version"`
 
 	// ResultRetentionMs is the least time for which a result is kept. It is zero if no shard answered.
@@ -95,12 +124,15 @@ type Node struct {
 	Draining bool   `json:"draining,omitempty"`
 	// RemainingWork says why a draining host or gateway cannot be stopped yet.
 	RemainingWork string `json:"remaining_work,omitempty"`
+	// IsWorkUnknown is set if RemainingWork only says that the node did not answer.
+	IsWorkUnknown bool `json:"work_unknown,omitempty"`
 	// Down is set for a node that is absent or did not answer.
 	Down bool `json:"down,omitempty"`
 	// DownSince is when an absent node left, if that is known.
 	DownSince time.Time `json:"down_since,omitzero"`
-	// SupportedVersion is the highest cluster version that a store's binary supports. If any store has answered,
-	// it is set for exactly the nodes that are or were stores.
+	// IsInStoreDirectory is set for exactly the nodes that are or were stores, if any store has answered.
+	IsInStoreDirectory bool `json:"in_store_directory,omitempty"`
+	// SupportedVersion is the highest cluster version that the node's binary supports. It is zero for a store that is down.
 	SupportedVersion uint32 `json:"supported_version,omitempty"`
 
 	// The remaining fields describe hosts.
@@ -113,12 +145,6 @@ type Node struct {
 	// Fault says why the host cannot start any sandbox. It gets no work meanwhile.
 	Fault string `json:"fault,omitempty"`
 }
-
-// UnknownWorkPrefix begins the RemainingWork of a node that has not reported its work.
-const UnknownWorkPrefix = "it does not answer: "
-
-// SpaceProblemPrefix begins the problem that reports a shortage of space for results.
-const SpaceProblemPrefix = "new invocations are refused: "
 
 // MembershipUnknownProblem is among the problems of a status with IsMembershipUnknown.
 const MembershipUnknownProblem = "the gateways, schedulers and hosts are unknown, because the catalog has not answered since this gateway started"

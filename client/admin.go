@@ -63,6 +63,15 @@ func (c *Client) ForgetNode(ctx context.Context, node string) error {
 	return c.callJSON(ctx, http.MethodDelete, "/v1/nodes/"+url.PathEscape(node), nil, nil)
 }
 
+// finalizePath takes no change ID, because no later request can undo it.
+const finalizePath = "/v1/finalize"
+
+// FinalizeUpgrade enables the formats of the release that all nodes run, after which none can be rolled back.
+func (c *Client) FinalizeUpgrade(ctx context.Context) (result api.Finalization, err error) {
+	err = c.callJSON(ctx, http.MethodPost, finalizePath, nil, &result)
+	return result, err
+}
+
 // Prewarm readies idle sandboxes of a function, now or at a later time.
 func (c *Client) Prewarm(ctx context.Context, function string, request api.PrewarmRequest) (result api.PrewarmResult, err error) {
 	err = c.callJSON(ctx, http.MethodPost, formatFunctionPath(function)+"/prewarm", request, &result)

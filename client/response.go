@@ -56,6 +56,8 @@ func findMissingMember(document any) string {
 	switch document := document.(type) {
 	case *api.Change:
 		member, isPresent = `"id"`, document.ID != 0
+	case *api.Finalization:
+		member, isPresent = `"cluster_version"`, document.ClusterVersion != 0
 	case *api.Version:
 		member, isPresent = `"version"`, document.Version != ""
 	case *[]api.Version:

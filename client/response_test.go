@@ -43,6 +43,7 @@ func callEveryMethod(t *testing.T, handle http.HandlerFunc) map[string]error {
 		"Rollback": getError(c.Rollback(ctx, "f", "")), "DeleteFunction": c.DeleteFunction(ctx, "f"), "Prewarm": getError(c.Prewarm(ctx, "f", api.PrewarmRequest{})),
 		"SetDraining": c.SetDraining(ctx, "n", true), "ForgetNode": c.ForgetNode(ctx, "n"), "ListTokens": getError(c.ListTokens(ctx)),
 		"CreateToken": getError(c.CreateToken(ctx, api.TokenSpec{Functions: []string{"f"}, Scopes: []string{api.ScopeInvoke}})), "RevokeToken": c.RevokeToken(ctx, 1),
+		"FinalizeUpgrade": getError(c.FinalizeUpgrade(ctx)),
 	}
 }
 

@@ -88,6 +88,9 @@ func waitDrained(ctx context.Context, c *client.Client, name string) error {
 		if err != nil {
 			return err
 		}
+		if len(status.Conditions) < len(status.Problems) {
+			return errors.New("the drain has begun, but the gateway runs an earlier release, whose status has no conditions; wait for it with that release's command line")
+		}
 		status.Problems = append(listBlockingProblems(status, name), gateway.observeStatus(status)...)
 		if !slices.ContainsFunc(status.Nodes, hasWork) && len(status.Problems) == 0 {
 			printNotice("%s", gateway.describeCompletion())
@@ -104,7 +107,7 @@ func waitDrained(ctx context.Context, c *client.Client, name string) error {
 }
 
 // listBlockingProblems returns the problems for which the drain of the node with the given name waits.
-func listBlockingProblems(status api.Status, name string) []string {
+func listBlockingProblems(status api.Status, name string) (problems []string) {
 	if status.IsMembershipUnknown {
 		return []string{api.MembershipUnknownProblem}
 	}
@@ -112,12 +115,17 @@ func listBlockingProblems(status api.Status, name string) []string {
 	if index >= 0 && hasNeverBeenStore(status, status.Nodes[index]) && !awaitsHostSession(status, status.Nodes[index]) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(status.Problems), func(problem string) bool { return strings.HasPrefix(problem, api.SpaceProblemPrefix) })
+	for _, condition := range status.Conditions {
+		if condition.Code != api.ConditionSpaceExhausted {
+			problems = append(problems, condition.Text)
+		}
+	}
+	return problems
 }
 
 // hasNeverBeenStore is false if no store has answered. Roles cannot decide it, because a store loses its role before its chunks are copied.
 func hasNeverBeenStore(status api.Status, node api.Node) bool {
-	isInStoreDirectory := func(node api.Node) bool { return node.SupportedVersion > 0 }
+	isInStoreDirectory := func(node api.Node) bool { return node.IsInStoreDirectory }
 	return !isInStoreDirectory(node) && slices.ContainsFunc(status.Nodes, isInStoreDirectory)
 }
 

@@ -34,13 +34,13 @@ func (s statusTransport) RoundTrip(request *http.Request) (*http.Response, error
 
 func TestDrainReturnsExactlyWhenTheNodeCanBeStopped(t *testing.T) {
 	gateway, scheduler, host, store := []string{api.RoleGateway}, []string{api.RoleScheduler}, []string{api.RoleHost}, []string{api.RoleStore}
-	liveStore, downStore := api.Node{Name: "store-0", Roles: store, SupportedVersion: 1}, api.Node{Name: "store-1", Roles: store, Down: true}
-	problems := []string{"store-1: connection refused"}
+	liveStore, downStore := api.Node{Name: "store-0", Roles: store, IsInStoreDirectory: true}, api.Node{Name: "store-1", Roles: store, Down: true}
+	conditions := []api.Condition{{Code: api.ConditionNodeUnreachable, Node: "store-1", Text: "store-1: connection refused"}}
 	makeDegradedStatus := func(nodes ...api.Node) api.Status {
-		return api.Status{Nodes: append(nodes, liveStore, downStore), Problems: problems}
+		return api.Status{Nodes: append(nodes, liveStore, downStore), Conditions: conditions}
 	}
 	idleGateway, idleScheduler := api.Node{Name: "node", Roles: gateway, Draining: true}, api.Node{Name: "node", Roles: scheduler, Draining: true}
-	formerStore := api.Node{Name: "node", Roles: host, Draining: true, HasSession: true, SupportedVersion: 1}
+	formerStore := api.Node{Name: "node", Roles: host, Draining: true, HasSession: true, IsInStoreDirectory: true}
 	for name, test := range map[string]struct {
 		status      api.Status
 		isStoppable bool
@@ -57,9 +57,9 @@ func TestDrainReturnsExactlyWhenTheNodeCanBeStopped(t *testing.T) {
 		"busy host":              {makeDegradedStatus(api.Node{Name: "node", Roles: host, Draining: true, HasSession: true, BusyCount: 1}), false},
 		"host without a session": {makeDegradedStatus(api.Node{Name: "node", Roles: host, Draining: true}), false},
 		"store":                  {api.Status{Nodes: []api.Node{{Name: "node", Roles: store, Draining: true}, liveStore}}, false},
-		"former store":           {api.Status{Nodes: []api.Node{formerStore, liveStore}, Problems: []string{api.SpaceProblemPrefix}}, true},
+		"former store":           {api.Status{Nodes: []api.Node{formerStore, liveStore}, Conditions: []api.Condition{{Code: api.ConditionSpaceExhausted}}}, true},
 		"former store, degraded": {makeDegradedStatus(formerStore), false},
-		"no store has answered":  {api.Status{Nodes: []api.Node{idleGateway, downStore}, Problems: problems}, false},
+		"no store has answered":  {api.Status{Nodes: []api.Node{idleGateway, downStore}, Conditions: conditions}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/burst-runtime/burst/api"
 )
@@ -22,7 +21,7 @@ func (g *drainingGateway) observeStatus(status api.Status) (problems []string) {
 	isPortOpen := false
 	for _, node := range slices.Concat(status.Nodes, status.AbsentNodes) {
 		if node.Name == g.name && slices.Contains(node.Roles, api.RoleGateway) {
-			if g.isDown = node.Down; !strings.HasPrefix(node.RemainingWork, api.UnknownWorkPrefix) {
+			if g.isDown = node.Down; !node.IsWorkUnknown {
 				if node.Down {
 					isPortOpen = node.RemainingWork != ""
 				} else {

@@ -29,7 +29,8 @@ func TestDrainWaitsForAGatewayThatGoesDownWithARequest(t *testing.T) {
 	makeLiveStatus := func(remainingWork string) api.Status {
 		return api.Status{Nodes: []api.Node{{Name: "node", Roles: roles, Draining: true, RemainingWork: remainingWork}}}
 	}
-	busy, silent, idle := makeLiveStatus("it serves 1 requests"), makeLiveStatus(api.UnknownWorkPrefix+"timeout"), makeLiveStatus("")
+	busy, silent, idle := makeLiveStatus("it serves 1 requests"), makeLiveStatus("timeout"), makeLiveStatus("")
+	silent.Nodes[0].IsWorkUnknown = true
 	absent := api.Status{AbsentNodes: []api.Node{{Name: "node", Roles: roles, Draining: true, Down: true}}}
 	paused := api.Status{AbsentNodes: []api.Node{{Name: "node", Roles: roles, Draining: true, Down: true, RemainingWork: "its port accepts connections"}}}
 	for name, statuses := range map[string][]api.Status{

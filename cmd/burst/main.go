@@ -41,7 +41,7 @@ or else use the local cluster that "burst cluster up" started last.`,
 	addGroup(root, "Functions", newDeployCommand(), newUpdateCommand(), newInvokeCommand(), newInvocationsCommand(), newResultCommand(), newLogsCommand(), newEventCommand(), newReplayCommand(),
 		newFunctionsCommand(), newVersionsCommand(), newPromoteCommand(), newAliasCommand(), newRollbackCommand(), newDeleteCommand(), newPrewarmCommand(), newReadyCommand(),
 		newPauseCommand(true), newPauseCommand(false), newCancelCommand(), newRuntimeCommand())
-	addGroup(root, "Clusters", newStatusCommand(), newDrainCommand(), newForgetCommand(), newAcceptLossCommand(),
+	addGroup(root, "Clusters", newStatusCommand(), newDrainCommand(), newForgetCommand(), newAcceptLossCommand(), newFinalizeCommand(),
 		newBackupCommand(), newTokenCommand(), newCertCommand())
 	addNodeCommands(root)
 	addArgumentChecks(root)

@@ -43,7 +43,7 @@ func writeStatus(w io.Writer, status api.Status) {
 	if slots := status.Slots; slots != nil {
 		fmt.Fprintf(w, "Slots: %d needed of %d (%d for invocations, %d for prewarms)\n", slots.Needed, slots.Total, slots.Demand, slots.Prewarm)
 	}
-	fmt.Fprintf(w, "Cluster version: %d\n", status.ClusterVersion)
+	fmt.Fprintf(w, "Cluster version: %d%s\n", status.ClusterVersion, describeUpgrade(status))
 	fmt.Fprintf(w, "Unfinished invocations: %s\n", formatBacklog(status))
 	if status.QueuedCount > 0 {
 		fmt.Fprintf(w, "Queued invocations: %d, due for up to %s\n", status.QueuedCount, time.Duration(status.QueueAgeMs)*time.Millisecond)
@@ -53,6 +53,23 @@ func writeStatus(w io.Writer, status api.Status) {
 			fmt.Fprintf(w, "Problem: %s\n", description)
 		}
 	}
+}
+
+// describeUpgrade returns "" unless a node supports a version above the cluster's.
+func describeUpgrade(status api.Status) string {
+	var earlierNames []string
+	for _, node := range status.Nodes {
+		if node.SupportedVersion <= status.ClusterVersion {
+			earlierNames = append(earlierNames, node.Name)
+		}
+	}
+	switch len(earlierNames) {
+	case len(status.Nodes):
+		return ""
+	case 0:
+		return " (every node is upgraded and can still be rolled back; `burst finalize` ends the upgrade)"
+	}
+	return fmt.Sprintf(" (%d of %d nodes are upgraded; the next is %s)", len(status.Nodes)-len(earlierNames), len(status.Nodes), earlierNames[0])
 }
 
 func writeZones(w io.Writer, status api.Status) {

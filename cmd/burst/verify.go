@@ -53,8 +53,9 @@ outside. With --dir, the local cluster that runs there is used. Otherwise a temp
 	flags.Uint64Var(&o.Seed, "seed", 0, "selects the faults and the clients' choices (default: random)")
 	flags.IntVar(&o.FaultCount, "faults", 0, "faults to inject into a local cluster (default: each kind once)")
 	flags.StringSliceVar(&o.FaultKinds, "fault-kinds", []string{"*"}, "faults to draw from, as ROLE:ACTION with * as a wildcard; see docs/verification.md")
-	flags.BoolVar(&run.upgrades, "upgrade", false, "before the faults, upgrade a local cluster to this executable, one node at a time")
-	flags.BoolVar(&o.UpgradesByRestart, "upgrade-by-restart", false, "the same with all nodes at once, as a release with another protocol needs")
+	flags.BoolVar(&run.upgrades, "upgrade", false, "before the faults, upgrade a local cluster to this executable, one node at a time, and finalize that")
+	flags.BoolVar(&o.RollsBackUpgrade, "upgrade-and-roll-back", false, "the same, but roll each node back and upgrade it again before the upgrade is finalized")
+	flags.BoolVar(&o.UpgradesByRestart, "upgrade-by-restart", false, "the same with all nodes at once, as releases up to 0.4 need")
 	flags.IntVar(&o.MinInvocationCount, "invocations", 0, "go on until this many invocations were made")
 	flags.DurationVar(&o.MinDuration, "duration", 30*time.Second, "go on for at least this long")
 	flags.IntVar(&o.ClientCount, "clients", 64, "concurrent clients")
@@ -74,7 +75,7 @@ func (r *verifyRun) execute(ctx context.Context) (err error) {
 	if err := options.Validate(); err != nil {
 		return err
 	}
-	if r.upgrades || options.UpgradesByRestart {
+	if r.upgrades || options.RollsBackUpgrade || options.UpgradesByRestart {
 		if options.UpgradeBinary, err = os.Executable(); err != nil {
 			return err
 		}

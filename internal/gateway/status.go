@@ -81,7 +81,7 @@ func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error)
 		node := s.addNode(store.Name)
 		node.Roles, node.Address, node.Zone = append(node.Roles, api.RoleStore), cmp.Or(node.Address, store.Address), store.Zone
 	}
-	s.status.ShardCount, s.status.ClusterVersion = s.Router.ShardCount(), clusterversion.Latest
+	s.status.ShardCount, s.status.ClusterVersion = s.Router.ShardCount(), s.Endpoint.GetClusterVersion()
 
 	s.queries.Go(func() { s.queryOrigin(ctx) })
 	for _, store := range stores {
@@ -117,16 +117,27 @@ func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error)
 	s.observation.UnfinishedCounts, s.observation.PrewarmSlots = s.unfinishedCounts, s.selectRoster().GetPrewarmSlots()
 	s.probeAbsentGateways(ctx)
 	if missingCount := len(view.Hosts()) - len(s.hosts); missingCount > 0 {
-		s.status.Problems = append(s.status.Problems, fmt.Sprintf("%d hosts have no session with a scheduler", missingCount))
+		s.addConditions(api.ConditionHostsUnreported, fmt.Sprintf("%d hosts have no session with a scheduler", missingCount))
 	}
-	s.status.Problems = slices.Concat(s.status.Problems, s.observation.Losses, s.observation.StoreProblems, s.observation.SpaceProblems)
+	s.addConditions(api.ConditionDataLost, s.observation.Losses...)
+	s.addConditions(api.ConditionStoreProblem, s.observation.StoreProblems...)
+	s.addConditions(api.ConditionSpaceExhausted, s.observation.SpaceProblems...)
 	s.observation.StoreProblems = slices.Concat(s.observation.StoreProblems, s.storeWarnings) // A drain does not wait for these.
-	slices.Sort(s.status.Problems)
-	s.status.Problems = slices.Compact(s.status.Problems)
+	slices.SortFunc(s.status.Conditions, func(a, b api.Condition) int { return strings.Compare(a.Text, b.Text) })
+	s.status.Conditions = slices.Compact(s.status.Conditions)
+	for _, condition := range s.status.Conditions {
+		s.status.Problems = append(s.status.Problems, condition.Text)
+	}
 	for _, name := range slices.SortedFunc(maps.Keys(s.nodes), compareNames) {
 		s.status.Nodes = append(s.status.Nodes, *s.nodes[name])
 	}
 	return health.AssessStatus(s.status, s.observation), nil
+}
+
+func (s *statusCollector) addConditions(code string, texts ...string) {
+	for _, text := range texts {
+		s.status.Conditions = append(s.status.Conditions, api.Condition{Code: code, Text: text})
+	}
 }
 
 // waitForMembership waits for the first view of a gateway that has just started, and adds a problem if none arrives.
@@ -134,7 +145,8 @@ func (s *statusCollector) waitForMembership(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout/4) // The queries need the remaining time.
 	defer cancel()
 	if !s.status.IsMembershipUnknown && !s.Members.IsReady() && s.Members.WaitReady(ctx) != nil {
-		s.status.IsMembershipUnknown, s.status.Problems = true, append(s.status.Problems, api.MembershipUnknownProblem)
+		s.status.IsMembershipUnknown = true
+		s.addConditions(api.ConditionMembershipUnknown, api.MembershipUnknownProblem)
 	}
 }
 
@@ -172,6 +184,12 @@ func describeMember(node *api.Node, member *wire.Member) {
 	node.Roles = append(node.Roles, roleNames[member.Role])
 	node.Address, node.URL, node.Zone, node.Draining = member.Address, member.HttpUrl, member.Zone, member.Draining
 	node.Cell, node.Slots = cmp.Or(member.Cell, node.Cell), max(member.Slots, node.Slots)
+	node.SupportedVersion = getSupportedVersion(member)
+}
+
+// getSupportedVersion gives a registration from before cluster version 6 the version of the last release that made one.
+func getSupportedVersion(member *wire.Member) uint32 {
+	return cmp.Or(member.SupportedVersion, clusterversion.V6-1)
 }
 
 func countLiveStores(view *wire.StoreClusterStatus) (count int) {
@@ -207,7 +225,7 @@ func (s *statusCollector) addReplication() {
 		}
 		if node := s.nodes[store.Entry.GetName()]; node != nil {
 			node.Draining = node.Draining || store.Entry.State == wire.StoreState_STORE_STATE_DRAINING
-			node.SupportedVersion = clusterversion.Latest
+			node.IsInStoreDirectory, node.SupportedVersion = true, cmp.Or(store.SupportedVersion, node.SupportedVersion)
 			// The view must be of the placement for the zones that the status shows.
 			if slices.Contains(node.Roles, api.RoleStore) && node.Zone != store.Entry.Zone {
 				s.observation.AreGroupsReplicated = false
@@ -216,7 +234,7 @@ func (s *statusCollector) addReplication() {
 	}
 	// A single store has nothing to wait for.
 	if !view.FullyReplicated && len(view.Stores) > 1 {
-		s.status.Problems = append(s.status.Problems, "store replicas: not every group has three current replicas")
+		s.addConditions(api.ConditionGroupsUnderReplicated, "store replicas: not every group has three current replicas")
 	}
 }
 

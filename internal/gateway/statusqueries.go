@@ -28,7 +28,7 @@ func (s *statusCollector) startNodeQuery(name string, query func() error) {
 		if err := query(); err != nil {
 			s.update(func() {
 				s.nodes[name].Down = true
-				s.status.Problems = append(s.status.Problems, name+": "+status.Convert(err).Message())
+				s.status.Conditions = append(s.status.Conditions, api.Condition{Code: api.ConditionNodeUnreachable, Node: name, Text: name + ": " + status.Convert(err).Message()})
 			})
 		}
 	})
@@ -106,9 +106,9 @@ func (s *statusCollector) queryOrigin(ctx context.Context) {
 	replication := origin.GetReplication(ctx, s.Endpoint, s.Router) // A timeout also names the silent store.
 	s.update(func() {
 		if s.observation.AreChunksReplicated = replication.IsReplicated; !replication.IsReplicated && len(s.Router.Stores()) > 1 {
-			s.status.Problems = append(s.status.Problems, "origin: not every chunk has three replicas")
+			s.addConditions(api.ConditionChunksUnderReplicated, "origin: not every chunk has three replicas")
 		}
-		s.status.Problems = append(s.status.Problems, replication.Problems...)
+		s.addConditions(api.ConditionOriginProblem, replication.Problems...)
 		s.observation.OriginFindings = slices.Concat(replication.Problems, replication.Warnings)
 	})
 }
@@ -133,9 +133,11 @@ func (s *statusCollector) queryDrain(ctx context.Context, member *wire.Member) {
 	defer cancel()
 	state, err := wire.NewNodeClient(s.Endpoint.Conn(member.Address, transport.ClassControl)).GetDrainState(ctx, &wire.Empty{})
 	if err != nil {
-		state = &wire.DrainState{RemainingWork: api.UnknownWorkPrefix + status.Convert(err).Message()}
+		state = &wire.DrainState{RemainingWork: "it does not answer: " + status.Convert(err).Message()}
 	}
-	s.update(func() { s.nodes[member.Name].RemainingWork = state.RemainingWork })
+	s.update(func() {
+		s.nodes[member.Name].RemainingWork, s.nodes[member.Name].IsWorkUnknown = state.RemainingWork, err != nil
+	})
 }
 
 // probeAbsentGateways sets the RemainingWork of each gateway that lost its lease during its drain and whose port still accepts
@@ -193,7 +195,7 @@ func (s *statusCollector) queryShard(ctx context.Context, shard uint32) {
 	defer s.mu.Unlock()
 	if err != nil {
 		s.status.UnavailableShardCount++
-		s.status.Problems = append(s.status.Problems, fmt.Sprintf("shard %d: %v", shard, err))
+		s.addConditions(api.ConditionShardUnavailable, fmt.Sprintf("shard %d: %v", shard, err))
 		return
 	}
 	if s.status.UnfinishedCount += backlog.UnfinishedCount; backlog.UnfinishedCount > 0 {
@@ -206,7 +208,7 @@ func (s *statusCollector) queryShard(ctx context.Context, shard uint32) {
 	}
 	s.addBacklogsLocked(backlog.Backlogs)
 	if backlog.SpaceShortage != "" {
-		s.observation.SpaceProblems = append(s.observation.SpaceProblems, api.SpaceProblemPrefix+backlog.SpaceShortage)
+		s.observation.SpaceProblems = append(s.observation.SpaceProblems, "new invocations are refused: "+backlog.SpaceShortage)
 	}
 }
 

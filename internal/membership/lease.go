@@ -75,6 +75,7 @@ func NewLease(config LeaseConfig) *Lease {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Member.Name = cmp.Or(config.Member.Name, config.Endpoint.Name())
 	config.Member.Address = cmp.Or(config.Member.Address, config.Endpoint.Address())
+	config.Member.SupportedVersion = config.Endpoint.GetSupportedVersion()
 	l := &Lease{config: config, relay: relayClient{endpoint: config.Endpoint}}
 	l.lapse = time.AfterFunc(math.MaxInt64, func() { l.update(func() (State, time.Time) { return l.state, l.expiry }) })
 	return l

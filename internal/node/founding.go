@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -25,7 +24,7 @@ func (n *node) listFoundingCommands(ctx context.Context, shard uint32) ([][]byte
 	commands := make([][]byte, len(current.Versions))
 	for index, version := range current.Versions {
 		request := &wire.SetFunctionRequest{Shard: shard, Version: version}
-		if commands[index], err = proto.Marshal(&wire.LedgerCommand{Version: clusterversion.Latest, Kind: &wire.LedgerCommand_SetFunction{SetFunction: request}}); err != nil {
+		if commands[index], err = proto.Marshal(&wire.LedgerCommand{Version: n.endpoint.GetClusterVersion(), Kind: &wire.LedgerCommand_SetFunction{SetFunction: request}}); err != nil {
 			return nil, fmt.Errorf("encode the version of function %q: %w", version.Function, err)
 		}
 	}

@@ -160,6 +160,10 @@ func (n *node) addTransport() error {
 	if err != nil {
 		return err
 	}
+	promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "burst_node_cluster_version", Help: "The cluster version at which the node runs. It is below the label until the upgrade is finalized.",
+		ConstLabels: prometheus.Labels{"supported": fmt.Sprint(n.endpoint.GetSupportedVersion())},
+	}, func() float64 { return float64(n.endpoint.GetClusterVersion()) })
 	wire.RegisterNodeServer(n.endpoint, infoServer{node: n})
 	n.tasks = append(n.tasks, n.endpoint.Serve, n.reloadCertificatesOnHangup)
 	return nil

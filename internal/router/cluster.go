@@ -95,3 +95,15 @@ func (r *Router) selectCluster() uint64 {
 	}
 	return bestID
 }
+
+// adoptClusterVersion takes the announcements of the followed cluster. A process with a store adopts only the version on its own disk.
+func (r *Router) adoptClusterVersion(announcements map[string]*wire.LeaderAnnouncement) {
+	if !r.config.HasOwnStore && r.config.Endpoint.GetClusterID() != 0 {
+		for _, announcement := range announcements {
+			r.config.Endpoint.RaiseClusterVersion(announcement.ClusterVersion)
+		}
+	}
+}
+
+// GetClusterVersion returns the active cluster version of the router's endpoint.
+func (r *Router) GetClusterVersion() uint32 { return r.config.Endpoint.GetClusterVersion() }

@@ -216,6 +216,7 @@ func (r *Router) publishTableLocked(clusterID uint64) {
 	maps.DeleteFunc(announcements, func(_ string, other *wire.LeaderAnnouncement) bool {
 		return other != outdatedAnnouncement && other.ClusterId != clusterID
 	})
+	r.adoptClusterVersion(announcements)
 	r.table.Store(base.merge(announcements))
 	close(previous.replaced)
 }

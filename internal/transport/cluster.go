@@ -4,9 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"log/slog"
 	"net"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -56,40 +54,40 @@ func formatClusterProtocol(id uint64) string {
 	return fmt.Sprintf("%s%016x", clusterProtocolPrefix, id)
 }
 
-// addClusterID returns a client's configuration that states the cluster ID, if that is known.
-func (e *Endpoint) addClusterID(config *tls.Config) *tls.Config {
+// newClientTLSConfig returns a configuration that states the cluster ID, if that is known.
+func (e *Endpoint) newClientTLSConfig(prefix string) *tls.Config {
+	config := e.newTLSConfig(prefix)
 	if id := e.GetClusterID(); id != 0 {
-		config = config.Clone()
-		config.NextProtos = append(slices.Clone(config.NextProtos), formatClusterProtocol(id))
+		config.NextProtos = append(config.NextProtos, formatClusterProtocol(id))
 	}
 	return config
 }
 
-// refuseOtherClusters makes a server's handshake fail for a client that states another cluster ID.
-func (e *Endpoint) refuseOtherClusters(config *tls.Config, logger *slog.Logger) {
-	warnings := &rate.Sometimes{Interval: 10 * time.Second}
+// newServerTLSConfig returns a configuration whose handshake fails for a client that states another cluster ID.
+func (e *Endpoint) newServerTLSConfig() *tls.Config {
+	config, warnings := e.baseTLSConfig.Clone(), &rate.Sometimes{Interval: 10 * time.Second}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		id := e.GetClusterID()
 		for _, protocol := range hello.SupportedProtos {
 			if id != 0 && strings.HasPrefix(protocol, clusterProtocolPrefix) && protocol != formatClusterProtocol(id) {
 				err := fmt.Errorf("the node at %v belongs to %q, and this one to %q", hello.Conn.RemoteAddr(), protocol, formatClusterProtocol(id))
-				warnings.Do(func() { logger.Error("refused a node of another cluster", "error", err) })
+				warnings.Do(func() { e.config.Logger.Error("refused a node of another cluster", "error", err) })
 				return nil, err
 			}
 		}
-		return nil, nil
+		return e.newTLSConfig(framePrefix, grpcPrefix), nil
 	}
+	return config
 }
 
-// clusterCredentials states the cluster ID that is known at the time of each handshake of a gRPC client.
+// clusterCredentials states the cluster ID and the version that are known at the time of each handshake of a gRPC client.
 type clusterCredentials struct {
 	credentials.TransportCredentials
 	endpoint *Endpoint
-	config   *tls.Config
 }
 
 func (c clusterCredentials) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return credentials.NewTLS(c.endpoint.addClusterID(c.config)).ClientHandshake(ctx, authority, conn)
+	return credentials.NewTLS(c.endpoint.newClientTLSConfig(grpcPrefix)).ClientHandshake(ctx, authority, conn)
 }
 
 func (c clusterCredentials) Clone() credentials.TransportCredentials { return c }

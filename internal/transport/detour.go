@@ -62,7 +62,7 @@ func (e *Endpoint) dialDetour(ctx context.Context, relayAddress, targetAddress s
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-	relay, err := e.openFrames(raw, detourService, e.addClusterID(e.frameTLSConfig))
+	relay, err := e.openFrames(raw, detourService, e.newClientTLSConfig(framePrefix))
 	if err == nil {
 		defer relay.stopWatching()
 		if err = relay.Send(wrapperspb.String(targetAddress)); err == nil {

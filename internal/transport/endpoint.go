@@ -73,6 +73,8 @@ type Config struct {
 	PaceBitsPerSecond int64
 	// Aliases replaces addresses when they are dialed, so that a test can give nodes different routes.
 	Aliases map[string]string
+	// SupportedVersion replaces clusterversion.Latest, so that a test can run the nodes of two releases.
+	SupportedVersion uint32
 	// Logger is slog.Default by default.
 	Logger *slog.Logger
 }
@@ -87,15 +89,16 @@ type Endpoint struct {
 	isolation   link.Gate
 	oneWay      oneWayIsolation
 	cluster     clusterBinding
+	version     versionState
 	// peerGates holds a *link.Gate for each address that was dialed.
 	peerGates sync.Map
 	// resolvedAddresses holds the IP address and port of the last connection to each address.
 	resolvedAddresses sync.Map
 
-	frameTLSConfig  *tls.Config
+	baseTLSConfig   *tls.Config
 	frameServices   map[string]func(*FrameConn)
 	isDetourAllowed func(targetAddress string) bool
-	// lifetime ends at Close.
+	// lifetime ends at Close, or before it when the cluster version is unsupported.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 
@@ -120,17 +123,15 @@ func Listen(config Config) (*Endpoint, error) {
 	if config.AdvertiseAddress == "" {
 		config.AdvertiseAddress = listener.Addr().String()
 	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 	e := &Endpoint{pacer: newPacer(config.PaceBitsPerSecond), config: config, conns: map[connKey]*grpc.ClientConn{}}
 	e.oneWay.listener = listener.(*net.TCPListener)
 	e.listener = config.Link.WrapListener(listener, &e.isolation, &e.oneWay.incoming)
 
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
-	logger := cmp.Or(config.Logger, slog.Default())
-	e.frameServices, e.frameTLSConfig = map[string]func(*FrameConn){}, newTLSConfig(config.Credentials, logger, frameProtocol)
-	serverTLSConfig := newTLSConfig(config.Credentials, logger, frameProtocol, grpcProtocol)
-	clientTLSConfig := newTLSConfig(config.Credentials, logger, grpcProtocol)
-	e.cluster.bound = make(chan struct{})
-	e.refuseOtherClusters(serverTLSConfig, logger)
+	e.frameServices, e.baseTLSConfig = map[string]func(*FrameConn){}, config.Credentials.NewTLSConfig()
+	e.cluster.bound, e.version.refusalLog.Interval = make(chan struct{}), 10*time.Second
+	serverTLSConfig := e.newServerTLSConfig()
 
 	// The read buffer size is zero because the TLS layer below already buffers.
 	e.server = grpc.NewServer(
@@ -145,7 +146,7 @@ func Listen(config Config) (*Endpoint, error) {
 		grpc.StreamInterceptor(e.interceptStream),
 	)
 	e.dialOptions = []grpc.DialOption{
-		grpc.WithTransportCredentials(coalescingCredentials{clusterCredentials{credentials.NewTLS(clientTLSConfig), e, clientTLSConfig}}),
+		grpc.WithTransportCredentials(coalescingCredentials{clusterCredentials{credentials.NewTLS(e.baseTLSConfig), e}}),
 		grpc.WithConnectParams(connectParameters),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
@@ -182,7 +183,11 @@ func (e *Endpoint) RegisterService(description *grpc.ServiceDesc, implementation
 func (e *Endpoint) Serve(ctx context.Context) error {
 	defer e.Close()
 	defer context.AfterFunc(ctx, e.Close)()
-	if err := e.server.Serve(e.listener); !errors.Is(err, grpc.ErrServerStopped) {
+	defer context.AfterFunc(e.lifetime, e.Close)()
+	err := e.server.Serve(e.listener)
+	if unsupported := e.version.unsupported.Load(); unsupported != nil {
+		return *unsupported
+	} else if !errors.Is(err, grpc.ErrServerStopped) {
 		return err
 	}
 	return nil

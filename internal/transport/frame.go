@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -47,12 +48,12 @@ func (e *Endpoint) RegisterFrames(service string, serve func(*FrameConn)) {
 
 // DialFrames opens a new connection to a service at address.
 func (e *Endpoint) DialFrames(ctx context.Context, address, service string) (*FrameConn, error) {
-	return e.dialFrames(ctx, address, service, e.addClusterID(e.frameTLSConfig))
+	return e.dialFrames(ctx, address, service, e.newClientTLSConfig(framePrefix))
 }
 
 // DialFramesOfAnyCluster is DialFrames for a service that compares the two clusters itself.
 func (e *Endpoint) DialFramesOfAnyCluster(ctx context.Context, address, service string) (*FrameConn, error) {
-	return e.dialFrames(ctx, address, service, e.frameTLSConfig)
+	return e.dialFrames(ctx, address, service, e.newTLSConfig(framePrefix))
 }
 
 func (e *Endpoint) dialFrames(ctx context.Context, address, service string, config *tls.Config) (*FrameConn, error) {
@@ -97,7 +98,7 @@ func (e *Endpoint) newFrameConn(secure *plaintextConn) (*FrameConn, error) {
 	return &FrameConn{secure: secure, socket: socket, stopWatching: context.AfterFunc(e.lifetime, func() { _ = socket.Close() })}, nil
 }
 
-// dispatchingCredentials takes the connections that negotiate frameProtocol away from the gRPC server.
+// dispatchingCredentials takes the connections that negotiate a protocol of frames away from the gRPC server.
 type dispatchingCredentials struct {
 	coalescingCredentials
 	endpoint *Endpoint
@@ -107,7 +108,7 @@ func (c dispatchingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credent
 	// The server's Stop waits for handshakes, and a silent client's lasts for two minutes.
 	defer context.AfterFunc(c.endpoint.lifetime, func() { _ = raw.Close() })()
 	secure, info, err := c.coalescingCredentials.ServerHandshake(raw)
-	if err != nil || info.(credentials.TLSInfo).State.NegotiatedProtocol != frameProtocol {
+	if err != nil || !strings.HasPrefix(info.(credentials.TLSInfo).State.NegotiatedProtocol, framePrefix) {
 		return secure, info, err
 	}
 	conn, err := c.endpoint.newFrameConn(secure.(*plaintextConn))

@@ -77,6 +77,8 @@ type plannedFault struct {
 	duration time.Duration
 	// random makes the choices within the fault.
 	random *rand.Rand
+	// binary is the executable after an upgrade or a downgrade.
+	binary string
 }
 
 func (f *plannedFault) waitForDuration(ctx context.Context, _ string) error {
@@ -116,7 +118,9 @@ func (s *runState) injectFaults(ctx context.Context, plan []plannedFault) []hist
 	var interruptions interruptionLimiter
 	for index, fault := range plan {
 		interval := faultInterval
-		if fault.Role == api.RoleStore && index%2 == 1 {
+		if fault.binary != "" && fault.Role != history.RoleAll { // An operator goes on at once.
+			interval = 0
+		} else if fault.Role == api.RoleStore && index%2 == 1 {
 			interval = leaderReturnInterval
 		}
 		if !probe.Sleep(ctx, max(interval, interruptions.getEarliestStart(fault.Fault)-s.getElapsed())) {
@@ -155,6 +159,8 @@ type step func(ctx context.Context, node string) error
 // injectFault applies a fault and undoes it.
 func (s *runState) injectFault(ctx context.Context, fault *plannedFault) error {
 	switch {
+	case fault.Action == history.ActionFinalize:
+		return runSteps(ctx, []string{""}, s.waitForDeploy, s.finalizeUpgrade, s.waitForDeploy)
 	case fault.Role == history.RoleAdmin:
 		return s.injectChangeFault(ctx, fault)
 	case fault.Role == history.RoleZone:
@@ -216,7 +222,7 @@ func (s *runState) listSteps(fault *plannedFault) []step {
 		return listRollbackSteps(cluster.Kill)
 	case history.ActionCleanRollback:
 		return listRollbackSteps(cluster.Stop)
-	case history.ActionUpgrade:
+	case history.ActionUpgrade, history.ActionDowngrade:
 		return s.listUpgradeSteps(fault)
 	default:
 		return s.listFileFaultSteps(fault)

@@ -36,7 +36,9 @@ type Options struct {
 	UpgradeBinary string
 	// UpgradesByRestart replaces all at once instead.
 	UpgradesByRestart bool
-	Seed              uint64
+	// RollsBackUpgrade returns each node to its earlier executable, and upgrades it again, before the upgrade is finalized.
+	RollsBackUpgrade bool
+	Seed             uint64
 	// FaultKinds comes from SelectFaultKinds.
 	FaultKinds         []string
 	FaultCount         int
@@ -58,6 +60,9 @@ func (o Options) Validate() error {
 	if min(o.ClientCount, o.MaxRate, o.StateMB, len(o.FaultKinds)) < 1 || o.FaultCount < 0 {
 		return fmt.Errorf("--clients %d, --rate %d, --state-mb %d and the number of --fault-kinds must be at least 1, and --faults %d at least 0",
 			o.ClientCount, o.MaxRate, o.StateMB, o.FaultCount)
+	}
+	if o.RollsBackUpgrade && o.UpgradesByRestart {
+		return errors.New("--upgrade-by-restart cannot be combined with --upgrade-and-roll-back")
 	}
 	return nil
 }
@@ -147,8 +152,8 @@ func (s *runState) recordHistory(ctx context.Context, witnessAddress string) (*h
 	defer deploys.deployer.Close()
 	var buyerOrders [][]*history.Order
 	var operator *releaseOperator
-	// The releases from which a run can upgrade do not keep the promise about calls.
-	if witnessAddress != "" && s.options.UpgradeBinary == "" {
+	// The releases whose upgrade needs a restart do not keep the promise about calls.
+	if witnessAddress != "" && !s.options.UpgradesByRestart {
 		if err := s.deployShop(ctx, witnessAddress); err != nil {
 			return nil, err
 		}
@@ -231,9 +236,6 @@ func (s *runState) runUntilDone(ctx context.Context) (faults []history.Fault) {
 	}
 	if hasFailedFault(faults) {
 		return faults
-	}
-	if s.options.UpgradesByRestart { // The first deploy to finish may have begun before the restart.
-		_ = runSteps(ctx, []string{""}, s.waitForDeploy, s.waitForDeploy)
 	}
 	for probe.Sleep(ctx, faultInterval) && (time.Now().Before(end) || s.invocationCount.Load() < int64(s.options.MinInvocationCount)) {
 		fmt.Fprintf(s.options.Progress, "%6.1f s  %d invocations so far\n", s.getElapsed().Seconds(), s.invocationCount.Load())

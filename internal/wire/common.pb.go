@@ -552,9 +552,11 @@ type Member struct {
 	// The failure domain, or empty. Cluster version 6.
 	Zone string `protobuf:"bytes,11,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The process has been told to stop, and is draining until it does. Cluster version 6.
-	IsLeaving     bool `protobuf:"varint,12,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLeaving bool `protobuf:"varint,12,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	// The highest cluster version of the binary. Cluster version 6.
+	SupportedVersion uint32 `protobuf:"varint,30,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -669,6 +671,13 @@ func (x *Member) GetIsLeaving() bool {
 		return x.IsLeaving
 	}
 	return false
+}
+
+func (x *Member) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
 }
 
 // Store is one store node.
@@ -1169,7 +1178,7 @@ const file_common_proto_rawDesc = "" +
 	"\x0fcreated_unix_ms\x18\n" +
 	" \x01(\x03R\rcreatedUnixMs\x12#\n" +
 	"\rsnapshot_mode\x18\v \x01(\tR\fsnapshotMode\x12\x1b\n" +
-	"\tis_staged\x18P \x01(\bR\bisStaged\"\xda\x02\n" +
+	"\tis_staged\x18P \x01(\bR\bisStaged\"\x87\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x0e.burst.v1.RoleR\x04role\x12\x18\n" +
@@ -1184,7 +1193,8 @@ const file_common_proto_rawDesc = "" +
 	" \x01(\bR\x12canHideCpuFeatures\x12\x12\n" +
 	"\x04zone\x18\v \x01(\tR\x04zone\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\f \x01(\bR\tisLeaving\"p\n" +
+	"is_leaving\x18\f \x01(\bR\tisLeaving\x12+\n" +
+	"\x11supported_version\x18\x1e \x01(\rR\x10supportedVersion\"p\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +

@@ -150,8 +150,10 @@ type LeaderAnnouncement struct {
 	RemovedStores []*Store `protobuf:"bytes,7,rep,name=removed_stores,json=removedStores,proto3" json:"removed_stores,omitempty"`
 	// As in ClusterIdentity.
 	IsFoundedAutomatically bool `protobuf:"varint,20,opt,name=is_founded_automatically,json=isFoundedAutomatically,proto3" json:"is_founded_automatically,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// As in StoreDirectory.
+	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LeaderAnnouncement) Reset() {
@@ -240,6 +242,13 @@ func (x *LeaderAnnouncement) GetIsFoundedAutomatically() bool {
 	return false
 }
 
+func (x *LeaderAnnouncement) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // StoreDirectory lists the stores and the intended placement of every group.
 type StoreDirectory struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -263,9 +272,11 @@ type StoreDirectory struct {
 	// Only at version zero: the empty store agrees to found a cluster.
 	OfferedFounderId uint64 `protobuf:"fixed64,12,opt,name=offered_founder_id,json=offeredFounderId,proto3" json:"offered_founder_id,omitempty"`
 	// Only at version zero: the zone of the empty store.
-	OfferedZone   string `protobuf:"bytes,20,opt,name=offered_zone,json=offeredZone,proto3" json:"offered_zone,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OfferedZone string `protobuf:"bytes,20,opt,name=offered_zone,json=offeredZone,proto3" json:"offered_zone,omitempty"`
+	// The version at which the cluster was founded or last finalized. Zero in a cluster from before version 6 until it is finalized.
+	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreDirectory) Reset() {
@@ -382,6 +393,102 @@ func (x *StoreDirectory) GetOfferedZone() string {
 	return ""
 }
 
+func (x *StoreDirectory) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+type FinalizeUpgradeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest cluster version that each live gateway, scheduler and host supports, by name.
+	MemberVersions map[string]uint32 `protobuf:"bytes,1,rep,name=member_versions,json=memberVersions,proto3" json:"member_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_replication_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FinalizeUpgradeRequest) GetMemberVersions() map[string]uint32 {
+	if x != nil {
+		return x.MemberVersions
+	}
+	return nil
+}
+
+type FinalizeUpgradeResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeResponse) Reset() {
+	*x = FinalizeUpgradeResponse{}
+	mi := &file_replication_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeResponse) ProtoMessage() {}
+
+func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type GroupFounding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The one process that may write the first state.
@@ -394,7 +501,7 @@ type GroupFounding struct {
 
 func (x *GroupFounding) Reset() {
 	*x = GroupFounding{}
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +513,7 @@ func (x *GroupFounding) String() string {
 func (*GroupFounding) ProtoMessage() {}
 
 func (x *GroupFounding) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +526,7 @@ func (x *GroupFounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupFounding.ProtoReflect.Descriptor instead.
 func (*GroupFounding) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{3}
+	return file_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupFounding) GetFounderId() uint64 {
@@ -445,7 +552,7 @@ type GroupList struct {
 
 func (x *GroupList) Reset() {
 	*x = GroupList{}
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +564,7 @@ func (x *GroupList) String() string {
 func (*GroupList) ProtoMessage() {}
 
 func (x *GroupList) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +577,7 @@ func (x *GroupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupList.ProtoReflect.Descriptor instead.
 func (*GroupList) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{4}
+	return file_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupList) GetGroups() []uint32 {
@@ -489,7 +596,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +608,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +621,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{5}
+	return file_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AcceptLossRequest) GetShards() []uint32 {
@@ -535,7 +642,7 @@ type StoreRemoval struct {
 
 func (x *StoreRemoval) Reset() {
 	*x = StoreRemoval{}
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +654,7 @@ func (x *StoreRemoval) String() string {
 func (*StoreRemoval) ProtoMessage() {}
 
 func (x *StoreRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +667,7 @@ func (x *StoreRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRemoval.ProtoReflect.Descriptor instead.
 func (*StoreRemoval) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{6}
+	return file_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreRemoval) GetChangeId() uint64 {
@@ -603,7 +710,7 @@ type ClusterIdentity struct {
 
 func (x *ClusterIdentity) Reset() {
 	*x = ClusterIdentity{}
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +722,7 @@ func (x *ClusterIdentity) String() string {
 func (*ClusterIdentity) ProtoMessage() {}
 
 func (x *ClusterIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +735,7 @@ func (x *ClusterIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterIdentity.ProtoReflect.Descriptor instead.
 func (*ClusterIdentity) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{7}
+	return file_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClusterIdentity) GetShardCount() uint32 {
@@ -706,7 +813,7 @@ type StoreEntry struct {
 
 func (x *StoreEntry) Reset() {
 	*x = StoreEntry{}
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +825,7 @@ func (x *StoreEntry) String() string {
 func (*StoreEntry) ProtoMessage() {}
 
 func (x *StoreEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +838,7 @@ func (x *StoreEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreEntry.ProtoReflect.Descriptor instead.
 func (*StoreEntry) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{8}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreEntry) GetName() string {
@@ -793,7 +900,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +912,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +925,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupPlacement) GetStoreIds() []uint64 {
@@ -843,7 +950,7 @@ type ReplicaSet struct {
 
 func (x *ReplicaSet) Reset() {
 	*x = ReplicaSet{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +962,7 @@ func (x *ReplicaSet) String() string {
 func (*ReplicaSet) ProtoMessage() {}
 
 func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +975,7 @@ func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSet.ProtoReflect.Descriptor instead.
 func (*ReplicaSet) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{10}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaSet) GetIndex() uint64 {
@@ -919,7 +1026,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1038,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1051,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{11}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -1006,7 +1113,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1125,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1138,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -1060,7 +1167,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1179,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1192,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StateChecksum) GetUnbucketed() uint64 {
@@ -1113,7 +1220,7 @@ type ChecksumSample struct {
 
 func (x *ChecksumSample) Reset() {
 	*x = ChecksumSample{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1232,7 @@ func (x *ChecksumSample) String() string {
 func (*ChecksumSample) ProtoMessage() {}
 
 func (x *ChecksumSample) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1245,7 @@ func (x *ChecksumSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumSample.ProtoReflect.Descriptor instead.
 func (*ChecksumSample) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChecksumSample) GetIndex() uint64 {
@@ -1170,7 +1277,7 @@ type PeerFrame struct {
 
 func (x *PeerFrame) Reset() {
 	*x = PeerFrame{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1289,7 @@ func (x *PeerFrame) String() string {
 func (*PeerFrame) ProtoMessage() {}
 
 func (x *PeerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1302,7 @@ func (x *PeerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFrame.ProtoReflect.Descriptor instead.
 func (*PeerFrame) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PeerFrame) GetHello() *PeerHello {
@@ -1235,13 +1342,15 @@ type PeerHello struct {
 	// Random for each start of the sender.
 	RunId             uint64 `protobuf:"fixed64,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	ResultRetentionNs int64  `protobuf:"varint,6,opt,name=result_retention_ns,json=resultRetentionNs,proto3" json:"result_retention_ns,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The highest cluster version of the sender's binary.
+	SupportedVersion uint32 `protobuf:"varint,30,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1362,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1375,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PeerHello) GetSender() *Store {
@@ -1304,6 +1413,13 @@ func (x *PeerHello) GetResultRetentionNs() int64 {
 	return 0
 }
 
+func (x *PeerHello) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
 // ShutdownRecord is the last write of a store that stops in order.
 type ShutdownRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1317,7 +1433,7 @@ type ShutdownRecord struct {
 
 func (x *ShutdownRecord) Reset() {
 	*x = ShutdownRecord{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1445,7 @@ func (x *ShutdownRecord) String() string {
 func (*ShutdownRecord) ProtoMessage() {}
 
 func (x *ShutdownRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1458,7 @@ func (x *ShutdownRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutdownRecord.ProtoReflect.Descriptor instead.
 func (*ShutdownRecord) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShutdownRecord) GetRunId() uint64 {
@@ -1395,7 +1511,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1523,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1536,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PeerHeartbeat) GetDirectoryVersion() uint64 {
@@ -1512,7 +1628,7 @@ type GroupHeartbeat struct {
 
 func (x *GroupHeartbeat) Reset() {
 	*x = GroupHeartbeat{}
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1640,7 @@ func (x *GroupHeartbeat) String() string {
 func (*GroupHeartbeat) ProtoMessage() {}
 
 func (x *GroupHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1653,7 @@ func (x *GroupHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHeartbeat.ProtoReflect.Descriptor instead.
 func (*GroupHeartbeat) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{19}
+	return file_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupHeartbeat) GetGroup() uint32 {
@@ -1595,7 +1711,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1723,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1736,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{20}
+	return file_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoreReport) GetReplicas() []*ReplicaReport {
@@ -1749,7 +1865,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1877,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1890,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{21}
+	return file_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1878,7 +1994,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2006,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2019,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{22}
+	return file_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -1973,7 +2089,7 @@ type RecoveryPoll struct {
 
 func (x *RecoveryPoll) Reset() {
 	*x = RecoveryPoll{}
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2101,7 @@ func (x *RecoveryPoll) String() string {
 func (*RecoveryPoll) ProtoMessage() {}
 
 func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2114,7 @@ func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPoll.ProtoReflect.Descriptor instead.
 func (*RecoveryPoll) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{23}
+	return file_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoveryPoll) GetNonce() uint64 {
@@ -2084,7 +2200,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2212,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2225,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{24}
+	return file_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotPart) GetHeader() *SnapshotHeader {
@@ -2146,7 +2262,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2274,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2287,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{25}
+	return file_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -2213,7 +2329,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2341,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2354,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{26}
+	return file_replication_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -2275,7 +2391,7 @@ type ExportGroupRequest struct {
 
 func (x *ExportGroupRequest) Reset() {
 	*x = ExportGroupRequest{}
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2403,7 @@ func (x *ExportGroupRequest) String() string {
 func (*ExportGroupRequest) ProtoMessage() {}
 
 func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2416,7 @@ func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportGroupRequest.ProtoReflect.Descriptor instead.
 func (*ExportGroupRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{27}
+	return file_replication_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExportGroupRequest) GetGroup() uint32 {
@@ -2335,7 +2451,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_replication_proto_msgTypes[28]
+	mi := &file_replication_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2463,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[28]
+	mi := &file_replication_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2476,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{28}
+	return file_replication_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -2395,7 +2511,7 @@ type StoreClusterStatus struct {
 
 func (x *StoreClusterStatus) Reset() {
 	*x = StoreClusterStatus{}
-	mi := &file_replication_proto_msgTypes[29]
+	mi := &file_replication_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2523,7 @@ func (x *StoreClusterStatus) String() string {
 func (*StoreClusterStatus) ProtoMessage() {}
 
 func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[29]
+	mi := &file_replication_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2536,7 @@ func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreClusterStatus.ProtoReflect.Descriptor instead.
 func (*StoreClusterStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{29}
+	return file_replication_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoreClusterStatus) GetStores() []*StoreStatus {
@@ -2473,13 +2589,15 @@ type StoreStatus struct {
 	ReplicaCount    uint32                 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	RecoveringCount uint32                 `protobuf:"varint,5,opt,name=recovering_count,json=recoveringCount,proto3" json:"recovering_count,omitempty"`
 	LeaderCount     uint32                 `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in PeerHello. Zero unless the store is live.
+	SupportedVersion uint32 `protobuf:"varint,30,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_replication_proto_msgTypes[30]
+	mi := &file_replication_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2609,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[30]
+	mi := &file_replication_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2622,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{30}
+	return file_replication_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoreStatus) GetEntry() *StoreEntry {
@@ -2549,6 +2667,13 @@ func (x *StoreStatus) GetLeaderCount() uint32 {
 	return 0
 }
 
+func (x *StoreStatus) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
 type GroupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -2562,7 +2687,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_replication_proto_msgTypes[31]
+	mi := &file_replication_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2699,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[31]
+	mi := &file_replication_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2712,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{31}
+	return file_replication_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -2626,7 +2751,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x13WatchLeadersRequest\x12#\n" +
 	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
-	"memberName\"\xbb\x04\n" +
+	"memberName\"\xe4\x04\n" +
 	"\x12LeaderAnnouncement\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12'\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0f.burst.v1.StoreR\x06stores\x12\x1f\n" +
@@ -2637,14 +2762,15 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x06 \x01(\x06R\tclusterId\x126\n" +
 	"\x0eremoved_stores\x18\a \x03(\v2\x0f.burst.v1.StoreR\rremovedStores\x128\n" +
-	"\x18is_founded_automatically\x18\x14 \x01(\bR\x16isFoundedAutomatically\x1a8\n" +
+	"\x18is_founded_automatically\x18\x14 \x01(\bR\x16isFoundedAutomatically\x12'\n" +
+	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x1a8\n" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15ConnectionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xda\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x83\b\n" +
 	"\x0eStoreDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\bidentity\x18\x02 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12.\n" +
@@ -2660,7 +2786,8 @@ const file_replication_proto_rawDesc = "" +
 	" \x03(\v2'.burst.v1.StoreDirectory.FoundingsEntryR\tfoundings\x12,\n" +
 	"\x12last_founding_term\x18\v \x01(\x04R\x10lastFoundingTerm\x12,\n" +
 	"\x12offered_founder_id\x18\f \x01(\x06R\x10offeredFounderId\x12!\n" +
-	"\foffered_zone\x18\x14 \x01(\tR\vofferedZone\x1aW\n" +
+	"\foffered_zone\x18\x14 \x01(\tR\vofferedZone\x12'\n" +
+	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x1aW\n" +
 	"\x0fPlacementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.burst.v1.GroupPlacementR\x05value:\x028\x01\x1aS\n" +
@@ -2672,7 +2799,14 @@ const file_replication_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aU\n" +
 	"\x0eFoundingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.burst.v1.GroupFoundingR\x05value:\x028\x01\"B\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.burst.v1.GroupFoundingR\x05value:\x028\x01\"\xba\x01\n" +
+	"\x16FinalizeUpgradeRequest\x12]\n" +
+	"\x0fmember_versions\x18\x01 \x03(\v24.burst.v1.FinalizeUpgradeRequest.MemberVersionsEntryR\x0ememberVersions\x1aA\n" +
+	"\x13MemberVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"B\n" +
+	"\x17FinalizeUpgradeResponse\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"B\n" +
 	"\rGroupFounding\x12\x1d\n" +
 	"\n" +
 	"founder_id\x18\x01 \x01(\x06R\tfounderId\x12\x12\n" +
@@ -2745,13 +2879,14 @@ const file_replication_proto_rawDesc = "" +
 	"\bmessages\x18\x03 \x03(\v2\x16.burst.v1.GroupMessageR\bmessages\x127\n" +
 	"\n" +
 	"heartbeats\x18\x04 \x03(\v2\x17.burst.v1.PeerHeartbeatR\n" +
-	"heartbeats\"\xd8\x01\n" +
+	"heartbeats\"\x85\x02\n" +
 	"\tPeerHello\x12'\n" +
 	"\x06sender\x18\x01 \x01(\v2\x0f.burst.v1.StoreR\x06sender\x12#\n" +
 	"\rreceiver_name\x18\x02 \x01(\tR\freceiverName\x126\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x18.burst.v1.StoreDirectoryR\tdirectory\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12.\n" +
-	"\x13result_retention_ns\x18\x06 \x01(\x03R\x11resultRetentionNs\"\xd9\x01\n" +
+	"\x13result_retention_ns\x18\x06 \x01(\x03R\x11resultRetentionNs\x12+\n" +
+	"\x11supported_version\x18\x1e \x01(\rR\x10supportedVersion\"\xd9\x01\n" +
 	"\x0eShutdownRecord\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12E\n" +
 	"\twitnesses\x18\x02 \x03(\v2'.burst.v1.ShutdownRecord.WitnessesEntryR\twitnesses\x12+\n" +
@@ -2863,14 +2998,15 @@ const file_replication_proto_rawDesc = "" +
 	"\x10fully_replicated\x18\x03 \x01(\bR\x0ffullyReplicated\x12\x1a\n" +
 	"\bproblems\x18\x05 \x03(\tR\bproblems\x12\x1a\n" +
 	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12\x16\n" +
-	"\x06losses\x18\a \x03(\tR\x06losses\"\xed\x01\n" +
+	"\x06losses\x18\a \x03(\tR\x06losses\"\x9a\x02\n" +
 	"\vStoreStatus\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.burst.v1.StoreEntryR\x05entry\x12\x17\n" +
 	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12&\n" +
 	"\x0fis_disk_stalled\x18\x03 \x01(\bR\risDiskStalled\x12#\n" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12)\n" +
 	"\x10recovering_count\x18\x05 \x01(\rR\x0frecoveringCount\x12!\n" +
-	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\"z\n" +
+	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\x12+\n" +
+	"\x11supported_version\x18\x1e \x01(\rR\x10supportedVersion\"z\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2887,14 +3023,15 @@ const file_replication_proto_rawDesc = "" +
 	"\fWatchLeaders\x12\x1d.burst.v1.WatchLeadersRequest\x1a\x1c.burst.v1.LeaderAnnouncement0\x01\x12(\n" +
 	"\x04Ping\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Empty2F\n" +
 	"\tStorePeer\x129\n" +
-	"\fGetDirectory\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.StoreDirectory2\xc7\x02\n" +
+	"\fGetDirectory\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.StoreDirectory2\x9f\x03\n" +
 	"\n" +
 	"StoreAdmin\x12:\n" +
 	"\tGetStatus\x12\x0f.burst.v1.Empty\x1a\x1c.burst.v1.StoreClusterStatus\x12<\n" +
 	"\vRemoveStore\x12\x1c.burst.v1.RemoveStoreRequest\x1a\x0f.burst.v1.Empty\x12:\n" +
 	"\n" +
 	"AcceptLoss\x12\x1b.burst.v1.AcceptLossRequest\x1a\x0f.burst.v1.Empty\x12<\n" +
-	"\x10AcceptQuorumLoss\x12\x13.burst.v1.GroupList\x1a\x13.burst.v1.GroupList\x12E\n" +
+	"\x10AcceptQuorumLoss\x12\x13.burst.v1.GroupList\x1a\x13.burst.v1.GroupList\x12V\n" +
+	"\x0fFinalizeUpgrade\x12 .burst.v1.FinalizeUpgradeRequest\x1a!.burst.v1.FinalizeUpgradeResponse\x12E\n" +
 	"\vExportGroup\x12\x1c.burst.v1.ExportGroupRequest\x1a\x16.burst.v1.SnapshotPart0\x01B.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
@@ -2910,120 +3047,126 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_replication_proto_goTypes = []any{
-	(StoreState)(0),             // 0: burst.v1.StoreState
-	(*WatchLeadersRequest)(nil), // 1: burst.v1.WatchLeadersRequest
-	(*LeaderAnnouncement)(nil),  // 2: burst.v1.LeaderAnnouncement
-	(*StoreDirectory)(nil),      // 3: burst.v1.StoreDirectory
-	(*GroupFounding)(nil),       // 4: burst.v1.GroupFounding
-	(*GroupList)(nil),           // 5: burst.v1.GroupList
-	(*AcceptLossRequest)(nil),   // 6: burst.v1.AcceptLossRequest
-	(*StoreRemoval)(nil),        // 7: burst.v1.StoreRemoval
-	(*ClusterIdentity)(nil),     // 8: burst.v1.ClusterIdentity
-	(*StoreEntry)(nil),          // 9: burst.v1.StoreEntry
-	(*GroupPlacement)(nil),      // 10: burst.v1.GroupPlacement
-	(*ReplicaSet)(nil),          // 11: burst.v1.ReplicaSet
-	(*AppliedState)(nil),        // 12: burst.v1.AppliedState
-	(*LogPosition)(nil),         // 13: burst.v1.LogPosition
-	(*StateChecksum)(nil),       // 14: burst.v1.StateChecksum
-	(*ChecksumSample)(nil),      // 15: burst.v1.ChecksumSample
-	(*PeerFrame)(nil),           // 16: burst.v1.PeerFrame
-	(*PeerHello)(nil),           // 17: burst.v1.PeerHello
-	(*ShutdownRecord)(nil),      // 18: burst.v1.ShutdownRecord
-	(*PeerHeartbeat)(nil),       // 19: burst.v1.PeerHeartbeat
-	(*GroupHeartbeat)(nil),      // 20: burst.v1.GroupHeartbeat
-	(*StoreReport)(nil),         // 21: burst.v1.StoreReport
-	(*ReplicaReport)(nil),       // 22: burst.v1.ReplicaReport
-	(*GroupMessage)(nil),        // 23: burst.v1.GroupMessage
-	(*RecoveryPoll)(nil),        // 24: burst.v1.RecoveryPoll
-	(*SnapshotPart)(nil),        // 25: burst.v1.SnapshotPart
-	(*SnapshotHeader)(nil),      // 26: burst.v1.SnapshotHeader
-	(*BackupHeader)(nil),        // 27: burst.v1.BackupHeader
-	(*ExportGroupRequest)(nil),  // 28: burst.v1.ExportGroupRequest
-	(*RemoveStoreRequest)(nil),  // 29: burst.v1.RemoveStoreRequest
-	(*StoreClusterStatus)(nil),  // 30: burst.v1.StoreClusterStatus
-	(*StoreStatus)(nil),         // 31: burst.v1.StoreStatus
-	(*GroupStatus)(nil),         // 32: burst.v1.GroupStatus
-	nil,                         // 33: burst.v1.LeaderAnnouncement.TermsEntry
-	nil,                         // 34: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	nil,                         // 35: burst.v1.StoreDirectory.PlacementsEntry
-	nil,                         // 36: burst.v1.StoreDirectory.RemovalsEntry
-	nil,                         // 37: burst.v1.StoreDirectory.RejoinVersionsEntry
-	nil,                         // 38: burst.v1.StoreDirectory.FoundingsEntry
-	nil,                         // 39: burst.v1.StateChecksum.BucketsEntry
-	nil,                         // 40: burst.v1.ShutdownRecord.WitnessesEntry
-	nil,                         // 41: burst.v1.StoreReport.ResultRetentionsNsEntry
-	(*Store)(nil),               // 42: burst.v1.Store
-	(*StoreSpace)(nil),          // 43: burst.v1.StoreSpace
-	(*Empty)(nil),               // 44: burst.v1.Empty
+	(StoreState)(0),                 // 0: burst.v1.StoreState
+	(*WatchLeadersRequest)(nil),     // 1: burst.v1.WatchLeadersRequest
+	(*LeaderAnnouncement)(nil),      // 2: burst.v1.LeaderAnnouncement
+	(*StoreDirectory)(nil),          // 3: burst.v1.StoreDirectory
+	(*FinalizeUpgradeRequest)(nil),  // 4: burst.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 5: burst.v1.FinalizeUpgradeResponse
+	(*GroupFounding)(nil),           // 6: burst.v1.GroupFounding
+	(*GroupList)(nil),               // 7: burst.v1.GroupList
+	(*AcceptLossRequest)(nil),       // 8: burst.v1.AcceptLossRequest
+	(*StoreRemoval)(nil),            // 9: burst.v1.StoreRemoval
+	(*ClusterIdentity)(nil),         // 10: burst.v1.ClusterIdentity
+	(*StoreEntry)(nil),              // 11: burst.v1.StoreEntry
+	(*GroupPlacement)(nil),          // 12: burst.v1.GroupPlacement
+	(*ReplicaSet)(nil),              // 13: burst.v1.ReplicaSet
+	(*AppliedState)(nil),            // 14: burst.v1.AppliedState
+	(*LogPosition)(nil),             // 15: burst.v1.LogPosition
+	(*StateChecksum)(nil),           // 16: burst.v1.StateChecksum
+	(*ChecksumSample)(nil),          // 17: burst.v1.ChecksumSample
+	(*PeerFrame)(nil),               // 18: burst.v1.PeerFrame
+	(*PeerHello)(nil),               // 19: burst.v1.PeerHello
+	(*ShutdownRecord)(nil),          // 20: burst.v1.ShutdownRecord
+	(*PeerHeartbeat)(nil),           // 21: burst.v1.PeerHeartbeat
+	(*GroupHeartbeat)(nil),          // 22: burst.v1.GroupHeartbeat
+	(*StoreReport)(nil),             // 23: burst.v1.StoreReport
+	(*ReplicaReport)(nil),           // 24: burst.v1.ReplicaReport
+	(*GroupMessage)(nil),            // 25: burst.v1.GroupMessage
+	(*RecoveryPoll)(nil),            // 26: burst.v1.RecoveryPoll
+	(*SnapshotPart)(nil),            // 27: burst.v1.SnapshotPart
+	(*SnapshotHeader)(nil),          // 28: burst.v1.SnapshotHeader
+	(*BackupHeader)(nil),            // 29: burst.v1.BackupHeader
+	(*ExportGroupRequest)(nil),      // 30: burst.v1.ExportGroupRequest
+	(*RemoveStoreRequest)(nil),      // 31: burst.v1.RemoveStoreRequest
+	(*StoreClusterStatus)(nil),      // 32: burst.v1.StoreClusterStatus
+	(*StoreStatus)(nil),             // 33: burst.v1.StoreStatus
+	(*GroupStatus)(nil),             // 34: burst.v1.GroupStatus
+	nil,                             // 35: burst.v1.LeaderAnnouncement.TermsEntry
+	nil,                             // 36: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	nil,                             // 37: burst.v1.StoreDirectory.PlacementsEntry
+	nil,                             // 38: burst.v1.StoreDirectory.RemovalsEntry
+	nil,                             // 39: burst.v1.StoreDirectory.RejoinVersionsEntry
+	nil,                             // 40: burst.v1.StoreDirectory.FoundingsEntry
+	nil,                             // 41: burst.v1.FinalizeUpgradeRequest.MemberVersionsEntry
+	nil,                             // 42: burst.v1.StateChecksum.BucketsEntry
+	nil,                             // 43: burst.v1.ShutdownRecord.WitnessesEntry
+	nil,                             // 44: burst.v1.StoreReport.ResultRetentionsNsEntry
+	(*Store)(nil),                   // 45: burst.v1.Store
+	(*StoreSpace)(nil),              // 46: burst.v1.StoreSpace
+	(*Empty)(nil),                   // 47: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	42, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
-	33, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
-	34, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	42, // 3: burst.v1.LeaderAnnouncement.removed_stores:type_name -> burst.v1.Store
-	8,  // 4: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
-	9,  // 5: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
-	35, // 6: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
-	36, // 7: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
-	37, // 8: burst.v1.StoreDirectory.rejoin_versions:type_name -> burst.v1.StoreDirectory.RejoinVersionsEntry
-	38, // 9: burst.v1.StoreDirectory.foundings:type_name -> burst.v1.StoreDirectory.FoundingsEntry
-	0,  // 10: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
-	11, // 11: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
-	14, // 12: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
-	13, // 13: burst.v1.AppliedState.term_starts:type_name -> burst.v1.LogPosition
-	39, // 14: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
-	17, // 15: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
-	3,  // 16: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
-	23, // 17: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
-	19, // 18: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
-	42, // 19: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
-	3,  // 20: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
-	40, // 21: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
-	21, // 22: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
-	20, // 23: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
-	22, // 24: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	43, // 25: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
-	43, // 26: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
-	42, // 27: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
-	41, // 28: burst.v1.StoreReport.result_retentions_ns:type_name -> burst.v1.StoreReport.ResultRetentionsNsEntry
-	15, // 29: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
-	24, // 30: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	24, // 31: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	11, // 32: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	11, // 33: burst.v1.RecoveryPoll.pending_replicas:type_name -> burst.v1.ReplicaSet
-	13, // 34: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
-	26, // 35: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	12, // 36: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	17, // 37: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
-	31, // 38: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	32, // 39: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	9,  // 40: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	10, // 41: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	7,  // 42: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	4,  // 43: burst.v1.StoreDirectory.FoundingsEntry.value:type_name -> burst.v1.GroupFounding
-	1,  // 44: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	44, // 45: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	44, // 46: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	44, // 47: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	29, // 48: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	6,  // 49: burst.v1.StoreAdmin.AcceptLoss:input_type -> burst.v1.AcceptLossRequest
-	5,  // 50: burst.v1.StoreAdmin.AcceptQuorumLoss:input_type -> burst.v1.GroupList
-	28, // 51: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 52: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	44, // 53: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	3,  // 54: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	30, // 55: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	44, // 56: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	44, // 57: burst.v1.StoreAdmin.AcceptLoss:output_type -> burst.v1.Empty
-	5,  // 58: burst.v1.StoreAdmin.AcceptQuorumLoss:output_type -> burst.v1.GroupList
-	25, // 59: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	52, // [52:60] is the sub-list for method output_type
-	44, // [44:52] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	45, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	35, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
+	36, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	45, // 3: burst.v1.LeaderAnnouncement.removed_stores:type_name -> burst.v1.Store
+	10, // 4: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
+	11, // 5: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
+	37, // 6: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
+	38, // 7: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
+	39, // 8: burst.v1.StoreDirectory.rejoin_versions:type_name -> burst.v1.StoreDirectory.RejoinVersionsEntry
+	40, // 9: burst.v1.StoreDirectory.foundings:type_name -> burst.v1.StoreDirectory.FoundingsEntry
+	41, // 10: burst.v1.FinalizeUpgradeRequest.member_versions:type_name -> burst.v1.FinalizeUpgradeRequest.MemberVersionsEntry
+	0,  // 11: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
+	13, // 12: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
+	16, // 13: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
+	15, // 14: burst.v1.AppliedState.term_starts:type_name -> burst.v1.LogPosition
+	42, // 15: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
+	19, // 16: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
+	3,  // 17: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
+	25, // 18: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	21, // 19: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
+	45, // 20: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	3,  // 21: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
+	43, // 22: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
+	23, // 23: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
+	22, // 24: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
+	24, // 25: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	46, // 26: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
+	46, // 27: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
+	45, // 28: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
+	44, // 29: burst.v1.StoreReport.result_retentions_ns:type_name -> burst.v1.StoreReport.ResultRetentionsNsEntry
+	17, // 30: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
+	26, // 31: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	26, // 32: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	13, // 33: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	13, // 34: burst.v1.RecoveryPoll.pending_replicas:type_name -> burst.v1.ReplicaSet
+	15, // 35: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
+	28, // 36: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	14, // 37: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	19, // 38: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
+	33, // 39: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	34, // 40: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	11, // 41: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	12, // 42: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	9,  // 43: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	6,  // 44: burst.v1.StoreDirectory.FoundingsEntry.value:type_name -> burst.v1.GroupFounding
+	1,  // 45: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	47, // 46: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	47, // 47: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	47, // 48: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	31, // 49: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	8,  // 50: burst.v1.StoreAdmin.AcceptLoss:input_type -> burst.v1.AcceptLossRequest
+	7,  // 51: burst.v1.StoreAdmin.AcceptQuorumLoss:input_type -> burst.v1.GroupList
+	4,  // 52: burst.v1.StoreAdmin.FinalizeUpgrade:input_type -> burst.v1.FinalizeUpgradeRequest
+	30, // 53: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 54: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	47, // 55: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	3,  // 56: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	32, // 57: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	47, // 58: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	47, // 59: burst.v1.StoreAdmin.AcceptLoss:output_type -> burst.v1.Empty
+	7,  // 60: burst.v1.StoreAdmin.AcceptQuorumLoss:output_type -> burst.v1.GroupList
+	5,  // 61: burst.v1.StoreAdmin.FinalizeUpgrade:output_type -> burst.v1.FinalizeUpgradeResponse
+	27, // 62: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	54, // [54:63] is the sub-list for method output_type
+	45, // [45:54] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -3033,14 +3176,14 @@ func file_replication_proto_init() {
 	}
 	file_common_proto_init()
 	file_ledger_proto_init()
-	file_replication_proto_msgTypes[27].OneofWrappers = []any{}
+	file_replication_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

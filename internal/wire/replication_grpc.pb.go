@@ -285,6 +285,7 @@ const (
 	StoreAdmin_RemoveStore_FullMethodName      = "/burst.v1.StoreAdmin/RemoveStore"
 	StoreAdmin_AcceptLoss_FullMethodName       = "/burst.v1.StoreAdmin/AcceptLoss"
 	StoreAdmin_AcceptQuorumLoss_FullMethodName = "/burst.v1.StoreAdmin/AcceptQuorumLoss"
+	StoreAdmin_FinalizeUpgrade_FullMethodName  = "/burst.v1.StoreAdmin/FinalizeUpgrade"
 	StoreAdmin_ExportGroup_FullMethodName      = "/burst.v1.StoreAdmin/ExportGroup"
 )
 
@@ -302,6 +303,8 @@ type StoreAdminClient interface {
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*Empty, error)
 	// AcceptQuorumLoss is answered by every store, with those of the groups in which its empty replica has waited for it.
 	AcceptQuorumLoss(ctx context.Context, in *GroupList, opts ...grpc.CallOption) (*GroupList, error)
+	// FinalizeUpgrade is answered by the leader of the directory group.
+	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error)
 	// ExportGroup is answered by the group's leader, with every write acknowledged before the call.
 	ExportGroup(ctx context.Context, in *ExportGroupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotPart], error)
 }
@@ -354,6 +357,16 @@ func (c *storeAdminClient) AcceptQuorumLoss(ctx context.Context, in *GroupList, 
 	return out, nil
 }
 
+func (c *storeAdminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinalizeUpgradeResponse)
+	err := c.cc.Invoke(ctx, StoreAdmin_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeAdminClient) ExportGroup(ctx context.Context, in *ExportGroupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotPart], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &StoreAdmin_ServiceDesc.Streams[0], StoreAdmin_ExportGroup_FullMethodName, cOpts...)
@@ -387,6 +400,8 @@ type StoreAdminServer interface {
 	AcceptLoss(context.Context, *AcceptLossRequest) (*Empty, error)
 	// AcceptQuorumLoss is answered by every store, with those of the groups in which its empty replica has waited for it.
 	AcceptQuorumLoss(context.Context, *GroupList) (*GroupList, error)
+	// FinalizeUpgrade is answered by the leader of the directory group.
+	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error)
 	// ExportGroup is answered by the group's leader, with every write acknowledged before the call.
 	ExportGroup(*ExportGroupRequest, grpc.ServerStreamingServer[SnapshotPart]) error
 	mustEmbedUnimplementedStoreAdminServer()
@@ -410,6 +425,9 @@ func (UnimplementedStoreAdminServer) AcceptLoss(context.Context, *AcceptLossRequ
 }
 func (UnimplementedStoreAdminServer) AcceptQuorumLoss(context.Context, *GroupList) (*GroupList, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptQuorumLoss not implemented")
+}
+func (UnimplementedStoreAdminServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
 }
 func (UnimplementedStoreAdminServer) ExportGroup(*ExportGroupRequest, grpc.ServerStreamingServer[SnapshotPart]) error {
 	return status.Error(codes.Unimplemented, "method ExportGroup not implemented")
@@ -507,6 +525,24 @@ func _StoreAdmin_AcceptQuorumLoss_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreAdmin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalizeUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreAdminServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreAdmin_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreAdminServer).FinalizeUpgrade(ctx, req.(*FinalizeUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _StoreAdmin_ExportGroup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ExportGroupRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -540,6 +576,10 @@ var StoreAdmin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptQuorumLoss",
 			Handler:    _StoreAdmin_AcceptQuorumLoss_Handler,
+		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _StoreAdmin_FinalizeUpgrade_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

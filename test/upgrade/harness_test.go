@@ -47,6 +47,8 @@ var (
 	// lastOfVersion4 was deployed between two releases.
 	lastOfVersion4 = newBuild("8b4118d")
 	current        = newBuild("current")
+	// previousVersion runs beside current.
+	previousVersion = current
 	// releasedExamples has one example for each runtime.
 	releasedExamples = []examples.Example{examples.SeatHold, examples.SeatHoldNode, examples.Payment}
 )

@@ -48,7 +48,7 @@ func (c *testCluster) verifyUpgrade(t *testing.T, first *build, upgradeFlag, see
 	for round := 0; verified.Err() == nil || round == failedRound; {
 		index, callTime := round%len(releasedExamples), time.Since(startTime)
 		commandLine := []*build{current, thirdRelease, current, lastRelease}[round%4]
-		if !c.isUpgraded(t) {
+		if !c.isUpgraded(t) && first != previousVersion {
 			commandLine = first
 		}
 		d, err := c.tryDeploy(t, commandLine, releasedExamples[index].Name, releasedExamples[index], uint64(round)+2, "--no-reuse")
@@ -147,7 +147,7 @@ func checkUpgradeByRestart(t *testing.T, released *build) {
 				require.NoError(t, err)
 				checks = append(checks, c.keepUnfinished(t, d))
 			}
-			c.verifyUpgrade(t, released, "--upgrade-by-restart", "1", 1)
+			c.verifyUpgrade(t, released, "--upgrade-by-restart", "1", 2)
 			for _, check := range checks {
 				check()
 			}
@@ -180,15 +180,4 @@ func checkNodesRefuseEachOther(t *testing.T, released *build) {
 	c = current.startCluster(t, c.Directory())
 	c.checkResults(t, results)
 	c.checkCurrent(t, d)
-}
-
-// Builds that speak one protocol still replace each other one node at a time.
-func TestRollingRestartUnderLoad(t *testing.T) {
-	t.Parallel()
-	firstBinary := filepath.Join(t.TempDir(), "burst")
-	mustRun(".", "cp", current.getBinary(), firstBinary)
-	cluster, err := localcluster.Up(t.Context(), localcluster.Options{Directory: t.TempDir(), Binary: firstBinary, Hosts: 3, Slots: 16})
-	require.NoError(t, err)
-	c := adoptCluster(t, cluster)
-	c.verifyUpgrade(t, current, "--upgrade", "1", len(c.ListNodes()))
 }

@@ -22,7 +22,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/clock"
-	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -171,7 +170,7 @@ func (s *Service) getConfirmedLeader(ctx context.Context) (*leader, error) {
 // propose commits a command and returns what Apply made of it.
 func (l *leader) propose(ctx context.Context, command *wire.CatalogCommand) (outcome, error) {
 	command.UnixMs = time.Now().UnixMilli()
-	command.Version = clusterversion.Latest
+	command.Version = l.config.Endpoint.GetClusterVersion()
 	encoded, err := proto.Marshal(command)
 	if err != nil {
 		return outcome{}, fmt.Errorf("encode catalog command: %w", err)

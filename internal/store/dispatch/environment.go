@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/dispatch/bytebudget"
 	"github.com/burst-runtime/burst/internal/store/kv"
@@ -40,7 +39,7 @@ func (l *leader) StartTimer(delay time.Duration, expire func()) func() bool {
 }
 
 func (l *leader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome)) {
-	command.Version = clusterversion.Latest
+	command.Version = l.service.config.Endpoint.GetClusterVersion()
 	l.proposals = append(l.proposals, proposal{command, done})
 }
 

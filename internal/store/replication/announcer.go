@@ -81,6 +81,7 @@ func (e *engine) makeAnnouncement() *wire.LeaderAnnouncement {
 	announcement := &wire.LeaderAnnouncement{
 		DirectoryVersion: e.directory.Version,
 		ClusterId:        getClusterID(e.directory),
+		ClusterVersion:   e.directory.ClusterVersion,
 		ShardCount:       e.directory.Identity.ShardCount,
 		Terms:            map[uint32]uint64{},
 		ConnectionCounts: map[string]uint32{},

@@ -41,7 +41,7 @@ func Backup(ctx context.Context, routes *router.Router, output io.Writer) error 
 		return err
 	}
 	defer compressor.Reset(nil) // stops its goroutines without ending the stream of a failed backup
-	header := &wire.BackupHeader{FormatVersion: clusterversion.Latest, BackupId: rand.Uint64() | 1, ShardCount: uint32(routes.ShardCount())}
+	header := &wire.BackupHeader{FormatVersion: routes.GetClusterVersion(), BackupId: rand.Uint64() | 1, ShardCount: uint32(routes.ShardCount())}
 	if _, err := protodelim.MarshalTo(compressor, header); err != nil {
 		return fmt.Errorf("write backup header: %w", err)
 	}

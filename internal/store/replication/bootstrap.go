@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -225,10 +226,11 @@ func (d *discovery) finish(ctx context.Context, db *database) *engine {
 	if d.isEmpty {
 		initializeDatabase(db, d.directory, name, makeFirstStates(d.directory, d.node.founderID))
 	} else {
-		db.write(pebble.Sync, func(batch *pebble.Batch) { writeMessage(batch, directoryKey, d.directory) })
+		db.write(pebble.Sync, func(batch *pebble.Batch) { writeDirectory(batch, d.directory) })
 	}
 	d.node.directory.Store(d.directory)
 	d.node.config.Endpoint.SetClusterID(getClusterID(d.directory))
+	d.node.config.Endpoint.RaiseClusterVersion(d.directory.ClusterVersion)
 	return newEngine(ctx, d.node, db, d.isEmpty)
 }
 
@@ -319,7 +321,7 @@ func makeFirstDirectory(stores []*wire.Store, shardCount uint32, backupID uint64
 	} else {
 		identity.RestoredDiskIds = []uint64{drawID()}
 	}
-	return makeNextDirectory(&wire.StoreDirectory{Identity: identity}, entries...)
+	return makeNextDirectory(&wire.StoreDirectory{Identity: identity, ClusterVersion: clusterversion.Latest}, entries...)
 }
 
 // initializeDatabase saves the first directory of an empty store. It also saves those of states that directory places on the store.
@@ -330,7 +332,7 @@ func initializeDatabase(db *database, directory *wire.StoreDirectory, name strin
 				writeFirstState(batch, groupID, placement, state)
 			}
 		}
-		writeMessage(batch, directoryKey, directory)
+		writeDirectory(batch, directory)
 		mustSucceed(batch.Set(storeNameKey, []byte(name), nil))
 		mustSucceed(batch.Set(joiningKey, binary.BigEndian.AppendUint64(nil, drawID()), nil))
 	})

@@ -78,7 +78,10 @@ func (e *engine) describeSelf() *wire.Store {
 }
 
 func (e *engine) makeHello(receiverName string) *wire.PeerHello {
-	return &wire.PeerHello{Sender: e.describeSelf(), ReceiverName: receiverName, Directory: e.published.Load(), RunId: e.runID, ResultRetentionNs: int64(e.config.ResultRetention)}
+	return &wire.PeerHello{
+		Sender: e.describeSelf(), ReceiverName: receiverName, Directory: e.published.Load(), RunId: e.runID,
+		ResultRetentionNs: int64(e.config.ResultRetention), SupportedVersion: e.config.Endpoint.GetSupportedVersion(),
+	}
 }
 
 // serveStream runs one side of a stream. The side that has dialed has sent its hello, and the other answers it.

@@ -16,8 +16,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/burst-runtime/burst/internal/clusterversion"
 )
 
 const (
@@ -82,7 +80,7 @@ func openDatabase(ctx context.Context, config Config) (*database, error) {
 		db.chain.file = file
 	}
 	db.write(pebble.Sync, func(batch *pebble.Batch) {
-		mustSucceed(batch.Set(formatKey, []byte{clusterversion.Latest}, nil))
+		mustSucceed(batch.Set(formatKey, makeFormatTag(contents.clusterVersion), nil))
 		for groupID, state := range contents.migratedStates {
 			writeMessage(batch, makeGroupKey(kindApplied, groupID), state)
 		}

@@ -71,6 +71,7 @@ func makeNextDirectory(directory *wire.StoreDirectory, entries ...*wire.StoreEnt
 	next.Removals, next.AssignedClusterId = maps.Clone(directory.Removals), directory.AssignedClusterId
 	next.IsIdRequired, next.RejoinVersions = directory.IsIdRequired, maps.Clone(directory.RejoinVersions)
 	next.Foundings, next.LastFoundingTerm = maps.Clone(directory.Foundings), directory.LastFoundingTerm
+	next.ClusterVersion = directory.ClusterVersion
 	for _, entry := range entries {
 		if old := findEntry(directory, getStoreID(entry.Name)); old != nil && !isMember(old) && isMember(entry) {
 			proto.Merge(next, &wire.StoreDirectory{RejoinVersions: map[string]uint64{entry.Name: next.Version}})
@@ -128,6 +129,7 @@ func (e *engine) adoptDirectory(directory *wire.StoreDirectory) {
 	e.directory = directory
 	e.published.Store(directory)
 	e.config.Endpoint.SetClusterID(getClusterID(directory))
+	e.config.Endpoint.RaiseClusterVersion(directory.ClusterVersion)
 	for _, p := range e.peers {
 		if p.link != nil && !areCompatible(directory, p.link.hello.Directory) {
 			p.link.stream.Close()
@@ -147,6 +149,10 @@ func (e *engine) adoptDirectory(directory *wire.StoreDirectory) {
 		}
 	}
 	e.endJoiningIfActive()
+	if directory.ClusterVersion > previous.ClusterVersion {
+		e.config.Logger.Info("the upgrade is finalized", "cluster_version", directory.ClusterVersion)
+		e.queueWrite(&logWrite{key: formatKey, value: makeFormatTag(directory.ClusterVersion)})
+	}
 	e.queueWrite(&logWrite{key: directoryKey, value: mustMarshal(directory)})
 	e.needsAnnouncement = true
 }

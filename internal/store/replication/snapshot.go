@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -52,7 +51,7 @@ func (e *engine) exportState(groupID uint32, send func(*wire.SnapshotPart) error
 	// The receiver computes its own checksum.
 	exported := &wire.AppliedState{Index: state.Index, Term: state.Term, Replicas: state.Replicas, SourceStoreId: cmp.Or(state.SourceStoreId, e.storeID)}
 	exported.TermStarts = state.TermStarts
-	if err := send(&wire.SnapshotPart{Header: &wire.SnapshotHeader{Group: groupID, State: exported, ClusterVersion: clusterversion.Latest}}); err != nil {
+	if err := send(&wire.SnapshotPart{Header: &wire.SnapshotHeader{Group: groupID, State: exported, ClusterVersion: e.config.Endpoint.GetClusterVersion()}}); err != nil {
 		return err
 	}
 	var records []byte
@@ -105,6 +104,9 @@ func (e *engine) fetchState(groupID uint32, source *wire.Store, minIndex uint64)
 	header := part.Header
 	if header.State.Index < minIndex {
 		return nil, fmt.Errorf("the replica on %s is at index %d, before %d", source.Name, header.State.Index, minIndex)
+	}
+	if active := e.config.Endpoint.GetClusterVersion(); header.ClusterVersion > active { // The state has overtaken the directory.
+		return nil, fmt.Errorf("the replica on %s has cluster version %d, and this store still runs at %d", source.Name, header.ClusterVersion, active)
 	}
 	if err := admission.reserve(header.ByteCount); err != nil {
 		return nil, err

@@ -46,7 +46,7 @@ func (e *engine) makeStatus() *wire.StoreClusterStatus {
 		id := getStoreID(entry.Name)
 		report := e.getReport(id)
 		store := summarizeReport(report)
-		store.Entry, store.IsLive = entry, report != nil
+		store.Entry, store.IsLive, store.SupportedVersion = entry, report != nil, e.getSupportedVersion(id)
 		cluster.FullyReplicated = cluster.FullyReplicated && !report.GetHasRefusedCertificate()
 		if id == e.storeID {
 			store.IsDiskStalled = e.isDiskStalled()

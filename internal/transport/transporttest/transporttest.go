@@ -45,6 +45,11 @@ func WithLinkRate(bitsPerSecond int64) Option {
 	}
 }
 
+// WithSupportedVersion makes the endpoint that of a release whose latest cluster version is version.
+func WithSupportedVersion(version uint32) Option {
+	return func(config *transport.Config) { config.SupportedVersion = version }
+}
+
 // NewEndpoint returns an endpoint on a free loopback port. It is closed when the test ends.
 func NewEndpoint(t testing.TB, name string, options ...Option) *transport.Endpoint {
 	t.Helper()

@@ -119,7 +119,10 @@ const (
 	ActionStop     = "stop"
 	// ActionCleanRollback returns to a copy of the disk that was taken after an orderly stop.
 	ActionCleanRollback = "clean-rollback"
-	ActionUpgrade       = "upgrade"
+	// ActionDowngrade undoes ActionUpgrade, which ActionFinalize makes permanent.
+	ActionUpgrade   = "upgrade"
+	ActionDowngrade = "downgrade"
+	ActionFinalize  = "finalize"
 	// ActionPowerLoss is a kill that also drops every write that was not synced.
 	ActionPowerLoss = "power-loss"
 	ActionFillDisk  = "fill-disk"
@@ -178,6 +181,9 @@ func (f Fault) Describe() string {
 
 // HitsHosts reports whether the fault can interrupt runs.
 func (f Fault) HitsHosts() bool {
+	if f.Role == api.RoleHost && (f.Action == ActionUpgrade || f.Action == ActionDowngrade) { // The host first finishes them.
+		return false
+	}
 	return f.Role == api.RoleHost || f.Role == RoleAll || f.Role == RoleZone
 }
 
