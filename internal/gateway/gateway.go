@@ -71,8 +71,8 @@ type Gateway struct {
 }
 
 // Mount adds the API's routes to mux, and returns the handler for those and for function URLs. It serves
-// invocations and scoped tokens while the returned task runs.
-func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder Shedder, run func(context.Context) error) {
+// invocations and scoped tokens while the returned task runs. checkReady fails while the gateway is cut off.
+func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder Shedder, checkReady func() error, run func(context.Context) error) {
 	config.Tokens.Scoped = new(auth.ScopedTokens)
 	ledger := ledgerclient.New(config.Endpoint, config.Router, invoker.DecisionTimeout)
 	conn := catalogConn{stores: config.Router}
@@ -135,10 +135,12 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 	gauges := new(health.Gauges)
 	config.Metrics.MustRegister(gauges)
 	handler = functionurl.NewHandler(functionurl.Config{Invoker: g.invoker, Tokens: config.Tokens, Address: config.HTTPAddress}, mux)
-	return handler, newShedder(g.invoker, config.Tokens), func(ctx context.Context) error {
+	cutOff := &cutOffDetector{listLeaders: config.Router.ListShardLeaders, hasReplied: ledger.HasReplied, ping: pingStore(config.Endpoint)}
+	return handler, newShedder(g.invoker, config.Tokens), cutOff.checkReady, func(ctx context.Context) error {
 		var streams sync.WaitGroup
 		defer streams.Wait()
 		streams.Go(func() { ledger.Run(ctx) })
+		streams.Go(func() { cutOff.run(ctx) })
 		streams.Go(func() { g.pauses.run(ctx) })
 		streams.Go(func() { g.exportStatus(ctx, gauges) })
 		streams.Go(func() {

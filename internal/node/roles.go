@@ -121,7 +121,7 @@ func (n *node) addScheduler() error {
 }
 
 func (n *node) addGateway() error {
-	handler, shedder, run := gateway.Mount(n.mux, gateway.Config{
+	handler, shedder, checkReady, run := gateway.Mount(n.mux, gateway.Config{
 		Lease: n.addLease(wire.Role_ROLE_GATEWAY), HTTPAddress: n.httpAddress, DataDirectory: n.config.DataDirectory, AllowedRegistries: n.config.AllowedRegistries,
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Clock: n.clock, Tokens: n.config.Tokens, Logger: n.logger, Metrics: n.metrics,
 	})
@@ -132,7 +132,7 @@ func (n *node) addGateway() error {
 		if n.members.View().Member(n.config.Name).GetDraining() {
 			return errors.New("the node is draining")
 		}
-		return nil
+		return checkReady()
 	})
 	return nil
 }

@@ -3,6 +3,7 @@ package ledgerclient
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/peerhealth"
@@ -22,6 +23,9 @@ type connection struct {
 	close context.CancelFunc
 	// stallTimeout is zero for a connection that never counts as stalled.
 	stallTimeout time.Duration
+
+	// hasReplied is for Client.HasReplied.
+	hasReplied atomic.Bool
 
 	mu           sync.Mutex        // guards the fields below
 	stream       *transport.Stream // nil between streams
@@ -118,6 +122,7 @@ func (c *connection) setStream(stream *transport.Stream) {
 }
 
 func (c *connection) deliverReplies(batch *wire.LedgerReplies) {
+	c.hasReplied.Store(true)
 	for index, replies := range c.matchReplies(batch) {
 		if replies != nil {
 			replies <- batch.Replies[index].State

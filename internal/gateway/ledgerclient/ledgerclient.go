@@ -55,6 +55,12 @@ func (c *Client) StartCall(shard uint32, class transport.Class, call *wire.Ledge
 	return func() { conn.cancelCall(call.Id) }
 }
 
+// HasReplied reports whether the store at address has replied to a small call since the last HasReplied for it.
+func (c *Client) HasReplied(address string) bool {
+	conn := (*c.connections.Load())[connectionKey{address, transport.ClassControl}]
+	return conn != nil && conn.hasReplied.Swap(false)
+}
+
 // Run keeps the streams open until ctx ends, so that no call waits for a handshake after a failover.
 func (c *Client) Run(ctx context.Context) {
 	var streams sync.WaitGroup
