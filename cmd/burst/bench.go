@@ -9,7 +9,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"runtime/debug"
 	"strconv"
 	"strings"
@@ -61,6 +60,7 @@ type benchRun struct {
 	output              reportOutput
 	crashFraction       float64
 	killCommand         string
+	national            nationalRun
 	isDeployOnly        bool
 	parallelDeployCount int
 	part                string
@@ -71,7 +71,10 @@ type benchRun struct {
 func newBenchRun(profile bench.Profile) *benchRun {
 	return &benchRun{
 		settings: profile.Settings, crashFraction: profile.CrashFraction, parallelDeployCount: 8, part: "1/1",
-		target: loadTarget{options: localcluster.Options{Hosts: profile.HostCount, HostCores: profile.HostCores, CoreCount: profile.ControlCoreCount}},
+		target: loadTarget{options: localcluster.Options{
+			Hosts: profile.HostCount, HostCores: profile.HostCores, CoreCount: profile.ControlCoreCount,
+			Zones: profile.ZoneCount, Stores: 2 * profile.ZoneCount, Schedulers: profile.ZoneCount, Gateways: profile.ZoneCount,
+		}},
 	}
 }
 
@@ -101,6 +104,8 @@ func (r *benchRun) addFlags(flags *pflag.FlagSet) {
 		flags.IntVar(&s.VersionCount, "versions", s.VersionCount, "live versions, including the long tail")
 		flags.IntVar(&s.LargeTailCount, "large-versions", s.LargeTailCount, "long-tail versions with --state-mb of state; the others have 1 MiB")
 		flags.IntVar(&s.TailRate, "tail-rate", s.TailRate, "long-tail invocations per second")
+	case report.ProfileNational:
+		r.addNationalFlags(flags)
 	case report.ProfileMixed:
 		flags.IntVar(&s.VersionCount, "versions", s.VersionCount, "live versions; those beyond --functions have 1 MiB of state")
 	case report.ProfileFresh:
@@ -120,7 +125,7 @@ func (r *benchRun) addFlags(flags *pflag.FlagSet) {
 		flags.IntVar(&s.WorkingSetMB, "working-set-mb", s.WorkingSetMB, "size of the working set on the wire")
 	}
 	flags.Float64Var(&r.crashFraction, "crash-at", r.crashFraction, "fraction of the duration after which the busiest chunk server is killed; 0 means never")
-	flags.StringVar(&r.killCommand, "kill-command", "", "shell command that kills the host $BURST_NODE at $BURST_NODE_URL in a remote cluster")
+	flags.StringVar(&r.killCommand, "kill-command", "", "shell command that kills the host $BURST_NODE at $BURST_NODE_URL, or for national its zone $BURST_ZONE, in a remote cluster")
 	flags.IntVar(&s.LinkMbit, "link-mbit", s.LinkMbit, "link cap of each node: applied to a temporary cluster, and only reported for another")
 	r.target.addFlags(flags)
 	flags.BoolVar(&r.isDeployOnly, "deploy-only", false, "deploy the functions that the cluster lacks, and send no load")
@@ -150,6 +155,11 @@ func (r *benchRun) buildOptions() (bench.Options, error) {
 	case r.parallelDeployCount < 1 || r.target.options.Hosts < 1:
 		return options, fmt.Errorf("--parallel-deploys %d and --hosts %d must be at least 1", r.parallelDeployCount, r.target.options.Hosts)
 	}
+	if r.settings.Profile == report.ProfileNational {
+		if err := r.validateNationalFlags(); err != nil {
+			return options, err
+		}
+	}
 	options.Settings.Seed = chooseSeed(r.settings.Seed)
 	return options, bench.ValidateSettings(options.Settings)
 }
@@ -170,6 +180,7 @@ func (r *benchRun) execute(ctx context.Context) (err error) {
 		if cluster.LinkMbit = r.settings.LinkMbit; cluster.Slots == 0 {
 			cluster.Slots = bench.CountSlotsPerHost(r.settings, cluster.Hosts)
 		}
+		cluster.Hosts += r.settings.JoiningHostCount
 		if err := bench.CheckLimits(cluster.Hosts, cluster.Slots); err != nil {
 			return err
 		}
@@ -181,6 +192,9 @@ func (r *benchRun) execute(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, r.target.close(ctx)) }()
 	options.Gateways, options.Token, options.IsLocal = config.Endpoints, config.Token, r.target.cluster != nil
 	options.KillHost = r.selectKillHost()
+	if err := r.prepareJoin(ctx, &options); err != nil {
+		return err
+	}
 
 	if r.isDeployOnly || options.PartCount == 1 {
 		if err := bench.Deploy(ctx, options, r.parallelDeployCount); err != nil || r.isDeployOnly {
@@ -223,13 +237,12 @@ func (r *benchRun) selectKillHost() func(context.Context, api.Node) error {
 		return nil
 	case r.killCommand != "":
 		return func(ctx context.Context, host api.Node) error {
-			command := exec.CommandContext(ctx, "sh", "-c", r.killCommand)
-			command.Env = append(os.Environ(), "BURST_NODE="+host.Name, "BURST_NODE_URL="+host.URL)
-			command.Stdout, command.Stderr = os.Stderr, os.Stderr
-			return command.Run()
+			return runShellCommand(ctx, r.killCommand, "BURST_NODE="+host.Name, "BURST_NODE_URL="+host.URL, "BURST_ZONE="+host.Zone)
 		}
 	case r.target.cluster != nil && r.settings.Profile == report.ProfileReplace:
 		return r.target.replaceNode
+	case r.target.cluster != nil && r.settings.Profile == report.ProfileNational:
+		return r.loseZone
 	case r.target.cluster != nil:
 		return r.target.killNode
 	}

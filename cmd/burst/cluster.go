@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -106,10 +107,10 @@ Flags after -- go to every "burst node".`,
 
 func addLayoutFlags(flags *pflag.FlagSet, options *localcluster.Options, clusterName string) {
 	flags.IntVar(&options.Hosts, "hosts", options.Hosts, "hosts of the "+clusterName)
-	flags.IntVar(&options.Gateways, "gateways", localcluster.DefaultGateways, "gateways of the "+clusterName)
-	flags.IntVar(&options.Schedulers, "schedulers", localcluster.DefaultSchedulers, "schedulers of the "+clusterName)
-	flags.IntVar(&options.Stores, "stores", localcluster.DefaultStores, "stores of the "+clusterName+": 1, or at least 3")
-	flags.IntVar(&options.Zones, "zones", 0, "zones of the "+clusterName+", named zone-1 and up, over which each role is spread")
+	flags.IntVar(&options.Gateways, "gateways", cmp.Or(options.Gateways, localcluster.DefaultGateways), "gateways of the "+clusterName)
+	flags.IntVar(&options.Schedulers, "schedulers", cmp.Or(options.Schedulers, localcluster.DefaultSchedulers), "schedulers of the "+clusterName)
+	flags.IntVar(&options.Stores, "stores", cmp.Or(options.Stores, localcluster.DefaultStores), "stores of the "+clusterName+": 1, or at least 3")
+	flags.IntVar(&options.Zones, "zones", options.Zones, "zones of the "+clusterName+", named zone-1 and up, over which each role is spread")
 	flags.BoolVar(&options.CombineRoles, "combine-roles", false, "make each store of the "+clusterName+" a scheduler and a gateway too, in one process named core-N")
 }
 

@@ -29,8 +29,9 @@ type loadTarget struct {
 	isAlwaysTemporary bool
 
 	// cluster is set by open, unless the cluster is remote.
-	cluster    *localcluster.Cluster
-	killedNode string
+	cluster *localcluster.Cluster
+	// undoFault is set by a fault that outlasts the run.
+	undoFault func(context.Context) error
 }
 
 func (t *loadTarget) addFlags(flags *pflag.FlagSet) {
@@ -94,7 +95,7 @@ func (t *loadTarget) removeTemporary() error {
 }
 
 func (t *loadTarget) killNode(ctx context.Context, node api.Node) error {
-	t.killedNode = node.Name
+	t.undoFault = func(ctx context.Context) error { return t.cluster.Restart(ctx, node.Name) }
 	return t.cluster.Kill(ctx, node.Name)
 }
 
@@ -103,13 +104,13 @@ func (t *loadTarget) replaceNode(ctx context.Context, node api.Node) error {
 	return errors.Join(t.cluster.Kill(ctx, node.Name), t.cluster.Wipe(ctx, node.Name), t.cluster.Restart(ctx, node.Name))
 }
 
-// close removes a temporary cluster. In any other it restarts the node that killNode killed.
+// close removes a temporary cluster. In any other it undoes the fault.
 func (t *loadTarget) close(ctx context.Context) error {
 	switch {
 	case t.isTemporary():
 		return errors.Join(t.cluster.Down(), t.removeTemporary())
-	case t.killedNode != "":
-		return t.cluster.Restart(context.WithoutCancel(ctx), t.killedNode)
+	case t.undoFault != nil:
+		return t.undoFault(context.WithoutCancel(ctx))
 	}
 	return nil
 }

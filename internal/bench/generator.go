@@ -132,7 +132,8 @@ func (g *generator) invoke(ctx context.Context, index int) {
 	defer cancel()
 
 	send, refusalCount, resultWait := g.pool.Submit, 0, request.Wait
-	if isOverload(g.settings) && index%clientTimingStride == 0 {
+	// In the national profile, a gateway that is lost must not take the news of an acceptance with it.
+	if isOverload(g.settings) && index%clientTimingStride == 0 || g.settings.Profile == report.ProfileNational {
 		request.Wait = 0
 	}
 	var response probe.Response

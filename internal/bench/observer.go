@@ -54,6 +54,9 @@ func (o *observer) observeLoad(ctx context.Context, start time.Time) {
 	tasks.Go(func() { o.scrapeAndCrash(ctx, start) })
 	tasks.Go(func() { o.observations.Probe = probeHosts(ctx, o.scraper.nodes, start, o.options.Settings.Duration) })
 	tasks.Go(func() { o.recordFailure(o.deployUnderLoad(ctx, start)) })
+	if o.options.JoinHosts != nil {
+		tasks.Go(func() { o.recordFailure(o.joinHosts(ctx, start)) })
+	}
 	if o.options.Settings.Profile == report.ProfileReplace && o.options.KillHost != nil {
 		tasks.Go(func() { o.recordFailure(o.replaceHosts(ctx, start)) })
 	}
@@ -90,8 +93,11 @@ func (o *observer) killBusiestHost(ctx context.Context, start time.Time) error {
 		return errors.New("crash a host: no node has only the host role")
 	}
 	o.observations.Crash = &report.Crash{Host: host.Name, AtMs: report.ToMilliseconds(time.Since(start)), ServedBytes: servedBytes}
+	if o.options.Settings.Profile == report.ProfileNational {
+		o.observations.Crash = &report.Crash{Host: host.Zone, AtMs: o.observations.Crash.AtMs}
+	}
 	if err := o.options.KillHost(ctx, host); err != nil {
-		return fmt.Errorf("kill %s: %w", host.Name, err)
+		return fmt.Errorf("kill %s: %w", o.observations.Crash.Host, err)
 	}
 	return nil
 }

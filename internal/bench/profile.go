@@ -40,6 +40,8 @@ type Profile struct {
 	Settings report.Settings
 	// HostCount is the default size of a local cluster.
 	HostCount int
+	// ZoneCount, if set, gives a local cluster two stores, a scheduler and a gateway in each zone.
+	ZoneCount int
 	// HostCores and ControlCoreCount confine the nodes of a local cluster.
 	HostCores        []int
 	ControlCoreCount int
@@ -87,6 +89,10 @@ func ListProfiles() []Profile {
 				s.RunningCount, s.VersionCount, s.LargeTailCount, s.TailRate = 200, 6000, 20, 200
 				s.Preseed, s.DeployCount = true, 1
 			}),
+		},
+		{
+			Summary: "100,000 restores in 15 s over three zones, one of which goes silent near the peak", HostCount: 825, ZoneCount: 3, CrashFraction: 0.8,
+			Settings: define(report.ProfileNational, 100_000, 15*time.Second, func(s *report.Settings) { s.RunningCount, s.Preseed = 200, true }),
 		},
 		{
 			Summary: "20,000 restores in 10 s, most of them early, over 5 large and 240 small versions", HostCount: 100,
@@ -189,6 +195,8 @@ func CountSlotsPerHost(s report.Settings, hostCount int) int {
 		return 10
 	case s.Profile == report.ProfileRateOverload || isOrdinary(s):
 		return ampleSlotCount
+	case s.Profile == report.ProfileNational: // Two zones of three must hold everything.
+		return int(math.Ceil(peakCount * survivorSlotFactor / float64(max(2*hostCount/3, 1))))
 	case s.Profile == report.ProfileSustained:
 		peakCount = float64(s.StartCount) / s.Duration.Seconds() * (s.Hold + time.Second).Seconds()
 	}

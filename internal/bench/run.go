@@ -25,9 +25,11 @@ type Options struct {
 	// IsLocal says that every node runs on this machine and shares its clock and its CPU.
 	IsLocal bool
 	// KillHost, if set, is called with the busiest chunk server CrashAt after the main traffic begins, or in
-	// the replace profile with every host in turn.
+	// the replace profile with every host in turn. In the national profile it removes that host's whole zone.
 	KillHost func(ctx context.Context, host api.Node) error
 	CrashAt  time.Duration
+	// JoinHosts, if set, starts Settings.JoiningHostCount empty hosts.
+	JoinHosts func(context.Context) error
 	// Part, from 1 to PartCount, selects this process's share. Part 1 also observes the cluster.
 	Part, PartCount int
 	// StartAt is the cluster time at which the main traffic begins. Zero means as soon as possible.
@@ -59,6 +61,9 @@ func Run(ctx context.Context, options Options) (report.Recording, error) {
 	if err != nil {
 		return report.Recording{}, fmt.Errorf("read cluster status: %w", err)
 	}
+	if err := checkZones(options, status); err != nil {
+		return report.Recording{}, err
+	}
 	slotCount := 0
 	for _, node := range status.Nodes {
 		slotCount += int(node.Slots)
@@ -80,6 +85,11 @@ func Run(ctx context.Context, options Options) (report.Recording, error) {
 		return report.Recording{}, err
 	}
 	defer g.pool.Close()
+	if options.Settings.Profile == report.ProfileNational {
+		balancerCtx, stopBalancer := context.WithCancel(ctx)
+		defer stopBalancer()
+		go g.pool.BalanceByHealth(balancerCtx)
+	}
 	var recording report.Recording
 	if options.Part == 1 {
 		recording, err = recordObservedLoad(ctx, g, &observer{options: options, cluster: cluster, scraper: newScraper(status.Nodes), versions: versions})
@@ -131,6 +141,11 @@ func recordObservedLoad(ctx context.Context, g *generator, o *observer) (recordi
 	if recording, err = recordLoad(ctx, o.options, g, o.observeLoad); err != nil {
 		return recording, err
 	}
+	o.options.Gateways = g.pool.ListHealthyGateways()
+	if o.cluster, err = o.options.newClient(); err != nil {
+		return recording, err
+	}
+	defer o.cluster.Close()
 	machineCPUSeconds := recording.Observations.Usage.MachineCPUSeconds
 	recording.Observations = o.finish(ctx, g.start)
 	recording.Observations.Usage.MachineCPUSeconds = machineCPUSeconds

@@ -82,14 +82,16 @@ func (r Response) IsRefused() bool {
 type connection struct {
 	gateway   string
 	transport *http.Transport
+	health    *gatewayHealth
 }
 
 // Pool holds HTTP/2 connections to every gateway. It is safe for concurrent use.
 type Pool struct {
 	authorization string
 	// Consecutive connections lead to different gateways.
-	connections []connection
-	readClocks  readClocks
+	connections  []connection
+	gatewayCount int
+	readClocks   readClocks
 }
 
 // Open connects to the gateways with enough connections for concurrentRequestCount requests.
@@ -98,10 +100,11 @@ func Open(ctx context.Context, gateways []string, token string, concurrentReques
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	pool := &Pool{authorization: "Bearer " + token, readClocks: readClocks{byID: map[string]*readClock{}}}
-	for len(pool.connections) < max(minConnectionCount, concurrentRequestCount/streamsPerConnection+1) {
-		for _, gateway := range gateways {
+	healths := make([]gatewayHealth, len(gateways))
+	for pool.gatewayCount = len(gateways); len(pool.connections) < max(minConnectionCount, concurrentRequestCount/streamsPerConnection+1); {
+		for index, gateway := range gateways {
 			transport := &http.Transport{Protocols: &protocols, DisableCompression: true}
-			pool.connections = append(pool.connections, connection{strings.TrimSuffix(gateway, "/"), transport})
+			pool.connections = append(pool.connections, connection{strings.TrimSuffix(gateway, "/"), transport, &healths[index]})
 		}
 	}
 	var group errgroup.Group
@@ -132,12 +135,12 @@ func (p *Pool) EstimateClockOffset(ctx context.Context) (offset, roundTrip time.
 	for index := range clockSampleCount {
 		connection := p.connections[index%len(p.connections)]
 		sentAt := time.Now()
-		header, err := connection.getHealth(ctx)
+		response, err := connection.getHealth(ctx)
 		elapsed := time.Since(sentAt)
 		if err != nil {
 			return 0, 0, err
 		}
-		clusterNs, err := strconv.ParseInt(header.Get("Burst-Time-Ns"), 10, 64)
+		clusterNs, err := strconv.ParseInt(response.Header.Get("Burst-Time-Ns"), 10, 64)
 		if err != nil {
 			return 0, 0, fmt.Errorf("read Burst-Time-Ns from %s: %w", connection.gateway, err)
 		}
@@ -148,7 +151,8 @@ func (p *Pool) EstimateClockOffset(ctx context.Context) (offset, roundTrip time.
 	return offset, roundTrip, nil
 }
 
-func (c connection) getHealth(ctx context.Context) (http.Header, error) {
+// getHealth returns a response whose body is closed.
+func (c connection) getHealth(ctx context.Context) (*http.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.gateway+"/healthz", nil)
@@ -159,7 +163,7 @@ func (c connection) getHealth(ctx context.Context) (http.Header, error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect to gateway %s: %w", c.gateway, err)
 	}
-	return response.Header, response.Body.Close()
+	return response, response.Body.Close()
 }
 
 // Submit sends the invocation once. Consecutive values of route select different gateways.
@@ -180,7 +184,8 @@ func (p *Pool) Get(ctx context.Context, route int, request Request) Response {
 }
 
 func (p *Pool) send(ctx context.Context, route int, method, pathSuffix string, request Request) Response {
-	connection := p.connections[route%len(p.connections)]
+	connection, ctx, release := p.selectConnection(ctx, route)
+	defer release()
 	url := connection.gateway + "/v1/functions/" + request.Function + "/invocations" + pathSuffix
 	if request.isEventType {
 		url = connection.gateway + "/2015-03-31/functions/" + request.Function + "/invocations"

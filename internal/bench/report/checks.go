@@ -26,6 +26,7 @@ const (
 	ProfileFresh        = "fresh"
 	ProfileCold         = "cold"
 	ProfileOnsale       = "onsale"
+	ProfileNational     = "national"
 	ProfileMixed        = "mixed"
 	ProfileSustained    = "sustained"
 	ProfileOverload     = "overload"
@@ -130,6 +131,8 @@ func (r *Report) checkGoals() []Check {
 			checkStart(50), checkAtMost(KindGoal, "long-tail p99 start (ms)", r.Traffic[ClassTail].Start.P99, 150), checkOverhead(150), firstTry, concurrency,
 			checkBelow(KindGoal, "sent (% of a copy for each start)", 100*divide(r.Usage.SentBytes, 1e6*float64(r.Settings.StateMB*r.Settings.StartCount)), 5),
 		}
+	case ProfileNational:
+		return r.checkNationalGoals()
 	case ProfileMixed:
 		goals = []Check{checkOverhead(100), firstTry}
 	case ProfileSustained:

@@ -93,24 +93,25 @@ type Sample struct {
 
 // Settings describes a run. Every part of a run has the same settings.
 type Settings struct {
-	Profile        string        `json:"profile"`
-	Seed           uint64        `json:"seed"`
-	StartCount     int           `json:"starts"`
-	Duration       time.Duration `json:"duration_ns"`
-	Hold           time.Duration `json:"hold_ns"`
-	LeadIn         time.Duration `json:"lead_in_ns"`
-	StateMB        int           `json:"state_mb"`
-	RunningCount   int           `json:"running_before"`
-	EventBytes     int           `json:"event_bytes,omitempty"`
-	WorkingSetMB   int           `json:"working_set_mb,omitempty"`
-	VersionCount   int           `json:"versions,omitempty"`
-	LargeTailCount int           `json:"large_tail_versions,omitempty"`
-	TailRate       int           `json:"tail_rate,omitempty"`
-	Silence        time.Duration `json:"silence_ns,omitempty"`
-	Spin           time.Duration `json:"spin_ns,omitempty"`
-	Capacity       int           `json:"capacity,omitempty"`
-	RetryCount     int           `json:"retries,omitempty"`
-	DeployCount    int           `json:"deploys,omitempty"`
+	Profile          string        `json:"profile"`
+	Seed             uint64        `json:"seed"`
+	StartCount       int           `json:"starts"`
+	Duration         time.Duration `json:"duration_ns"`
+	Hold             time.Duration `json:"hold_ns"`
+	LeadIn           time.Duration `json:"lead_in_ns"`
+	StateMB          int           `json:"state_mb"`
+	RunningCount     int           `json:"running_before"`
+	EventBytes       int           `json:"event_bytes,omitempty"`
+	WorkingSetMB     int           `json:"working_set_mb,omitempty"`
+	VersionCount     int           `json:"versions,omitempty"`
+	LargeTailCount   int           `json:"large_tail_versions,omitempty"`
+	TailRate         int           `json:"tail_rate,omitempty"`
+	Silence          time.Duration `json:"silence_ns,omitempty"`
+	Spin             time.Duration `json:"spin_ns,omitempty"`
+	Capacity         int           `json:"capacity,omitempty"`
+	RetryCount       int           `json:"retries,omitempty"`
+	DeployCount      int           `json:"deploys,omitempty"`
+	JoiningHostCount int           `json:"joining_hosts,omitempty"`
 	// Functions names the examples that the measured load calls. In the overload and compute profiles,
 	// the first gets that load and the last is the second function.
 	Functions []string `json:"functions"`
@@ -124,7 +125,7 @@ type Settings struct {
 	SlotCount int `json:"slots"`
 }
 
-// Crash describes the host that was killed.
+// Crash describes the host that was killed. In the national profile, Host is the zone that was lost.
 type Crash struct {
 	Host string `json:"host"`
 	// AtMs is the time just before the kill.
@@ -191,6 +192,7 @@ type Usage struct {
 type Observations struct {
 	Crash  *Crash  `json:"crash,omitempty"`
 	Deploy *Deploy `json:"deploy,omitempty"`
+	Join   *Join   `json:"join,omitempty"`
 	// ReplacedAtMs gives, for each version that a deploy under load has replaced, the time of that deploy's acknowledgement.
 	ReplacedAtMs map[string]float64 `json:"-"`
 	// DeployTime covers every deploy under load.

@@ -31,6 +31,7 @@ type Report struct {
 	StartsPerSecond float64      `json:"starts_per_second"`
 	GoodputPercent  float64      `json:"goodput_percent"`
 	RerunDelay      Distribution `json:"rerun_delay"`
+	ZoneLoss        *ZoneLoss    `json:"zone_loss,omitempty"`
 	NodeCPUMs       float64      `json:"node_cpu_ms_per_start"`
 	MachineCPUMs    float64      `json:"machine_cpu_ms_per_start,omitempty"`
 	BytesPerStart   float64      `json:"bytes_per_start"`
@@ -71,6 +72,7 @@ func Build(recordings ...Recording) (*Report, error) {
 	}
 	r.addAllTraffic(all)
 	r.addMainTraffic(byClass[ClassMain])
+	r.addZoneLossAndJoin(byClass[ClassMain])
 	r.addOrigin()
 	r.addCost()
 	r.Checks = append(r.checkPromises(), r.checkGoals()...)

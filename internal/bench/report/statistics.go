@@ -214,7 +214,7 @@ func computeGoodputPercent(samples []*Sample, settings Settings) float64 {
 
 // summarizeRerunDelays measures from the crash, or from the scheduled time if that is later, to the rerun's entry.
 func summarizeRerunDelays(samples []*Sample, crash Crash) Distribution {
-	crashAt := time.Duration(crash.AtMs * float64(time.Millisecond))
+	crashAt := fromMilliseconds(crash.AtMs)
 	var delays []time.Duration
 	for _, sample := range samples {
 		if entered := sample.Scheduled + sample.Entered; sample.Outcome == OutcomeCorrect && sample.Attempt > 1 && entered > crashAt {

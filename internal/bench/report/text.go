@@ -46,6 +46,7 @@ func (r *Report) writeSetup(w io.Writer) {
 		}
 		fmt.Fprintln(w)
 	}
+	r.writeJoin(w)
 	if r.Deploy != nil {
 		fmt.Fprintf(w, "Deploy\tbegan at %.0f ms, acknowledged at %.0f ms\n", r.Deploy.BeganMs, r.Deploy.AcknowledgedMs)
 	}
@@ -69,6 +70,10 @@ func (r *Report) writeLatencies(w io.Writer) {
 		}
 	}
 	writeRow("start", r.Traffic[ClassMain].Start)
+	if r.ZoneLoss != nil {
+		writeRow("first start before the loss", r.ZoneLoss.StartBefore)
+		writeRow("first start after it", r.ZoneLoss.StartAfter)
+	}
 	writeRow("overhead", r.Traffic[ClassMain].Overhead)
 	writeRow("overhead if rerun", r.Traffic[ClassMain].InterruptedOverhead)
 	writeRow("start header's error", r.Traffic[ClassMain].StartError)
@@ -79,6 +84,9 @@ func (r *Report) writeLatencies(w io.Writer) {
 	writeRow("decision at the client", r.All.ClientDecision)
 	writeRow("deploy", r.DeployTime)
 	writeRow("rerun delay", r.RerunDelay)
+	if r.Join != nil {
+		writeRow("join to first start", r.Join.FirstStart)
+	}
 	writeRow("generator lag", r.All.Lag)
 	writeRow("TCP probe", r.Probe)
 }
