@@ -572,6 +572,15 @@ paths:
       responses:
         "204": {description: The change is committed.}
         "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/nodes/{node}/disk-lost:
+    post:
+      operationId: giveUpStore
+      summary: Before the drain of a lost store, let the catalog and the directory elect leaders without it after a power loss
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {description: The stores that answered have been told. Those that hear the store ignore it.}
+        "4XX": {$ref: "#/components/responses/Problem"}
   /v1/nodes/{node}/draining:
     put:
       operationId: setDraining
@@ -859,6 +868,9 @@ components:
               work_unknown: {type: boolean, description: The draining node did not answer.}
               in_store_directory: {type: boolean, description: The node is or was a store.}
               supported_version: {type: integer, description: The highest cluster version of the node's binary.}
+              catalog: {type: boolean, description: The store holds a replica of the catalog.}
+              shards: {type: array, items: {type: integer}, description: The shards that are placed on the store.}
+              demoted: {type: boolean, description: Its shards let another store restart while this one is down.}
               down: {type: boolean}
               down_since: {type: string, format: date-time}
               cell: {type: string}

@@ -135,6 +135,12 @@ type Node struct {
 	// SupportedVersion is the highest cluster version that the node's binary supports. It is zero for a store that is down.
 	SupportedVersion uint32 `json:"supported_version,omitempty"`
 
+	// HasCatalog and Shards name the replicas that are placed on a store.
+	HasCatalog bool     `json:"catalog,omitempty"`
+	Shards     []uint32 `json:"shards,omitempty"`
+	// IsDemoted is set for a store that is down, once its shards no longer need it for the restart of another store.
+	IsDemoted bool `json:"demoted,omitempty"`
+
 	// The remaining fields describe hosts.
 	Cell      string `json:"cell,omitempty"`
 	Slots     uint32 `json:"slots,omitempty"`

@@ -51,8 +51,14 @@ func (c *Client) SetDraining(ctx context.Context, node string, draining bool) er
 // DrainLostStore drains a node and, if it is a store that is down, declares its disk lost: the other stores stop waiting for it,
 // and writes that only it has are lost.
 func (c *Client) DrainLostStore(ctx context.Context, node string) error {
+	if err := c.callJSON(ctx, http.MethodPost, "/v1/nodes/"+url.PathEscape(node)+diskLostSuffix, nil, nil); err != nil {
+		return err
+	}
 	return c.callJSON(ctx, http.MethodPut, formatDrainingPath(node)+"?disk_lost=true", api.DrainRequest{Draining: true}, nil)
 }
+
+// diskLostSuffix ends a path that takes no change ID, because the catalog may be waiting for the lost store.
+const diskLostSuffix = "/disk-lost"
 
 func formatDrainingPath(node string) string {
 	return "/v1/nodes/" + url.PathEscape(node) + "/draining"

@@ -152,7 +152,8 @@ func (c *Client) send(ctx context.Context, method, endpoint, path string, header
 // failure. Every request but a GET is an administrative change.
 func (c *Client) sendIdempotent(ctx context.Context, method, path string, body []byte) (response *http.Response, err error) {
 	send := c.send
-	if method != http.MethodGet && path != acceptLossPath && path != finalizePath && !isInvocationPath(path) && path != api.JoinTokensPath {
+	isDiskLoss := method == http.MethodPost && strings.HasPrefix(path, "/v1/nodes/") && strings.HasSuffix(path, diskLostSuffix)
+	if method != http.MethodGet && path != acceptLossPath && path != finalizePath && !isDiskLoss && !isInvocationPath(path) && path != api.JoinTokensPath {
 		send = (&change{issuer: c, sender: c}).send
 	}
 	nextEndpoint := c.newRotation()

@@ -94,6 +94,9 @@ func formatNodeState(node api.Node) string {
 	} else if node.Down {
 		states = append(states, "down")
 	}
+	if node.IsDemoted {
+		states = append(states, "demoted")
+	}
 	if node.Draining {
 		states = append(states, "draining")
 	}

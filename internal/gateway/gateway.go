@@ -120,6 +120,7 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		{"GET /v1/overview", auth.Administer, respond(http.StatusOK, g.getOverview)},
 		{"PUT /v1/nodes/{node}/draining", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.setDraining))},
 		{"POST /v1/shards/accept-loss", auth.Administer, respond(http.StatusNoContent, g.acceptLoss)},
+		{"POST /v1/nodes/{node}/disk-lost", auth.Administer, respond(http.StatusNoContent, g.giveUpStore)},
 		{"POST /v1/finalize", auth.Administer, respond(http.StatusOK, g.finalizeUpgrade)},
 		{"DELETE /v1/nodes/{node}", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.forgetNode))},
 	}

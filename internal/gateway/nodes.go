@@ -7,6 +7,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -21,6 +22,12 @@ func (g *Gateway) setDraining(_ http.ResponseWriter, r *http.Request) (any, erro
 		return nil, problem.New(http.StatusBadRequest, "disk_lost must be true or false, not %q", r.URL.Query().Get("disk_lost"))
 	}
 	return g.catalog.SetDraining(r.Context(), &wire.SetDrainingRequest{Name: r.PathValue("node"), Draining: request.Draining, IsDiskLost: isDiskLost})
+}
+
+// giveUpStore precedes the drain of a lost store. It takes no change ID, because the catalog may be waiting for that store.
+func (g *Gateway) giveUpStore(_ http.ResponseWriter, r *http.Request) (any, error) {
+	replication.GiveUpStore(r.Context(), g.Endpoint, g.Router.Stores(), r.PathValue("node"))
+	return struct{}{}, nil
 }
 
 func (g *Gateway) forgetNode(_ http.ResponseWriter, r *http.Request) (any, error) {

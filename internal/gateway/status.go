@@ -226,6 +226,8 @@ func (s *statusCollector) addReplication() {
 		if node := s.nodes[store.Entry.GetName()]; node != nil {
 			node.Draining = node.Draining || store.Entry.State == wire.StoreState_STORE_STATE_DRAINING
 			node.IsInStoreDirectory, node.SupportedVersion = true, cmp.Or(store.SupportedVersion, node.SupportedVersion)
+			node.HasCatalog, node.IsDemoted = slices.Contains(store.Groups, router.CatalogGroup), store.IsDemoted
+			node.Shards = slices.DeleteFunc(slices.Clone(store.Groups), func(id uint32) bool { return id == router.CatalogGroup || id == router.DirectoryGroup })
 			// The view must be of the placement for the zones that the status shows.
 			if slices.Contains(node.Roles, api.RoleStore) && node.Zone != store.Entry.Zone {
 				s.observation.AreGroupsReplicated = false

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,7 @@ func ListFaultKinds() []string {
 	appendKinds(api.RoleStore, listFileActions()...)
 	appendKinds(history.RoleAdmin, listChangeActions()...)
 	appendKinds(history.RoleZone, history.ActionKill, history.ActionIsolate, history.ActionWipe, history.ActionRollback)
+	appendKinds(history.RoleOutage, history.ActionCatalog, history.ActionStoreAndCrash, history.ActionZoneAndCrash)
 	return kinds
 }
 
@@ -163,6 +165,8 @@ func (s *runState) injectFault(ctx context.Context, fault *plannedFault) error {
 		return runSteps(ctx, []string{""}, s.waitForDeploy, s.finalizeUpgrade, s.waitForDeploy)
 	case fault.Role == history.RoleAdmin:
 		return s.injectChangeFault(ctx, fault)
+	case fault.Role == history.RoleOutage:
+		return s.injectOutage(ctx, fault)
 	case fault.Role == history.RoleZone:
 		return runSteps(ctx, []string{fault.Node}, s.listZoneSteps(fault)...)
 	case fault.Action == actionRollbackUngrown:
@@ -248,23 +252,13 @@ func (s *runState) restoreDisk(_ context.Context, node string) error {
 
 // waitForRecovery returns when every node is a member and the cluster can lose another one.
 func (s *runState) waitForRecovery(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
 	nodeCount := len(s.options.Cluster.ListNodes())
-	for {
-		if err := s.checkNodesRunning(); err != nil {
-			return err
-		}
-		statusCtx, cancelStatus := context.WithTimeout(ctx, statusTimeout)
-		status, err := s.cluster.GetStatus(statusCtx)
-		cancelStatus()
-		if err == nil && status.FullyReplicated && len(status.Nodes) >= nodeCount {
-			return nil
-		}
-		if !probe.Sleep(ctx, 5*retryDelay) {
-			return errors.Join(fmt.Errorf("no recovery within %s: %d of %d nodes, problems %q", recoveryTimeout, len(status.Nodes), nodeCount, status.Problems), err)
-		}
-	}
+	var exitErr error
+	_, err := s.waitForStatus(ctx, fmt.Sprintf("the cluster recovers with %d nodes", nodeCount), func(status api.Status) bool {
+		exitErr = s.checkNodesRunning()
+		return exitErr != nil || status.FullyReplicated && len(status.Nodes) >= nodeCount
+	})
+	return cmp.Or(exitErr, err)
 }
 
 // checkNodesRunning fails if the process of a local cluster's node has exited.

@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -23,23 +22,19 @@ func RemoveUnfitFaultKinds(kinds []string, cluster *localcluster.Cluster) ([]str
 	return kinds, nil
 }
 
-// listZoneSteps returns steps that take the name of a zone. The other zones must finish invocations while it is away.
+// listZoneSteps returns the steps of a zone's fault. The other zones must finish invocations while it is away.
 func (s *runState) listZoneSteps(fault *plannedFault) []step {
 	cluster, wait := s.options.Cluster, fault.waitForDuration
-	onNodes := func(steps ...step) step {
-		return func(ctx context.Context, zone string) error {
-			return runSteps(ctx, cluster.ListZoneNodes(zone), steps...)
-		}
-	}
+	onZone := func(steps ...step) step { return onNodes(cluster.ListZoneNodes(fault.Node), steps...) }
 	switch fault.Action {
 	case history.ActionIsolate:
-		return s.listServiceCheckSteps(fault, onNodes(cluster.Isolate), wait, onNodes(cluster.Heal))
+		return s.listServiceCheckSteps(fault, onZone(cluster.Isolate), wait, onZone(cluster.Heal))
 	case history.ActionWipe:
-		return s.listServiceCheckSteps(fault, onNodes(cluster.Kill, cluster.Wipe), wait, onNodes(cluster.Restart))
+		return s.listServiceCheckSteps(fault, onZone(cluster.Kill, cluster.Wipe), wait, onZone(cluster.Restart))
 	case history.ActionRollback:
-		return append([]step{onNodes(cluster.Kill, s.saveDisk, cluster.Restart), s.waitForNodeRecovery},
-			s.listServiceCheckSteps(fault, onNodes(cluster.Kill, s.restoreDisk), wait, onNodes(cluster.Restart))...)
+		return append([]step{onZone(cluster.Kill, s.saveDisk, cluster.Restart), s.waitForNodeRecovery},
+			s.listServiceCheckSteps(fault, onZone(cluster.Kill, s.restoreDisk), wait, onZone(cluster.Restart))...)
 	default:
-		return s.listServiceCheckSteps(fault, onNodes(cluster.Kill), wait, onNodes(cluster.Restart))
+		return s.listServiceCheckSteps(fault, onZone(cluster.Kill), wait, onZone(cluster.Restart))
 	}
 }

@@ -1858,9 +1858,11 @@ type ReplicaReport struct {
 	// The replica is empty, and waits because the voters that have lost their data are a quorum.
 	IsQuorumLost bool `protobuf:"varint,11,opt,name=is_quorum_lost,json=isQuorumLost,proto3" json:"is_quorum_lost,omitempty"`
 	// The replica has declined a write for lack of space, and asks for no entries.
-	LacksSpace    bool `protobuf:"varint,20,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksSpace bool `protobuf:"varint,20,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
+	// The stores that the applied configuration has sealed out of the voters, unless a later one is in the log.
+	DemotedStoreIds []uint64 `protobuf:"fixed64,30,rep,packed,name=demoted_store_ids,json=demotedStoreIds,proto3" json:"demoted_store_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1975,6 +1977,13 @@ func (x *ReplicaReport) GetLacksSpace() bool {
 		return x.LacksSpace
 	}
 	return false
+}
+
+func (x *ReplicaReport) GetDemotedStoreIds() []uint64 {
+	if x != nil {
+		return x.DemotedStoreIds
+	}
+	return nil
 }
 
 type GroupMessage struct {
@@ -2591,8 +2600,12 @@ type StoreStatus struct {
 	LeaderCount     uint32                 `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	// As in PeerHello. Zero unless the store is live.
 	SupportedVersion uint32 `protobuf:"varint,30,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The groups that are placed on the store.
+	Groups []uint32 `protobuf:"varint,31,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// The store is silent, and votes in no group of three.
+	IsDemoted     bool `protobuf:"varint,32,opt,name=is_demoted,json=isDemoted,proto3" json:"is_demoted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
@@ -2672,6 +2685,20 @@ func (x *StoreStatus) GetSupportedVersion() uint32 {
 		return x.SupportedVersion
 	}
 	return 0
+}
+
+func (x *StoreStatus) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *StoreStatus) GetIsDemoted() bool {
+	if x != nil {
+		return x.IsDemoted
+	}
+	return false
 }
 
 type GroupStatus struct {
@@ -2931,7 +2958,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x0ffounding_groups\x18\x18 \x03(\rR\x0efoundingGroups\x1aE\n" +
 	"\x17ResultRetentionsNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbd\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe9\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2946,7 +2973,8 @@ const file_replication_proto_rawDesc = "" +
 	" \x01(\bR\fhasVoterData\x12$\n" +
 	"\x0eis_quorum_lost\x18\v \x01(\bR\fisQuorumLost\x12\x1f\n" +
 	"\vlacks_space\x18\x14 \x01(\bR\n" +
-	"lacksSpace\"\xe0\x01\n" +
+	"lacksSpace\x12*\n" +
+	"\x11demoted_store_ids\x18\x1e \x03(\x06R\x0fdemotedStoreIds\"\xe0\x01\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x1a\n" +
@@ -2998,7 +3026,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x10fully_replicated\x18\x03 \x01(\bR\x0ffullyReplicated\x12\x1a\n" +
 	"\bproblems\x18\x05 \x03(\tR\bproblems\x12\x1a\n" +
 	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12\x16\n" +
-	"\x06losses\x18\a \x03(\tR\x06losses\"\x9a\x02\n" +
+	"\x06losses\x18\a \x03(\tR\x06losses\"\xd1\x02\n" +
 	"\vStoreStatus\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.burst.v1.StoreEntryR\x05entry\x12\x17\n" +
 	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12&\n" +
@@ -3006,7 +3034,10 @@ const file_replication_proto_rawDesc = "" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12)\n" +
 	"\x10recovering_count\x18\x05 \x01(\rR\x0frecoveringCount\x12!\n" +
 	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\x12+\n" +
-	"\x11supported_version\x18\x1e \x01(\rR\x10supportedVersion\"z\n" +
+	"\x11supported_version\x18\x1e \x01(\rR\x10supportedVersion\x12\x16\n" +
+	"\x06groups\x18\x1f \x03(\rR\x06groups\x12\x1d\n" +
+	"\n" +
+	"is_demoted\x18  \x01(\bR\tisDemoted\"z\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -3023,14 +3054,15 @@ const file_replication_proto_rawDesc = "" +
 	"\fWatchLeaders\x12\x1d.burst.v1.WatchLeadersRequest\x1a\x1c.burst.v1.LeaderAnnouncement0\x01\x12(\n" +
 	"\x04Ping\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Empty2F\n" +
 	"\tStorePeer\x129\n" +
-	"\fGetDirectory\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.StoreDirectory2\x9f\x03\n" +
+	"\fGetDirectory\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.StoreDirectory2\xd0\x03\n" +
 	"\n" +
 	"StoreAdmin\x12:\n" +
 	"\tGetStatus\x12\x0f.burst.v1.Empty\x1a\x1c.burst.v1.StoreClusterStatus\x12<\n" +
 	"\vRemoveStore\x12\x1c.burst.v1.RemoveStoreRequest\x1a\x0f.burst.v1.Empty\x12:\n" +
 	"\n" +
 	"AcceptLoss\x12\x1b.burst.v1.AcceptLossRequest\x1a\x0f.burst.v1.Empty\x12<\n" +
-	"\x10AcceptQuorumLoss\x12\x13.burst.v1.GroupList\x1a\x13.burst.v1.GroupList\x12V\n" +
+	"\x10AcceptQuorumLoss\x12\x13.burst.v1.GroupList\x1a\x13.burst.v1.GroupList\x12/\n" +
+	"\vGiveUpStore\x12\x0f.burst.v1.Store\x1a\x0f.burst.v1.Empty\x12V\n" +
 	"\x0fFinalizeUpgrade\x12 .burst.v1.FinalizeUpgradeRequest\x1a!.burst.v1.FinalizeUpgradeResponse\x12E\n" +
 	"\vExportGroup\x12\x1c.burst.v1.ExportGroupRequest\x1a\x16.burst.v1.SnapshotPart0\x01B.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
@@ -3151,19 +3183,21 @@ var file_replication_proto_depIdxs = []int32{
 	31, // 49: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
 	8,  // 50: burst.v1.StoreAdmin.AcceptLoss:input_type -> burst.v1.AcceptLossRequest
 	7,  // 51: burst.v1.StoreAdmin.AcceptQuorumLoss:input_type -> burst.v1.GroupList
-	4,  // 52: burst.v1.StoreAdmin.FinalizeUpgrade:input_type -> burst.v1.FinalizeUpgradeRequest
-	30, // 53: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 54: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	47, // 55: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	3,  // 56: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	32, // 57: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	47, // 58: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	47, // 59: burst.v1.StoreAdmin.AcceptLoss:output_type -> burst.v1.Empty
-	7,  // 60: burst.v1.StoreAdmin.AcceptQuorumLoss:output_type -> burst.v1.GroupList
-	5,  // 61: burst.v1.StoreAdmin.FinalizeUpgrade:output_type -> burst.v1.FinalizeUpgradeResponse
-	27, // 62: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	54, // [54:63] is the sub-list for method output_type
-	45, // [45:54] is the sub-list for method input_type
+	45, // 52: burst.v1.StoreAdmin.GiveUpStore:input_type -> burst.v1.Store
+	4,  // 53: burst.v1.StoreAdmin.FinalizeUpgrade:input_type -> burst.v1.FinalizeUpgradeRequest
+	30, // 54: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 55: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	47, // 56: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	3,  // 57: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	32, // 58: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	47, // 59: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	47, // 60: burst.v1.StoreAdmin.AcceptLoss:output_type -> burst.v1.Empty
+	7,  // 61: burst.v1.StoreAdmin.AcceptQuorumLoss:output_type -> burst.v1.GroupList
+	47, // 62: burst.v1.StoreAdmin.GiveUpStore:output_type -> burst.v1.Empty
+	5,  // 63: burst.v1.StoreAdmin.FinalizeUpgrade:output_type -> burst.v1.FinalizeUpgradeResponse
+	27, // 64: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	55, // [55:65] is the sub-list for method output_type
+	45, // [45:55] is the sub-list for method input_type
 	45, // [45:45] is the sub-list for extension type_name
 	45, // [45:45] is the sub-list for extension extendee
 	0,  // [0:45] is the sub-list for field type_name

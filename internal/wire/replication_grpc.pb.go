@@ -285,6 +285,7 @@ const (
 	StoreAdmin_RemoveStore_FullMethodName      = "/burst.v1.StoreAdmin/RemoveStore"
 	StoreAdmin_AcceptLoss_FullMethodName       = "/burst.v1.StoreAdmin/AcceptLoss"
 	StoreAdmin_AcceptQuorumLoss_FullMethodName = "/burst.v1.StoreAdmin/AcceptQuorumLoss"
+	StoreAdmin_GiveUpStore_FullMethodName      = "/burst.v1.StoreAdmin/GiveUpStore"
 	StoreAdmin_FinalizeUpgrade_FullMethodName  = "/burst.v1.StoreAdmin/FinalizeUpgrade"
 	StoreAdmin_ExportGroup_FullMethodName      = "/burst.v1.StoreAdmin/ExportGroup"
 )
@@ -303,6 +304,8 @@ type StoreAdminClient interface {
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*Empty, error)
 	// AcceptQuorumLoss is answered by every store, with those of the groups in which its empty replica has waited for it.
 	AcceptQuorumLoss(ctx context.Context, in *GroupList, opts ...grpc.CallOption) (*GroupList, error)
+	// GiveUpStore is answered by every store. An operator claims that the disk of the named one is lost.
+	GiveUpStore(ctx context.Context, in *Store, opts ...grpc.CallOption) (*Empty, error)
 	// FinalizeUpgrade is answered by the leader of the directory group.
 	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error)
 	// ExportGroup is answered by the group's leader, with every write acknowledged before the call.
@@ -357,6 +360,16 @@ func (c *storeAdminClient) AcceptQuorumLoss(ctx context.Context, in *GroupList, 
 	return out, nil
 }
 
+func (c *storeAdminClient) GiveUpStore(ctx context.Context, in *Store, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, StoreAdmin_GiveUpStore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeAdminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FinalizeUpgradeResponse)
@@ -400,6 +413,8 @@ type StoreAdminServer interface {
 	AcceptLoss(context.Context, *AcceptLossRequest) (*Empty, error)
 	// AcceptQuorumLoss is answered by every store, with those of the groups in which its empty replica has waited for it.
 	AcceptQuorumLoss(context.Context, *GroupList) (*GroupList, error)
+	// GiveUpStore is answered by every store. An operator claims that the disk of the named one is lost.
+	GiveUpStore(context.Context, *Store) (*Empty, error)
 	// FinalizeUpgrade is answered by the leader of the directory group.
 	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error)
 	// ExportGroup is answered by the group's leader, with every write acknowledged before the call.
@@ -425,6 +440,9 @@ func (UnimplementedStoreAdminServer) AcceptLoss(context.Context, *AcceptLossRequ
 }
 func (UnimplementedStoreAdminServer) AcceptQuorumLoss(context.Context, *GroupList) (*GroupList, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptQuorumLoss not implemented")
+}
+func (UnimplementedStoreAdminServer) GiveUpStore(context.Context, *Store) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method GiveUpStore not implemented")
 }
 func (UnimplementedStoreAdminServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
@@ -525,6 +543,24 @@ func _StoreAdmin_AcceptQuorumLoss_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreAdmin_GiveUpStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Store)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreAdminServer).GiveUpStore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreAdmin_GiveUpStore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreAdminServer).GiveUpStore(ctx, req.(*Store))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _StoreAdmin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FinalizeUpgradeRequest)
 	if err := dec(in); err != nil {
@@ -576,6 +612,10 @@ var StoreAdmin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptQuorumLoss",
 			Handler:    _StoreAdmin_AcceptQuorumLoss_Handler,
+		},
+		{
+			MethodName: "GiveUpStore",
+			Handler:    _StoreAdmin_GiveUpStore_Handler,
 		},
 		{
 			MethodName: "FinalizeUpgrade",

@@ -1,6 +1,6 @@
 # A lost store of five cannot be drained after a power loss
 
-This bug is open. A fix with fences (318aafa) was built and undone.
+Fixed by [the operator's claim](#the-fix). An earlier fix with fences (318aafa) was built and undone.
 
 **Found by** an independent tester (a model) of the operator's tools. Five stores were killed, and four returned. The status advised
 `burst drain` of the fifth, which failed with 503 at every repeat, in 4 of 4 runs. An upgrade with one lost store ended the same way. Four stores worked.
@@ -15,7 +15,7 @@ Z resumes and commits with A, while X, B and C elect a leader without the write.
 | Option | Why not |
 | --- | --- |
 | Four voters | Two stores that are down would stop the catalog, and an upgraded cluster starts with five. Not built. |
-| The drain tells each store to skip the lost one | It trusts a claim about a store that may run, and could fork the directory. Not built. |
+| The drain tells each store to skip the lost one | It trusts a claim about a store that may run, and could fork the directory. Rejected at first, and later built. |
 | Adopt a term above all answers | The term of a silent candidate has no bound. Not built. |
 | A leader ends its term whenever a voter restarts | An election of the catalog at every restart. Not built. |
 | The other three voters fence the silent one | Built and undone. |
@@ -66,9 +66,15 @@ The drain assigns a replica of the directory to the sixth store, which cannot st
 the directory, and without that no witness proves a disk. Its empty replica is no evidence, because its disk may have been wiped. So the stores wait, as they do after a crash. The manual, which allows a restart only
 in a fully replicated cluster, now names this case. `TestSimulationOfOrderlyRestartsDuringADrainWithAMissingStore` checks the advice and the recovery.
 
-## What remains
+## The fix
 
-- The status advises `burst drain` only while the catalog and the directory have leaders (`TestSimulationAdvisesNoDrainThatCannotCommit`).
-- The manual says when the drain cannot commit, and what to do first.
+The objection to trusting the operator overlooked that the drain trusts the same claim a moment later: once it commits, every shard skips the store, with
+three voters, where one rolled-back disk is enough to lose a write. So `burst drain` of a store that is down first sends the claim to each store.
+
+A replica of the catalog or the directory then skips that one store if every configuration in which it votes has four or more voters, all others have answered, and at most one has lost its data.
+If the claim is true, this is safe even with one rolled-back disk: each quorum that had the lost store and this replica had a third member, and that has answered after the
+loss. The counterexamples above all need Z to run again. Nothing changes without an operator, the claim is not saved, and any frame from the store withdraws it.
+
+- The status advises `burst drain` only if it can commit (`TestSimulationAdvisesNoDrainThatCannotCommit`).
 - `TestSimulationWithAPausedVoter` pauses a voter across restarts and a lost disk, with three to seven stores.
-- `TestLostStoreOfFiveDrainsAfterAPowerLoss` is the expected failure.
+- `TestLostStoreOfFiveDrainsAfterAPowerLoss` drains one of five or six, also while a survivor has an old or empty disk.

@@ -82,6 +82,24 @@ func (r *replica) areDemoted(silentIDs []uint64) bool {
 		len(subtract(silentIDs, replicas.Learners)) == 0 && len(subtract(pendingVoters, replicas.Voters)) == 0
 }
 
+// listDemotedStores returns the stores for whose answers this replica would not wait after a restart.
+func (r *replica) listDemotedStores() []uint64 {
+	if r.replicas.GetIsSealed() && len(r.listPendingReplicas()) == 0 {
+		return r.replicas.Learners
+	}
+	return nil
+}
+
+// isDemoted reports whether the other replicas of each group of three have sealed a store out of its voters.
+func (e *engine) isDemoted(storeID uint64) bool {
+	return e.getReport(storeID) == nil && !slices.ContainsFunc(e.orderedReplicas, func(r *replica) bool {
+		placement := r.getPlacement()
+		return len(placement) == replicaCount && slices.Contains(placement, storeID) && slices.ContainsFunc(placement, func(id uint64) bool {
+			return id != storeID && !slices.Contains(findReplicaReport(e.getReport(id), r.groupID).GetDemotedStoreIds(), storeID)
+		})
+	})
+}
+
 // isLastingVoter reports whether a store votes, also after the changes in the log. Only then does the next run need its answer.
 func (r *replica) isLastingVoter(id uint64) bool {
 	return slices.Contains(r.replicas.GetVoters(), id) && !slices.ContainsFunc(r.listPendingReplicas(), func(replicas *wire.ReplicaSet) bool {

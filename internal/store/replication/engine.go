@@ -273,6 +273,7 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 				LacksSpace:        r.lacksSpace,
 				Checksums:         r.listChecksums(),
 				AwaitedStoreIds:   r.listAwaitedStores(),
+				DemotedStoreIds:   r.listDemotedStores(),
 				SourceStoreId:     cmp.Or(r.applier.state.Load().SourceStoreId, e.storeID),
 			})
 		}

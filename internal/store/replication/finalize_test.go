@@ -33,9 +33,8 @@ func TestStoresRollBackUntilTheUpgradeIsFinalized(t *testing.T) {
 			c.writeAll(byte(index), []byte{byte(version)})
 		}
 	}
-	nextVersion = later
-	c.Reconnect()
-	endpoint, routes := c.NewClient("gateway")
+	endpoint, routes := c.NewClient("gateway", transporttest.WithSupportedVersion(later))
+	c.routes = routes
 	waitForFinalization := func(memberVersion uint32, expectedError string) {
 		require.EventuallyWithT(t, func(collect *assert.CollectT) {
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
@@ -55,6 +54,7 @@ func TestStoresRollBackUntilTheUpgradeIsFinalized(t *testing.T) {
 	restartAt(earlier, 0, 1)
 	restartAt(later, 0, 1, 2)
 	waitForFinalization(earlier, "gateway supports up to")
+	restartAt(earlier, 2) // The leader may not have noticed the stop at the first request.
 	c.Stop(2)
 	waitForFinalization(later, "store-2 is down")
 	restartAt(later, 2)

@@ -55,6 +55,8 @@ type peer struct {
 	// failedProbeCount is the number of the last probes of reachability.go that failed while the peer was live.
 	failedProbeCount int
 	isProbing        bool
+	// isGivenUp is set from an operator's claim that the peer is lost until its next frame (givenup.go).
+	isGivenUp bool
 }
 
 // connectMembers connects to the stores of the directory. An address in Config.Stores is
@@ -272,6 +274,7 @@ func (e *engine) receiveFrame(link *peerLink, frame *receivedFrame) {
 	p.detector.ObserveMessage(e.getTickTime())
 	p.detector.ExpectMessage(e.getTickTime())
 	p.stopDialing()
+	p.isGivenUp = false
 	for _, directory := range frame.Directories {
 		if isContinuation(e.directory, directory) {
 			e.adoptDirectory(directory)

@@ -53,7 +53,7 @@ func (e *engine) describeWaits(name string, report *wire.StoreReport, isEmpty bo
 			continue
 		}
 		remedy := fmt.Sprintf("Start %s; if its disk is lost, start it with an empty data directory, on any machine", awaited.Name)
-		if e.hasControlLeaders() && (!isActive(awaited) || len(listActiveIDs(e.directory)) > replicaCount) {
+		if e.canCommitDrain(awaited) && (!isActive(awaited) || len(listActiveIDs(e.directory)) > replicaCount) {
 			remedy += fmt.Sprintf(". Or, only if its disk is lost, run `burst drain %s`", awaited.Name)
 		}
 		if isEmpty {

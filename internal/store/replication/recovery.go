@@ -204,7 +204,7 @@ func (r *replica) listAwaitedStores() []uint64 {
 
 // canSkip reports whether the replica is safe without the answers of silent stores. It is if they are demoted, or if it only replaces them.
 // For one store it is also safe if its disk is proven, or if the group has four voters: two quorums of three then
-// share a store besides this one.
+// share a store besides this one. With five, that holds only if the silent one has stopped for good (givenup.go).
 func (r *replica) canSkip(silentIDs []uint64) bool {
 	if slices.ContainsFunc(silentIDs, func(id uint64) bool { return !r.engine.peers[id].isSuspected() }) {
 		return false
@@ -219,7 +219,7 @@ func (r *replica) canSkip(silentIDs []uint64) bool {
 	others := subtract(r.recovery.newestReplicas.Voters, []uint64{r.engine.storeID, silentID})
 	isQuorumRedundant := len(r.getPlacement()) == 4 && len(others) == 2 &&
 		!slices.ContainsFunc(others, func(id uint64) bool { return !r.recovery.answers[id].GetHasFourVoters() })
-	return isQuorumRedundant || r.isDiskProven(silentID)
+	return isQuorumRedundant || r.isDiskProven(silentID) || r.canSkipGivenUp(silentID)
 }
 
 // isReplacementOf reports whether the silent stores are leaving, and a majority of the voters shows that this replica

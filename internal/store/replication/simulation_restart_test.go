@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/router"
 )
 
@@ -35,25 +34,43 @@ func (s *simulation) listCatalogVoters() (voters []*simulatedStore) {
 	return voters
 }
 
+// One survivor may also return with an old or empty disk. The simulation's clients check every acknowledged write.
 func TestLostStoreOfFiveDrainsAfterAPowerLoss(t *testing.T) {
-	s := &simulation{world: newWorld(t, 0)}
-	s.startCluster(5)
-	lost, survivors := s.members[0], s.members[1:]
-	s.stop(lost, false)
-	s.restartAll(survivors...)
-	s.runUntil("the stores have read their disks", func() bool {
-		return !slices.ContainsFunc(survivors, func(store *simulatedStore) bool { return store.engine == nil })
-	})
-	for range 2 * simulatedDeadTicks / 10 {
-		for _, store := range survivors {
-			_, _ = store.engine.submitRemoval(lost.endpoint.Name(), 0, true) // Only the directory's leader accepts it.
+	runSeeds(t, *simulationCount/4, func(s *simulation, seed uint64) {
+		s.startCluster(5 + int(seed/3%2))
+		lost := s.listCatalogVoters()[s.random.IntN(5)]
+		survivors := slices.DeleteFunc(s.shuffleMembers(), func(store *simulatedStore) bool { return store == lost })
+		// A shard that loses two of its three replicas is outside the fault model.
+		index := slices.IndexFunc(survivors, func(store *simulatedStore) bool {
+			return !slices.ContainsFunc(store.engine.orderedReplicas, func(r *replica) bool {
+				return !isControlGroup(r.groupID) && r.isHeld() && lost.engine.replicas[r.groupID].isHeld()
+			})
+		})
+		var oldDisk *vfs.MemFS
+		if index >= 0 {
+			oldDisk = []*vfs.MemFS{nil, survivors[index].disk.CrashClone(vfs.CrashCloneCfg{}), vfs.NewCrashableMem()}[seed%3]
 		}
-		s.run(10)
-	}
-	e := survivors[0].engine
-	knownfailure.Expect(t, "a lost store of five cannot be drained after a power loss", func(t require.TestingT) {
-		require.True(t, e.hasControlLeaders(), "expected leaders of the catalog and the directory")
-		require.False(t, isActive(findEntry(e.directory, getStoreID(lost.endpoint.Name()))), "expected that the drain has begun")
+		s.runBriefly()
+		for _, store := range s.members {
+			s.stop(store, false)
+		}
+		if oldDisk != nil {
+			survivors[index].disk = oldDisk
+		}
+		s.startGradually(survivors)
+		s.runUntil("the status advises the drain", func() bool {
+			return !slices.ContainsFunc(survivors, func(store *simulatedStore) bool {
+				return store.engine == nil || !strings.Contains(strings.Join(store.engine.listProblems(), "\n"), "burst drain "+lost.endpoint.Name())
+			})
+		})
+		s.run(stableTicks)
+		require.False(s.t, survivors[0].engine.hasControlLeaders(), "no timeout may end the wait")
+		for _, store := range survivors {
+			store.engine.giveUpStore(lost.endpoint.Name())
+		}
+		s.requestRemoval(lost, true)
+		s.setMembers(survivors)
+		s.runFaults(0)
 	})
 }
 

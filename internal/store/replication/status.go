@@ -47,6 +47,12 @@ func (e *engine) makeStatus() *wire.StoreClusterStatus {
 		report := e.getReport(id)
 		store := summarizeReport(report)
 		store.Entry, store.IsLive, store.SupportedVersion = entry, report != nil, e.getSupportedVersion(id)
+		store.IsDemoted = e.isDemoted(id)
+		for _, r := range e.orderedReplicas {
+			if slices.Contains(r.getPlacement(), id) {
+				store.Groups = append(store.Groups, r.groupID)
+			}
+		}
 		cluster.FullyReplicated = cluster.FullyReplicated && !report.GetHasRefusedCertificate()
 		if id == e.storeID {
 			store.IsDiskStalled = e.isDiskStalled()

@@ -30,7 +30,7 @@ const (
 	RuleNotLost      Rule = "1: every accepted invocation has a result"
 	RuleRefusedIdle  Rule = "1: a refused invocation never runs"
 	RuleRecovers     Rule = "1: the cluster recovers from each fault"
-	RuleServes       Rule = "1: invocations finish while a node is cut off in one direction or has a full disk, or a zone is down"
+	RuleServes       Rule = "1: invocations finish while a node is cut off in one direction or has a full disk, or a zone or the catalog is down"
 	RuleLinearizable Rule = "2: each ID has one record and one result"
 	RuleFenced       Rule = "2: a superseded run never completes"
 	RuleSuspended    Rule = "2: a superseded run has no egress"

@@ -104,6 +104,8 @@ const (
 	RoleAll = "all"
 	// RoleZone is the role of a fault that hits every node of the zone that Fault.Node names.
 	RoleZone = "zone"
+	// RoleOutage is the role of a fault that hits several stores, which Fault.Damage names.
+	RoleOutage = "outage"
 	// RoleAdmin is the role of a fault that hits an administrative request, and no node.
 	RoleAdmin = "admin"
 )
@@ -129,6 +131,10 @@ const (
 	// These isolate the connections that other nodes open, or those that the node opens.
 	ActionIsolateIncoming = "isolate-incoming"
 	ActionIsolateOutgoing = "isolate-outgoing"
+	// The actions of RoleOutage: the catalog loses its majority, or a store crashes and restarts while another store or a zone is down.
+	ActionCatalog       = "catalog"
+	ActionStoreAndCrash = "store-and-crash"
+	ActionZoneAndCrash  = "zone-and-crash"
 )
 
 // Fault is one injected fault. Faults do not overlap and are listed in order.
@@ -184,7 +190,7 @@ func (f Fault) HitsHosts() bool {
 	if f.Role == api.RoleHost && (f.Action == ActionUpgrade || f.Action == ActionDowngrade) { // The host first finishes them.
 		return false
 	}
-	return f.Role == api.RoleHost || f.Role == RoleAll || f.Role == RoleZone
+	return f.Role == api.RoleHost || f.Role == RoleAll || f.Role == RoleZone || f.Action == ActionZoneAndCrash
 }
 
 func (f Fault) hasRole(role string) bool { return f.Role == role || slices.Contains(f.NodeRoles, role) }

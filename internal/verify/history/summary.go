@@ -86,7 +86,7 @@ func newSummary(history *History) *Summary {
 	for _, fault := range history.Faults {
 		hasChanges = hasChanges || fault.Change != nil
 		hasServiceCheck = hasServiceCheck || fault.Role == RoleZone || fault.Action == ActionIsolateIncoming || fault.Action == ActionIsolateOutgoing ||
-			fault.Action == ActionFillDisk && !fault.IsSkipped
+			(fault.Action == ActionFillDisk || fault.Role == RoleOutage) && !fault.IsSkipped
 		if fault.IsSkipped {
 			s.SkippedFaults = append(s.SkippedFaults, fault.Describe())
 		}

@@ -148,8 +148,8 @@ func (c *Cluster) newRouter(endpoint *transport.Endpoint, hasOwnStore bool) *rou
 }
 
 // NewClient returns an endpoint that does not serve yet, and a router on it that is ready.
-func (c *Cluster) NewClient(name string) (*transport.Endpoint, *router.Router) {
-	endpoint := transporttest.NewEndpoint(c.t, name)
+func (c *Cluster) NewClient(name string, options ...transporttest.Option) (*transport.Endpoint, *router.Router) {
+	endpoint := transporttest.NewEndpoint(c.t, name, options...)
 	routes := c.newRouter(endpoint, false)
 	transporttest.Start(c.t, routes.Run)
 	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
