@@ -50,3 +50,10 @@ the rest, once for each new object and then daily. Any failed read marks the chu
 
 Cost: about 8,600 listings a day for each store, and one download of the live chunks after each deploy or start and each day, which `origin_read_bytes` does not count.
 Damage is still unknown until the next round, as it is on disks until the next scrub.
+
+## The scrub broke the bound on origin reads
+
+A download after each start and each day passes 3x in three days. A store now saves the fingerprint of each object that it has verified, which answers the first objection
+to ETags, and the daily check asks for one byte, which still finds a refusal. Five restarts of all stores had read a version five times, and now read it once
+(`TestOriginBoundIncludesTheVerificationOfABucket`). What is given up is a server whose disk rots under an unchanged ETag: that is now found by the first host, deploy or backup that reads the object.
+Asking S3 for the object's SHA-256, which is the chunk's name, would need no read at all, but objects of earlier releases have no such checksum.

@@ -106,3 +106,15 @@ What went wrong on the way:
   test's shutdown.
 - **Herding under that starvation failed a fetch after 20 s**, as it did with the trees. Every fetch without a usable store
   polled each 80 ms, which took about a sixth of the process's CPU. The delay now grows with the wait: three runs passed, at 1.10x to 1.34x.
+
+## The bound and eviction
+
+Two known issues passed 3x: caches smaller than the current versions, and about seven rollbacks with caches of the documented size. In both, no host has the chunk that a start needs.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse the third read | The function would stop for good, to protect an origin that is not overloaded. Admission never refuses because a version is cold. |
+| Pin the previous version too | It moves the case to rollbacks among three versions, doubles the smallest useful cache, and does nothing for a cache that is too small. |
+| **State the bound for each load** | What it protects against is a burst that multiplies reads, and that holds at every load. |
+
+So it is a limit of promise 4, and `TestOriginBoundHoldsForEachLoadWhenNoCacheCanKeepTheVersions` and `TestOriginBoundHoldsForEachRollback` check each load.

@@ -34,8 +34,8 @@ Cost: recovery from a host's fault lasts until the copies have arrived, and a ho
 
 | Case | Why | Expected failure |
 | --- | --- | --- |
-| Many rollbacks with caches of the documented size | See below. | `TestOriginBoundHoldsOverRollbacks` |
-| Caches smaller than the versions | No host can keep a copy, so the only way to hold the bound is to fail the invocation. | `TestOriginBoundHoldsWhenNoCacheCanKeepTheVersions` |
+| Many rollbacks with caches of the documented size | See below. | `TestOriginBoundHoldsForEachRollback` |
+| Caches smaller than the versions | No host can keep a copy, so the only way to hold the bound is to fail the invocation. | `TestOriginBoundHoldsForEachLoadWhenNoCacheCanKeepTheVersions` |
 
 Both cases have one cause: the count is for a version's whole life, and a byte that no host has room for must come from the origin each time that it is needed.
 The rollback test has caches of three times one version. Two home copies of the current version take two of the three, and the other version with its

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -30,20 +32,14 @@ const (
 
 // bucketScrubber finds the live chunks that the bucket has lost, before a host needs them.
 //
-// Each round lists the bucket, and reads those chunks of this store's share whose objects are absent, new or changed, or were
-// last read over scrubInterval ago. A failed read marks the chunk as damaged, and the audit then names its version.
+// Each round lists the bucket, and reads those chunks of this store's share whose objects are absent, new or changed. Of one that was
+// last read over scrubInterval ago it reads a byte, which shows a refusal and keeps the version within its bound on origin reads. A failed read marks the chunk as damaged, and the audit then names its version.
 type bucketScrubber struct {
 	bucket *bucket
 	// live has the chunks of the versions in addedVersions, which may include some that the catalog has since dropped.
 	live          manifest.ChunkSet
 	addedVersions map[string]bool
 	verifications map[chunk.Hash]verification
-}
-
-// verification is a successful read of a chunk whose objects had fingerprint.
-type verification struct {
-	fingerprint uint64
-	unixTime    int64
 }
 
 // listedChunk describes the objects of a chunk. It is zero if there are none.
@@ -55,6 +51,7 @@ type listedChunk struct {
 // run sets bucket.isScrubbed after the first complete round, and returns when ctx ends.
 func (s *bucketScrubber) run(ctx context.Context) {
 	interval := cmp.Or(s.bucket.config.BucketScrubInterval, defaultBucketScrubInterval)
+	s.verifications = loadVerifications(s.getPath())
 	for {
 		pause, err := s.runRound(ctx)
 		if err == nil {
@@ -67,6 +64,10 @@ func (s *bucketScrubber) run(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (s *bucketScrubber) getPath() string {
+	return filepath.Join(s.bucket.config.DataDirectory, verificationsFileName)
 }
 
 // runRound returns the pause that its work calls for. It fails if it cannot list the versions or the objects.
@@ -128,18 +129,18 @@ func (s *bucketScrubber) listDueChunks(stores []*wire.Store, listed map[chunk.Ha
 		switch current, isListed := listed[hash]; {
 		case s.bucket.damaged.Contains(hash):
 			damaged = append(damaged, hash)
-		case !isListed, isVerified && last.fingerprint != current.fingerprint:
+		case !isListed, isVerified && last.Fingerprint != current.fingerprint:
 			changed = append(changed, hash)
 		case !isVerified:
 			unread = append(unread, hash)
-		case last.unixTime < expiryTime:
+		case last.UnixTime < expiryTime:
 			expired = append(expired, hash)
 		}
 	}
 	s.verifications = verifications
 	// An object that was overwritten while this store was down is among the newest.
 	slices.SortFunc(unread, func(a, b chunk.Hash) int { return cmp.Compare(listed[b].modifiedUnixTime, listed[a].modifiedUnixTime) })
-	slices.SortFunc(expired, func(a, b chunk.Hash) int { return cmp.Compare(verifications[a].unixTime, verifications[b].unixTime) })
+	slices.SortFunc(expired, func(a, b chunk.Hash) int { return cmp.Compare(verifications[a].UnixTime, verifications[b].UnixTime) })
 	return slices.Concat(changed, unread, expired, damaged)
 }
 
@@ -153,6 +154,11 @@ func (s *bucketScrubber) verifyChunks(ctx context.Context, hashes []chunk.Hash, 
 			break
 		}
 		reads.Go(func() error {
+			last, isVerified := s.verifications[hash]
+			if isVerified && last.Fingerprint == listed[hash].fingerprint && !s.bucket.damaged.Contains(hash) && s.bucket.canReadFirstByte(readCtx, hash) {
+				isValid[index] = true
+				return nil
+			}
 			_, err := markingSource{s.bucket}.Get(readCtx, hash)
 			if isValid[index] = err == nil; errors.Is(err, chunk.ErrNotFound) {
 				return nil
@@ -163,9 +169,23 @@ func (s *bucketScrubber) verifyChunks(ctx context.Context, hashes []chunk.Hash, 
 	_ = reads.Wait() // The audit reports the error.
 	for index, hash := range hashes {
 		if isValid[index] {
-			s.verifications[hash] = verification{fingerprint: listed[hash].fingerprint, unixTime: time.Now().Unix()}
+			s.verifications[hash] = verification{Fingerprint: listed[hash].fingerprint, UnixTime: time.Now().Unix()}
 		}
 	}
+	if slices.Contains(isValid, true) {
+		if err := saveVerifications(s.getPath(), s.verifications); err != nil {
+			s.bucket.config.Logger.Warn("the next start will read the bucket's new objects again", "error", err)
+		}
+	}
+}
+
+func (b *bucket) canReadFirstByte(ctx context.Context, hash chunk.Hash) bool {
+	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
+	defer cancel()
+	var options minio.GetObjectOptions
+	_ = options.SetRange(0, 0) // fails only for a reversed range
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.getKey(hash), options)
+	return err == nil && body.Close() == nil
 }
 
 // markingSource is a chunk.Source that marks each chunk which it cannot read as damaged.
