@@ -95,6 +95,10 @@ func (f *function) getRunBytes() int64 {
 
 // Account is one sandbox's part of a Budget. Its runs must not overlap.
 type Account struct {
+	// shareMu orders the calls of SetMemoryShare. share is guarded by Budget.mu.
+	shareMu sync.Mutex
+	share   float64
+
 	budget   *Budget
 	function *function
 	sandbox  Sandbox
@@ -187,8 +191,7 @@ func (a *Account) Close() {
 
 // BeginRun waits until the run fits. If it returns nil, the caller must call EndRun.
 func (a *Account) BeginRun(ctx context.Context) error {
-	var share float64
-	defer func() { a.sandbox.SetMemoryShare(share) }()
+	defer a.applyShare()
 	b := a.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -208,7 +211,7 @@ func (a *Account) BeginRun(ctx context.Context) error {
 	a.isRunning, a.isStale, b.running[a.function] = true, true, struct{}{}
 	a.admittedBytes = a.function.getRunBytes()
 	a.function.admittedBytes += a.admittedBytes
-	share = float64(a.admittedBytes) / float64(max(1, b.capacityBytes)) // until the next updateShares
+	a.share = float64(a.admittedBytes) / float64(max(1, b.capacityBytes)) // until the next updateShares
 	// A run that needs a noticeable part of the capacity may need it before the next periodic sample.
 	if a.function.runningCount++; b.isIdle || !a.function.isMeasured || a.function.estimateBytes-a.usedBytes > b.capacityBytes/noticeableDivisor {
 		b.requestSample()
@@ -240,7 +243,7 @@ func (a *Account) MarkDelivered() {
 	a.isDelivered, a.grownAt = true, time.Now()
 }
 
-// EndRun gives the run's memory to a waiting one.
+// EndRun gives the run's memory to a waiting one. The sandbox keeps its share until the next sample, so the next run rarely changes it.
 func (a *Account) EndRun() {
 	b := a.budget
 	b.mu.Lock()
@@ -252,7 +255,6 @@ func (a *Account) EndRun() {
 	needsSample := a.isDelivered && !a.function.isMeasured
 	b.changed.Broadcast()
 	b.mu.Unlock()
-	a.sandbox.SetMemoryShare(0)
 	if needsSample {
 		a.takeSample()
 	}

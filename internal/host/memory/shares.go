@@ -31,18 +31,29 @@ func (a *Account) getShareLocked(functionLimit int64) float64 {
 	return float64(a.admittedBytes) * min(1, float64(functionLimit)/float64(a.function.admittedBytes)) / float64(a.budget.capacityBytes)
 }
 
-// updateShares gives every running sandbox its current share.
+// updateShares gives every sandbox its current share, which is zero for an idle one.
 func (b *Budget) updateShares() {
-	shares := map[*Account]float64{}
+	var changed []*Account
 	b.mu.Lock()
 	limit := b.getFunctionLimitLocked()
 	for element := b.accounts.Front(); element != nil; element = element.Next() {
-		if a := element.Value.(*Account); a.isRunning {
-			shares[a] = a.getShareLocked(limit)
+		a := element.Value.(*Account)
+		if share := a.getShareLocked(limit); share != a.share {
+			a.share, changed = share, append(changed, a)
 		}
 	}
 	b.mu.Unlock()
-	for a, share := range shares {
-		a.sandbox.SetMemoryShare(share)
+	for _, a := range changed {
+		a.applyShare()
 	}
+}
+
+// applyShare reads the share itself, so that a delayed call cannot undo a later one.
+func (a *Account) applyShare() {
+	a.shareMu.Lock()
+	defer a.shareMu.Unlock()
+	a.budget.mu.Lock()
+	share := a.share
+	a.budget.mu.Unlock()
+	a.sandbox.SetMemoryShare(share)
 }

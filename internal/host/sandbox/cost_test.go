@@ -1,6 +1,9 @@
 package sandbox
 
 import (
+	"fmt"
+	"io"
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -56,4 +59,34 @@ func BenchmarkSupervision(b *testing.B) {
 func killAndWait(s *Sandbox) {
 	s.Kill()
 	<-s.Done()
+}
+
+// BenchmarkEgress reports the CPU time of this process, which includes an echo server's, for one request of a Python function.
+func BenchmarkEgress(b *testing.B) {
+	listener, err := net.Listen("tcp4", "127.0.0.1:0")
+	require.NoError(b, err)
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() {
+				defer conn.Close()
+				_, _ = io.CopyBuffer(struct{ io.Writer }{conn}, struct{ io.Reader }{conn}, make([]byte, 16))
+			}()
+		}
+	}()
+	function := python.withInit(fmt.Sprintf(`import socket
+def send_requests(count):
+    with socket.create_connection(("127.0.0.1", %d)) as connection:
+        for _ in range(count):
+            connection.sendall(b"query")
+            assert connection.recv(16) == b"query"`, listener.Addr().(*net.TCPAddr).Port))
+	function.spec.AllowEgress = []string{listener.Addr().String()}
+	s := restore(b, function.openImage(b))
+	for name, event := range map[string]string{"new connection": "for _ in range(%d): send_requests(1)", "kept connection": "send_requests(%d)"} {
+		b.Run(name, func(b *testing.B) {
+			initialCPUTime := readCPUTime(b)
+			invoke[any](b, s, fmt.Sprintf(event, b.N))
+			b.ReportMetric(float64((readCPUTime(b)-initialCPUTime).Microseconds())/float64(b.N), "host-cpu-µs/op")
+		})
+	}
 }

@@ -1,9 +1,10 @@
 package sandbox
 
 import (
-	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 // isLeakingDescriptors reports whether the function's process uses over half of the descriptors that were free at its start.
@@ -26,10 +27,11 @@ func (s *Sandbox) isLeakingDescriptors() bool {
 
 // countDescriptors returns 0 after the process's exit.
 func countDescriptors(pid int) int {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0
+	directory := procfile.Path(pid, "fd")
+	var stat unix.Stat_t
+	if unix.Stat(directory, &stat) == nil && stat.Size > 0 { // since Linux 6.2
+		return int(stat.Size)
 	}
-	count, _ := process.FileDescriptorsLen()
-	return count
+	descriptors, _ := procfile.ListNumbers(directory)
+	return len(descriptors)
 }

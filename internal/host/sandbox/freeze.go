@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// freezeDelay spares a sandbox that is reused at once the cost of freezing and thawing. It is also the CPU
-	// time that waitQuiescent allows.
-	freezeDelay = 10 * time.Millisecond
+	// freezeDelay spares a sandbox of a busy function the cost of freezing and thawing. See journal/cheap-host.md.
+	freezeDelay = 100 * time.Millisecond
+	// maxBacklogCPUTime is the CPU time that waitQuiescent allows.
+	maxBacklogCPUTime = 10 * time.Millisecond
 	// maxHookWait is how long the after-restore hooks of an unused copy may run before they are frozen too.
 	maxHookWait = 10 * time.Second
 	// maxQuiescenceWait bounds waitQuiescent for threads that get no CPU, or wait for pages.
@@ -117,7 +118,7 @@ func (s *Sandbox) processBacklog(ctx context.Context) {
 	}
 }
 
-// waitQuiescent returns when every thread sleeps, or the threads have had freezeDelay of CPU time.
+// waitQuiescent returns when every thread sleeps, or the threads have had maxBacklogCPUTime of CPU time.
 func (s *Sandbox) waitQuiescent(ctx context.Context) (isQuiescent bool) {
 	ctx, cancel := context.WithTimeout(ctx, maxQuiescenceWait)
 	defer cancel()
@@ -129,7 +130,7 @@ func (s *Sandbox) waitQuiescent(ctx context.Context) (isQuiescent bool) {
 		isActive, timeAfter := states.IsRunnable || states.IsBlocked, s.readCPUTime()
 		if !isActive && timeAfter == timeBefore {
 			return true
-		} else if timeAfter-initialTime >= freezeDelay {
+		} else if timeAfter-initialTime >= maxBacklogCPUTime {
 			break
 		} else if isActive {
 			time.Sleep(quiescencePollInterval)

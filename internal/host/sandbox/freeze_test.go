@@ -91,7 +91,7 @@ func waitUntilStopped(t testing.TB, s *Sandbox) {
 			stoppedCount++
 		}
 		return stoppedCount >= 3
-	}, testTimeout, freezeDelay)
+	}, testTimeout, 10*time.Millisecond)
 }
 
 // requireNoProgress follows startWorkers.
