@@ -41,8 +41,8 @@ Only the last row of each table was built. The verdicts on the others come from 
 
 - The restore program waits once, after it has created its threads, until the tracer has attached. Attaching later would keep
   that round trip off the start, but a thread created in the gap would escape freezing.
-- 32 copies share a host thread. See [Density](#density).
-- Freezing starts 10 ms after a slot becomes idle, so a sandbox that is reused at once, or reserved and then released, pays
+- Copies share host threads. See [Density](#density).
+- Freezing starts 100 ms after a slot becomes idle, so a sandbox that is reused at once, or reserved and then released, pays
   nothing. Thawing runs beside the delivery of the event.
 - A traced thread wakes even for an ignored signal, and then `recv` with a timeout returns `EINTR`. The tracer restarts such
   calls, also after a freeze. A blocking write to a pipe or stream socket, or a receive with `MSG_WAITALL`, would return a short

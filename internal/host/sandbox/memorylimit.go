@@ -29,7 +29,7 @@ func (s spare) limitMemory(memoryMB int, mappedBytes uint64) error {
 // handleExceededBuffers ends the sandbox as its cgroup would if that were charged for TCP and UDP sockets.
 func (s *Sandbox) handleExceededBuffers() {
 	s.session.ReportExit(fmt.Errorf("out of memory: the buffers of its sockets exceed the limit of %d MB", s.memoryMB))
-	s.Kill()
+	s.fail(errKilled)
 }
 
 // SetMemoryShare names the fraction of the host's memory that the sandbox has been admitted with. If the host runs out

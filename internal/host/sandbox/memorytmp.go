@@ -53,7 +53,7 @@ func (s *Sandbox) resumeMemoryChecks() {
 func (s *Sandbox) checkMemory() {
 	if s.measureMemory() {
 		s.session.ReportExit(s.newOutOfMemoryError())
-		s.Kill()
+		s.fail(errKilled)
 	}
 }
 

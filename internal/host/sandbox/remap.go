@@ -101,9 +101,22 @@ func repeatOnAnonymousMemory(thread *tracee.Thread, call *seccomp.Notification, 
 			return 0, err
 		}
 	}
+	if isReplacementEnough(call, areas) {
+		return 0, nil
+	}
 	args := call.Args
 	args[5] = seccomp.SkipNotification
 	return thread.Syscall(stub.CopyAndSyscallAddress, call.Number, args[:]...)
+}
+
+// isReplacementEnough reports a call that only discards pages, all of which are in the new areas. Repeating it would cost two more stops.
+func isReplacementEnough(call *seccomp.Notification, areas []checkpoint.Area) bool {
+	var replacedBytes uint64
+	for _, area := range areas {
+		replacedBytes += area.Length()
+	}
+	advice := uint32(call.Args[2])
+	return call.Number == unix.SYS_MADVISE && (advice == unix.MADV_DONTNEED || advice == unix.MADV_FREE) && replacedBytes == getAffectedRange(call).Length()
 }
 
 func mapAnonymous(thread *tracee.Thread, address, length, protection, flags uint64) (uint64, error) {

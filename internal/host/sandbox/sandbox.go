@@ -256,7 +256,7 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 		result.Reusable, mustKill = false, result.BecameIdle == nil
 	}
 	if mustKill {
-		s.Kill()
+		s.fail(errKilled)
 	}
 	return result, err
 }
@@ -299,7 +299,10 @@ func (s *Sandbox) GetCPUTime() time.Duration { return threadstate.ReadCPUTime(s.
 func (s *Sandbox) GetNetworkSetupTime() time.Duration { return s.network.GetSetupTime() }
 
 // Kill ends the sandbox and does not wait. An invocation in progress returns an error.
-func (s *Sandbox) Kill() { s.fail(errKilled) }
+func (s *Sandbox) Kill() {
+	s.supervisor.DiscardTimes() // only the judgment of a result needs them
+	s.fail(errKilled)
+}
 
 // Done is closed when the sandbox's processes are gone and its memory is free.
 func (s *Sandbox) Done() <-chan struct{} { return s.done }

@@ -47,6 +47,7 @@ type Supervisor struct {
 	userID         uint32
 	observer       Observer
 	attached, done chan struct{}
+	discardsTimes  atomic.Bool
 
 	mu            sync.Mutex
 	tracer        *tracerThread // nil until Run
@@ -94,13 +95,14 @@ func NewSupervisor(pid int, userID uint32, hasIdleLeader bool, observer Observer
 // Run attaches, and returns when the process has been reaped or could not be attached. Until
 // OnAttached the process must have no children and create no threads.
 func (s *Supervisor) Run() {
-	tracer := acquireTracerThread()
-	defer tracer.release()
+	tids, listErr := procfile.ListNumbers(procfile.Path(s.pid, "task"))
+	tracer := acquireTracerThread(len(tids))
+	defer tracer.release(len(tids))
 	s.mu.Lock()
 	s.tracer = tracer
 	isFrozen := s.freezeReasons != 0
 	tracer.enqueueCall(func() {
-		err := s.attach()
+		err := errors.Join(listErr, s.attach(tids))
 		s.setFrozen(isFrozen)
 		s.observer.OnAttached(err)
 		close(s.attached)
@@ -225,10 +227,9 @@ func (t *supervisedThread) abortRequest() {
 	}
 }
 
-func (s *Supervisor) attach() error {
+func (s *Supervisor) attach(tids []int) error {
 	s.tracer.byUserID[s.userID] = s
-	tids, err := procfile.ListNumbers(procfile.Path(s.pid, "task"))
-	err = errors.Join(err, prepareProcess())
+	err := prepareProcess()
 	for _, tid := range tids {
 		if seizeErr := (&Thread{ID: tid}).seize(0); seizeErr != nil {
 			err = fmt.Errorf("attach to thread %d: %w", tid, seizeErr)

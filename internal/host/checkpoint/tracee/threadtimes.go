@@ -26,9 +26,12 @@ func (s *Supervisor) ReadThreads() threadstate.Sample {
 	return total
 }
 
+// DiscardTimes makes ReadThreads leave out the threads that exit from now on, which saves a read of /proc for each.
+func (s *Supervisor) DiscardTimes() { s.discardsTimes.Store(true) }
+
 // removeExitedThread keeps the times of thread tid, which must not have been reaped.
 func (s *Supervisor) removeExitedThread(tid int) {
-	if state := s.threads[tid]; state != nil {
+	if state := s.threads[tid]; state != nil && !s.discardsTimes.Load() {
 		state.finalTimes.Store(new(threadstate.ReadTimes(tid)))
 	}
 	s.removeThread(tid)

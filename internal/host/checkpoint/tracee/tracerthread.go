@@ -1,6 +1,7 @@
 package tracee
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"syscall"
@@ -10,14 +11,18 @@ import (
 	"github.com/burst-runtime/burst/internal/host/osthread"
 )
 
-// supervisorsPerThread balances two linear costs of each event: the kernel visits every waiting thread
-// of this process, and waitid visits every tracee of its caller.
-const supervisorsPerThread = 32
+const minTraceeLimit = 32
+
+// getTraceeLimit returns the number of tracees from which a thread takes no more Supervisors. It balances two linear costs
+// of each event: the kernel visits every waiting thread of this process, and waitid visits every tracee of its caller.
+func getTraceeLimit(totalCount int) int {
+	return max(minTraceeLimit, int(math.Sqrt(float64(totalCount))))
+}
 
 // tracerThread is an OS thread that traces the processes of several Supervisors. It never waits for a
 // particular tracee.
 type tracerThread struct {
-	supervisorCount int // guarded by tracerThreads.mu
+	traceeCount int // as of each Supervisor's start; guarded by tracerThreads.mu
 	// The thread waits for hasCalls while it has no tracee, and otherwise in waiter.
 	hasCalls chan struct{}
 	waiter   eventWaiter
@@ -32,27 +37,31 @@ type tracerThread struct {
 
 // tracerThreads last as long as this process.
 var tracerThreads struct {
-	mu  sync.Mutex
-	all []*tracerThread
+	mu          sync.Mutex
+	all         []*tracerThread
+	traceeCount int
 }
 
-func acquireTracerThread() *tracerThread {
+func acquireTracerThread(traceeCount int) *tracerThread {
 	tracerThreads.mu.Lock()
 	defer tracerThreads.mu.Unlock()
-	index := slices.IndexFunc(tracerThreads.all, func(t *tracerThread) bool { return t.supervisorCount < supervisorsPerThread })
+	tracerThreads.traceeCount += traceeCount
+	limit := getTraceeLimit(tracerThreads.traceeCount)
+	index := slices.IndexFunc(tracerThreads.all, func(t *tracerThread) bool { return t.traceeCount < limit })
 	if index < 0 {
 		created := &tracerThread{hasCalls: make(chan struct{}, 1), byThreadID: map[int]*Supervisor{}, byUserID: map[uint32]*Supervisor{}}
 		go func() { _ = osthread.RunDisposable(created.serve) }()
 		index, tracerThreads.all = len(tracerThreads.all), append(tracerThreads.all, created)
 	}
-	tracerThreads.all[index].supervisorCount++
+	tracerThreads.all[index].traceeCount += traceeCount
 	return tracerThreads.all[index]
 }
 
-func (t *tracerThread) release() {
+func (t *tracerThread) release(traceeCount int) {
 	tracerThreads.mu.Lock()
 	defer tracerThreads.mu.Unlock()
-	t.supervisorCount--
+	t.traceeCount -= traceeCount
+	tracerThreads.traceeCount -= traceeCount
 }
 
 // enqueueCall makes the thread run call, after all earlier ones. It does not wait.
@@ -69,10 +78,10 @@ func (t *tracerThread) enqueueCall(call func()) {
 
 func (t *tracerThread) serve() error {
 	for threadID := unix.Gettid(); ; {
-		if eventCount, hasTracees := t.serveEvents(); !hasTracees {
-			<-t.hasCalls
-		} else if eventCount == 0 {
+		if t.serveEvents() {
 			t.waiter.wait(threadID)
+		} else {
+			<-t.hasCalls
 		}
 		t.mu.Lock()
 		calls := t.calls
@@ -86,9 +95,9 @@ func (t *tracerThread) serve() error {
 
 // serveEvents collects every stop before it resumes any thread. waitid always begins with the same
 // tracee, so a thread that stops again at once would otherwise starve the rest.
-func (t *tracerThread) serveEvents() (eventCount int, hasTracees bool) {
+func (t *tracerThread) serveEvents() (hasTracees bool) {
 	var stops []Stop
-	for ; ; eventCount++ {
+	for {
 		var info childInfo
 		hasTracees = waitID(&info, unix.WNOHANG) == nil
 		tid := int(info.pid)
@@ -113,7 +122,7 @@ func (t *tracerThread) serveEvents() (eventCount int, hasTracees bool) {
 			owner.handleStop(stop)
 		}
 	}
-	return eventCount, hasTracees
+	return hasTracees
 }
 
 // findSupervisor identifies a new thread by its user, because it may stop before its creator reports it.
