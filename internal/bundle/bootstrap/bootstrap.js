@@ -134,7 +134,8 @@ async function prime(handler) {
       return;
     }
     mayHavePendingCallbacks = true;
-    client.send(await new Promise((resolve) => startInvocation({ receiveReply: () => reply }, handler, resolve)));
+    // The result is sent at once, since an uncaught exception ends the process next.
+    await new Promise((resolve) => startInvocation({ receiveReply: () => reply }, handler, (request) => resolve(client.send(request))));
     client.receiveReply();
     invocation = globalThis[REQUEST_ID] = undefined;
   }

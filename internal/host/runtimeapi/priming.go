@@ -21,13 +21,17 @@ const (
 type Priming struct {
 	// Events need no ID.
 	Events []Invocation
-	// Count is the number of invocations. If it is 0, it follows from primeBudget.
+	// Count is the number of invocations. If it is 0, it follows from primeBudget and MaxGrowthBytes.
 	Count int
+	// No round begins once GetUsedBytes has grown by MaxGrowthBytes, or every copy would start with a full /tmp or little memory.
+	GetUsedBytes   func() int64
+	MaxGrowthBytes int64
 }
 
 // primeState is guarded by Session.mu.
 type primeState struct {
-	startedAt time.Time
+	startedAt    time.Time
+	initialBytes int64
 	// timeout is nil unless an event awaits its result.
 	timeout *time.Timer
 }
@@ -59,14 +63,18 @@ func (s *Session) hasPrimeEventLocked() bool {
 		return false
 	case priming.Count > 0:
 		return count < priming.Count
+	case count == 0 || count%len(priming.Events) != 0:
+		return true
 	}
-	return count == 0 || count%len(priming.Events) != 0 || count < maxPrimeRounds*len(priming.Events) && time.Since(s.priming.startedAt) < primeBudget
+	return count < maxPrimeRounds*len(priming.Events) && time.Since(s.priming.startedAt) < primeBudget &&
+		priming.GetUsedBytes()-s.priming.initialBytes < priming.MaxGrowthBytes
 }
 
 func (s *Session) beginPrimeEventLocked() (reply []byte) {
 	now, events := time.Now(), s.snapshotOptions.Priming.Events
 	if s.findings.PrimeCount == 0 {
 		s.priming.startedAt, s.findings.OutputBeforePriming = now, s.TakeInitOutput()
+		s.priming.initialBytes = s.snapshotOptions.Priming.GetUsedBytes()
 	}
 	index := s.findings.PrimeCount % len(events)
 	s.findings.PrimeCount++

@@ -27,6 +27,8 @@ const (
 	secondProcessID = launcher.BootProcessID - 211
 	// secondInitializationDelay makes every clock differ between two initializations, also if it is read in whole seconds.
 	secondInitializationDelay = time.Second
+	// maxPrimingGrowthMB is a quarter of /tmp. Priming may also take a quarter of the memory at most.
+	maxPrimingGrowthMB = 128
 )
 
 // SnapshotInfo describes a finished snapshot.
@@ -116,6 +118,7 @@ func (m *Manager) saveInitialization(ctx context.Context, directory string, spec
 		return nil, err
 	}
 	defer func() { s.Kill(); <-s.done }()
+	options.Priming.GetUsedBytes, options.Priming.MaxGrowthBytes = s.GetPrivateBytes, int64(min(cmp.Or(spec.MemoryMB/4, maxPrimingGrowthMB), maxPrimingGrowthMB))<<20
 	s.session.SetSnapshotOptions(options)
 	logInfo, statErr := s.process.Log.Stat()
 	prepareErr := s.process.WaitPrepared()
@@ -129,10 +132,13 @@ func (m *Manager) saveInitialization(ctx context.Context, directory string, spec
 		}
 		mask.HasEgress, mask.Entropy.IsEarlyRun = target.HasEgress, spec.Mode == barrier.Early
 		poll, err := s.initializeWithMask(ctx, spec, mask)
+		findings := s.session.GetFindings()
+		if failure, ok := errors.AsType[*InitError](err); ok && failure.Type == runtimeapi.ErrorTypeExit && findings.PrimeCount > 0 {
+			failure.Message += fmt.Sprintf(", after %d invocations with a prime event had begun", findings.PrimeCount)
+		}
 		if err != nil {
 			return err
 		}
-		findings := s.session.GetFindings()
 		target.PID, target.LogInode, target.InitialLimits = s.process.PID, logInfo.Sys().(*syscall.Stat_t).Ino, limits
 		target.RuntimeAPIClient, target.RuntimeAPIServer = poll.Conn.RemoteAddr().(*net.TCPAddr), poll.Conn.LocalAddr().(*net.TCPAddr)
 		target.HasBootstrap = spec.Runtime != bundle.RuntimeProvided || findings.HasReport
