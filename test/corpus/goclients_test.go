@@ -4,6 +4,7 @@ package corpus
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -115,6 +116,10 @@ func TestOnlyIdleConnectionsOfGoPoolsKeepAFullSnapshot(t *testing.T) {
 	http2.StartTLS()
 	postgresAddress, postgres := startPostgres(t)
 	redis, redisTLS := "redis://"+startRedisProxy(t, nil), "rediss://"+startRedisProxy(t, https1.TLS)
+	database, err := pgx.Connect(t.Context(), postgres)
+	require.NoError(t, err)
+	_, err = database.Exec(t.Context(), "create view choose_tenant as select set_config('app.tenant', 'first', false)")
+	require.NoError(t, errors.Join(err, database.Close(t.Context())))
 	const connection = "connection"
 	for name, client := range map[string]struct{ handler, url, cause string }{
 		"pgxpool":                      {"pgxpool", postgres, ""},
@@ -133,6 +138,7 @@ func TestOnlyIdleConnectionsOfGoPoolsKeepAFullSnapshot(t *testing.T) {
 		"setting in pgxpool":           {"pgxpool_setting", postgres, `main\.go:\d+.*connection`},
 		"setting in database/sql":      {"sql_setting", postgres, connection},
 		"prepared INSERT":              {"sql_prepared_insert", postgres, ""},
+		"setting of a view":            {"sql_view", postgres, ""},
 		"lastval":                      {"sql_lastval", postgres, `main\.go:\d+.*connection`},
 		"setting of a stored function": {"pgxpool_stored_function", postgres, `main\.go:\d+.*connection`},
 		"SELECT of go-redis":           {"redis_select", redis, connection},

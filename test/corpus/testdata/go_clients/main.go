@@ -85,6 +85,14 @@ var clients = map[string]func() request{
 		statement := must(database.Prepare("insert into replies (body) values ($1) returning body"))
 		return func() (string, error) { return scanRow(statement.QueryRow("reply")) }
 	},
+	// The view makes a setting, which a copy loses as it would if the pool had replaced the connection.
+	"sql_view": func() request {
+		database := must(sql.Open("pgx", url))
+		must(scanRow(database.QueryRow("select * from choose_tenant")))
+		return func() (string, error) {
+			return scanRow(database.QueryRow("select coalesce(current_setting('app.tenant', true), 'reply')"))
+		}
+	},
 
 	// The connections below have session state.
 	"pgxpool_setting": func() request {
