@@ -64,7 +64,8 @@ func (b *rootBuilder) addInterpreterExecutable(name, filePath string) error {
 // addBootstrapFiles puts the embedded files with an extension, and the data of both languages, in directory.
 func (b *rootBuilder) addBootstrapFiles(directory, extension string) error {
 	names, _ := fs.Glob(bootstrapFiles, "bootstrap/*"+extension) // the pattern is valid
-	var errs []error
+	certificate, err := buildPreparationCertificate()
+	errs := []error{err, b.root.add(directory+"/preparation.pem", newContentEntry(certificate))}
 	for _, name := range append(names, "bootstrap/postgres.json") {
 		content, err := bootstrapFiles.ReadFile(name)
 		errs = append(errs, err, b.root.add(path.Join(directory, path.Base(name)), newContentEntry(content)))

@@ -37,7 +37,7 @@ func answerOrder(w http.ResponseWriter, request *http.Request) {
 }
 
 // BenchmarkFirstInvocationOfApplications reports a sandbox's median CPU time for its restore, its first invocation and
-// those from the hundredth on. CHECKOUT_APPLICATION is the output of examples/checkout/build.sh. If that has a package
+// those from the hundredth on, and the mean of those between. CHECKOUT_APPLICATION is the output of examples/checkout/build.sh. If that has a package
 // named next, its index.handler must serve GET /seats/3.
 func BenchmarkFirstInvocationOfApplications(b *testing.B) {
 	directory := os.Getenv("CHECKOUT_APPLICATION") + "/"
@@ -87,6 +87,7 @@ func BenchmarkFirstInvocationOfApplications(b *testing.B) {
 
 func measureInvocations(b *testing.B, restore func() process, event string) {
 	const settleTime, learningCopyCount, warmIndex, warmCount = 5 * time.Millisecond, 4, 99, 21
+	var privateBytes int64
 	// measureCopy returns the CPU time of the restore, and then that of each invocation.
 	measureCopy := func(invocationCount int) []time.Duration {
 		restored := restore()
@@ -104,9 +105,15 @@ func measureInvocations(b *testing.B, restore func() process, event string) {
 			total = restored.GetCPUTime()
 			times = append(times, total-previous)
 		}
+		privateBytes = restored.GetPrivateBytes()
 		return times
 	}
-	samples := map[string][]time.Duration{"warm-ms": measureCopy(warmIndex + warmCount)[1+warmIndex:]}
+	reused := measureCopy(warmIndex + warmCount)
+	var laterTotal time.Duration
+	for _, elapsed := range reused[2 : 1+warmIndex] {
+		laterTotal += elapsed
+	}
+	samples := map[string][]time.Duration{"warm-ms": reused[1+warmIndex:], "later-ms": {laterTotal / (warmIndex - 1)}}
 	for range learningCopyCount {
 		measureCopy(1)
 	}
@@ -118,5 +125,6 @@ func measureInvocations(b *testing.B, restore func() process, event string) {
 		slices.Sort(times)
 		b.ReportMetric(times[len(times)/2].Seconds()*1e3, unit)
 	}
+	b.ReportMetric(float64(privateBytes>>10), "private-KiB")
 	b.ReportMetric(0, "ns/op")
 }

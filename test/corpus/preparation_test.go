@@ -37,12 +37,15 @@ func TestGoSnapshotHasTheAuthoritiesThatAFreshProcessWouldLoad(t *testing.T) {
 func TestPreparationOfNodeLibrariesRunsNoCodeOfTheFunction(t *testing.T) {
 	t.Parallel()
 	for name, program := range map[string]struct{ source, expected string }{
-		"plain":              {"", "[true, 0]"},
-		"replaced method":    {"const { json } = express.response; express.response.json = function (body) { callCount++; return json.call(this, body); };", "[false, 0]"},
-		"replaced request":   {`const http = require("node:http"), { request } = http; http.request = (...args) => (callCount++, request(...args));`, "[false, 0]"},
-		"channel subscriber": {`require("node:diagnostics_channel").subscribe("undici:request:create", () => callCount++);`, "[false, 0]"},
-		"replaced fetch":     {"globalThis.fetch = () => callCount++;", "[true, 0]"},
-		"own dispatcher":     {`require("undici").setGlobalDispatcher({ dispatch: () => callCount++ });`, "[true, 0]"},
+		"plain":                  {"", "[true, 0]"},
+		"replaced method":        {"const { json } = express.response; express.response.json = function (body) { callCount++; return json.call(this, body); };", "[false, 0]"},
+		"replaced request":       {`const http = require("node:http"), { request } = http; http.request = (...args) => (callCount++, request(...args));`, "[false, 0]"},
+		"channel subscriber":     {`require("node:diagnostics_channel").subscribe("undici:request:create", () => callCount++);`, "[false, 0]"},
+		"replaced fetch":         {"globalThis.fetch = () => callCount++;", "[true, 0]"},
+		"Axios's defaults":       {`const axios = require("axios"); axios.defaults.adapter = () => callCount++; axios.interceptors.request.use(() => callCount++);`, "[true, 0]"},
+		"Axios's method":         {`require("axios").Axios.prototype.request = () => callCount++;`, "[true, 0]"},
+		"replaced HTTPS request": {`require("node:https").request = () => callCount++;`, "[false, 0]"},
+		"own dispatcher":         {`require("undici").setGlobalDispatcher({ dispatch: () => callCount++ });`, "[true, 0]"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -63,13 +66,35 @@ exports.handler = async () => [Object.keys(require.cache).some((path) => path.en
 func TestPythonSnapshotHasWhatLibrariesLoadForTheirFirstRequest(t *testing.T) {
 	t.Parallel()
 	f := pythonClients.newInlineFunction(t, ".py", `
-import boto3, fastapi, sys
+import boto3, fastapi, redis, sys
 app, client = fastapi.FastAPI(), boto3.client("sqs")
 @app.get("/")
 def get_index(): raise AssertionError
 def handler(event, context):
     authorities = client._endpoint.http_session._manager.connection_pool_kw["ssl_context"].cert_store_stats()["x509_ca"]
-    return [authorities > 0, "anyio._backends._asyncio" in sys.modules, id(get_index) in fastapi.routing._endpoint_context_cache]`).
+    return [authorities > 0, "anyio._backends._asyncio" in sys.modules, id(get_index) in fastapi.routing._endpoint_context_cache,
+            redis.utils.get_lib_version() is redis.utils.get_lib_version()]`).
 		withVariable("AWS_ACCESS_KEY_ID", "key").withVariable("AWS_SECRET_ACCESS_KEY", "secret").withVariable("AWS_EC2_METADATA_DISABLED", "true")
-	require.JSONEq(t, "[true, true, true]", f.deployAs(barrier.Full).restore().call("0"))
+	require.JSONEq(t, "[true, true, true, true]", f.deployAs(barrier.Full).restore().call("0"))
+}
+
+func TestCopiesDoNotTrustTheCertificateOfThePreparation(t *testing.T) {
+	t.Parallel()
+	for _, f := range []*function{python.newInlineFunction(t, ".py", `
+import socket, ssl, threading
+def handler(event, context):
+    server, (near_end, far_end) = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), socket.socketpair()
+    server.load_cert_chain("/var/runtime/preparation.pem")
+    threading.Thread(target=server.wrap_socket, args=(far_end, True)).start()
+    try: ssl.create_default_context().wrap_socket(near_end, server_hostname="localhost")
+    except ssl.SSLError as error: return error.verify_message`), node.newInlineFunction(t, ".js", `
+const { once } = require("node:events"), https = require("node:https"), pem = require("node:fs").readFileSync("/var/runtime/preparation.pem");
+exports.handler = async () => {
+  const server = https.createServer({ cert: pem, key: pem }, (_request, response) => response.end());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  return once(https.get("https://localhost:" + server.address().port), "response").then(() => "trusted", (error) => error.message);
+};`)} {
+		f.withServer(func(http.ResponseWriter, *http.Request) {})
+		require.Regexp(t, "self.signed certificate", f.deployAs(barrier.Full).restore().call("0"))
+	}
 }

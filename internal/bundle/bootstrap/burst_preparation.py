@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import importlib
 import os
 import sys
@@ -52,6 +53,37 @@ def _list_distributions(_client: object) -> None:
     sys.modules["sentry_sdk.utils"]._get_installed_modules()
 
 
+def _cache_redis_version() -> None:
+    """redis-py parses the metadata of its package for each connection."""
+    original = sys.modules["redis.utils"].get_lib_version
+    if original.__module__ != "redis.utils":
+        return
+    cached = functools.cache(original)
+    cached()
+    for name, module in list(sys.modules.items()):
+        if name.startswith("redis.") and vars(module).get("get_lib_version") is original:
+            vars(module)["get_lib_version"] = cached
+
+
+def _perform_handshake() -> None:
+    """OpenSSL looks up each algorithm, and builds the chain of decoders for a public key, at their first use."""
+    ssl, path = sys.modules["ssl"], os.path.join(os.path.dirname(__file__), "preparation.pem")
+    if ssl.SSLContext.__module__ != "ssl":
+        return
+    server_context, client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    server_context.load_cert_chain(path)
+    client_context.load_verify_locations(path)
+    to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = client_context.wrap_bio(to_client, to_server, server_hostname="localhost")
+    server = server_context.wrap_bio(to_server, to_client, server_side=True)
+    for peer in (client, server) * 3:
+        with contextlib.suppress(ssl.SSLWantReadError):
+            peer.do_handshake()
+    server.write(b"a")
+    client.read()
+
+
+_MODULE_PREPARERS = {"redis.utils": _cache_redis_version, "ssl": _perform_handshake}
 _PREPARERS = (
     ("botocore.client", "BaseClient", _resolve_operations),
     ("botocore.httpsession", "URLLib3Session", _load_authorities),
@@ -66,6 +98,9 @@ def prepare_libraries() -> None:
         for name in _LAZY_IMPORTS[library]:
             with contextlib.suppress(Exception):
                 importlib.import_module(name)
+    for library in sorted(_MODULE_PREPARERS.keys() & sys.modules.keys()):
+        with contextlib.suppress(Exception):
+            _MODULE_PREPARERS[library]()
     for module_name, class_name, prepare in _PREPARERS:
         for owner in find_library_objects(module_name, class_name):
             with contextlib.suppress(Exception):
