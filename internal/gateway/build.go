@@ -53,7 +53,7 @@ func chooseBuilders(view *membership.View) (builders []*wire.Member, sharedFeatu
 		hosts = baselineHosts
 	}
 	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
-	return hosts[:min(len(hosts), maxBuilderCount)], sharedFeatures, nil
+	return hosts, sharedFeatures, nil
 }
 
 // build returns a version that hosts have preseeded. bundle is nil if source has the whole root file system.
@@ -62,12 +62,14 @@ func (g *Gateway) build(ctx context.Context, spec *wire.BuildSpec, source *wire.
 	for deadline := time.Now().Add(hostWaitTimeout); err != nil && time.Now().Before(deadline) && clock.Sleep(ctx, hostPollInterval); {
 		builders, features, err = chooseBuilders(g.Members.View())
 	}
-	spec.CpuFeatures = features
+	g.lastBuilders.moveToFront(spec.Function, builders)
+	builders, spec.CpuFeatures = builders[:min(len(builders), maxBuilderCount)], features
 	for startedCount := 0; len(builders) > 0 && startedCount < maxStartedBuildCount; builders = builders[1:] {
 		var built *wire.BuildResponse
 		built, err = g.buildOnHost(ctx, builders[0], &wire.BuildRequest{Part: &wire.BuildRequest_Spec{Spec: spec}, Source: source}, bundle.newReader())
 		switch _, isBundleError := errors.AsType[*api.Problem](err); {
 		case err == nil:
+			g.lastBuilders.recordSuccess(spec.Function, builders[0])
 			g.preseed(ctx, built.Version)
 			return built, nil
 		case isBundleError || status.Code(err) == codes.InvalidArgument || ctx.Err() != nil:

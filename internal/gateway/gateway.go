@@ -68,6 +68,8 @@ type Gateway struct {
 	chunks   chunk.Source
 	// followerCount counts the requests that follow logs.
 	followerCount atomic.Int32
+
+	lastBuilders lastBuilders
 }
 
 // Mount adds the API's routes to mux, and returns the handler for those and for function URLs. It serves
