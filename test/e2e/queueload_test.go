@@ -231,22 +231,30 @@ func TestLoadOfWaitingBuyers(t *testing.T) {
 	}
 }
 
-func TestLoadDuringARelease(t *testing.T) {
-	// Each processor adds 20 restores a second of a function with 300 MB of state.
-	const holdTime, stepTime = 2 * time.Second, 4 * time.Second
-	const source = `
+// In a scaled cluster, each processor adds 20 restores a second of a function with 300 MB of state.
+const holdTime, stepTime = 2 * time.Second, 4 * time.Second
+
+var startInterval = time.Second / time.Duration(20*runtime.NumCPU())
+
+func startScaledCluster(t *testing.T) *testCluster {
+	return startLoadCluster(t, localcluster.Options{Hosts: max(3, runtime.NumCPU()*3/8), Slots: 150, LinkMbit: 1000})
+}
+
+func formatStateSource(multiplier int) string {
+	return fmt.Sprintf(`
 import random, time
 state = [f"{index * %d:020}" for index in range(4000000)]
 def handler(event, context):
     records = [random.choice(state) for _ in range(20)]
     time.sleep(%v)
-    return records`
-	interval := time.Second / time.Duration(20*runtime.NumCPU())
-	perStep := int(stepTime / interval)
-	cluster := startLoadCluster(t, localcluster.Options{Hosts: max(3, runtime.NumCPU()*3/8), Slots: 150, LinkMbit: 1000})
+    return records`, multiplier, holdTime.Seconds())
+}
+
+func TestLoadDuringARelease(t *testing.T) {
+	cluster, perStep := startScaledCluster(t), int(stepTime/startInterval)
 	var versions [2]string
 	for label := range versions {
-		deployment := newPythonDeployment(t, "shop", fmt.Sprintf(source, label+1, holdTime.Seconds()))
+		deployment := newPythonDeployment(t, "shop", formatStateSource(label+1))
 		deployment.NoPromote, deployment.NoReuse = label > 0, true
 		versions[label] = cluster.deploy(t, deployment).Version
 	}
@@ -267,7 +275,7 @@ def handler(event, context):
 	sentAt, results := make([]time.Time, perStep*len(steps)), make([]*client.Invocation, perStep*len(steps))
 	overheads := make([]time.Duration, len(results))
 	runConcurrently(len(results), perStep, func(index int) {
-		time.Sleep(time.Until(opening.Add(time.Duration(index) * interval)))
+		time.Sleep(time.Until(opening.Add(time.Duration(index) * startInterval)))
 		if index%perStep == 0 {
 			_, err := steps[index/perStep].change()
 			acknowledgedAt[index/perStep] = time.Now()

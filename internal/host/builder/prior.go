@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"encoding/binary"
 	"os"
 	"path"
@@ -37,15 +38,15 @@ const (
 	wordSize             = 8
 )
 
-var functionDirectories = []string{bundle.TaskRoot + "/", "/opt/", "/tmp/"}
-
-func isFunctionFile(sandboxPath string) bool {
-	return slices.ContainsFunc(functionDirectories, func(directory string) bool { return strings.HasPrefix(sandboxPath, directory) })
+func (p *usePrior) isFunctionFile(sandboxPath string) bool {
+	return slices.ContainsFunc(p.functionDirectories, func(directory string) bool { return strings.HasPrefix(sandboxPath, directory) })
 }
 
 // usePrior estimates from a checkpoint which chunks its copies need.
 type usePrior struct {
 	directory string
+	// functionDirectories includes the working directory, in which an image has its function. With a slash appended, "/" matches nothing.
+	functionDirectories []string
 	// mappings are in ascending order.
 	mappings []checkpoint.Mapping
 	// fileWeights is keyed by the paths inside the sandbox that the process has mapped or open.
@@ -65,8 +66,9 @@ func loadUsePrior(directory string, mode barrier.Mode) (manifest.EstimateFunc, e
 
 func newUsePrior(directory string, process *checkpoint.Process) *usePrior {
 	p := &usePrior{directory: filepath.Clean(directory), mappings: process.Mappings, fileWeights: map[string]uint8{}}
+	p.functionDirectories = []string{bundle.TaskRoot + "/", "/opt/", "/tmp/", cmp.Or(process.WorkingDirectory, "/") + "/"}
 	for _, mapping := range process.Mappings {
-		if mapping.Protection&unix.PROT_EXEC != 0 || !isFunctionFile(mapping.Path) {
+		if mapping.Protection&unix.PROT_EXEC != 0 || !p.isFunctionFile(mapping.Path) {
 			p.fileWeights[mapping.Path] = weightCode
 		} else if _, isKnown := p.fileWeights[mapping.Path]; !isKnown {
 			p.fileWeights[mapping.Path] = weightDataFile
@@ -91,7 +93,7 @@ func (p *usePrior) estimateWeight(filePath string, data []byte) uint8 {
 		return weightUnused
 	case isUsed:
 		return weight
-	case isFunctionFile(sandboxPath):
+	case p.isFunctionFile(sandboxPath):
 		return weightFunctionFile
 	}
 	return weightUnused

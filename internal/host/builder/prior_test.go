@@ -19,7 +19,7 @@ func TestPriorOrdersMemoryByPointersAndFilesByUse(t *testing.T) {
 			{Range: checkpoint.Range{Start: 0x702000, End: 0x703000}, Path: "/var/task/native.so"},
 			{Range: checkpoint.Range{Start: 0x7f0000, End: 0x800000}, DataFile: 1},
 		},
-		Files: []checkpoint.File{{Path: "/var/task/seats.db"}},
+		Files: []checkpoint.File{{Path: "/var/task/seats.db"}}, WorkingDirectory: "/app",
 	})
 	estimate := func(path string, words ...uint64) uint8 {
 		data, err := binary.Append(nil, binary.LittleEndian, words)
@@ -35,5 +35,6 @@ func TestPriorOrdersMemoryByPointersAndFilesByUse(t *testing.T) {
 	require.EqualValues(t, weightDataFile, estimate("tmp/1"))
 	require.EqualValues(t, weightDataFile, estimate("root/var/task/model.bin"))
 	require.EqualValues(t, weightCode, estimate("root/var/task/native.so"))
+	require.EqualValues(t, weightFunctionFile, estimate("root/app/template.html"))
 	require.Zero(t, estimate("root/var/lang/lib/turtle.py"))
 }
