@@ -768,8 +768,10 @@ func (x *GetRequest) GetWaitMs() uint32 {
 type BodyReference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An ID is used again only after its bucket has expired, so this tells its results apart.
-	BucketId      uint64 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	ByteCount     uint32 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	BucketId  uint64 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	ByteCount uint32 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// Unset if the parts are records. Since cluster version 6.
+	Payload       *PayloadReference `protobuf:"bytes,90,opt,name=payload,proto3" json:"payload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,13 +820,22 @@ func (x *BodyReference) GetByteCount() uint32 {
 	return 0
 }
 
+func (x *BodyReference) GetPayload() *PayloadReference {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
 type ReadResultPartRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Function      string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
-	InvocationId  string                 `protobuf:"bytes,3,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
-	BucketId      uint64                 `protobuf:"varint,4,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	PartIndex     uint32                 `protobuf:"varint,5,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Shard        uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Function     string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
+	InvocationId string                 `protobuf:"bytes,3,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	BucketId     uint64                 `protobuf:"varint,4,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	PartIndex    uint32                 `protobuf:"varint,5,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	// From the BodyReference.
+	Payload       *PayloadReference `protobuf:"bytes,90,opt,name=payload,proto3" json:"payload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -892,6 +903,13 @@ func (x *ReadResultPartRequest) GetPartIndex() uint32 {
 		return x.PartIndex
 	}
 	return 0
+}
+
+func (x *ReadResultPartRequest) GetPayload() *PayloadReference {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
 }
 
 type ResultPart struct {
@@ -2434,8 +2452,10 @@ type FailedEvent struct {
 	// A cluster time before every submit of the replay, or zero if there has been none. Since cluster version 5.
 	ReplayIntentUnixNs int64 `protobuf:"varint,8,opt,name=replay_intent_unix_ns,json=replayIntentUnixNs,proto3" json:"replay_intent_unix_ns,omitempty"`
 	// The invocation was submitted to the queue, and so is its replay. Since cluster version 6.
-	WasQueued     bool   `protobuf:"varint,60,opt,name=was_queued,json=wasQueued,proto3" json:"was_queued,omitempty"`
-	Qualifier     string `protobuf:"bytes,80,opt,name=qualifier,proto3" json:"qualifier,omitempty"`
+	WasQueued bool `protobuf:"varint,60,opt,name=was_queued,json=wasQueued,proto3" json:"was_queued,omitempty"`
+	// Set in place of event in a shard's state, and never in an answer. Since cluster version 6.
+	EventPayload  *PayloadReference `protobuf:"bytes,90,opt,name=event_payload,json=eventPayload,proto3" json:"event_payload,omitempty"`
+	Qualifier     string            `protobuf:"bytes,80,opt,name=qualifier,proto3" json:"qualifier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2533,6 +2553,13 @@ func (x *FailedEvent) GetWasQueued() bool {
 	return false
 }
 
+func (x *FailedEvent) GetEventPayload() *PayloadReference {
+	if x != nil {
+		return x.EventPayload
+	}
+	return nil
+}
+
 func (x *FailedEvent) GetQualifier() string {
 	if x != nil {
 		return x.Qualifier
@@ -2544,7 +2571,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\bburst.v1\x1a\rbacklog.proto\x1a\fcommon.proto\x1a\vqueue.proto\x1a\rrouting.proto\"^\n" +
+	"\fledger.proto\x12\bburst.v1\x1a\rbacklog.proto\x1a\fcommon.proto\x1a\rpayload.proto\x1a\vqueue.proto\x1a\rrouting.proto\"^\n" +
 	"\vLedgerCalls\x12*\n" +
 	"\x05calls\x18\x01 \x03(\v2\x14.burst.v1.LedgerCallR\x05calls\x12#\n" +
 	"\rcancelled_ids\x18\x02 \x03(\x04R\fcancelledIds\"\x89\x01\n" +
@@ -2598,18 +2625,20 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"K\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\x81\x01\n" +
 	"\rBodyReference\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x02 \x01(\rR\tbyteCount\"\xaa\x01\n" +
+	"byte_count\x18\x02 \x01(\rR\tbyteCount\x124\n" +
+	"\apayload\x18Z \x01(\v2\x1a.burst.v1.PayloadReferenceR\apayload\"\xe0\x01\n" +
 	"\x15ReadResultPartRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12\x1b\n" +
 	"\tbucket_id\x18\x04 \x01(\x04R\bbucketId\x12\x1d\n" +
 	"\n" +
-	"part_index\x18\x05 \x01(\rR\tpartIndex\" \n" +
+	"part_index\x18\x05 \x01(\rR\tpartIndex\x124\n" +
+	"\apayload\x18Z \x01(\v2\x1a.burst.v1.PayloadReferenceR\apayload\" \n" +
 	"\n" +
 	"ResultPart\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\xf0\x02\n" +
@@ -2748,7 +2777,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x13RecallTokensRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
-	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\"\xac\x03\n" +
+	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\"\xed\x03\n" +
 	"\vFailedEvent\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
 	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +
@@ -2760,7 +2789,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1bearliest_completion_unix_ns\x18\a \x01(\x03R\x18earliestCompletionUnixNs\x121\n" +
 	"\x15replay_intent_unix_ns\x18\b \x01(\x03R\x12replayIntentUnixNs\x12\x1d\n" +
 	"\n" +
-	"was_queued\x18< \x01(\bR\twasQueued\x12\x1c\n" +
+	"was_queued\x18< \x01(\bR\twasQueued\x12?\n" +
+	"\revent_payload\x18Z \x01(\v2\x1a.burst.v1.PayloadReferenceR\feventPayload\x12\x1c\n" +
 	"\tqualifier\x18P \x01(\tR\tqualifierB\x0e\n" +
 	"\f_is_replayed*k\n" +
 	"\n" +
@@ -2853,18 +2883,19 @@ var file_ledger_proto_goTypes = []any{
 	nil,                            // 36: burst.v1.ShardStatus.BacklogsEntry
 	(*CallContext)(nil),            // 37: burst.v1.CallContext
 	(*FunctionURL)(nil),            // 38: burst.v1.FunctionURL
-	(*Result)(nil),                 // 39: burst.v1.Result
-	(*Version)(nil),                // 40: burst.v1.Version
-	(*FunctionRouting)(nil),        // 41: burst.v1.FunctionRouting
-	(*QueueRank)(nil),              // 42: burst.v1.QueueRank
-	(*BacklogStatus)(nil),          // 43: burst.v1.BacklogStatus
-	(*Empty)(nil),                  // 44: burst.v1.Empty
-	(*CheckCallRequest)(nil),       // 45: burst.v1.CheckCallRequest
-	(*BacklogProgressRequest)(nil), // 46: burst.v1.BacklogProgressRequest
-	(*CancelRequest)(nil),          // 47: burst.v1.CancelRequest
-	(*CallStatus)(nil),             // 48: burst.v1.CallStatus
-	(*BacklogProgress)(nil),        // 49: burst.v1.BacklogProgress
-	(*CancelResponse)(nil),         // 50: burst.v1.CancelResponse
+	(*PayloadReference)(nil),       // 39: burst.v1.PayloadReference
+	(*Result)(nil),                 // 40: burst.v1.Result
+	(*Version)(nil),                // 41: burst.v1.Version
+	(*FunctionRouting)(nil),        // 42: burst.v1.FunctionRouting
+	(*QueueRank)(nil),              // 43: burst.v1.QueueRank
+	(*BacklogStatus)(nil),          // 44: burst.v1.BacklogStatus
+	(*Empty)(nil),                  // 45: burst.v1.Empty
+	(*CheckCallRequest)(nil),       // 46: burst.v1.CheckCallRequest
+	(*BacklogProgressRequest)(nil), // 47: burst.v1.BacklogProgressRequest
+	(*CancelRequest)(nil),          // 48: burst.v1.CancelRequest
+	(*CallStatus)(nil),             // 49: burst.v1.CallStatus
+	(*BacklogProgress)(nil),        // 50: burst.v1.BacklogProgress
+	(*CancelResponse)(nil),         // 51: burst.v1.CancelResponse
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
@@ -2875,60 +2906,63 @@ var file_ledger_proto_depIdxs = []int32{
 	0,  // 5: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
 	37, // 6: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
 	38, // 7: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
-	33, // 8: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
-	16, // 9: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
-	16, // 10: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
-	18, // 11: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
-	34, // 12: burst.v1.FunctionActivity.versions:type_name -> burst.v1.FunctionActivity.VersionsEntry
-	1,  // 13: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	39, // 14: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	10, // 15: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	40, // 16: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	41, // 17: burst.v1.SetFunctionRequest.routing:type_name -> burst.v1.FunctionRouting
-	35, // 18: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	36, // 19: burst.v1.ShardStatus.backlogs:type_name -> burst.v1.ShardStatus.BacklogsEntry
-	24, // 20: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	42, // 21: burst.v1.AcquireTokensRequest.ranks:type_name -> burst.v1.QueueRank
-	37, // 22: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
-	19, // 23: burst.v1.FunctionActivity.VersionsEntry.value:type_name -> burst.v1.VersionActivity
-	43, // 24: burst.v1.ShardStatus.BacklogsEntry.value:type_name -> burst.v1.BacklogStatus
-	14, // 25: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	11, // 26: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	9,  // 27: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	27, // 28: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
-	28, // 29: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
-	22, // 30: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
-	7,  // 31: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	44, // 32: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	21, // 33: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	22, // 34: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	25, // 35: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	31, // 36: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	25, // 37: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
-	45, // 38: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
-	46, // 39: burst.v1.Ledger.AwaitBacklogProgress:input_type -> burst.v1.BacklogProgressRequest
-	47, // 40: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
-	15, // 41: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	12, // 42: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	32, // 43: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	44, // 44: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
-	29, // 45: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
-	30, // 46: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
-	8,  // 47: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	17, // 48: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	44, // 49: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	23, // 50: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	26, // 51: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	24, // 52: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	44, // 53: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
-	48, // 54: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
-	49, // 55: burst.v1.Ledger.AwaitBacklogProgress:output_type -> burst.v1.BacklogProgress
-	50, // 56: burst.v1.Ledger.Cancel:output_type -> burst.v1.CancelResponse
-	41, // [41:57] is the sub-list for method output_type
-	25, // [25:41] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	39, // 8: burst.v1.BodyReference.payload:type_name -> burst.v1.PayloadReference
+	39, // 9: burst.v1.ReadResultPartRequest.payload:type_name -> burst.v1.PayloadReference
+	33, // 10: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
+	16, // 11: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
+	16, // 12: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
+	18, // 13: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
+	34, // 14: burst.v1.FunctionActivity.versions:type_name -> burst.v1.FunctionActivity.VersionsEntry
+	1,  // 15: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
+	40, // 16: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	10, // 17: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
+	41, // 18: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	42, // 19: burst.v1.SetFunctionRequest.routing:type_name -> burst.v1.FunctionRouting
+	35, // 20: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	36, // 21: burst.v1.ShardStatus.backlogs:type_name -> burst.v1.ShardStatus.BacklogsEntry
+	24, // 22: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	43, // 23: burst.v1.AcquireTokensRequest.ranks:type_name -> burst.v1.QueueRank
+	37, // 24: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
+	39, // 25: burst.v1.FailedEvent.event_payload:type_name -> burst.v1.PayloadReference
+	19, // 26: burst.v1.FunctionActivity.VersionsEntry.value:type_name -> burst.v1.VersionActivity
+	44, // 27: burst.v1.ShardStatus.BacklogsEntry.value:type_name -> burst.v1.BacklogStatus
+	14, // 28: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	11, // 29: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	9,  // 30: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	27, // 31: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
+	28, // 32: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
+	22, // 33: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
+	7,  // 34: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	45, // 35: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	21, // 36: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	22, // 37: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	25, // 38: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	31, // 39: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	25, // 40: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
+	46, // 41: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
+	47, // 42: burst.v1.Ledger.AwaitBacklogProgress:input_type -> burst.v1.BacklogProgressRequest
+	48, // 43: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
+	15, // 44: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	12, // 45: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	32, // 46: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	45, // 47: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	29, // 48: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
+	30, // 49: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
+	8,  // 50: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	17, // 51: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	45, // 52: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	23, // 53: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	26, // 54: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	24, // 55: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	45, // 56: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	49, // 57: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
+	50, // 58: burst.v1.Ledger.AwaitBacklogProgress:output_type -> burst.v1.BacklogProgress
+	51, // 59: burst.v1.Ledger.Cancel:output_type -> burst.v1.CancelResponse
+	44, // [44:60] is the sub-list for method output_type
+	28, // [28:44] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2938,6 +2972,7 @@ func file_ledger_proto_init() {
 	}
 	file_backlog_proto_init()
 	file_common_proto_init()
+	file_payload_proto_init()
 	file_queue_proto_init()
 	file_routing_proto_init()
 	file_ledger_proto_msgTypes[30].OneofWrappers = []any{}

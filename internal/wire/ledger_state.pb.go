@@ -193,7 +193,9 @@ type LedgerRecord struct {
 	// The suspension has used an attempt, which the move that ends it may return. Since cluster version 6.
 	IsAttemptRefundable bool `protobuf:"varint,69,opt,name=is_attempt_refundable,json=isAttemptRefundable,proto3" json:"is_attempt_refundable,omitempty"`
 	// As in SubmitRequest. Since cluster version 6.
-	Qualifier     string `protobuf:"bytes,80,opt,name=qualifier,proto3" json:"qualifier,omitempty"`
+	Qualifier string `protobuf:"bytes,80,opt,name=qualifier,proto3" json:"qualifier,omitempty"`
+	// Set in place of the event of an Accept or an Enqueue. Since cluster version 6.
+	EventPayload  *PayloadReference `protobuf:"bytes,90,opt,name=event_payload,json=eventPayload,proto3" json:"event_payload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +424,13 @@ func (x *LedgerRecord) GetQualifier() string {
 		return x.Qualifier
 	}
 	return ""
+}
+
+func (x *LedgerRecord) GetEventPayload() *PayloadReference {
+	if x != nil {
+		return x.EventPayload
+	}
+	return nil
 }
 
 // LedgerResult is a completed invocation.
@@ -1149,10 +1158,12 @@ type LedgerCommand_Complete struct {
 	Run    *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	Result *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	// These four are only in commands without a version. The ledger's compat.go describes them.
-	UseParts      bool `protobuf:"varint,3,opt,name=use_parts,json=useParts,proto3" json:"use_parts,omitempty"`
-	KeepsEvent    bool `protobuf:"varint,4,opt,name=keeps_event,json=keepsEvent,proto3" json:"keeps_event,omitempty"`
-	CountsUsage   bool `protobuf:"varint,5,opt,name=counts_usage,json=countsUsage,proto3" json:"counts_usage,omitempty"`
-	TracksReplay  bool `protobuf:"varint,6,opt,name=tracks_replay,json=tracksReplay,proto3" json:"tracks_replay,omitempty"`
+	UseParts     bool `protobuf:"varint,3,opt,name=use_parts,json=useParts,proto3" json:"use_parts,omitempty"`
+	KeepsEvent   bool `protobuf:"varint,4,opt,name=keeps_event,json=keepsEvent,proto3" json:"keeps_event,omitempty"`
+	CountsUsage  bool `protobuf:"varint,5,opt,name=counts_usage,json=countsUsage,proto3" json:"counts_usage,omitempty"`
+	TracksReplay bool `protobuf:"varint,6,opt,name=tracks_replay,json=tracksReplay,proto3" json:"tracks_replay,omitempty"`
+	// Set in place of result.body. Since cluster version 6.
+	BodyPayload   *PayloadReference `protobuf:"bytes,90,opt,name=body_payload,json=bodyPayload,proto3" json:"body_payload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1227,6 +1238,13 @@ func (x *LedgerCommand_Complete) GetTracksReplay() bool {
 		return x.TracksReplay
 	}
 	return false
+}
+
+func (x *LedgerCommand_Complete) GetBodyPayload() *PayloadReference {
+	if x != nil {
+		return x.BodyPayload
+	}
+	return nil
 }
 
 // Retry is a Move with retry_unix_ns. It is only in logs of cluster version 3.
@@ -1672,13 +1690,13 @@ var File_ledger_state_proto protoreflect.FileDescriptor
 
 const file_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x12ledger_state.proto\x12\bburst.v1\x1a\rbacklog.proto\x1a\fcommon.proto\x1a\vfence.proto\x1a\rjournal.proto\x1a\fledger.proto\x1a\vqueue.proto\"l\n" +
+	"\x12ledger_state.proto\x12\bburst.v1\x1a\rbacklog.proto\x1a\fcommon.proto\x1a\vfence.proto\x1a\rjournal.proto\x1a\fledger.proto\x1a\rpayload.proto\x1a\vqueue.proto\"l\n" +
 	"\n" +
 	"LedgerSlot\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xe5\b\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xa6\t\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -1715,7 +1733,8 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x10backlog_position\x18> \x01(\v2\x19.burst.v1.BacklogPositionR\x0fbacklogPosition\x12*\n" +
 	"\x11promotion_unix_ns\x18? \x01(\x03R\x0fpromotionUnixNs\x122\n" +
 	"\x15is_attempt_refundable\x18E \x01(\bR\x13isAttemptRefundable\x12\x1c\n" +
-	"\tqualifier\x18P \x01(\tR\tqualifier\"^\n" +
+	"\tqualifier\x18P \x01(\tR\tqualifier\x12?\n" +
+	"\revent_payload\x18Z \x01(\v2\x1a.burst.v1.PayloadReferenceR\feventPayload\"^\n" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +
 	"event_hash\x18\x01 \x01(\fR\teventHash\x12/\n" +
@@ -1734,7 +1753,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12&\n" +
 	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xbd\x14\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xfc\x14\n" +
 	"\rLedgerCommand\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
@@ -1767,7 +1786,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\rretry_unix_ns\x18\x05 \x01(\x03R\vretryUnixNs\x12\x19\n" +
 	"\bcall_ids\x18\x06 \x03(\tR\acallIds\x12*\n" +
 	"\x11is_attempt_exempt\x18\a \x01(\bR\x0fisAttemptExempt\x12:\n" +
-	"\rawaited_calls\x18< \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x1a\xdd\x01\n" +
+	"\rawaited_calls\x18< \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x1a\x9c\x02\n" +
 	"\bComplete\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x06result\x18\x02 \x01(\v2\x10.burst.v1.ResultR\x06result\x12\x1b\n" +
@@ -1775,7 +1794,8 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\vkeeps_event\x18\x04 \x01(\bR\n" +
 	"keepsEvent\x12!\n" +
 	"\fcounts_usage\x18\x05 \x01(\bR\vcountsUsage\x12#\n" +
-	"\rtracks_replay\x18\x06 \x01(\bR\ftracksReplay\x1ar\n" +
+	"\rtracks_replay\x18\x06 \x01(\bR\ftracksReplay\x12=\n" +
+	"\fbody_payload\x18Z \x01(\v2\x1a.burst.v1.PayloadReferenceR\vbodyPayload\x1ar\n" +
 	"\x05Retry\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x1e\n" +
 	"\vdue_unix_ns\x18\x02 \x01(\x03R\tdueUnixNs\x12&\n" +
@@ -1854,16 +1874,17 @@ var file_ledger_state_proto_goTypes = []any{
 	(*CallContext)(nil),                 // 19: burst.v1.CallContext
 	(*AwaitedCall)(nil),                 // 20: burst.v1.AwaitedCall
 	(*BacklogPosition)(nil),             // 21: burst.v1.BacklogPosition
-	(*InvocationState)(nil),             // 22: burst.v1.InvocationState
-	(*TokenHolding)(nil),                // 23: burst.v1.TokenHolding
-	(*SetFunctionRequest)(nil),          // 24: burst.v1.SetFunctionRequest
-	(*MarkReplayedRequest)(nil),         // 25: burst.v1.MarkReplayedRequest
-	(*AppendJournalRequest)(nil),        // 26: burst.v1.AppendJournalRequest
-	(*Fence)(nil),                       // 27: burst.v1.Fence
-	(CallerKind)(0),                     // 28: burst.v1.CallerKind
-	(*RunID)(nil),                       // 29: burst.v1.RunID
-	(*Result)(nil),                      // 30: burst.v1.Result
-	(*AcquireTokensRequest)(nil),        // 31: burst.v1.AcquireTokensRequest
+	(*PayloadReference)(nil),            // 22: burst.v1.PayloadReference
+	(*InvocationState)(nil),             // 23: burst.v1.InvocationState
+	(*TokenHolding)(nil),                // 24: burst.v1.TokenHolding
+	(*SetFunctionRequest)(nil),          // 25: burst.v1.SetFunctionRequest
+	(*MarkReplayedRequest)(nil),         // 26: burst.v1.MarkReplayedRequest
+	(*AppendJournalRequest)(nil),        // 27: burst.v1.AppendJournalRequest
+	(*Fence)(nil),                       // 28: burst.v1.Fence
+	(CallerKind)(0),                     // 29: burst.v1.CallerKind
+	(*RunID)(nil),                       // 30: burst.v1.RunID
+	(*Result)(nil),                      // 31: burst.v1.Result
+	(*AcquireTokensRequest)(nil),        // 32: burst.v1.AcquireTokensRequest
 }
 var file_ledger_state_proto_depIdxs = []int32{
 	18, // 0: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
@@ -1872,42 +1893,44 @@ var file_ledger_state_proto_depIdxs = []int32{
 	0,  // 3: burst.v1.LedgerRecord.state:type_name -> burst.v1.RecordState
 	20, // 4: burst.v1.LedgerRecord.awaited_calls:type_name -> burst.v1.AwaitedCall
 	21, // 5: burst.v1.LedgerRecord.backlog_position:type_name -> burst.v1.BacklogPosition
-	22, // 6: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	7,  // 7: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	23, // 8: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	8,  // 9: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	9,  // 10: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	10, // 11: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	24, // 12: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	13, // 13: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	14, // 14: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	12, // 15: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	11, // 16: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
-	25, // 17: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
-	26, // 18: burst.v1.LedgerCommand.append_journal:type_name -> burst.v1.AppendJournalRequest
-	15, // 19: burst.v1.LedgerCommand.enqueue:type_name -> burst.v1.LedgerCommand.Enqueue
-	16, // 20: burst.v1.LedgerCommand.promote:type_name -> burst.v1.LedgerCommand.Promote
-	17, // 21: burst.v1.LedgerCommand.cancel_backlog:type_name -> burst.v1.LedgerCommand.CancelBacklog
-	27, // 22: burst.v1.LedgerCommand.raise_fence:type_name -> burst.v1.Fence
-	2,  // 23: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	28, // 24: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	29, // 25: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	1,  // 26: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	20, // 27: burst.v1.LedgerCommand.Move.awaited_calls:type_name -> burst.v1.AwaitedCall
-	29, // 28: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	30, // 29: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	29, // 30: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
-	31, // 31: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	23, // 32: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	2,  // 33: burst.v1.LedgerCommand.Enqueue.record:type_name -> burst.v1.LedgerRecord
-	28, // 34: burst.v1.LedgerCommand.Enqueue.caller_kind:type_name -> burst.v1.CallerKind
-	29, // 35: burst.v1.LedgerCommand.Promote.run:type_name -> burst.v1.RunID
-	1,  // 36: burst.v1.LedgerCommand.Promote.slot:type_name -> burst.v1.LedgerSlot
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	22, // 6: burst.v1.LedgerRecord.event_payload:type_name -> burst.v1.PayloadReference
+	23, // 7: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	7,  // 8: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	24, // 9: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	8,  // 10: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	9,  // 11: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	10, // 12: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	25, // 13: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	13, // 14: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	14, // 15: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	12, // 16: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	11, // 17: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
+	26, // 18: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
+	27, // 19: burst.v1.LedgerCommand.append_journal:type_name -> burst.v1.AppendJournalRequest
+	15, // 20: burst.v1.LedgerCommand.enqueue:type_name -> burst.v1.LedgerCommand.Enqueue
+	16, // 21: burst.v1.LedgerCommand.promote:type_name -> burst.v1.LedgerCommand.Promote
+	17, // 22: burst.v1.LedgerCommand.cancel_backlog:type_name -> burst.v1.LedgerCommand.CancelBacklog
+	28, // 23: burst.v1.LedgerCommand.raise_fence:type_name -> burst.v1.Fence
+	2,  // 24: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	29, // 25: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	30, // 26: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	1,  // 27: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	20, // 28: burst.v1.LedgerCommand.Move.awaited_calls:type_name -> burst.v1.AwaitedCall
+	30, // 29: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	31, // 30: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	22, // 31: burst.v1.LedgerCommand.Complete.body_payload:type_name -> burst.v1.PayloadReference
+	30, // 32: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
+	32, // 33: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	24, // 34: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	2,  // 35: burst.v1.LedgerCommand.Enqueue.record:type_name -> burst.v1.LedgerRecord
+	29, // 36: burst.v1.LedgerCommand.Enqueue.caller_kind:type_name -> burst.v1.CallerKind
+	30, // 37: burst.v1.LedgerCommand.Promote.run:type_name -> burst.v1.RunID
+	1,  // 38: burst.v1.LedgerCommand.Promote.slot:type_name -> burst.v1.LedgerSlot
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_ledger_state_proto_init() }
@@ -1920,6 +1943,7 @@ func file_ledger_state_proto_init() {
 	file_fence_proto_init()
 	file_journal_proto_init()
 	file_ledger_proto_init()
+	file_payload_proto_init()
 	file_queue_proto_init()
 	file_ledger_state_proto_msgTypes[5].OneofWrappers = []any{
 		(*LedgerCommand_Accept_)(nil),

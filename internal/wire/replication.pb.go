@@ -1705,8 +1705,10 @@ type StoreReport struct {
 	FounderId uint64 `protobuf:"fixed64,23,opt,name=founder_id,json=founderId,proto3" json:"founder_id,omitempty"`
 	// The groups whose first state the sender is about to write.
 	FoundingGroups []uint32 `protobuf:"varint,24,rep,packed,name=founding_groups,json=foundingGroups,proto3" json:"founding_groups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A replica's state keeps a payload whose file is missing or damaged.
+	LacksPayloads bool `protobuf:"varint,90,opt,name=lacks_payloads,json=lacksPayloads,proto3" json:"lacks_payloads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1835,6 +1837,13 @@ func (x *StoreReport) GetFoundingGroups() []uint32 {
 		return x.FoundingGroups
 	}
 	return nil
+}
+
+func (x *StoreReport) GetLacksPayloads() bool {
+	if x != nil {
+		return x.LacksPayloads
+	}
+	return false
 }
 
 type ReplicaReport struct {
@@ -2938,7 +2947,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
-	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\xf8\x05\n" +
+	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\x9f\x06\n" +
 	"\vStoreReport\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\x120\n" +
 	"\x14has_damaged_database\x18\x02 \x01(\bR\x12hasDamagedDatabase\x12*\n" +
@@ -2955,7 +2964,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x14result_retentions_ns\x18\x12 \x03(\v2-.burst.v1.StoreReport.ResultRetentionsNsEntryR\x12resultRetentionsNs\x12\x1d\n" +
 	"\n" +
 	"founder_id\x18\x17 \x01(\x06R\tfounderId\x12'\n" +
-	"\x0ffounding_groups\x18\x18 \x03(\rR\x0efoundingGroups\x1aE\n" +
+	"\x0ffounding_groups\x18\x18 \x03(\rR\x0efoundingGroups\x12%\n" +
+	"\x0elacks_payloads\x18Z \x01(\bR\rlacksPayloads\x1aE\n" +
 	"\x17ResultRetentionsNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe9\x03\n" +

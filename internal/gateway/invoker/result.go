@@ -51,7 +51,7 @@ func (i *Invoker) WriteResult(ctx context.Context, w http.ResponseWriter, header
 
 // newPartRequest returns the request for the first part of a body.
 func (i *Invoker) newPartRequest(function, id string, reference *wire.BodyReference) *wire.ReadResultPartRequest {
-	return &wire.ReadResultPartRequest{Shard: i.config.Router.ShardFor(function, id), Function: function, InvocationId: id, BucketId: reference.BucketId}
+	return &wire.ReadResultPartRequest{Shard: i.config.Router.ShardFor(function, id), Function: function, InvocationId: id, BucketId: reference.BucketId, Payload: reference.Payload}
 }
 
 func (i *Invoker) readPart(ctx context.Context, request *wire.ReadResultPartRequest) ([]byte, error) {

@@ -279,7 +279,7 @@ func (f *fixture) get(id string, wait time.Duration) *wire.InvocationState {
 // readBody joins the parts of a large result.
 func (f *fixture) readBody(id string, state *wire.InvocationState) []byte {
 	body, reference := state.GetResult().GetBody(), state.BodyReference
-	request := &wire.ReadResultPartRequest{Shard: f.router.ShardFor(testFunction, id), Function: testFunction, InvocationId: id, BucketId: reference.GetBucketId()}
+	request := &wire.ReadResultPartRequest{Shard: f.router.ShardFor(testFunction, id), Function: testFunction, InvocationId: id, BucketId: reference.GetBucketId(), Payload: reference.GetPayload()}
 	for ; len(body) < int(reference.GetByteCount()); request.PartIndex++ {
 		part, err := callLedger(f, request.Shard, wire.LedgerClient.ReadResultPart, request)
 		require.NoError(f.tb, err)
@@ -442,6 +442,23 @@ func TestLargeResultsCommitOnceAcrossAFailover(t *testing.T) {
 
 	request := &wire.ReadResultPartRequest{Shard: f.router.ShardFor(testFunction, "0"), Function: testFunction, InvocationId: "0", BucketId: 9}
 	_, err := callLedger(f, request.Shard, wire.LedgerClient.ReadResultPart, request)
+	require.Equal(t, codes.NotFound, status.Code(err))
+}
+
+func TestLargeEventOfAFailureIsReadAfterAFailover(t *testing.T) {
+	f := startFixture(t, 0, 0)
+	f.functionError = "KeyError"
+	close(f.gate)
+	event, shard := bytes.Repeat([]byte("0123456789"), 30<<10), f.router.ShardFor(testFunction, "a")
+	state := f.submit("a", event, true)
+	require.NotNil(t, state.GetBodyReference().GetPayload())
+	f.cluster.Kill(f.cluster.Leader(shard))
+	failed, err := callLedger(f, shard, wire.LedgerClient.ReadFailedEvent, &wire.GetRequest{Shard: shard, Function: testFunction, InvocationId: "a"})
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(event, failed.Event) && bytes.Equal(event, f.readBody("a", state)))
+
+	request := &wire.ReadResultPartRequest{Shard: shard, Function: testFunction, InvocationId: "a", BucketId: 9, Payload: state.BodyReference.Payload}
+	_, err = callLedger(f, shard, wire.LedgerClient.ReadResultPart, request)
 	require.Equal(t, codes.NotFound, status.Code(err))
 }
 

@@ -40,7 +40,9 @@ func (l *leader) StartTimer(delay time.Duration, expire func()) func() bool {
 
 func (l *leader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome)) {
 	command.Version = l.service.config.Endpoint.GetClusterVersion()
-	l.proposals = append(l.proposals, proposal{command, done})
+	if !l.proposeIfLarge(command, done) {
+		l.proposals = append(l.proposals, proposal{command, done})
+	}
 }
 
 func (l *leader) ConfirmLeader(done func()) { l.confirmations = append(l.confirmations, done) }

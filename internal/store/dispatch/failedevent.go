@@ -32,6 +32,11 @@ func (s *server) ReadFailedEvent(ctx context.Context, request *wire.GetRequest) 
 	case event == nil:
 		return nil, status.Errorf(codes.NotFound, "function %q has no event for invocation %q; an event is kept if its invocation has failed, for as long as the result",
 			key.Function, key.InvocationID)
+	case event.EventPayload != nil:
+		if event.Event, err = l.group.ReadPayload(ctx, event.EventPayload.GetPayload()); err != nil {
+			return nil, newPayloadError(err)
+		}
+		event.EventPayload = nil
 	}
 	return event, config.Endpoint.WaitToSend(ctx, transport.ClassBulk, len(event.Event))
 }

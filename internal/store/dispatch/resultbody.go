@@ -20,12 +20,12 @@ func (s *server) ReadResultPart(ctx context.Context, request *wire.ReadResultPar
 	if err != nil {
 		return nil, err
 	}
-	part, err := l.readPart(request)
+	part, err := l.readPart(ctx, request)
 	if status.Code(err) == codes.NotFound {
 		// The result is stored whole, or has expired, or a later leader saved it. The commit excludes the last.
 		split := &wire.LedgerCommand_SplitResult{Function: request.Function, InvocationId: request.InvocationId}
 		if err = l.commitCommand(ctx, &wire.LedgerCommand{Kind: &wire.LedgerCommand_SplitResult_{SplitResult: split}}); err == nil {
-			part, err = l.readPart(request)
+			part, err = l.readPart(ctx, request)
 		}
 	}
 	if err != nil {
@@ -34,7 +34,10 @@ func (s *server) ReadResultPart(ctx context.Context, request *wire.ReadResultPar
 	return part, s.service.config.Endpoint.WaitToSend(ctx, transport.ClassBulk, len(part.Data))
 }
 
-func (l *leader) readPart(request *wire.ReadResultPartRequest) (*wire.ResultPart, error) {
+func (l *leader) readPart(ctx context.Context, request *wire.ReadResultPartRequest) (*wire.ResultPart, error) {
+	if request.Payload != nil {
+		return l.readPayloadPart(ctx, request)
+	}
 	key, part, found := ledger.Key{Function: request.Function, InvocationID: request.InvocationId}, &wire.ResultPart{}, false
 	if !l.readState(func(state kv.Reader) {
 		part.Data, found = ledger.ReadPart(state, key, request.BucketId, request.PartIndex)

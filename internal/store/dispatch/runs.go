@@ -82,6 +82,10 @@ func (s *Service) handleAnswer(link *hostLink, answer *wire.ReleaseResponse) {
 	} else {
 		r.finish(answer)
 	}
+	s.sendWaitingEvents(link)
+}
+
+func (s *Service) sendWaitingEvents(link *hostLink) {
 	for len(link.waitingReleases) > 0 && link.unansweredEventBytes < maxUnansweredEventBytes {
 		next := link.waitingReleases[0]
 		link.waitingReleases = slices.Delete(link.waitingReleases, 0, 1)
@@ -90,11 +94,15 @@ func (s *Service) handleAnswer(link *hostLink, answer *wire.ReleaseResponse) {
 }
 
 func (s *Service) sendStoredEvent(link *hostLink, r *release) {
+	if reference := r.leader.ledger.GetEventPayload(ledger.GetRunKey(r.request.Run)); reference != nil {
+		s.sendEventPayload(link, r, reference.GetPayload())
+		return
+	}
 	isFound := false
 	isRead := r.leader.readState(func(state kv.Reader) {
 		r.request.Event, isFound = ledger.ReadEvent(state, ledger.GetRunKey(r.request.Run))
 	})
-	if !isRead || !isFound {
+	if !isRead || !isFound || len(r.request.Event) == 0 { // The ID may have been used again, with a payload.
 		r.finish(nil)
 		return
 	}

@@ -202,7 +202,8 @@ func (l *Ledger) countBacklogRecord(state kv.ReadWriter, record *wire.LedgerReco
 func (l *Ledger) applyEnqueue(state kv.ReadWriter, enqueue *wire.LedgerCommand_Enqueue) Outcome {
 	record := enqueue.Record
 	key, position, version := GetRecordKey(record), record.BacklogPosition, l.getStoredVersion(record.Function)
-	isAdmitted := l.selectStoredVersion(record, enqueue.CallerKind) != nil && l.FitsQuota(record, len(enqueue.Event), enqueue.QuotaBytes)
+	eventBytes := len(enqueue.Event) + int(record.EventPayload.GetByteCount())
+	isAdmitted := l.selectStoredVersion(record, enqueue.CallerKind) != nil && l.FitsQuota(record, eventBytes, enqueue.QuotaBytes)
 	if enqueue.Schedule != "" {
 		isAdmitted = enqueue.Schedule == version.GetConfig().GetSchedule() && position.DueUnixNs > l.backlogs[key.Function].GetScheduleCursorUnixNs()
 		if isAdmitted {
@@ -212,9 +213,10 @@ func (l *Ledger) applyEnqueue(state kv.ReadWriter, enqueue *wire.LedgerCommand_E
 	if known := l.findInvocation(state, key); known.isKnown() || !isAdmitted {
 		return known
 	}
-	record.State, record.EventBytes = wire.RecordState_RECORD_STATE_IN_BACKLOG, uint32(len(enqueue.Event))
+	record.State, record.EventBytes = wire.RecordState_RECORD_STATE_IN_BACKLOG, uint32(eventBytes)
 	position.Epoch, position.DueUnixNs = l.backlogs[key.Function].GetEpoch(), max(0, position.DueUnixNs)
 	state.Set(encodeBacklogKey(backlogEvents, key), enqueue.Event)
+	keepEventPayload(state, record)
 	state.Set(encodeBacklogKey(backlogRecords, key), encodeMessage(record))
 	state.Set(encodeIndexKey(LocateRecord(record)), binary.BigEndian.AppendUint64(nil, uint64(record.ArrivalUnixNs)))
 	l.countBacklogRecord(state, record, 1)

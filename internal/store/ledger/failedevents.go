@@ -34,6 +34,8 @@ func (w *bucketWriter) keepFailedEvent(record *wire.LedgerRecord, tracksReplay b
 			failed.CallContext.RequestId, failed.CallContext.HandlerRequestId = record.CallContext.RequestId, record.CallContext.HandlerRequestId
 		}
 	}
+	failed.EventPayload = record.EventPayload
+	w.keepPayload(record.EventPayload)
 	if tracksReplay {
 		failed.IsReplayed = new(false)
 	}

@@ -38,7 +38,7 @@ func (l *Ledger) HasRecord(key Key) bool {
 	return l.records[key] != nil
 }
 
-// ReadEvent returns a copy of an unfinished invocation's event.
+// ReadEvent returns a copy of an unfinished invocation's event, which is empty if its record has an EventPayload.
 func ReadEvent(state kv.Getter, key Key) (event []byte, found bool) {
 	return state.Get(encodeInvocationKey(tableEvents, key))
 }
@@ -84,6 +84,7 @@ func (l *Ledger) applyAccept(state kv.ReadWriter, commandVersion uint32, accept 
 		record.State = selectState(record, record.CallDepth > 0)
 	}
 	state.Set(encodeInvocationKey(tableEvents, key), accept.Event)
+	keepEventPayload(state, record)
 	l.saveRecord(state, key, record)
 	return Outcome{Record: record}
 }
@@ -156,6 +157,7 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, version uint32, complete *wi
 	}
 	w := &bucketWriter{state: state, bucketID: l.metadata.Buckets[len(l.metadata.Buckets)-1].Id, rootPeriod: record.CallContext.GetChainId().GetRootPeriod()}
 	w.closeJournal(record, complete.Result)
+	w.keepBodyPayload(result, complete.BodyPayload)
 	layout := getResultLayout(version, complete)
 	if layout.usesParts {
 		w.saveInParts(key, result)
@@ -176,6 +178,7 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, version uint32, complete *wi
 	}
 	state.Delete(encodeInvocationKey(tableRecords, key))
 	state.Delete(encodeInvocationKey(tableEvents, key))
+	releaseEventPayload(state, record)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.records, key)

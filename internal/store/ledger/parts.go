@@ -27,7 +27,7 @@ func addBodyReference(result *wire.LedgerResult, bucketID uint64) {
 
 // saveInParts moves the body out of a large result, and so leaves result as FindResult would return it.
 func (w *bucketWriter) saveInParts(key Key, result *wire.LedgerResult) {
-	if addBodyReference(result, w.bucketID); result.State.BodyReference != nil {
+	if addBodyReference(result, w.bucketID); result.State.BodyReference != nil && result.State.BodyReference.Payload == nil {
 		partIndex := uint32(0)
 		for part := range slices.Chunk(result.State.Result.Body, partBytes) {
 			w.set(encodePartKey(w.bucketID, key, partIndex), part)

@@ -181,7 +181,7 @@ func (a *applier) applyCommands(records kv.ReadWriter, entry *raftpb.Entry, batc
 // splitCommands yields the commands of an entry. A change of the configuration has none.
 func splitCommands(entry *raftpb.Entry) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for data := entry.Data; len(data) > 0 && entry.GetType() == raftpb.EntryNormal; {
+		for _, data := cutPayload(entry.Data); len(data) > 0 && entry.GetType() == raftpb.EntryNormal; {
 			command, size := protowire.ConsumeBytes(data)
 			mustSucceed(protowire.ParseError(size))
 			if data = data[size:]; !yield(command[:len(command):len(command)]) {

@@ -47,6 +47,8 @@ type database struct {
 	maxMemTableCount int
 	// chain is used by one goroutine at a time: the one that starts the store, then the log writer.
 	chain writeChain
+	// payloadStores maps a group ID to its *payload.Store.
+	payloadStores sync.Map
 	// closeMutex is held shared by users that Run does not wait for, and exclusively after close.
 	closeMutex sync.RWMutex
 }

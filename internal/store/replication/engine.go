@@ -154,6 +154,8 @@ func (e *engine) run() error {
 		e.tasks.Go(func() error { return r.applier.run(e.ctx) })
 	}
 	e.spawn(e.scrub)
+	e.spawn(e.collectPayloads)
+	e.spawn(e.scrubPayloads)
 	e.connectMembers()
 	e.runLoop()
 	for _, r := range e.orderedReplicas {
@@ -254,6 +256,7 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 	report.DiskSpace, report.HasDeclinedWrites = e.disk.measured, e.tickCount < e.disk.declinedUntilTick
 	report.UnreachableStores, report.LiveStoreIds = e.listUnreachableStores(), e.listLivePeerIDs()
 	report.ResultRetentionsNs = e.exchangeResultRetentions()
+	report.LacksPayloads = e.lacksPayloads()
 	e.reportRefusedCertificate(report)
 	for _, r := range e.orderedReplicas {
 		if r.getDueFounding() != nil {

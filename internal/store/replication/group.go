@@ -156,6 +156,13 @@ func (p *Proposal) resolve(err error) {
 	close(p.done)
 }
 
+func (p *Proposal) resolveBatch(results []any, err error) {
+	if err == nil {
+		p.result = results[0]
+	}
+	p.resolve(err)
+}
+
 // Wait returns the result of Apply. If ctx ends first, the command may still be applied.
 func (p *Proposal) Wait(ctx context.Context) (any, error) {
 	select {
@@ -169,13 +176,7 @@ func (p *Proposal) Wait(ctx context.Context) (any, error) {
 // Submit is SubmitBatch for one command.
 func (g *Group) Submit(command []byte) *Proposal {
 	p := &Proposal{done: make(chan struct{})}
-	err := g.SubmitBatch([][]byte{command}, func(results []any, err error) {
-		if err == nil {
-			p.result = results[0]
-		}
-		p.resolve(err)
-	})
-	if err != nil {
+	if err := g.SubmitBatch([][]byte{command}, p.resolveBatch); err != nil {
 		p.resolve(err)
 	}
 	return p

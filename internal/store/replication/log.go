@@ -27,6 +27,7 @@ func (p position) isBefore(other position) bool {
 
 type logSlot struct {
 	term uint64
+	// size includes the payload that the entry names, which the log keeps too.
 	size int
 	// entry is nil when the entry is on disk only.
 	entry *raftpb.Entry
@@ -46,6 +47,8 @@ type stableLog struct {
 	cachedByteCount int
 	// configurations holds the results of the entries that change the configuration, in log order.
 	configurations []*wire.ReplicaSet
+	// loggedPayloads also covers the entries that are being written, and those whose compaction is.
+	loggedPayloads []loggedPayload
 }
 
 func loadStableLog(db pebble.Reader, groupID uint32) *stableLog {
@@ -55,9 +58,12 @@ func loadStableLog(db pebble.Reader, groupID uint32) *stableLog {
 		if l.slots == nil {
 			l.reset(position{term, index})
 		} else {
-			l.slots = append(l.slots, logSlot{term: term, size: len(value)})
-			l.byteCount += len(value)
-			l.indexConfiguration(&raftpb.Entry{Index: &index, Type: new(raftpb.EntryType(value[entryHeaderSize-1])), Data: value[entryHeaderSize:]})
+			entry := &raftpb.Entry{Index: &index, Type: new(raftpb.EntryType(value[entryHeaderSize-1])), Data: value[entryHeaderSize:]}
+			size := len(value) + countPayloadBytes(entry)
+			l.slots = append(l.slots, logSlot{term: term, size: size})
+			l.byteCount += size
+			l.indexConfiguration(entry)
+			l.notePayloads(entry)
 		}
 		if l.evictedIndex = l.getLast().index; index != l.evictedIndex {
 			mustSucceed(fmt.Errorf("log of group %d has index %d, expected %d", groupID, index, l.evictedIndex))
@@ -114,7 +120,7 @@ func (l *stableLog) append(entries []*raftpb.Entry) {
 	})
 	for _, entry := range entries {
 		l.indexConfiguration(entry)
-		size := entryHeaderSize + len(entry.Data)
+		size := entryHeaderSize + len(entry.Data) + countPayloadBytes(entry)
 		l.slots = append(l.slots, logSlot{term: entry.GetTerm(), size: size, entry: entry})
 		l.byteCount += size
 		l.cachedByteCount += size

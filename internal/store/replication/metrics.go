@@ -9,6 +9,7 @@ import (
 
 type metrics struct {
 	commands, overloads, leaderships, droppedMessages, snapshotBytes, divergences, hedges prometheus.Counter
+	payloadBytes                                                                          prometheus.Counter
 	commitDuration, syncDuration                                                          prometheus.Histogram
 	ledGroups, recoveringReplicas, diskStalled                                            prometheus.Gauge
 }
@@ -30,6 +31,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		leaderships:        newCounter("leaderships_total", "Terms in which this store began to lead a group."),
 		droppedMessages:    newCounter("dropped_messages_total", "Messages dropped because the queue to a peer was full."),
 		snapshotBytes:      newCounter("snapshot_sent_bytes_total", "Bytes of states sent to other stores and to backups."),
+		payloadBytes:       newCounter("payload_bytes_total", "Bytes of large events and results that this store proposed outside the log."),
 		divergences:        newCounter("divergences_total", "Replicas discarded because they lacked records that the leader has."),
 		hedges:             newCounter("hedges_total", "Late commits for which this store turned to its other follower."),
 		commitDuration:     newHistogram("commit_duration_seconds", "Time from the first command of an entry until it is applied."),

@@ -54,6 +54,7 @@ func New(config Config) (*Node, error) {
 	wire.RegisterStorePeerServer(config.Endpoint, n.peers)
 	config.Endpoint.RegisterStream(peerStreamService, transport.StreamOptions{}, func(stream *transport.Stream) { n.peers.serveStream(stream, false) })
 	wire.RegisterShardExportServer(config.Endpoint, &exportService{node: n})
+	wire.RegisterStorePayloadsServer(config.Endpoint, &payloadService{node: n})
 	wire.RegisterStoreAdminServer(config.Endpoint, &adminService{node: n})
 	return n, nil
 }

@@ -54,6 +54,10 @@ func (m *registerMachine) Apply(state kv.ReadWriter, command []byte) any {
 		applyInvocationStep(state, command)
 		return nil
 	}
+	if command[4] == operationPayload {
+		applyPayloadAction(state, command[5], kv.DecodePayload(command[requestHeaderSize:]))
+		return nil
+	}
 	requestKey := command[6:requestHeaderSize]
 	if _, isRepeat := state.Get(requestKey); !isRepeat {
 		state.Set(requestKey, nil)

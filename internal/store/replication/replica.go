@@ -61,6 +61,7 @@ type replica struct {
 	election   election
 	deferral   deferral
 	comparison comparison
+	payloads   replicaPayloads
 	leadership *leadership
 	// initialFloor is the floor with which the replica last started without data. It is zero on a disk that has saved none.
 	initialFloor position
@@ -83,6 +84,7 @@ func newReplica(e *engine, groupID uint32, machine StateMachine) *replica {
 		initialFloor: readInitialFloor(e.db, groupID),
 		emptyAppends: map[uint64]*raftpb.Message{},
 	}
+	r.payloads.initialize(e.db, groupID)
 	readMessage(e.db, makeGroupKey(kindHardState, groupID), r.hardState)
 	state := r.applier.state.Load()
 	r.replicas, r.appliedIndex, r.last = state.Replicas, state.Index, r.getLast()
@@ -162,12 +164,17 @@ func (r *replica) step(message *raftpb.Message) {
 // receive handles a Raft message from a peer.
 func (r *replica) receive(sender *peer, message *raftpb.Message) {
 	switch {
-	case r.raw == nil || !r.filterForRecovery(message) || !r.filterForElection(sender, message) || !r.filterForSpace(message) || !r.filterForDemotion(message):
+	case !r.filterForRole(sender, message) || !r.filterForSpace(message) || !r.filterForPayloads(sender, message):
 	case message.GetSnapshot().GetMetadata().GetIndex() > r.appliedIndex:
 		r.startSnapshotFetch(sender, message)
 	default: // Raft answers any other MsgSnap with its commit index.
 		r.step(message)
 	}
+}
+
+// filterForRole reports whether the replica's present role lets it step a peer's message.
+func (r *replica) filterForRole(sender *peer, message *raftpb.Message) bool {
+	return r.raw != nil && r.filterForRecovery(message) && r.filterForElection(sender, message) && r.filterForDemotion(message)
 }
 
 // receiveHeartbeat handles a group's part of a store's heartbeat. Raft sees it only if it names a new leader.
@@ -258,6 +265,7 @@ func (r *replica) queueAppend(message *raftpb.Message, mustSync bool) {
 		r.adoptState(write.installed)
 	}
 	if count := len(message.Entries); count > 0 {
+		r.notePayloads(message.Entries...)
 		last := position{message.Entries[count-1].GetTerm(), message.Entries[count-1].GetIndex()}
 		write.truncatesSuffix, r.last = last.index < r.last.index, last
 	}
@@ -280,7 +288,7 @@ func (r *replica) queueAppend(message *raftpb.Message, mustSync bool) {
 func (r *replica) adoptState(state *wire.AppliedState) {
 	r.replicas, r.appliedIndex, r.last = state.Replicas, state.Index, position{state.Term, state.Index}
 	r.pendingInstallCount++
-	r.lacksSpace = false
+	r.lacksSpace, r.loggedPayloads = false, nil
 }
 
 func (r *replica) queueWrite(write *logWrite) {
@@ -295,6 +303,7 @@ func (r *replica) finishWrite(write *logWrite) {
 		r.reset(position{write.installed.Term, write.installed.Index})
 	}
 	r.append(write.entries)
+	r.forgetPayloads(write.compactedIndex)
 	for _, response := range write.localResponses {
 		r.step(response)
 	}

@@ -43,7 +43,9 @@ func (a *applier) openSavedState() (*pebble.Snapshot, *wire.AppliedState) {
 // exportState passes a consistent copy of a group's state to send, as header and further parts. It sends
 // the last part only if the records match their checksum.
 func (e *engine) exportState(groupID uint32, send func(*wire.SnapshotPart) error) error {
-	view, state := e.replicas[groupID].applier.openSavedState()
+	r := e.replicas[groupID]
+	view, state, release := r.openExportedState()
+	defer release()
 	defer view.Close()
 	if state.Index == 0 {
 		return status.Errorf(codes.Unavailable, "this store has no replica of group %d", groupID)
@@ -56,6 +58,9 @@ func (e *engine) exportState(groupID uint32, send func(*wire.SnapshotPart) error
 	}
 	var records []byte
 	_, err := verifyRecords(view, groupID, state, func(key, value []byte) (err error) {
+		if value, err = r.exportValue(key, value); err != nil {
+			return err
+		}
 		if records = protowire.AppendBytes(protowire.AppendBytes(records, key), value); len(records) >= snapshotPartBytes {
 			err, records = send(&wire.SnapshotPart{Records: records}), nil
 		}
@@ -142,6 +147,10 @@ func importPart(db *database, header *wire.SnapshotHeader, records []byte) error
 		value, valueSize := protowire.ConsumeBytes(records[max(keySize, 0):])
 		if keySize < 0 || valueSize < 0 {
 			return fmt.Errorf("decode snapshot record: %w", io.ErrUnexpectedEOF)
+		}
+		value, err := db.importValue(header.Group, key, value)
+		if err != nil {
+			return err
 		}
 		insertRecord(batch, prefix, key, value)
 		sum.add(key, value)

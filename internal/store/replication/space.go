@@ -179,7 +179,7 @@ func (r *replica) isSpared(storeID uint64) bool {
 
 // filterForSpace reports whether to step a peer's message.
 func (r *replica) filterForSpace(message *raftpb.Message) bool {
-	byteCount := spaceAmplification * int64(countEntryBytes(message.Entries))
+	byteCount := spaceAmplification*int64(countEntryBytes(message.Entries)) + int64(countPayloadBytes(message.Entries...))
 	isAwaited := func() bool { return message.GetCommit() <= message.GetIndex() && !r.hasQuorumWithout(r.engine.storeID) }
 	if disk := &r.engine.disk; byteCount == 0 || byteCount <= disk.countRoomBytes() || byteCount <= r.countRoomBytes() || isAwaited() {
 		disk.admittedBytes[0] += byteCount

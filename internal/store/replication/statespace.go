@@ -23,12 +23,12 @@ const (
 
 var errNoSpace = status.Error(codes.ResourceExhausted, "the receiving store has no room for the state")
 
-// estimateStateBytes returns the size of a group's state in the tables.
+// estimateStateBytes returns the size of a group's state in the tables, with its payloads.
 func (e *engine) estimateStateBytes(groupID uint32) int64 {
 	prefix := makeRecordPrefix(groupID, e.replicas[groupID].applier.state.Load().Generation)
 	byteCount, err := e.db.EstimateDiskUsage(prefix, makePrefixEnd(prefix))
 	mustSucceed(err)
-	return int64(byteCount)
+	return int64(byteCount) + e.replicas[groupID].payloads.stateBytes.Load()
 }
 
 // stateAdmission accounts for one transfer. The goroutine that fetches calls its methods.

@@ -1,0 +1,169 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/store/payload"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// A store rests for minCollectionInterval after each collection, or for collectionRestFactor times as long as its scans took.
+	// Its garbage therefore stays in proportion to the payloads that it keeps.
+	minCollectionInterval = 500 * time.Millisecond
+	collectionRestFactor  = 30
+)
+
+// collectPayloads deletes the files that neither the log nor the state names, and repairs those that are missing, until the store
+// stops. That covers completions, expiry, commands that were never committed, moved replicas and crashes alike.
+func (e *engine) collectPayloads() {
+	for {
+		var scanTime time.Duration
+		for _, r := range e.orderedReplicas {
+			if err := r.collectPayloads(&scanTime); err != nil && e.ctx.Err() == nil {
+				r.logger.Error("the collection of payloads failed", "error", err)
+			}
+		}
+		if !clock.Sleep(e.ctx, max(minCollectionInterval, collectionRestFactor*scanTime)) {
+			return
+		}
+	}
+}
+
+// collectPayloads reads the log before the state, because an entry leaves the log only after the state has been saved.
+func (r *replica) collectPayloads(scanTime *time.Duration) error {
+	e, files := r.engine, r.payloads.files
+	files.BeginCollection()
+	isLogged, isLost, isReplacing := map[kv.Payload]bool{}, map[kv.Payload]bool{}, false
+	if err := e.call(func() error {
+		r.processReady()
+		isReplacing = r.pendingInstallCount > 0 || r.nextFetchTick == math.MaxInt
+		for _, logged := range r.loggedPayloads {
+			isLogged[logged.payload] = true
+		}
+		if held := r.payloads.held; held != nil {
+			for _, message := range held.messages {
+				r.listUnsyncedPayloads(message) // That counts as a use of the synced ones.
+			}
+		}
+		for named := range r.payloads.lost {
+			isLost[named] = true
+		}
+		return nil
+	}); err != nil || isReplacing {
+		return err
+	}
+	view, state := r.applier.openSavedState()
+	startTime, isKept, stateBytes := time.Now(), map[kv.Payload]bool{}, int64(0)
+	kv.ScanPayloads(newRecordReader(view, r.groupID, state), func(named kv.Payload) {
+		isKept[named], stateBytes = true, stateBytes+int64(named.ByteCount)
+	})
+	mustSucceed(view.Close())
+	r.payloads.stateBytes.Store(stateBytes)
+	stored, err := files.List()
+	if *scanTime += time.Since(startTime); err != nil {
+		return err
+	}
+	var unused []kv.Payload
+	for _, named := range stored {
+		if !isKept[named] && !isLogged[named] {
+			unused = append(unused, named)
+		} else if !isLost[named] {
+			delete(isKept, named)
+		}
+	}
+	r.repairPayloads(isKept, isLost)
+	if len(unused) > 0 {
+		// After a power loss, the log and the state must not name a deleted file again.
+		mustSucceed(e.db.LogData(nil, pebble.Sync))
+	}
+	for _, named := range unused {
+		err = errors.Join(err, files.RemoveUnused(named))
+	}
+	return err
+}
+
+// repairPayloads repairs the state's payloads in isAbsent, and forgets those in wasLost that the state no longer keeps.
+func (r *replica) repairPayloads(isAbsent, wasLost map[kv.Payload]bool) {
+	e := r.engine
+	if len(isAbsent)+len(wasLost) == 0 {
+		return
+	}
+	e.postEvent(func() {
+		for named := range wasLost {
+			delete(r.payloads.lost, named)
+		}
+		for named := range isAbsent {
+			r.payloads.lost[named] = true
+		}
+	})
+	failureCount := 0
+	for named := range isAbsent {
+		if failureCount == maxConcurrentPayloadFetches || e.bulk.waitForTurn(e.ctx, int(named.ByteCount)) != nil {
+			return // The next collection goes on, in another order.
+		}
+		if r.repairPayload(e.ctx, named) != nil {
+			failureCount++
+		}
+	}
+}
+
+// lacksPayloads reports whether a state keeps a payload that is missing or damaged here.
+func (e *engine) lacksPayloads() bool {
+	for _, r := range e.orderedReplicas {
+		for _, isKept := range r.payloads.lost {
+			if isKept {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func describeLostPayloads(name string, report *wire.StoreReport) []string {
+	if !report.GetLacksPayloads() {
+		return nil
+	}
+	return []string{fmt.Sprintf("files of large events or results on store %s are missing or damaged, and it copies them from the other replicas. "+
+		"If this lasts, start any store that is down", name)}
+}
+
+// scrubPayloads verifies every file after the start and then once in each ScrubInterval, until the store stops.
+func (e *engine) scrubPayloads() {
+	limiter := rate.NewLimiter(scrubBytesPerSecond, payload.PartBytes)
+	pace := func(part []byte) error { return limiter.WaitN(e.ctx, len(part)) }
+	for {
+		for _, r := range e.orderedReplicas {
+			stored, _ := r.payloads.files.List() // The collection reports the error.
+			for _, named := range stored {
+				err := r.payloads.files.ReadParts(named, 0, payload.CountParts(named), pace)
+				if e.ctx.Err() != nil {
+					return
+				}
+				// Ensure waits for a write that is under way. The collection repairs the file if the state keeps it.
+				if err != nil && !errors.Is(err, fs.ErrNotExist) && r.payloads.files.Ensure(e.ctx, named, func() ([][]byte, error) { return nil, err }) != nil {
+					e.postEvent(func() { r.suspectPayload(named) })
+				}
+			}
+		}
+		if !clock.Sleep(e.ctx, e.config.ScrubInterval) {
+			return
+		}
+	}
+}
+
+// suspectPayload leaves a payload to the next collection.
+func (r *replica) suspectPayload(named kv.Payload) {
+	if _, isListed := r.payloads.lost[named]; !isListed {
+		r.payloads.lost[named] = false
+	}
+}

@@ -1,0 +1,252 @@
+package replication_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/store/payload"
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// The key of operationPayload is a payloadAction, and its value is the payload.
+	operationPayload = 'p'
+	payloadGroup     = 1
+	payloadPath      = replicationtest.DataDirectory + "/raft/payloads/1"
+)
+
+const (
+	payloadKeep byte = iota
+	payloadKeepInBucket
+	payloadIgnore
+	payloadRelease
+	payloadDeleteBucket
+)
+
+func applyPayloadAction(state kv.ReadWriter, action byte, named kv.Payload) {
+	switch action {
+	case payloadKeep:
+		state.Set(named.EncodeKey(), nil)
+	case payloadKeepInBucket:
+		state.Set(named.EncodeBucketKey(7), nil)
+	case payloadRelease:
+		state.Delete(named.EncodeKey())
+	case payloadDeleteBucket:
+		state.DeleteBucket(7)
+	}
+}
+
+// generatePayload returns the bytes of a payload, which follow from its name.
+func generatePayload(named kv.Payload) []byte {
+	data := make([]byte, named.ByteCount)
+	_, _ = rand.NewChaCha8([32]byte(named.Append(make([]byte, 32-kv.EncodedPayloadBytes)))).Read(data) // never fails
+	return data
+}
+
+func proposePayload(ctx context.Context, group *replication.Group, action byte, named kv.Payload) error {
+	_, err := group.ProposeWithPayload(ctx, makeRequest(payloadGroup, operationPayload, action, named.Append(nil)), named, generatePayload(named))
+	return err
+}
+
+// addPayload repeats its proposal with a new payload until one is acknowledged.
+func (c *testCluster) addPayload(action byte) (named kv.Payload) {
+	c.t.Helper()
+	require.Eventually(c.t, func() bool {
+		group, _ := c.waitForGroup(payloadGroup)
+		named = kv.NewPayload(payload.PartBytes + 100)
+		return proposePayload(c.t.Context(), group, action, named) == nil
+	}, testTimeout, time.Millisecond)
+	return named
+}
+
+func (c *testCluster) changePayload(action byte, named kv.Payload) {
+	c.t.Helper()
+	require.Eventually(c.t, func() bool {
+		group, _ := c.waitForGroup(payloadGroup)
+		_, err := group.Propose(c.t.Context(), makeRequest(payloadGroup, operationPayload, action, named.Append(nil)))
+		return err == nil
+	}, testTimeout, time.Millisecond)
+}
+
+func hasPayload(disk vfs.FS, named kv.Payload) bool {
+	var data []byte
+	err := payload.NewStore(disk, payloadPath).ReadParts(named, 0, payload.CountParts(named), func(part []byte) error {
+		data = append(data, part...)
+		return nil
+	})
+	return err == nil && bytes.Equal(generatePayload(named), data)
+}
+
+// waitForPayloads waits until each of the three stores has an intact file for every one of kept, and no file for any of deleted.
+func (c *testCluster) waitForPayloads(kept, deleted []kv.Payload) {
+	c.t.Helper()
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		for index := range 3 {
+			stored, err := payload.NewStore(c.Disk(index), payloadPath).List()
+			require.NoError(t, err)
+			for _, named := range deleted {
+				require.NotContains(t, stored, named, "store %d", index)
+			}
+			for _, named := range kept {
+				require.True(t, hasPayload(c.Disk(index), named), "store %d lacks %v", index, named)
+			}
+		}
+	}, testTimeout, 100*time.Millisecond)
+}
+
+func damagePayload(t *testing.T, disk vfs.FS, named kv.Payload) {
+	file, err := disk.OpenReadWrite(payloadPath+"/"+named.String(), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{^generatePayload(named)[payload.PartBytes]}, payload.PartBytes)
+	require.NoError(t, err)
+	require.NoError(t, file.Sync())
+	require.NoError(t, file.Close())
+}
+
+func useShortLog(store *replicationtest.Store) {
+	store.Config.MaxLogBytes, store.Config.FailureTimeout = 1, 400*time.Millisecond
+}
+
+// Writers propose payloads while one store after another loses power, its disk or its links. At the end all lose power.
+func TestAcknowledgedPayloadsSurviveFaults(t *testing.T) {
+	t.Parallel()
+	for seed, maxLogBytes := range []int{1, 64 << 20} { // A store catches up from a state, or from the log.
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, replicationtest.Config{ShardCount: 1, UnsyncedDataPercent: 50}, func(store *replicationtest.Store) {
+				useShortLog(store)
+				store.Config.MaxLogBytes = maxLogBytes
+			})
+			random := rand.New(rand.NewPCG(uint64(seed), 0))
+			var mutex sync.Mutex
+			acknowledged := map[kv.Payload]bool{}
+			// The fault is injected after some of the proposals have ended.
+			proposeDuring := func(injectFault func()) {
+				group, _ := c.waitForGroup(payloadGroup)
+				const proposalCount = 8
+				ended := make(chan struct{}, proposalCount)
+				var writers sync.WaitGroup
+				for index := range proposalCount {
+					named := kv.Payload{ID: [2]uint64{random.Uint64(), random.Uint64()}, ByteCount: 1 + random.Uint32N(2*payload.PartBytes)}
+					writers.Go(func() {
+						err := proposePayload(t.Context(), group, byte(index%2), named)
+						mutex.Lock()
+						defer mutex.Unlock()
+						acknowledged[named] = err == nil
+						ended <- struct{}{}
+					})
+				}
+				for range random.IntN(proposalCount) {
+					<-ended
+				}
+				injectFault()
+				writers.Wait()
+			}
+			for _, fault := range random.Perm(3) {
+				index := (c.Leader(payloadGroup) + random.IntN(2)) % 3
+				proposeDuring(func() {
+					if c.SetIsolated(index, true); fault > 0 {
+						c.Kill(index)
+					}
+				})
+				acknowledged[c.addPayload(payloadKeep)] = true
+				if fault == 2 {
+					c.Wipe(index)
+				}
+				if c.SetIsolated(index, false); fault > 0 {
+					c.Restart(index)
+				}
+				c.WaitFullyReplicated()
+			}
+			proposeDuring(func() { c.restartAll(func(int) {}) })
+			maps.DeleteFunc(acknowledged, func(_ kv.Payload, isAcknowledged bool) bool { return !isAcknowledged })
+			c.waitForPayloads(slices.Collect(maps.Keys(acknowledged)), nil)
+		})
+	}
+}
+
+// Without the rule for appends, a collection would still repair the copy of the store that was away, but only afterwards.
+func TestReplicaAcknowledgesNoEntryBeforeItsPayload(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{ShardCount: 1}, nil)
+	leader := c.Leader(payloadGroup)
+	lagging, other := (leader+1)%3, (leader+2)%3
+	c.SetIsolated(lagging, true)
+	missed := c.addPayload(payloadIgnore)
+	require.True(t, hasPayload(c.CopyDisk(leader), missed) && hasPayload(c.CopyDisk(other), missed))
+	c.SetIsolated(other, true)
+	c.SetIsolated(lagging, false)
+	c.changePayload(payloadRelease, missed)
+	require.True(t, hasPayload(c.CopyDisk(lagging), missed))
+}
+
+func TestPayloadsAreDeletedWithTheirLastReference(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{ShardCount: 1}, useShortLog)
+	kept, released, expired, ignored := c.addPayload(payloadKeep), c.addPayload(payloadKeep), c.addPayload(payloadKeepInBucket), c.addPayload(payloadIgnore)
+	orphan := kv.NewPayload(10)
+	require.NoError(t, payload.NewStore(c.Disk(0), payloadPath).Ensure(t.Context(), orphan, func() ([][]byte, error) { return [][]byte{generatePayload(orphan)}, nil }))
+	c.changePayload(payloadRelease, released)
+	c.waitForPayloads([]kv.Payload{kept, expired}, []kv.Payload{released, ignored, orphan})
+	c.changePayload(payloadDeleteBucket, expired)
+	c.waitForPayloads([]kv.Payload{kept}, []kv.Payload{expired})
+}
+
+func TestDamagedPayloadIsRepairedOrReportedAndNeverReturned(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{ShardCount: 1}, nil)
+	read, scrubbed, removed, lost := c.addPayload(payloadKeep), c.addPayload(payloadKeepInBucket), c.addPayload(payloadKeepInBucket), c.addPayload(payloadKeep)
+	c.waitForPayloads([]kv.Payload{read, scrubbed, removed, lost}, nil)
+	group, leader := c.waitForGroup(payloadGroup)
+	damagePayload(t, c.Disk(leader), read)
+	data, err := group.ReadPayload(t.Context(), read)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(generatePayload(read), data))
+
+	follower := (leader + 1) % 3
+	c.Kill(follower)
+	damagePayload(t, c.Disk(follower), scrubbed)
+	require.NoError(t, c.Disk(follower).Remove(payloadPath+"/"+removed.String()))
+	c.Restart(follower)
+	c.waitForPayloads([]kv.Payload{read, scrubbed, removed}, nil)
+	c.WaitFullyReplicated()
+
+	for index := range 3 {
+		damagePayload(t, c.Disk(index), lost)
+	}
+	_, err = group.ReadPayloadPart(t.Context(), lost, 1)
+	require.ErrorContains(t, err, "checksum")
+	c.WaitForStatus("the loss is reported", func(status *wire.StoreClusterStatus) bool { return !status.FullyReplicated && len(status.Problems) > 0 })
+	c.changePayload(payloadRelease, lost)
+	c.WaitFullyReplicated()
+}
+
+func TestRestoreSyncsThePayloadsOfABackup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{ShardCount: 1}, useShortLog)
+	expected := []kv.Payload{c.addPayload(payloadKeep), c.addPayload(payloadKeepInBucket)}
+	backup := c.takeBackup()
+	c.restartAll(func(index int) {
+		if c.restoreDisk(index, backup); index == 0 {
+			c.Wipe(index)
+		} else {
+			c.SetDisk(index, c.CopyDisk(index))
+			require.True(t, hasPayload(c.Disk(index), expected[0]) && hasPayload(c.Disk(index), expected[1]))
+		}
+	})
+	c.waitForPayloads(expected, nil)
+}
