@@ -1,6 +1,6 @@
 # The formats of cluster version 6
 
-**Status:** built, except for payload references. The [backlog](durable-queue.md) and the [routing](staged-releases.md) differ in details that their entries explain.
+**Status:** built. The [payload references](payloads-outside-the-log.md), the [backlog](durable-queue.md) and the [routing](staged-releases.md) differ in details that their entries explain.
 
 ## Problem
 

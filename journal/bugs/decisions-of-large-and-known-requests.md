@@ -9,11 +9,11 @@ begun with the body's last byte. The time now starts after that check, as it doe
 `TestAcceptedEventHasItsOwnAccountAndTheWholeTimeForItsDecision` shows it, and the tester's case passes. The cost is that
 `Burst-Accept-Latency-Ms` and its metric leave out the check.
 
-## Other functions beside a large event: not fixed
+## Other functions beside a large event
 
 With one shard and links of 1 Gbit/s, one event of 5 MiB gave 503 to 2 of another function's 12 or 13 submits, in each of three runs. Without it, 1 of 403 got 503.
 The event is one entry of the shard's log, and takes 84 ms to reach both followers, during which later entries cannot commit. That is computed, not traced.
-No fix was built: it needs events to be stored outside the log, which changes the ledger's format. `TestLargeEventCausesNo503ForAnotherFunction` is expected to fail.
+It is fixed by [keeping payloads outside the log](../payloads-outside-the-log.md).
 
 ## Known IDs: not fixed
 

@@ -69,7 +69,7 @@ func hasProblem(text string) func(api.Status) bool {
 // smallDiskCluster has the function "padding", and one store on a disk of smallDiskBytes.
 type smallDiskCluster struct {
 	*testCluster
-	freeBytes, minFreeBytes, maxTableBytes atomic.Int64
+	freeBytes, minFreeBytes, maxResultBytes atomic.Int64
 }
 
 const (
@@ -86,9 +86,9 @@ func (c *testCluster) moveToSmallDisk(t *testing.T, store string) (disk string) 
 	return disk
 }
 
-// countTableBytes returns the size of a store's tables, which its log files do not count toward.
-func (c *testCluster) countTableBytes(store string) int64 {
-	return c.countFileBytes(store, "*.sst", os.FileInfo.Size)
+// countResultBytes returns the size of a store's tables and payloads, which its log files do not count toward.
+func (c *testCluster) countResultBytes(store string) int64 {
+	return c.countFileBytes(store, "*.sst", os.FileInfo.Size) + c.countFileBytes(store, "payloads/*/*", os.FileInfo.Size)
 }
 
 // countLogBytes returns the space of a store's log files, which Pebble allocates ahead and keeps for reuse.
@@ -117,7 +117,7 @@ func startSmallDiskCluster(t *testing.T, retention string) *smallDiskCluster {
 		for stat := new(unix.Statfs_t); t.Context().Err() == nil && unix.Statfs(disk, stat) == nil; time.Sleep(pollInterval / 10) {
 			c.freeBytes.Store(int64(stat.Bavail) * stat.Frsize)
 			c.minFreeBytes.Store(min(c.minFreeBytes.Load(), c.freeBytes.Load()))
-			c.maxTableBytes.Store(max(c.maxTableBytes.Load(), c.countTableBytes(smallDiskStore)))
+			c.maxResultBytes.Store(max(c.maxResultBytes.Load(), c.countResultBytes(smallDiskStore)))
 		}
 	}()
 	t.Cleanup(func() {
@@ -158,11 +158,11 @@ func TestTwoSmallDisksRefuseNewWorkUntilResultsExpire(t *testing.T) {
 	maxUsedBytes := int64(min(remainingBytes+2*resultBytes, len(ids)*resultBytes/2))
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		logBytes := c.countLogBytes(smallDiskStore)
-		assert.Less(t, c.countTableBytes(smallDiskStore), int64(remainingBytes))
+		assert.Less(t, c.countResultBytes(smallDiskStore), int64(remainingBytes))
 		assert.Less(t, initialBytes-logBytes-c.freeBytes.Load(), maxUsedBytes)
 		assert.LessOrEqual(t, logBytes, int64(maxLogBytes))
 	}, waitTimeout, pollInterval)
-	require.Greater(t, c.maxTableBytes.Load(), int64(2*remainingBytes))
+	require.Greater(t, c.maxResultBytes.Load(), int64(2*remainingBytes))
 	c.invoke(t, "padding", "", event)
 }
 

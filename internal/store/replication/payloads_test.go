@@ -7,7 +7,9 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -192,6 +194,45 @@ func TestReplicaAcknowledgesNoEntryBeforeItsPayload(t *testing.T) {
 	c.SetIsolated(lagging, false)
 	c.changePayload(payloadRelease, missed)
 	require.True(t, hasPayload(c.CopyDisk(lagging), missed))
+}
+
+// gatedPayloadFS makes the creation of each payload's file wait for gate.
+type gatedPayloadFS struct {
+	vfs.FS
+	gate func()
+}
+
+func (f gatedPayloadFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(name, payloadPath) {
+		f.gate()
+	}
+	return f.FS.Create(name, category)
+}
+
+func TestCommandsCommitWhileAPayloadIsBeingReplicated(t *testing.T) {
+	t.Parallel()
+	var waitingCount atomic.Int32
+	gates := [3]chan struct{}{make(chan struct{}), make(chan struct{}), make(chan struct{})}
+	c := startCluster(t, replicationtest.Config{ShardCount: 1}, func(store *replicationtest.Store) {
+		store.Config.FileSystem = gatedPayloadFS{store.Config.FileSystem, func() {
+			waitingCount.Add(1)
+			select {
+			case <-gates[store.Index]:
+			case <-t.Context().Done():
+			}
+		}}
+	})
+	group, leader := c.waitForGroup(payloadGroup)
+	named, outcome := kv.NewPayload(payload.PartBytes), make(chan error, 1)
+	go func() { outcome <- proposePayload(t.Context(), group, payloadKeep, named) }()
+	require.Eventually(t, func() bool { return waitingCount.Load() == 3 }, testTimeout, time.Millisecond)
+	for offset := range 2 { // Neither the leader's disk nor those of the followers delay other commands.
+		c.writeAll(1, savedValue)
+		require.Empty(t, outcome)
+		close(gates[(leader+offset)%3])
+	}
+	require.NoError(t, <-outcome)
+	c.writeAll(1, savedValue)
 }
 
 func TestPayloadsAreDeletedWithTheirLastReference(t *testing.T) {

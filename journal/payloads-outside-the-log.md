@@ -1,0 +1,69 @@
+# Large events and results outside the Raft log
+
+**Status:** built.
+
+## Problem
+
+A 1 MB event was written to the log and to the state of each replica, and then copied by flushes and compactions. It shared one
+write-ahead log and one sync with every group, and later entries of its shard could not commit before it had crossed the link. With one shard and
+1 Gbit/s, one event of 5 MiB gave 503 to 2 of another function's 12 or 13 submits.
+
+## Who has the bytes
+
+| Option | Verdict |
+| --- | --- |
+| The origin's chunk store | Its placement, collection and read budget are those of versions, and it may be S3. |
+| Pebble's value separation | It leaves the bytes in the log, and [crashes on a damaged file](store-commit-path.md). |
+| Sync on any two replicas, and repair the third later | A payload would have a quorum of its own. Votes, recovery polls, changes of replicas and the placement over zones would each have to ask about it. |
+| **A replica syncs a payload before its entry enters the log** | Every argument about a committed entry holds for its payload. None of that code changed. |
+
+A follower that lacks a payload holds the append, and those behind it, while it reads the payload from the leader or another replica. To Raft that is a slow network.
+That rule alone is safe, but it would block the shard. So the leader first tells its followers to read the payload, and proposes the entry when a quorum
+has it. If that fails, it proposes anyway. Commands that were submitted later can therefore commit first, which the coordinator always had to expect of a late report.
+
+Followers pull, and nobody pushes. With a push, the append to the slower follower overtakes the payload, and it would be fetched a second time.
+
+## The reference
+
+The [agreement on formats](formats-of-cluster-version-6.md) had a SHA-256. It is 128 random bits and a length instead.
+
+- Equal events would share a file, which needs a reference count across buckets that are deleted without being read.
+- A result is read in parts of 64 KiB, and each needs a checksum of its own anyway. It is seeded with the ID and the index.
+- Three replicas would hash every byte again.
+
+The replicas' state checksums cover the references, and each file covers its own bytes. A leader that is given wrong bytes replicates them, as it did before.
+
+The state keeps a payload by an empty record whose key is the reference: among the keys on disk for an event, and in the result's bucket for a body or a failed event.
+An export replaces that record's value with the bytes and an import does the reverse, so state transfers, their pacing and space limits, backups and restores needed one line each.
+
+The call journal needs nothing: it omits every answer above 16 KiB, and reads that from the callee's result. The saved error of a failed run is still an ordinary entry of the log.
+
+## Files and their collection
+
+Segments would save a file's creation, but an event lives for milliseconds or days, so they would need compaction. There is one file for each payload.
+
+Deleting at the apply of a completion was rejected: the log may still be needed by a follower, a backup may hold an older view, and expiry, lost proposals, moved replicas and crashes would each
+need a rule. One collector lists the files, and deletes those that neither the log nor the state names. It rests 30 times as long as it scans, so garbage stays in proportion to what is kept.
+A payload counts toward the size of the log, or a log of 1 MB would keep gigabytes. The same scan finds missing files.
+
+A payload that no replica has intact cannot be read, and fails backups and state transfers of its shard until it expires; `burst status` names the stores.
+Skipping it was rejected, because a move of replicas could then delete the last good copy on a store that is down.
+
+## Measurements
+
+The first build cost more than it should have: a fifth of a store's CPU was `memclr`. gRPC's buffer pool has no size between 32 KiB and 1 MiB, and clears
+the whole buffer for each part of 64 KiB. The transport now adds the sizes between.
+
+The first threshold was 64 KiB, which was a wrong guess. Stores' CPU in ms for each call, with two clients, three shared and very busy cores, one run of 3 s each:
+
+| Bytes | Event in the log | Event in a file | Result in the log | Result in a file |
+| --- | --- | --- | --- | --- |
+| 0 | 3.0 | 3.6 | | |
+| 70,000 | 5.3 | 9.8 | 8.7 | 15.5 |
+| 140,000 | 6.7 | 10.2 | 10.3 | 13.3 |
+| 280,000 | 12.9 | 14.5 | 16.4 | 16.8 |
+| 1,000,000 | 34.5 | 31.5 | 55.0 | 38.0 |
+
+A file adds a round and two syncs, about 4 ms here. The threshold is 256 KiB, from which a gateway also allows more time for its decision.
+
+The case of 5 MiB above gave no 503 to 15 submits, in each of six runs. Its test depended on timing, so `TestCommandsCommitWhileAPayloadIsBeingReplicated` replaces it.
