@@ -137,11 +137,15 @@ func (g *generator) invoke(ctx context.Context, index int) {
 		request.Wait = 0
 	}
 	var response probe.Response
+	var submittedAt time.Time
 	for tryIndex := 0; ctx.Err() == nil; tryIndex++ {
 		response = send(ctx, index+tryIndex, request)
 		sample.Decision = max(sample.Decision, response.Decision)
 		if request.Wait == 0 {
 			sample.ClientDecision = max(sample.ClientDecision, response.Elapsed)
+		}
+		if sample.Outcome != report.OutcomeLost { // The later requests only read the result.
+			submittedAt = response.SentAt
 		}
 		if tryIndex == 0 {
 			sample.FirstStatus, sample.Lag = response.Status, cmp.Or(response.SentAt, scheduledAt).Sub(scheduledAt)
@@ -149,6 +153,7 @@ func (g *generator) invoke(ctx context.Context, index int) {
 		switch {
 		case response.Status == http.StatusOK:
 			sample.Finished = time.Since(scheduledAt)
+			response.SentAt = submittedAt
 			g.recordResult(index, request, response)
 			return
 		case response.Status == http.StatusAccepted:

@@ -69,8 +69,10 @@ func (r *Report) writeLatencies(w io.Writer) {
 			fmt.Fprintf(w, "%s\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\n", name, d.P50, d.P90, d.P99, d.P999, d.Max)
 		}
 	}
-	writeRow("start", r.Traffic[ClassMain].Start)
-	if r.ZoneLoss != nil {
+	if r.ZoneLoss == nil {
+		writeRow("start", r.Traffic[ClassMain].Start)
+	} else {
+		writeRow("first start", r.ZoneLoss.Start)
 		writeRow("first start before the loss", r.ZoneLoss.StartBefore)
 		writeRow("first start after it", r.ZoneLoss.StartAfter)
 	}

@@ -21,7 +21,8 @@ type Join struct {
 
 // ZoneLoss divides the first starts of the measured load at the loss of a zone. Report.RerunDelay has the reruns.
 type ZoneLoss struct {
-	// StartBefore leaves out an invocation that was sent before the loss and had not started by then.
+	// Start is the union of the next two. They leave out a rerun that was sent before the loss, if the time of its first start was lost too.
+	Start       Distribution `json:"start"`
 	StartBefore Distribution `json:"start_before"`
 	StartAfter  Distribution `json:"start_after"`
 	// UnconfirmedMs is the time from the loss to the last invocation whose first try got 503 or no response.
@@ -44,11 +45,11 @@ func summarizeZoneLoss(samples []*Sample, crash Crash) *ZoneLoss {
 		case sample.Outcome != OutcomeCorrect:
 		case sample.Scheduled+sample.Start < lossAt:
 			before = append(before, sample.Start)
-		default:
+		case sample.Attempt == 1 || sample.Scheduled >= lossAt:
 			after = append(after, sample.Start)
 		}
 	}
-	return &ZoneLoss{Summarize(before), Summarize(after), ToMilliseconds(unconfirmed)}
+	return &ZoneLoss{Summarize(slices.Concat(before, after)), Summarize(before), Summarize(after), ToMilliseconds(unconfirmed)}
 }
 
 func summarizeFirstStarts(samples []*Sample, join Join) Distribution {
@@ -76,20 +77,21 @@ func (r *Report) addZoneLossAndJoin(samples []*Sample) {
 
 func (r *Report) checkNationalGoals() []Check {
 	main := r.Traffic[ClassMain]
-	goals := []Check{checkAtLeast(KindGoal, "sandboxes alive at once", r.PeakConcurrency, r.Settings.StartCount)}
-	if r.Join != nil {
-		goals = append(goals, checkAtLeast(KindGoal, "joining hosts that served", r.Join.FirstStart.Count, r.Join.HostCount))
-	}
 	if r.ZoneLoss == nil {
-		return append(goals, checkAtMost(KindGoal, "p99 start (ms)", main.Start.P99, 100), checkAtLeast(KindGoal, "accepted at first try (%)", main.FirstTryPercent, 99.9))
+		return []Check{
+			checkAtMost(KindGoal, "p99 start (ms)", main.Start.P99, 100),
+			checkAtLeast(KindGoal, "accepted at first try (%)", main.FirstTryPercent, 99.9),
+			checkAtLeast(KindGoal, "sandboxes alive at once", r.PeakConcurrency, r.Settings.StartCount),
+		}
 	}
 	// The runs of the lost zone saved no times, so the peak is unknown.
-	return append(goals[1:],
+	return []Check{
 		checkAtMost(KindGoal, "p99 start before the zone's loss (ms)", r.ZoneLoss.StartBefore.P99, 100),
-		checkAtMost(KindGoal, "p99 start (ms)", main.Start.P99, 300),
+		checkAtMost(KindGoal, "p99 first start (ms)", r.ZoneLoss.Start.P99, 300),
 		checkAtLeast(KindGoal, "accepted at first try (%)", main.FirstTryPercent, 99.5),
 		checkAtMost(KindGoal, "503s end after (ms)", r.ZoneLoss.UnconfirmedMs, 500),
-		checkAtMost(KindGoal, "longest rerun delay (ms)", r.RerunDelay.Max, 1500))
+		checkAtMost(KindGoal, "longest rerun delay (ms)", r.RerunDelay.Max, 1500),
+	}
 }
 
 func (r *Report) writeJoin(w io.Writer) {

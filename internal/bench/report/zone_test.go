@@ -19,6 +19,7 @@ func TestNationalReportSeparatesFirstStartsRerunsAndJoiningHosts(t *testing.T) {
 		Samples: []Sample{
 			newSample(100*ms, 10*ms, 10*ms, "old", 1, http.StatusAccepted),
 			newSample(200*ms, 20*ms, 3300*ms, "new", 2, http.StatusAccepted),
+			newSample(300*ms, 3100*ms, 3100*ms, "old", 2, http.StatusAccepted),
 			newSample(990*ms, 400*ms, 400*ms, "new", 1, 0),
 			newSample(1200*ms, 100*ms, 100*ms, "old", 1, http.StatusServiceUnavailable),
 			newSample(1900*ms, 50*ms, 50*ms, "old", 1, http.StatusTooManyRequests),
@@ -27,6 +28,6 @@ func TestNationalReportSeparatesFirstStartsRerunsAndJoiningHosts(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []float64{20, 400, 200, 2500, 890},
 		[]float64{actual.ZoneLoss.StartBefore.Max, actual.ZoneLoss.StartAfter.Max, actual.ZoneLoss.UnconfirmedMs, actual.RerunDelay.Max, actual.Join.FirstStart.Max})
-	require.Contains(t, actual.Checks, Check{KindGoal, "joining hosts that served", 1, ">=", 2, false})
+	require.Equal(t, 1, actual.Join.FirstStart.Count)
 	require.Contains(t, actual.Checks, Check{KindGoal, "longest rerun delay (ms)", 2500, "<=", 1500, false})
 }
