@@ -41,3 +41,18 @@ While more than half of the shards are down, a silent host's epoch cannot end, s
 
 On three cores of a busy machine. In a 25 s outage at 100 invocations a second, every new invocation and all 21 running ones got their results, and none ran again.
 Under `burst verify` at 80 a second, a minute without the catalog had no rerun and no 429 other than at a cap. 15 of 18,549 requests of the whole run got 503, all within about a second of the kill or the restart of the three stores.
+
+## The 503s were a storm of handshakes
+
+With nine stores, of which three were killed that held no shard, 2 to 7% of first tries still got 503, mostly in the first seconds. I had put that down to a busy machine. The shards were
+starved: every store, scheduler and gateway tried a detour to each dead store through each live one, which is 180 tries at once, each with a TLS handshake, from a backoff of 20 ms up to 1 s.
+Hosts that run callers do the same, so the loss of a zone would have cost 18 handshakes a second for each of them.
+
+A store now announces the stores that it does not hear, and is no detour to those. Without any load, on three cores:
+
+| CPU of the 13 surviving nodes, % of a core | Before the kill | Worst second after it | From the fifth second |
+| --- | --- | --- | --- |
+| Detours through every store | 73 to 81 | 274 | 139 to 158 |
+| Only through those that hear the target | 69 | 91 | 58 to 65 |
+
+In a 25 s outage at 100 invocations a second, the share that was not accepted at first try went from 2.32% to none of 2,500, and the p99 start from 1,464 to 17 ms. One run each.

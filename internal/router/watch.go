@@ -64,7 +64,7 @@ func (r *Router) Run(ctx context.Context) error {
 }
 
 // listWatchAddresses returns the members' addresses, the seeds while no member answers or the cluster is undecided,
-// and a detour to each silent member through each that answers. The value tells whether an address is a detour.
+// and a detour to each silent member through each that answers and hears it. The value tells whether an address is a detour.
 func (r *Router) listWatchAddresses() map[string]bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -77,8 +77,9 @@ func (r *Router) listWatchAddresses() map[string]bool {
 		}
 		isConnected = true
 		for _, target := range r.Stores() {
-			// Hosts are too many to probe a dead store through the live ones, unless they run callers.
-			if r.announcements[target.Address] == nil && (!r.config.IsDeferrable || r.hasDetours) {
+			// Each try of a detour costs a TLS handshake. Hosts are too many for that, unless they run callers.
+			isHeard := !slices.Contains(r.announcements[store.Address].SilentStores, target.Name)
+			if r.announcements[target.Address] == nil && isHeard && (!r.config.IsDeferrable || r.hasDetours) {
 				addresses[transport.FormatDetour(store.Address, target.Address)] = true
 			}
 		}

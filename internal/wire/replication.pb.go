@@ -152,8 +152,10 @@ type LeaderAnnouncement struct {
 	IsFoundedAutomatically bool `protobuf:"varint,20,opt,name=is_founded_automatically,json=isFoundedAutomatically,proto3" json:"is_founded_automatically,omitempty"`
 	// As in StoreDirectory.
 	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The names of the stores that the announcing one does not hear, and to which it is therefore no detour.
+	SilentStores  []string `protobuf:"bytes,31,rep,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaderAnnouncement) Reset() {
@@ -247,6 +249,13 @@ func (x *LeaderAnnouncement) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *LeaderAnnouncement) GetSilentStores() []string {
+	if x != nil {
+		return x.SilentStores
+	}
+	return nil
 }
 
 // StoreDirectory lists the stores and the intended placement of every group.
@@ -2787,7 +2796,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x13WatchLeadersRequest\x12#\n" +
 	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
-	"memberName\"\xe4\x04\n" +
+	"memberName\"\x89\x05\n" +
 	"\x12LeaderAnnouncement\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12'\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0f.burst.v1.StoreR\x06stores\x12\x1f\n" +
@@ -2799,7 +2808,8 @@ const file_replication_proto_rawDesc = "" +
 	"cluster_id\x18\x06 \x01(\x06R\tclusterId\x126\n" +
 	"\x0eremoved_stores\x18\a \x03(\v2\x0f.burst.v1.StoreR\rremovedStores\x128\n" +
 	"\x18is_founded_automatically\x18\x14 \x01(\bR\x16isFoundedAutomatically\x12'\n" +
-	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x1a8\n" +
+	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x12#\n" +
+	"\rsilent_stores\x18\x1f \x03(\tR\fsilentStores\x1a8\n" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

@@ -93,7 +93,11 @@ func (e *engine) makeAnnouncement() *wire.LeaderAnnouncement {
 		announcement.ConnectionCounts[p.address] = p.connectionCount
 	}
 	for _, entry := range e.directory.Entries {
-		if p := e.peers[getStoreID(entry.Name)]; p != nil && (needsEvacuation(entry) || !isExpected(entry)) {
+		p := e.peers[getStoreID(entry.Name)]
+		if p != nil && p.isAnnouncedSilent {
+			announcement.SilentStores = append(announcement.SilentStores, entry.Name)
+		}
+		if p != nil && (needsEvacuation(entry) || !isExpected(entry)) {
 			// While a removed store runs, it also copies the chunks of deploys that were unfinished at its evacuation.
 			announcement.RemovedStores = append(announcement.RemovedStores, p.describe())
 		} else if needsEvacuation(entry) {

@@ -17,6 +17,8 @@ const (
 	forgetPeerTicks = 500
 	// otherAddressTicks is the head start of a peer's first address, so that two names of one machine make one link.
 	otherAddressTicks = 10
+	// announcedSilenceTicks precedes a router's first detour, and is long enough that a slow peer seldom causes an announcement.
+	announcedSilenceTicks = 15
 	// maxPeerTimeout bounds the timeout for a peer that is often slow. A longer silence also starts a new connection,
 	// which TCP's backoff does not delay.
 	maxPeerTimeout = 1500 * time.Millisecond
@@ -55,6 +57,8 @@ type peer struct {
 	// failedProbeCount is the number of the last probes of reachability.go that failed while the peer was live.
 	failedProbeCount int
 	isProbing        bool
+	// isAnnouncedSilent is set while the peer has been silent for announcedSilenceTicks.
+	isAnnouncedSilent bool
 	// isGivenUp is set from an operator's claim that the peer is lost until its next frame (givenup.go).
 	isGivenUp bool
 }
@@ -183,6 +187,9 @@ func (p *peer) tick(report *wire.StoreReport) {
 		delete(e.peers, p.id)
 		e.needsAnnouncement = true
 		return
+	}
+	if isSilent := p.getSilentTicks() >= announcedSilenceTicks && !p.isLive(); isSilent != p.isAnnouncedSilent {
+		p.isAnnouncedSilent, e.needsAnnouncement = isSilent, true
 	}
 	if p.link == nil || p.detector.GetSilence(e.getTickTime()) > maxPeerTimeout {
 		p.startDialing()
