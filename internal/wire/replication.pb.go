@@ -1716,8 +1716,10 @@ type StoreReport struct {
 	FoundingGroups []uint32 `protobuf:"varint,24,rep,packed,name=founding_groups,json=foundingGroups,proto3" json:"founding_groups,omitempty"`
 	// A replica's state keeps a payload whose file is missing or damaged.
 	LacksPayloads bool `protobuf:"varint,90,opt,name=lacks_payloads,json=lacksPayloads,proto3" json:"lacks_payloads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sender has not read all of its records since its start.
+	HasUnverifiedRecords bool `protobuf:"varint,30,opt,name=has_unverified_records,json=hasUnverifiedRecords,proto3" json:"has_unverified_records,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1851,6 +1853,13 @@ func (x *StoreReport) GetFoundingGroups() []uint32 {
 func (x *StoreReport) GetLacksPayloads() bool {
 	if x != nil {
 		return x.LacksPayloads
+	}
+	return false
+}
+
+func (x *StoreReport) GetHasUnverifiedRecords() bool {
+	if x != nil {
+		return x.HasUnverifiedRecords
 	}
 	return false
 }
@@ -2957,7 +2966,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
-	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\x9f\x06\n" +
+	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\xd5\x06\n" +
 	"\vStoreReport\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\x120\n" +
 	"\x14has_damaged_database\x18\x02 \x01(\bR\x12hasDamagedDatabase\x12*\n" +
@@ -2975,7 +2984,8 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"founder_id\x18\x17 \x01(\x06R\tfounderId\x12'\n" +
 	"\x0ffounding_groups\x18\x18 \x03(\rR\x0efoundingGroups\x12%\n" +
-	"\x0elacks_payloads\x18Z \x01(\bR\rlacksPayloads\x1aE\n" +
+	"\x0elacks_payloads\x18Z \x01(\bR\rlacksPayloads\x124\n" +
+	"\x16has_unverified_records\x18\x1e \x01(\bR\x14hasUnverifiedRecords\x1aE\n" +
 	"\x17ResultRetentionsNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe9\x03\n" +

@@ -76,6 +76,8 @@ type Config struct {
 	MaxLogBytes int
 	// ScrubInterval is the idle time in one background pass over all records. The default is 1 hour.
 	ScrubInterval time.Duration
+	// MaxVerifiedAtStartBytes is the size of the tables above which a start verifies the buckets in the background. The default is 64 MiB.
+	MaxVerifiedAtStartBytes int64
 	// TrustDisk lets this store vote without an answer from every peer. It is off because a disk that
 	// was rolled back can then lose acknowledged writes. Turn it on for one start, when this store has
 	// crashed while another is lost for good. See journal/store-recovery.md.

@@ -57,9 +57,11 @@ func newApplier(db *database, groupID uint32, machine StateMachine) *applier {
 	readMessage(db, makeGroupKey(kindApplied, groupID), state)
 	// Other generations are snapshots whose transfer was interrupted.
 	db.write(pebble.NoSync, func(batch *pebble.Batch) {
-		all, current := makeGroupKey(kindRecord, groupID), makeRecordPrefix(groupID, state.Generation)
-		deleteRange(batch, all, current)
-		deleteRange(batch, makePrefixEnd(current), makePrefixEnd(all))
+		for _, kind := range generationKinds {
+			all, current := makeGroupKey(kind, groupID), makeGenerationPrefix(kind, groupID, state.Generation)
+			deleteRange(batch, all, current)
+			deleteRange(batch, makePrefixEnd(current), makePrefixEnd(all))
+		}
 	})
 	a.reset(state)
 	return a
@@ -199,7 +201,7 @@ func (a *applier) install(write *logWrite) {
 	previous := a.state.Load()
 	a.reset(write.installed)
 	a.db.write(pebble.NoSync, func(batch *pebble.Batch) {
-		deletePrefix(batch, makeRecordPrefix(a.groupID, previous.Generation))
+		deleteRecords(batch, makeRecordPrefix(a.groupID, previous.Generation))
 		writeBaseState(batch, a.groupID, write.installed, write.hardState)
 		write.addTo(batch)
 	})

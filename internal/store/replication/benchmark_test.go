@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -39,12 +38,6 @@ func startBenchmarkCluster(b *testing.B) *testCluster {
 			store.Config.Logger = slog.New(slog.DiscardHandler)
 		}
 	})
-}
-
-func getProcessCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func reportLatencies(b *testing.B, latencies []time.Duration) {
@@ -121,10 +114,10 @@ func BenchmarkCommit(b *testing.B) {
 			if load.hasLargeCommands {
 				defer transporttest.Start(b, c.writeLargeCommands)()
 			}
-			cpuTime := getProcessCPUTime(b)
+			cpuTime := replication.GetCPUTime(b)
 			b.ResetTimer()
 			reportLatencies(b, proposeAtRate(b, groups, load.rate))
-			b.ReportMetric(float64((getProcessCPUTime(b)-cpuTime).Microseconds())/float64(b.N), "cpu-us/op")
+			b.ReportMetric(float64((replication.GetCPUTime(b)-cpuTime).Microseconds())/float64(b.N), "cpu-us/op")
 		})
 	}
 }
@@ -133,11 +126,11 @@ func BenchmarkCommit(b *testing.B) {
 func BenchmarkIdle(b *testing.B) {
 	startBenchmarkCluster(b)
 	time.Sleep(4 * time.Second) // The leaderships settle.
-	cpuTime := getProcessCPUTime(b)
+	cpuTime := replication.GetCPUTime(b)
 	for b.Loop() {
 		time.Sleep(time.Second)
 	}
-	b.ReportMetric(float64((getProcessCPUTime(b)-cpuTime).Microseconds())/float64(b.N), "cpu-us/op")
+	b.ReportMetric(float64((replication.GetCPUTime(b)-cpuTime).Microseconds())/float64(b.N), "cpu-us/op")
 }
 
 // writeLargeCommands keeps one 6 MB command in flight in the catalog group.

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -74,9 +76,33 @@ func verifyRecords(view pebble.Reader, groupID uint32, state *wire.AppliedState,
 		err = visit(key, value)
 		return err == nil
 	})
-	// States of cluster version 1 may have no checksum.
-	if saved := decodeChecksum(state.Checksum); err == nil && state.Checksum != nil && saved.getTotal() != sum.getTotal() {
-		err = fmt.Errorf("%w in group %d: the records at index %d have checksum %016x, expected %016x", errChecksumMismatch, groupID, state.Index, sum.getTotal(), saved.getTotal())
+	return sum, cmp.Or(err, sum.compare(groupID, state))
+}
+
+// verifyUnindexedRecords is verifyRecords that does not read the buckets with a complete index, but takes their sums from it.
+func verifyUnindexedRecords(ctx context.Context, view pebble.Reader, groupID uint32, state *wire.AppliedState) error {
+	var sum checksum
+	records, isIncomplete := newRecordReader(view, groupID, state), map[uint64]bool{}
+	records.scanWithSkips(func(key, value []byte) (skippedPrefix []byte) {
+		if id, isBucketed := findBucket(key); isBucketed && ctx.Err() != nil {
+			return makeBucketPrefix(id)
+		} else if isBucketed && !isIncomplete[id] {
+			if expected := state.Checksum.GetBuckets()[id]; records.readIndex(id, expected).isComplete {
+				sum.adjust(key, expected)
+				return makeBucketPrefix(id)
+			}
+			isIncomplete[id] = true
+		}
+		sum.add(key, value)
+		return nil
+	})
+	return cmp.Or(ctx.Err(), sum.compare(groupID, state))
+}
+
+// compare returns errChecksumMismatch if state has another checksum. States of cluster version 1 may have none.
+func (c *checksum) compare(groupID uint32, state *wire.AppliedState) error {
+	if saved := decodeChecksum(state.Checksum); state.Checksum != nil && saved.getTotal() != c.getTotal() {
+		return fmt.Errorf("%w in group %d: the records at index %d have checksum %016x, expected %016x", errChecksumMismatch, groupID, state.Index, c.getTotal(), saved.getTotal())
 	}
-	return sum, err
+	return nil
 }

@@ -177,6 +177,24 @@ func TestRecordThatPebbleLostIsFoundInTheBackground(t *testing.T) {
 	c.requireAll(1, savedValue)
 }
 
+func TestResultThatPebbleLostIsFoundRightAfterAPartialVerification(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{}, func(store *replicationtest.Store) { store.Config.MaxVerifiedAtStartBytes = 1 })
+	group, index := c.waitForGroup(1)
+	for range 2 {
+		_, err := group.Propose(t.Context(), makeRequest(1, operationComplete, 0, make([]byte, 100)))
+		require.NoError(t, err)
+	}
+	c.writeAll(1, savedValue)
+	c.Stop(index)
+	require.NoError(t, replication.DeleteFirstResult(c.Disk(index), 1))
+	c.Restart(index)
+	require.ErrorContains(t, c.WaitForExit(index), "checksum mismatch in group 1")
+	c.Restart(index)
+	c.WaitFullyReplicated()
+	c.requireAll(1, savedValue)
+}
+
 func TestStateWithoutChecksumIsKeptUnlessItDiffersFromTheOthers(t *testing.T) {
 	t.Parallel()
 	for name, isBusy := range map[string]bool{"idle": false, "under load": true} {

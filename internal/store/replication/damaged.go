@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -51,7 +52,7 @@ func reinstateIfIntact(ctx context.Context, config Config, current *database) (*
 		return current, nil
 	}
 	keptPath := getDamagedPath(config)
-	if contents, err := verifyDatabase(ctx, config, keptPath); err != nil || contents.clusterVersion == 0 {
+	if contents, err := verifyDatabase(ctx, config, keptPath, math.MaxInt64); err != nil || contents.clusterVersion == 0 {
 		config.Logger.Error("the database that was set aside is still unusable", "path", keptPath, "error", err)
 		return current, nil
 	}
@@ -86,12 +87,13 @@ func (e *engine) reclaimDamagedDatabase() {
 	})
 }
 
-// isIntactElsewhere reports whether every quorum of the group includes a recovered replica on an undamaged store,
+// isIntactElsewhere reports whether every quorum of the group includes a recovered replica on a verified, undamaged store,
 // and those replicas do not conflict.
 func (r *replica) isIntactElsewhere() bool {
 	intactCount, placement := 0, r.getPlacement()
 	for _, id := range placement {
-		if report := r.getReplicaReport(id); !r.engine.getReport(id).GetHasDamagedDatabase() && report.GetIsRecovered() && report.GetHasVoterData() {
+		store, report := r.engine.getReport(id), r.getReplicaReport(id)
+		if !store.GetHasDamagedDatabase() && !store.GetHasUnverifiedRecords() && report.GetIsRecovered() && report.GetHasVoterData() {
 			intactCount++
 		}
 	}

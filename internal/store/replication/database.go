@@ -2,11 +2,13 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,6 +24,9 @@ const (
 	databaseName = "raft"
 	// corruptionMarkerName, inside the database directory, makes the next start discard the database.
 	corruptionMarkerName = "CORRUPT"
+
+	// defaultMaxVerifiedAtStartBytes takes about a second of one core.
+	defaultMaxVerifiedAtStartBytes = 64 << 20
 
 	memTableBytes = 32 << 20
 	// maxMemTableCount is high because a write stall would hold up every commit. A burst is absorbed and compacted afterwards.
@@ -45,6 +50,8 @@ type database struct {
 	tables     *tablePacingFS
 	// maxMemTableCount is the number of memtables at which writes stop.
 	maxMemTableCount int
+	// hasUnverifiedRecords is set from a partial verification until the end of the first scrub.
+	hasUnverifiedRecords atomic.Bool
 	// chain is used by one goroutine at a time: the one that starts the store, then the log writer.
 	chain writeChain
 	// payloadStores maps a group ID to its *payload.Store.
@@ -56,12 +63,13 @@ type database struct {
 // openDatabase verifies and opens the database, and adds what data of cluster version 1 lacks.
 func openDatabase(ctx context.Context, config Config) (*database, error) {
 	path, startTime := config.FileSystem.PathJoin(config.DataDirectory, databaseName), time.Now()
-	contents, err := verifyDatabase(ctx, config, path)
+	contents, err := verifyDatabase(ctx, config, path, cmp.Or(config.MaxVerifiedAtStartBytes, defaultMaxVerifiedAtStartBytes))
 	if err != nil {
 		return nil, fmt.Errorf("verify database %s: %w", path, err)
 	}
-	config.Logger.Info("verified the store database", "duration", time.Since(startTime))
+	config.Logger.Info("verified the store database", "duration", time.Since(startTime), "results_follow", contents.isPartial)
 	db := &database{chain: writeChain{number: contents.chainNumber}, fileSystem: config.FileSystem, path: path}
+	db.hasUnverifiedRecords.Store(contents.isPartial)
 	db.tables = &tablePacingFS{FS: &spaceWaitingFS{FS: config.FileSystem, ctx: ctx, logger: config.Logger}, ctx: ctx}
 	db.maxMemTableCount = countMemTables(config)
 	options := makePebbleOptions(db.tables, config.Logger)
@@ -95,6 +103,10 @@ func (d *database) markCorrupt(cause error) error {
 	marker, err := d.fileSystem.Create(d.fileSystem.PathJoin(d.path, corruptionMarkerName), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = marker.Close()
+	}
+	// The next start may not read the damaged part, so the marker must survive a power loss.
+	if directory, openErr := d.fileSystem.OpenDir(d.path); openErr == nil {
+		err = errors.Join(err, directory.Sync(), directory.Close())
 	}
 	return errors.Join(fmt.Errorf("store database is damaged; restart this store to rebuild it: %w", cause), err)
 }

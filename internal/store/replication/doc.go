@@ -6,8 +6,8 @@
 // A command whose Propose succeeded is on the disks of a majority of its group's replicas. It survives
 // any one store being killed, paused or cut off, or returning with an empty, rolled-back or corrupted
 // disk, and it survives a power loss of all stores. A store never trusts its disk after a start: each
-// replica first polls its peers (recovery.go). Before that, the store verifies its whole database
-// (verify.go), and replicas keep comparing the checksums of their states (comparison.go).
+// replica first polls its peers (recovery.go). Before that, the store verifies its database
+// (verify.go; the buckets of a large one by their index, bucketindex.go), and replicas keep comparing the checksums of their states (comparison.go).
 //
 // # The rule of evidence
 //

@@ -255,8 +255,8 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 	report.DirectoryVersion, report.Problems, report.Warnings = e.directory.Version, append(e.describeLostCommits(), e.describeMissingVoters()...), e.listOwnWarnings()
 	report.DiskSpace, report.HasDeclinedWrites = e.disk.measured, e.tickCount < e.disk.declinedUntilTick
 	report.UnreachableStores, report.LiveStoreIds = e.listUnreachableStores(), e.listLivePeerIDs()
-	report.ResultRetentionsNs = e.exchangeResultRetentions()
 	report.LacksPayloads = e.lacksPayloads()
+	report.ResultRetentionsNs, report.HasUnverifiedRecords = e.exchangeResultRetentions(), e.db.hasUnverifiedRecords.Load()
 	e.reportRefusedCertificate(report)
 	for _, r := range e.orderedReplicas {
 		if r.getDueFounding() != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -159,4 +160,23 @@ func (n *Node) GetDelay() time.Duration {
 	var delay time.Duration
 	mustSucceed(n.callEngine(func(e *engine) error { delay = e.delays.getTotal(); return nil }))
 	return delay
+}
+
+// DeleteFirstResult deletes a record of a bucket from a stopped store's disk, and changes neither the checksum nor the index.
+func DeleteFirstResult(disk vfs.FS, groupID uint32) error {
+	db, err := openDatabase(context.Background(), makeOfflineConfig(disk))
+	if err != nil {
+		return err
+	}
+	state := &wire.AppliedState{}
+	readMessage(db, makeGroupKey(kindApplied, groupID), state)
+	records := newRecordReader(db, groupID, state)
+	err = errors.New("the group has no bucket")
+	records.Scan([]byte{kv.BucketTable}, []byte{kv.BucketTable + 1}, func(key, _ []byte) bool {
+		if _, isBucketed := findBucket(key); isBucketed && key[1] == 0 {
+			err = db.Delete(slices.Concat(records.prefix, key), pebble.Sync)
+		}
+		return err != nil
+	})
+	return errors.Join(err, db.close())
 }

@@ -13,6 +13,7 @@ const (
 	kindFormat    = 'f' // -> the cluster version, in one byte
 	kindHardState = 'h' // group -> raftpb.HardState
 	kindJoining   = 'j' // -> a random ID from a start with an empty disk until the store is active, then nothing
+	kindIndex     = 'k' // group, generation, bucket prefix, tag, a unique suffix -> a part of an indexSegment
 	kindLog       = 'l' // group, index -> term, entry type, data
 	kindStoreName = 'n' // -> the name of this disk's store
 	kindShutdown  = 'o' // -> wire.ShutdownRecord
@@ -39,7 +40,14 @@ func makeLogKey(groupID uint32, index uint64) []byte {
 }
 
 func makeRecordPrefix(groupID uint32, generation uint64) []byte {
-	return binary.BigEndian.AppendUint64(makeGroupKey(kindRecord, groupID), generation)
+	return makeGenerationPrefix(kindRecord, groupID, generation)
+}
+
+// generationKinds are the kinds whose keys start with a group and a generation.
+var generationKinds = []byte{kindRecord, kindIndex}
+
+func makeGenerationPrefix(kind byte, groupID uint32, generation uint64) []byte {
+	return binary.BigEndian.AppendUint64(makeGroupKey(kind, groupID), generation)
 }
 
 // makePrefixEnd returns the lowest key above all keys that start with prefix.

@@ -3,6 +3,7 @@ package replication
 import (
 	"crypto/rand"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"strings"
@@ -81,7 +82,7 @@ func TestLargeDamagedBlockFailsWithoutASearchForTheBit(t *testing.T) {
 	disk := vfs.NewMem()
 	require.NoError(t, writeTable(t, disk, 2*minCheckedBlockBytes).close())
 	const path = "/data/" + databaseName
-	_, err := verifyDatabase(t.Context(), makeOfflineConfig(disk), path)
+	_, err := verifyDatabase(t.Context(), makeOfflineConfig(disk), path, math.MaxInt64)
 	require.NoError(t, err)
 
 	names, err := disk.List(path)
@@ -97,7 +98,7 @@ func TestLargeDamagedBlockFailsWithoutASearchForTheBit(t *testing.T) {
 			require.NoError(t, file.Close())
 		}
 	}
-	_, err = verifyDatabase(t.Context(), makeOfflineConfig(disk), path)
+	_, err = verifyDatabase(t.Context(), makeOfflineConfig(disk), path, math.MaxInt64)
 	require.True(t, pebble.IsCorruptionError(err), "%v", err)
 	require.ErrorContains(t, err, "bytes at offset", "expected the error of blockCheckingFS")
 }

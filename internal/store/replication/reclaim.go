@@ -25,11 +25,13 @@ func (e *engine) reclaimDeletedRanges() {
 	for clock.Sleep(e.ctx, reclaimInterval) {
 		for _, r := range e.orderedReplicas {
 			state := r.applier.state.Load()
-			all, current := makeGroupKey(kindRecord, r.groupID), makeRecordPrefix(r.groupID, state.Generation)
-			e.compactBeforeFirstKey(all, current, len(current))
-			e.compactBeforeFirstKey(makePrefixEnd(current), makePrefixEnd(all), len(current))
-			buckets := slices.Concat(current, []byte{kv.BucketTable})
-			e.compactBeforeFirstKey(buckets, makePrefixEnd(buckets), len(current)+kv.BucketPrefixBytes)
+			for _, kind := range generationKinds {
+				all, current := makeGroupKey(kind, r.groupID), makeGenerationPrefix(kind, r.groupID, state.Generation)
+				e.compactBeforeFirstKey(all, current, len(current))
+				e.compactBeforeFirstKey(makePrefixEnd(current), makePrefixEnd(all), len(current))
+				buckets := slices.Concat(current, []byte{kv.BucketTable})
+				e.compactBeforeFirstKey(buckets, makePrefixEnd(buckets), len(current)+kv.BucketPrefixBytes)
+			}
 			if state.Index-previousIndexes[r.groupID] <= maxIdleEntryCount {
 				log := makeGroupKey(kindLog, r.groupID)
 				e.compactBeforeFirstKey(log, makePrefixEnd(log), len(makeLogKey(r.groupID, 0)))

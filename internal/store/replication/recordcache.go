@@ -22,8 +22,9 @@ import (
 // One goroutine at a time writes and saves. Others may read concurrently, and see each write as it is made.
 type recordCache struct {
 	stored *recordReader
-	// checksum follows the writes. It and dirtyByteCount belong to the goroutine that writes.
+	// checksum follows the writes. It, dirtyByteCount and the segments of the next save belong to the goroutine that writes.
 	checksum       checksum
+	segments       indexSegments
 	dirtyByteCount int
 
 	// mutex guards the fields below. It is never held during a read from the disk.
@@ -33,9 +34,9 @@ type recordCache struct {
 	deletedBuckets []uint64
 	// hashes holds, by key, the hash of every record outside the buckets and kv.DiskTable. State machines index those in memory anyway.
 	hashes map[string]uint64
-	// filters holds the keys of each bucket, except for the stored keys of unindexedBuckets.
-	filters          map[uint64]*keyFilter
-	unindexedBuckets map[uint64]bool
+	// filters holds, by bucket, the keys that were added since the load. loadedFilters holds the older ones, except for those of unindexedBuckets.
+	filters, loadedFilters map[uint64]*keyFilter
+	unindexedBuckets       map[uint64]bucketIndex
 }
 
 type dirtyRecord struct {
@@ -53,22 +54,20 @@ func loadRecordCache(source pebble.Reader, groupID uint32, state *wire.AppliedSt
 		dirty:            map[string]dirtyRecord{},
 		hashes:           map[string]uint64{},
 		filters:          map[uint64]*keyFilter{},
-		unindexedBuckets: map[uint64]bool{},
+		loadedFilters:    map[uint64]*keyFilter{},
+		unindexedBuckets: map[uint64]bucketIndex{},
+		segments:         indexSegments{},
 	}
-	// The scan restarts behind each bucket that it meets.
-	for start, hasMore := []byte(nil), true; hasMore; {
-		hasMore = false
-		c.stored.Scan(start, nil, func(key, value []byte) bool {
-			if id, isBucketed := findBucket(key); isBucketed {
-				c.unindexedBuckets[id], start, hasMore = true, makePrefixEnd(makeBucketPrefix(id)), true
-			} else if isInDiskTable(key) {
-				start, hasMore = []byte{kv.DiskTable + 1}, true
-			} else {
-				c.hashes[string(key)] = hashRecord(key, value)
-			}
-			return !hasMore
-		})
-	}
+	c.stored.scanWithSkips(func(key, value []byte) (skippedPrefix []byte) {
+		if id, isBucketed := findBucket(key); isBucketed {
+			c.unindexedBuckets[id] = c.stored.readIndex(id, c.checksum.buckets[id])
+			return makeBucketPrefix(id)
+		} else if isInDiskTable(key) {
+			return []byte{kv.DiskTable}
+		}
+		c.hashes[string(key)] = hashRecord(key, value)
+		return nil
+	})
 	return c
 }
 
@@ -78,26 +77,21 @@ func makeBucketPrefix(id uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{kv.BucketTable}, id)
 }
 
-// indexBuckets adds the stored keys to the filters. Until it has, their lookups go to Pebble.
+// indexBuckets builds the filters of the stored keys. Until it has, their lookups go to Pebble.
 func (c *recordCache) indexBuckets(ctx context.Context) {
 	c.mutex.Lock()
-	ids := slices.Sorted(maps.Keys(c.unindexedBuckets))
+	indexes := maps.Clone(c.unindexedBuckets)
 	c.mutex.Unlock()
-	for _, id := range slices.Backward(ids) {
-		prefix := makeBucketPrefix(id)
-		c.stored.Scan(prefix, makePrefixEnd(prefix), func(key, _ []byte) bool {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			if c.unindexedBuckets[id] {
-				c.addToFilter(id, key)
-			}
-			return c.unindexedBuckets[id] && ctx.Err() == nil
-		})
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(indexes))) {
+		filter := c.stored.buildFilter(ctx, id, indexes[id])
 		if ctx.Err() != nil {
 			return
 		}
 		c.mutex.Lock()
-		delete(c.unindexedBuckets, id)
+		if _, exists := c.unindexedBuckets[id]; exists {
+			c.loadedFilters[id] = filter
+			delete(c.unindexedBuckets, id)
+		}
 		c.mutex.Unlock()
 	}
 }
@@ -106,7 +100,7 @@ func (c *recordCache) addToFilter(bucketID uint64, key []byte) {
 	if c.filters[bucketID] == nil {
 		c.filters[bucketID] = &keyFilter{}
 	}
-	c.filters[bucketID].add(key)
+	c.filters[bucketID].add(hashKey(key))
 }
 
 // findInMemory returns the record of key, or reports that only Pebble can tell.
@@ -118,7 +112,9 @@ func (c *recordCache) findInMemory(key []byte) (record dirtyRecord, isKnown bool
 	}
 	_, mayExist := c.hashes[string(key)]
 	if id, isBucketed := findBucket(key); isBucketed {
-		mayExist = (c.unindexedBuckets[id] || c.filters[id].mayContain(key)) && !slices.Contains(c.deletedBuckets, id)
+		_, isUnindexed := c.unindexedBuckets[id]
+		keyHash := hashKey(key)
+		mayExist = (isUnindexed || c.filters[id].mayContain(keyHash) || c.loadedFilters[id].mayContain(keyHash)) && !slices.Contains(c.deletedBuckets, id)
 	}
 	return dirtyRecord{isDeleted: true}, !mayExist && !isInDiskTable(key)
 }
@@ -148,7 +144,9 @@ func (c *recordCache) replace(key []byte, next dirtyRecord) {
 	if !next.isDeleted {
 		newHash = hashRecord(key, next.value)
 	}
-	c.checksum.adjust(key, newHash-oldHash)
+	if c.checksum.adjust(key, newHash-oldHash); isBucketed {
+		c.segments.add(bucketID, key, newHash-oldHash, !exists && !next.isDeleted)
+	}
 	previous, isDirty := c.dirty[string(key)]
 	next.isStored = previous.isStored || !isDirty && exists
 	c.dirtyByteCount += len(next.value) - len(previous.value)
@@ -174,20 +172,24 @@ func (c *recordCache) replace(key []byte, next dirtyRecord) {
 
 func (c *recordCache) DeleteBucket(id uint64) {
 	delete(c.checksum.buckets, id)
+	delete(c.segments, id)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	prefix := string(makeBucketPrefix(id))
 	maps.DeleteFunc(c.dirty, func(key string, _ dirtyRecord) bool { return strings.HasPrefix(key, prefix) })
 	c.deletedBuckets = append(c.deletedBuckets, id)
 	delete(c.filters, id)
+	delete(c.loadedFilters, id)
 	delete(c.unindexedBuckets, id)
 }
 
 // save commits batch, without a sync, together with the changes since the last save.
 func (c *recordCache) save(batch *pebble.Batch) {
 	for _, id := range c.deletedBuckets {
-		deletePrefix(batch, slices.Concat(c.stored.prefix, makeBucketPrefix(id)))
+		deleteRecords(batch, slices.Concat(c.stored.prefix, makeBucketPrefix(id)))
 	}
+	c.segments.write(batch, c.stored.prefix)
+	clear(c.segments)
 	// Pebble inserts sorted keys faster.
 	for _, key := range slices.Sorted(maps.Keys(c.dirty)) {
 		if record := c.dirty[key]; record.isDeleted {

@@ -65,6 +65,10 @@ func TestRecordCacheBehavesLikeAMap(t *testing.T) {
 				}
 				if state.Checksum = records.checksum.encode(); rapid.Bool().Draw(t, "load") {
 					records = loadRecordCache(db, 1, state)
+					for id, index := range records.unindexedBuckets {
+						require.True(t, index.isComplete, "the index of bucket %d must follow every write", id)
+					}
+					require.NoError(t, verifyUnindexedRecords(t.Context(), db, 1, state))
 				}
 			},
 			"index": func(t *rapid.T) { records.indexBuckets(t.Context()) },
@@ -87,7 +91,7 @@ func TestRecordCacheBehavesLikeAMap(t *testing.T) {
 func TestKeyFilterGrowsAndMissesNoKey(t *testing.T) {
 	const keyCount = 200_000
 	var filter keyFilter
-	makeKey := func(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
+	makeKey := func(number uint64) uint64 { return hashKey(binary.BigEndian.AppendUint64(nil, number)) }
 	for number := range uint64(keyCount) {
 		filter.add(makeKey(number))
 	}

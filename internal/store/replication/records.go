@@ -30,6 +30,19 @@ func (r *recordReader) Scan(start, end []byte, visit func(key, value []byte) boo
 	scanRange(r.source, slices.Concat(r.prefix, start), upper, func(key, value []byte) bool { return visit(key[len(r.prefix):], value) })
 }
 
+// scanWithSkips visits the records in order. If visit returns a prefix of the key, the other keys with that prefix are not read.
+func (r *recordReader) scanWithSkips(visit func(key, value []byte) (skippedPrefix []byte)) {
+	for start, hasMore := []byte(nil), true; hasMore; {
+		hasMore = false
+		r.Scan(start, nil, func(key, value []byte) bool {
+			if skippedPrefix := visit(key, value); skippedPrefix != nil {
+				start, hasMore = makePrefixEnd(skippedPrefix), true
+			}
+			return !hasMore
+		})
+	}
+}
+
 // insertRecord adds a record to batch, under prefix.
 func insertRecord(batch *pebble.Batch, prefix, key, value []byte) {
 	operation := batch.SetDeferred(len(prefix)+len(key), len(value))

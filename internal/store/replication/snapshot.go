@@ -134,7 +134,7 @@ func (e *engine) fetchState(groupID uint32, source *wire.Store, minIndex uint64)
 }
 
 func (e *engine) deleteState(groupID uint32, state *wire.AppliedState) {
-	e.db.write(pebble.NoSync, func(batch *pebble.Batch) { deletePrefix(batch, makeRecordPrefix(groupID, state.Generation)) })
+	e.db.write(pebble.NoSync, func(batch *pebble.Batch) { deleteRecords(batch, makeRecordPrefix(groupID, state.Generation)) })
 }
 
 // importPart stores records under the generation of the state in header, and adds them to its checksum.
@@ -142,6 +142,7 @@ func importPart(db *database, header *wire.SnapshotHeader, records []byte) error
 	batch := db.NewBatch()
 	defer batch.Close()
 	prefix, sum := makeRecordPrefix(header.Group, header.State.Generation), decodeChecksum(header.State.Checksum)
+	segments := indexSegments{}
 	for len(records) > 0 {
 		key, keySize := protowire.ConsumeBytes(records)
 		value, valueSize := protowire.ConsumeBytes(records[max(keySize, 0):])
@@ -153,9 +154,14 @@ func importPart(db *database, header *wire.SnapshotHeader, records []byte) error
 			return err
 		}
 		insertRecord(batch, prefix, key, value)
-		sum.add(key, value)
+		recordHash := hashRecord(key, value)
+		sum.adjust(key, recordHash)
+		if bucketID, isBucketed := findBucket(key); isBucketed {
+			segments.add(bucketID, key, recordHash, true)
+		}
 		records = records[keySize+valueSize:]
 	}
+	segments.write(batch, prefix)
 	header.State.Checksum = sum.encode()
 	return batch.Commit(pebble.NoSync)
 }

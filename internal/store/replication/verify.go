@@ -27,11 +27,13 @@ type verifiedContents struct {
 	chainNumber    uint64
 	// migratedStates holds, by group, the states that had no checksum, with one.
 	migratedStates map[uint32]*wire.AppliedState
+	// isPartial is set if the buckets with a complete index were not read.
+	isPartial bool
 }
 
-// verifyDatabase reads the whole database at path and checks it. It opens it read-only, so that Pebble
-// neither deletes files that a damaged manifest omits nor reads damaged ones in the background.
-func verifyDatabase(ctx context.Context, config Config, path string) (contents verifiedContents, err error) {
+// verifyDatabase reads the database at path and checks it. If its tables have more than maxTableBytes, it leaves the indexed buckets
+// to the scrub. It opens it read-only, so that Pebble neither deletes files that a damaged manifest omits nor reads damaged ones in the background.
+func verifyDatabase(ctx context.Context, config Config, path string, maxTableBytes int64) (contents verifiedContents, err error) {
 	defer recoverError(&err)
 	names, err := config.FileSystem.List(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -71,10 +73,12 @@ func verifyDatabase(ctx context.Context, config Config, path string) (contents v
 	if contents.chainNumber, err = verifyWriteChain(db, config.FileSystem, path); err != nil {
 		return contents, err
 	}
-	if err := verifyTables(ctx, db, options, path); err != nil {
-		return contents, err
+	if contents.isPartial = db.Metrics().Total().TablesSize > maxTableBytes; !contents.isPartial {
+		if err := verifyTables(ctx, db, options, path); err != nil {
+			return contents, err
+		}
 	}
-	contents.migratedStates, err = verifyGroups(ctx, db, contents.clusterVersion)
+	contents.migratedStates, err = verifyGroups(ctx, db, contents.clusterVersion, contents.isPartial)
 	return contents, err
 }
 
@@ -138,7 +142,7 @@ func verifyTable(ctx context.Context, options *pebble.Options, path string) erro
 }
 
 // verifyGroups checks each group's log and records, and returns the states that had no checksum, with one.
-func verifyGroups(ctx context.Context, db *pebble.DB, clusterVersion uint32) (map[uint32]*wire.AppliedState, error) {
+func verifyGroups(ctx context.Context, db *pebble.DB, clusterVersion uint32, isPartial bool) (map[uint32]*wire.AppliedState, error) {
 	directory := &wire.StoreDirectory{}
 	if !readMessage(db, directoryKey, directory) || clusterVersion < clusterversion.Initial {
 		var err error
@@ -162,6 +166,9 @@ func verifyGroups(ctx context.Context, db *pebble.DB, clusterVersion uint32) (ma
 		state, log := states[groupID], loadStableLog(db, groupID)
 		if term, err := log.Term(state.Index); err != nil || term != state.Term {
 			return fmt.Errorf("the log of group %d, from index %d to %d, lacks the applied entry %d of term %d", groupID, log.baseIndex, log.getLast().index, state.Index, state.Term)
+		}
+		if isPartial && state.Checksum != nil {
+			return verifyUnindexedRecords(ctx, db, groupID, state)
 		}
 		sum, err := verifyRecords(db, groupID, state, func(_, _ []byte) error { return ctx.Err() })
 		state.Checksum = sum.encode()
