@@ -213,9 +213,11 @@ type LedgerCall struct {
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The answer is NOT_LEADER unless the store leads the shard in this term. Zero matches any term.
 	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// One of the two is set.
-	Submit        *SubmitRequest `protobuf:"bytes,3,opt,name=submit,proto3" json:"submit,omitempty"`
-	Get           *GetRequest    `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
+	// One of the three is set.
+	Submit *SubmitRequest `protobuf:"bytes,3,opt,name=submit,proto3" json:"submit,omitempty"`
+	Get    *GetRequest    `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
+	// The answer is COMPLETED once the entries have committed. After any other, or none, Journals.AppendJournal decides.
+	AppendJournal *AppendJournalRequest `protobuf:"bytes,50,opt,name=append_journal,json=appendJournal,proto3" json:"append_journal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *LedgerCall) GetSubmit() *SubmitRequest {
 func (x *LedgerCall) GetGet() *GetRequest {
 	if x != nil {
 		return x.Get
+	}
+	return nil
+}
+
+func (x *LedgerCall) GetAppendJournal() *AppendJournalRequest {
+	if x != nil {
+		return x.AppendJournal
 	}
 	return nil
 }
@@ -2571,16 +2580,17 @@ var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\bburst.v1\x1a\rbacklog.proto\x1a\fcommon.proto\x1a\rpayload.proto\x1a\vqueue.proto\x1a\rrouting.proto\"^\n" +
+	"\fledger.proto\x12\bburst.v1\x1a\rbacklog.proto\x1a\fcommon.proto\x1a\rjournal.proto\x1a\rpayload.proto\x1a\vqueue.proto\x1a\rrouting.proto\"^\n" +
 	"\vLedgerCalls\x12*\n" +
 	"\x05calls\x18\x01 \x03(\v2\x14.burst.v1.LedgerCallR\x05calls\x12#\n" +
-	"\rcancelled_ids\x18\x02 \x03(\x04R\fcancelledIds\"\x89\x01\n" +
+	"\rcancelled_ids\x18\x02 \x03(\x04R\fcancelledIds\"\xd0\x01\n" +
 	"\n" +
 	"LedgerCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12/\n" +
 	"\x06submit\x18\x03 \x01(\v2\x17.burst.v1.SubmitRequestR\x06submit\x12&\n" +
-	"\x03get\x18\x04 \x01(\v2\x14.burst.v1.GetRequestR\x03get\"@\n" +
+	"\x03get\x18\x04 \x01(\v2\x14.burst.v1.GetRequestR\x03get\x12E\n" +
+	"\x0eappend_journal\x182 \x01(\v2\x1e.burst.v1.AppendJournalRequestR\rappendJournal\"@\n" +
 	"\rLedgerReplies\x12/\n" +
 	"\areplies\x18\x01 \x03(\v2\x15.burst.v1.LedgerReplyR\areplies\"W\n" +
 	"\vLedgerReply\x12\x17\n" +
@@ -2881,88 +2891,90 @@ var file_ledger_proto_goTypes = []any{
 	nil,                            // 34: burst.v1.FunctionActivity.VersionsEntry
 	nil,                            // 35: burst.v1.ShardStatus.UnfinishedCountsEntry
 	nil,                            // 36: burst.v1.ShardStatus.BacklogsEntry
-	(*CallContext)(nil),            // 37: burst.v1.CallContext
-	(*FunctionURL)(nil),            // 38: burst.v1.FunctionURL
-	(*PayloadReference)(nil),       // 39: burst.v1.PayloadReference
-	(*Result)(nil),                 // 40: burst.v1.Result
-	(*Version)(nil),                // 41: burst.v1.Version
-	(*FunctionRouting)(nil),        // 42: burst.v1.FunctionRouting
-	(*QueueRank)(nil),              // 43: burst.v1.QueueRank
-	(*BacklogStatus)(nil),          // 44: burst.v1.BacklogStatus
-	(*Empty)(nil),                  // 45: burst.v1.Empty
-	(*CheckCallRequest)(nil),       // 46: burst.v1.CheckCallRequest
-	(*BacklogProgressRequest)(nil), // 47: burst.v1.BacklogProgressRequest
-	(*CancelRequest)(nil),          // 48: burst.v1.CancelRequest
-	(*CallStatus)(nil),             // 49: burst.v1.CallStatus
-	(*BacklogProgress)(nil),        // 50: burst.v1.BacklogProgress
-	(*CancelResponse)(nil),         // 51: burst.v1.CancelResponse
+	(*AppendJournalRequest)(nil),   // 37: burst.v1.AppendJournalRequest
+	(*CallContext)(nil),            // 38: burst.v1.CallContext
+	(*FunctionURL)(nil),            // 39: burst.v1.FunctionURL
+	(*PayloadReference)(nil),       // 40: burst.v1.PayloadReference
+	(*Result)(nil),                 // 41: burst.v1.Result
+	(*Version)(nil),                // 42: burst.v1.Version
+	(*FunctionRouting)(nil),        // 43: burst.v1.FunctionRouting
+	(*QueueRank)(nil),              // 44: burst.v1.QueueRank
+	(*BacklogStatus)(nil),          // 45: burst.v1.BacklogStatus
+	(*Empty)(nil),                  // 46: burst.v1.Empty
+	(*CheckCallRequest)(nil),       // 47: burst.v1.CheckCallRequest
+	(*BacklogProgressRequest)(nil), // 48: burst.v1.BacklogProgressRequest
+	(*CancelRequest)(nil),          // 49: burst.v1.CancelRequest
+	(*CallStatus)(nil),             // 50: burst.v1.CallStatus
+	(*BacklogProgress)(nil),        // 51: burst.v1.BacklogProgress
+	(*CancelResponse)(nil),         // 52: burst.v1.CancelResponse
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
 	6,  // 1: burst.v1.LedgerCall.submit:type_name -> burst.v1.SubmitRequest
 	9,  // 2: burst.v1.LedgerCall.get:type_name -> burst.v1.GetRequest
-	5,  // 3: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
-	20, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
-	0,  // 5: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	37, // 6: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
-	38, // 7: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
-	39, // 8: burst.v1.BodyReference.payload:type_name -> burst.v1.PayloadReference
-	39, // 9: burst.v1.ReadResultPartRequest.payload:type_name -> burst.v1.PayloadReference
-	33, // 10: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
-	16, // 11: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
-	16, // 12: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
-	18, // 13: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
-	34, // 14: burst.v1.FunctionActivity.versions:type_name -> burst.v1.FunctionActivity.VersionsEntry
-	1,  // 15: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	40, // 16: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	10, // 17: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	41, // 18: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	42, // 19: burst.v1.SetFunctionRequest.routing:type_name -> burst.v1.FunctionRouting
-	35, // 20: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	36, // 21: burst.v1.ShardStatus.backlogs:type_name -> burst.v1.ShardStatus.BacklogsEntry
-	24, // 22: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	43, // 23: burst.v1.AcquireTokensRequest.ranks:type_name -> burst.v1.QueueRank
-	37, // 24: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
-	39, // 25: burst.v1.FailedEvent.event_payload:type_name -> burst.v1.PayloadReference
-	19, // 26: burst.v1.FunctionActivity.VersionsEntry.value:type_name -> burst.v1.VersionActivity
-	44, // 27: burst.v1.ShardStatus.BacklogsEntry.value:type_name -> burst.v1.BacklogStatus
-	14, // 28: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	11, // 29: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	9,  // 30: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	27, // 31: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
-	28, // 32: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
-	22, // 33: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
-	7,  // 34: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	45, // 35: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	21, // 36: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	22, // 37: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	25, // 38: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	31, // 39: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	25, // 40: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
-	46, // 41: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
-	47, // 42: burst.v1.Ledger.AwaitBacklogProgress:input_type -> burst.v1.BacklogProgressRequest
-	48, // 43: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
-	15, // 44: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	12, // 45: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	32, // 46: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	45, // 47: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
-	29, // 48: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
-	30, // 49: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
-	8,  // 50: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	17, // 51: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	45, // 52: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	23, // 53: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	26, // 54: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	24, // 55: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	45, // 56: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
-	49, // 57: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
-	50, // 58: burst.v1.Ledger.AwaitBacklogProgress:output_type -> burst.v1.BacklogProgress
-	51, // 59: burst.v1.Ledger.Cancel:output_type -> burst.v1.CancelResponse
-	44, // [44:60] is the sub-list for method output_type
-	28, // [28:44] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	37, // 3: burst.v1.LedgerCall.append_journal:type_name -> burst.v1.AppendJournalRequest
+	5,  // 4: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
+	20, // 5: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
+	0,  // 6: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
+	38, // 7: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
+	39, // 8: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	40, // 9: burst.v1.BodyReference.payload:type_name -> burst.v1.PayloadReference
+	40, // 10: burst.v1.ReadResultPartRequest.payload:type_name -> burst.v1.PayloadReference
+	33, // 11: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
+	16, // 12: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
+	16, // 13: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
+	18, // 14: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
+	34, // 15: burst.v1.FunctionActivity.versions:type_name -> burst.v1.FunctionActivity.VersionsEntry
+	1,  // 16: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
+	41, // 17: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	10, // 18: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
+	42, // 19: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	43, // 20: burst.v1.SetFunctionRequest.routing:type_name -> burst.v1.FunctionRouting
+	35, // 21: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	36, // 22: burst.v1.ShardStatus.backlogs:type_name -> burst.v1.ShardStatus.BacklogsEntry
+	24, // 23: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	44, // 24: burst.v1.AcquireTokensRequest.ranks:type_name -> burst.v1.QueueRank
+	38, // 25: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
+	40, // 26: burst.v1.FailedEvent.event_payload:type_name -> burst.v1.PayloadReference
+	19, // 27: burst.v1.FunctionActivity.VersionsEntry.value:type_name -> burst.v1.VersionActivity
+	45, // 28: burst.v1.ShardStatus.BacklogsEntry.value:type_name -> burst.v1.BacklogStatus
+	14, // 29: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	11, // 30: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	9,  // 31: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	27, // 32: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
+	28, // 33: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
+	22, // 34: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
+	7,  // 35: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	46, // 36: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	21, // 37: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	22, // 38: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	25, // 39: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	31, // 40: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	25, // 41: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
+	47, // 42: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
+	48, // 43: burst.v1.Ledger.AwaitBacklogProgress:input_type -> burst.v1.BacklogProgressRequest
+	49, // 44: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
+	15, // 45: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	12, // 46: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	32, // 47: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	46, // 48: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	29, // 49: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
+	30, // 50: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
+	8,  // 51: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	17, // 52: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	46, // 53: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	23, // 54: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	26, // 55: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	24, // 56: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	46, // 57: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	50, // 58: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
+	51, // 59: burst.v1.Ledger.AwaitBacklogProgress:output_type -> burst.v1.BacklogProgress
+	52, // 60: burst.v1.Ledger.Cancel:output_type -> burst.v1.CancelResponse
+	45, // [45:61] is the sub-list for method output_type
+	29, // [29:45] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2972,6 +2984,7 @@ func file_ledger_proto_init() {
 	}
 	file_backlog_proto_init()
 	file_common_proto_init()
+	file_journal_proto_init()
 	file_payload_proto_init()
 	file_queue_proto_init()
 	file_routing_proto_init()

@@ -2,11 +2,13 @@ package invoker
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -17,6 +19,13 @@ func (i *Invoker) AppendJournal(ctx context.Context, request *wire.AppendJournal
 			_, err := wire.NewJournalsClient(conn).AppendJournal(ctx, request)
 			return byteCount, err
 		})
+	}
+	// The stream of submits costs less than a gRPC call. That call explains a failure, and a repeat has no effect.
+	caller := caller{ctx: ctx, ledger: i.config.Ledger, shard: request.Run.Shard}
+	isAppended := caller.startCall(transport.ClassControl, &wire.LedgerCall{AppendJournal: request}) &&
+		caller.receive(time.Now().Add(readTimeout)).GetStatus() == statusCompleted
+	if caller.endCall(); isAppended {
+		return nil
 	}
 	_, err := router.CallMethod(ctx, i.config.Router, request.Run.Shard, wire.NewJournalsClient, wire.JournalsClient.AppendJournal, request)
 	return err

@@ -67,19 +67,22 @@ func (c *caller) submitTry(ctx context.Context, w http.ResponseWriter, request *
 	if err := c.commitJournal(ctx, c.countEntries()); err != nil {
 		return nil, err
 	}
-	return c.waitForState(ctx, waitKey{request.Function, id}, request.IsAsync, func() (*wire.InvocationState, error) {
+	var newCalleeTimeout time.Duration
+	if c.release.Attempt <= 1 && c.loadedCount == 0 && request.Name == "" {
+		newCalleeTimeout = time.Duration(c.config.TimeoutMs) * time.Millisecond
+	}
+	return c.waitForState(ctx, c.stalls.beginWait(request.Function, id, request.IsAsync, newCalleeTimeout), func() (*wire.InvocationState, error) {
 		return request.Submit(ctx, w, c.invoker, id, callContext)
 	})
 }
 
 // readState does not wait for a result, so all of its time is the platform's.
 func (c *caller) readState(ctx context.Context, function, id string) (*wire.InvocationState, error) {
-	return c.waitForState(ctx, waitKey{function + "/state", id}, true, func() (*wire.InvocationState, error) { return c.invoker.Get(ctx, function, id, 0) })
+	return c.waitForState(ctx, c.stalls.beginWait(function+"/state", id, true, 0), func() (*wire.InvocationState, error) { return c.invoker.Get(ctx, function, id, 0) })
 }
 
-// waitForState accounts for the time of fetch in the run's clock.
-func (c *caller) waitForState(ctx context.Context, key waitKey, isAsync bool, fetch func() (*wire.InvocationState, error)) (state *wire.InvocationState, err error) {
-	wait := c.stalls.beginWait(key.function, key.id, isAsync)
+// waitForState ends wait, which accounts for the time of fetch in the run's clock.
+func (c *caller) waitForState(ctx context.Context, wait *wait, fetch func() (*wire.InvocationState, error)) (state *wire.InvocationState, err error) {
 	defer func() { c.endWait(wait, ctx.Err() != nil) }()
 	err = repeatUntilFinal(ctx, func() (err error) {
 		state, err = fetch()

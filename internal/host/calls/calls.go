@@ -122,10 +122,8 @@ type caller struct {
 	// getProgress and expire are the arguments of StartClock.
 	getProgress func() time.Duration
 	expire      func()
-	// getMux builds the routes at the first call, off the start path.
-	getMux    func() *http.ServeMux
-	openCount atomic.Int32
-	stalls    stallMeter
+	openCount   atomic.Int32
+	stalls      stallMeter
 	// unanswered is set by Close.
 	unanswered []*wire.AwaitedCall
 
@@ -145,15 +143,23 @@ func (s *Server) NewCaller(release *wire.ReleaseRequest) Caller {
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.stalls.ctx, c.stalls.server = c.ctx, s
-	c.getMux = sync.OnceValue(func() *http.ServeMux {
-		mux := http.NewServeMux()
-		lambdaapi.Route(mux, c.serveCall)
-		return mux
-	})
 	return c
 }
 
-func (c *caller) ServeHTTP(w http.ResponseWriter, r *http.Request) { c.getMux().ServeHTTP(w, r) }
+type callerKey struct{}
+
+// getMux returns the routes of all runs, which find their caller in the request's context.
+var getMux = sync.OnceValue(func() *http.ServeMux {
+	mux := http.NewServeMux()
+	lambdaapi.Route(mux, func(w http.ResponseWriter, r *http.Request) error {
+		return r.Context().Value(callerKey{}).(*caller).serveCall(w, r)
+	})
+	return mux
+})
+
+func (c *caller) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	getMux().ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)))
+}
 
 func (c *caller) HasOpenCall() bool { return c.openCount.Load() > 0 }
 

@@ -190,7 +190,7 @@ func (c *caller) commitJournal(ctx context.Context, entryCount int) error {
 }
 
 func (c *caller) beginJournalWait() *wait {
-	return c.stalls.beginWait(c.function+"/journal/"+strconv.FormatUint(c.waitCount.Add(1), 10), c.run.InvocationId, true)
+	return c.stalls.beginWait(c.function+"/journal/"+strconv.FormatUint(c.waitCount.Add(1), 10), c.run.InvocationId, true, 0)
 }
 
 // withholdAnswer stops the run's clock only for a probe, which a handler without any timer can meet.

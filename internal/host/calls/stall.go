@@ -47,8 +47,9 @@ type wait struct {
 	isAnswered  bool
 }
 
-// beginWait takes isAsync for a wait that involves no callee. endWait must follow.
-func (m *stallMeter) beginWait(function, id string, isAsync bool) *wait {
+// beginWait takes isAsync for a wait that involves no callee. newCalleeTimeout is the run's timeout if no other run can have
+// started the callee, and otherwise zero. endWait must follow.
+func (m *stallMeter) beginWait(function, id string, isAsync bool, newCalleeTimeout time.Duration) *wait {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.waits == nil {
@@ -56,10 +57,13 @@ func (m *stallMeter) beginWait(function, id string, isAsync bool) *wait {
 	}
 	startedAt := time.Now()
 	w := &wait{meter: m, key: waitKey{function, id}, isAsync: isAsync, account: m.account.BeginWait(startedAt)}
+	if m.waits[w.key] == nil {
+		w.account.MarkCalleeNew(newCalleeTimeout)
+	}
 	m.waits[w.key] = w
 	if !isAsync {
-		w.reportTimer = time.AfterFunc(runclock.GetReportInterval(0), func() {
-			nextRequestAt := time.Now().Add(runclock.GetReportInterval(time.Since(startedAt)))
+		w.reportTimer = time.AfterFunc(w.account.GetReportInterval(0), func() {
+			nextRequestAt := time.Now().Add(w.account.GetReportInterval(time.Since(startedAt)))
 			w.updateProgress()
 			m.mu.Lock()
 			defer m.mu.Unlock()

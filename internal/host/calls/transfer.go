@@ -34,7 +34,7 @@ func (w *answerWriter) Write(part []byte) (int, error) {
 
 func (w *answerWriter) beginTransfer() {
 	// Like an acceptance, a part involves no callee. No function's name has a slash.
-	w.transfer = w.caller.stalls.beginWait(w.key.function+"/part", w.key.id, true)
+	w.transfer = w.caller.stalls.beginWait(w.key.function+"/part", w.key.id, true, 0)
 }
 
 func (w *answerWriter) settleTransfer() {

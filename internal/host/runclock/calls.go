@@ -13,15 +13,12 @@ const (
 	// A call that is answered within minReportInterval costs no message.
 	minReportInterval = 100 * time.Millisecond
 	maxReportInterval = 500 * time.Millisecond
+	// A new callee reports at most timeoutReportCount times in its caller's timeout.
+	timeoutReportCount = 10
 	// maxUnknownTime exceeds the Report.Unknown of the longest chain of calls. That of runs which await each other grows
 	// without a limit. The excess counts as progress, so they time out.
 	maxUnknownTime = 10 * time.Second
 )
-
-// GetReportInterval returns the time until the next request for a Report, for a wait that has lasted waitTime.
-func GetReportInterval(waitTime time.Duration) time.Duration {
-	return min(max(waitTime/8, minReportInterval), maxReportInterval)
-}
 
 // Report is a reading of a run's clock. It is zero for an invocation that has no run.
 type Report struct {
@@ -72,6 +69,19 @@ type Wait struct {
 	// progress is the highest of any run of the callee, so a rerun counts only once it has passed the lost run.
 	progress, unknown time.Duration
 	hasEnded          bool
+	// minInterval is set by MarkCalleeNew.
+	minInterval time.Duration
+}
+
+// MarkCalleeNew must directly follow BeginWait. A callee that this wait starts has no earlier progress, so its result is exact
+// without a report, and reports only keep the caller's timeout from being late.
+func (w *Wait) MarkCalleeNew(callerTimeout time.Duration) {
+	w.minInterval = callerTimeout / timeoutReportCount
+}
+
+// GetReportInterval returns the time until the next request for a Report, once the wait has lasted waitTime.
+func (w *Wait) GetReportInterval(waitTime time.Duration) time.Duration {
+	return min(max(waitTime/8, w.minInterval, minReportInterval), maxReportInterval)
 }
 
 // BeginWait starts a wait, for which EndWait must follow.
@@ -112,7 +122,7 @@ func (w *Wait) AddResult(now time.Time, progress time.Duration) {
 	if w.hasBaseline {
 		w.progress = max(w.progress, progress-w.baseline)
 	} else if progress <= now.Sub(w.startedAt) { // otherwise the call has joined the callee at an unknown point
-		w.progress = min(progress, minReportInterval)
+		w.progress = min(progress, w.GetReportInterval(0))
 	}
 	w.requestedAt, w.unknown = now, 0
 }
@@ -144,7 +154,7 @@ func (w *Wait) getLoss(now time.Time) (loss, unknown time.Duration) {
 	if !w.abandonedAt.IsZero() {
 		now = w.abandonedAt
 	}
-	reportAge := min(max(now.Sub(w.requestedAt), 0), GetReportInterval(w.requestedAt.Sub(w.startedAt)))
+	reportAge := min(max(now.Sub(w.requestedAt), 0), w.GetReportInterval(w.requestedAt.Sub(w.startedAt)))
 	if w.isUncharged {
 		return now.Sub(w.startedAt), w.unknown + reportAge
 	}

@@ -197,7 +197,11 @@ func (w *world) advanceThread(r *simRun, thread *simThread) (hasEnded bool) {
 
 func (w *world) advanceCall(r *simRun, thread *simThread, callee *simInvocation) (isAnswered bool) {
 	if thread.wait == nil {
-		thread.wait, thread.startTime, thread.nextReportTime = r.calls.BeginWait(w.getTime()), w.now, w.now+GetReportInterval(0)
+		thread.wait, thread.startTime = r.calls.BeginWait(w.getTime()), w.now
+		if callee.run == nil && (callee.submitTime < 0 || callee.submitTime > w.now) && len(thread.steps)%2 == 0 {
+			thread.wait.MarkCalleeNew(time.Minute)
+		}
+		thread.nextReportTime = w.now + thread.wait.GetReportInterval(0)
 		thread.initialLoss, thread.initialProgress, r.lastIncrement = r.lossWithoutBaseline, r.additiveProgress, CallOverhead+tick
 		if callee.run != nil {
 			thread.baseline = callee.run.additiveProgress
@@ -218,7 +222,7 @@ func (w *world) advanceCall(r *simRun, thread *simThread, callee *simInvocation)
 	}
 	if w.now >= thread.nextReportTime && (callee.run == nil || !callee.pause.contains(w.now)) && (thread.isHostKnown || !isStorePaused) {
 		thread.wait.AddReport(w.getTime(), w.getReport(callee))
-		thread.isHostKnown, thread.nextReportTime = callee.run != nil, w.now+GetReportInterval(waitTime)
+		thread.isHostKnown, thread.nextReportTime = callee.run != nil, w.now+thread.wait.GetReportInterval(waitTime)
 		w.reportCount++
 	}
 	return false
@@ -290,6 +294,18 @@ func TestRerunOfAnUnseenRunIsNotCharged(t *testing.T) {
 		w.AddResult(end, 6*time.Second)
 		calls.EndWait(w, end)
 		require.Equal(t, expectedLoss-CallOverhead, calls.GetLoss(end).Total)
+	}
+}
+
+func TestResultOfANewCalleeCountsWithoutAReport(t *testing.T) {
+	for timeout, expectedLoss := range map[time.Duration]time.Duration{time.Second: 300 * time.Millisecond, time.Minute: 0} {
+		var calls Calls
+		start := time.Unix(1, 0)
+		w, end := calls.BeginWait(start), start.Add(400*time.Millisecond+CallOverhead)
+		w.MarkCalleeNew(timeout)
+		w.AddResult(end, 400*time.Millisecond)
+		calls.EndWait(w, end)
+		require.Equal(t, expectedLoss, calls.GetLoss(end).Total)
 	}
 }
 

@@ -85,6 +85,10 @@ func (s *Service) serveGateway(stream *transport.Stream) {
 func (s *Service) postCalls(gateway *gatewayStream, batch *wire.LedgerCalls) {
 	calls, arrivalTime := make([]*call, 0, len(batch.Calls)), gateway.stream.GetArrivalTime()
 	for _, message := range batch.Calls {
+		if message.AppendJournal != nil {
+			s.postAppend(gateway, message)
+			continue
+		}
 		c := newCall(gateway, message)
 		switch state := s.findAnswer(c); state {
 		case nil:
