@@ -33,4 +33,4 @@ can only turn a definite refusal into a 503.
 ## Withdrawn
 
 The protocol between nodes then changed incompatibly, and an upgrade became a restart of the whole cluster. The negotiation went with it.
-What remains is the third option: the first start marks the disk.
+The third option remained, in which the first start marks the disk, until [rolling upgrades](rolling-upgrades.md) were built on the first.

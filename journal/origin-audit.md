@@ -57,3 +57,13 @@ A download after each start and each day passes 3x in three days. A store now sa
 to ETags, and the daily check asks for one byte, which still finds a refusal. Five restarts of all stores had read a version five times, and now read it once
 (`TestOriginBoundIncludesTheVerificationOfABucket`). What is given up is a server whose disk rots under an unchanged ETag: that is now found by the first host, deploy or backup that reads the object.
 Asking S3 for the object's SHA-256, which is the chunk's name, would need no read at all, but objects of earlier releases have no such checksum.
+
+## One loop for repair, audit and scrub
+
+**Not built.** All three compare expected with present chunks, and a review proposed one reconciler.
+
+| Option | Why not |
+| --- | --- |
+| One pass that does all three | A status request waits 1.5 s for the audit. A scrub takes minutes, a listing of a bucket seconds, and a call to a silent store 20 s. |
+| One loop that starts each as a task | The same goroutines and states behind a table. |
+| Delete the repair, and let the audit pull | This is the real saving, with the polling of every store by every other. But only the repair moves the chunks of a deploy that is not committed off a [drained store](bugs/drain-during-a-deploy-lost-chunks.md), and it works without the catalog. Intents would first have to list their chunks. |
