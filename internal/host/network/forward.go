@@ -31,6 +31,8 @@ var (
 	errSourceFailed      = errors.New("the source's connection has failed")
 )
 
+var forwardBuffers = sync.Pool{New: func() any { return new([forwardBufferBytes]byte) }}
+
 // forwarder carries one sandbox's egress.
 type forwarder struct {
 	pool      *Pool
@@ -202,7 +204,9 @@ func (f *forwarder) waitForLease(expectedEpoch uint64) error {
 // copyStream calls waitToSend before it passes on any bytes or the end of the stream.
 func copyStream(destination, source *relaySocket, waitToSend func() error) error {
 	defer destination.recordWrite()
-	buffer := make([]byte, forwardBufferBytes)
+	pooled := forwardBuffers.Get().(*[forwardBufferBytes]byte)
+	defer forwardBuffers.Put(pooled)
+	buffer := pooled[:]
 	for {
 		byteCount, readErr := source.Read(buffer)
 		if readErr != nil && !errors.Is(readErr, io.EOF) {

@@ -51,6 +51,9 @@ func (s *relaySocket) Read(buffer []byte) (int, error) {
 func (s *relaySocket) Write(buffer []byte) (byteCount int, err error) {
 	s.writeMu.Lock()
 	defer s.writeMu.Unlock()
+	if byteCount, s.writeErr = s.writeWithoutBlocking(buffer); byteCount == len(buffer) || s.writeErr != nil {
+		return byteCount, s.writeErr
+	}
 	for interval := range s.iterateRetryIntervals() {
 		_ = s.SetWriteDeadline(time.Now().Add(interval)) // fails only once it is closed
 		var writtenBytes int
@@ -60,6 +63,16 @@ func (s *relaySocket) Write(buffer []byte) (byteCount int, err error) {
 		}
 	}
 	return byteCount, s.writeErr
+}
+
+// writeWithoutBlocking needs no deadline, whose timer would wake a thread after every write.
+func (s *relaySocket) writeWithoutBlocking(buffer []byte) (byteCount int, err error) {
+	if controlErr := getRawConn(s.TCPConn).Control(func(fd uintptr) { byteCount, err = unix.Write(int(fd), buffer) }); controlErr != nil {
+		return 0, controlErr
+	} else if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
+		return 0, nil
+	}
+	return max(byteCount, 0), os.NewSyscallError("write", err)
 }
 
 // iterateRetryIntervals yields growing intervals, until those since writeTimeout was set add up to it.
