@@ -37,6 +37,9 @@ type fetcher struct {
 	hosts, stores     *exchange.Client
 	congestion        exchange.Congestion
 	metrics           *metrics
+	searches          *searchHistory
+	// lostCopyReport is the first report of every fetch that skips its search.
+	lostCopyReport *wire.ReaderReport
 	// arrivalTimes maps a version to the result of GetLastArrivalTime.
 	arrivalTimes *lru.Cache[chunk.Hash, time.Time]
 
@@ -177,6 +180,9 @@ func (f *fetcher) handleReplyLocked(current *fetch, peer *exchange.Peer, reply *
 	if reply.Status == wire.ChunkStatus_CHUNK_STATUS_OK {
 		f.metrics.addReceivedBytes(ended.isStore, len(reply.Stored))
 		f.cache.Put(hash, reply.Stored, f.getCacheClassLocked(current, ended.isStore))
+		if current.origin.isSearching && !ended.isStore {
+			f.searches.recordFound(current.version)
+		}
 		f.arrivalTimes.Add(current.version, time.Now())
 		f.finishLocked(current, reply, nil)
 		return

@@ -61,6 +61,8 @@ type originPhase struct {
 	// searchTime is when the last search ended.
 	searchTime  time.Time
 	isSearching bool
+	// skipsSearch is set if other chunks' searches stand for this one's, as long as no holder is silent.
+	skipsSearch bool
 	roundCount  int
 	notBefore   time.Time
 	// hasRefused is set once a waiter has been sent elsewhere because the origin was unreachable.
@@ -87,6 +89,9 @@ func (f *fetcher) advanceOriginLocked(current *fetch, now time.Time) {
 			return
 		}
 		phase.isSearching, phase.searchTime = false, now
+		if !slices.ContainsFunc(current.attempts, func(open attempt) bool { return !open.isStore }) {
+			f.searches.recordEmpty(current.version, now)
+		}
 	}
 	if now.Before(phase.notBefore) {
 		f.scheduleRetryLocked(current, phase.notBefore.Sub(now))
@@ -164,9 +169,12 @@ func (f *fetcher) buildReportLocked(current *fetch, now time.Time) *wire.ReaderR
 	phase := &current.origin
 	hasSearched, isHedge := now.Sub(phase.searchTime) < searchLifetime, current.isReadingOrigin()
 	if len(phase.holders) == 0 && !hasSearched && !isHedge {
+		if phase.skipsSearch = f.searches.admitSkip(current.version, now); phase.skipsSearch {
+			return f.lostCopyReport
+		}
 		return nil
 	}
-	report := &wire.ReaderReport{Searched: hasSearched, Hedge: isHedge}
+	report := &wire.ReaderReport{Hedge: isHedge}
 	shortestSilence := time.Duration(math.MaxUint32) * time.Millisecond
 	for _, address := range phase.holders {
 		if silence, isLost := f.inspectHolderLocked(current, address, now); isLost {
@@ -177,6 +185,7 @@ func (f *fetcher) buildReportLocked(current *fetch, now time.Time) *wire.ReaderR
 			report.SilenceMs = uint32(shortestSilence.Milliseconds())
 		}
 	}
+	report.Searched = hasSearched || phase.skipsSearch && !isHedge && len(report.SilentHolders) == 0
 	return report
 }
 
