@@ -53,6 +53,8 @@ type FileSystem struct {
 	notifier                                           *notifier
 	readaheadSlots, installerSlots, idleInstallerSlots *semaphore.Weighted
 	installerClock                                     installerClock
+	// extractionDirectory is a tmpfs, or empty if that could not be mounted.
+	extractionDirectory string
 	// prefetchers are the notifier's threads and the installers. Every read by another thread is a fault, whatever
 	// its flags and user: overlayfs reads for a sandbox with O_NOATIME and the credentials of its mount.
 	prefetchers threadSet
@@ -96,6 +98,11 @@ func Mount(config Config) (*FileSystem, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("initialize FUSE on %s: %w", directory, err), f.Close())
 	}
+	if err := mountExtractionDirectory(directory + extractionSuffix); err != nil {
+		f.logger.Warn("large functions will run slower, because a tmpfs with huge pages could not be mounted", "error", err)
+	} else {
+		f.extractionDirectory = directory + extractionSuffix
+	}
 	return f, nil
 }
 
@@ -125,6 +132,11 @@ func unmount(directory string) error {
 
 // Close unmounts the file system. The caller closes every Volume first.
 func (f *FileSystem) Close() error {
+	if f.CanExtract() {
+		if err := unmount(f.extractionDirectory); err != nil {
+			return fmt.Errorf("unmount %s: %w", f.extractionDirectory, err)
+		}
+	}
 	if err := unmount(f.directory); err != nil {
 		return fmt.Errorf("unmount %s: %w", f.directory, err)
 	}

@@ -29,12 +29,26 @@ const (
 // Fill puts ranges in the page cache, in about the given order, and skips pages that are there already. It takes only
 // the CPU time that nothing else uses, unless isAwaited says that handlers are faulting on them.
 func (v *Volume) Fill(ctx context.Context, ranges []manifest.Range, isAwaited bool) error {
-	if len(ranges) == 0 {
+	return v.runInstaller(ctx, installJob{ranges: ranges, isAwaited: isAwaited, checkProgress: func() error { return nil }})
+}
+
+// installJob is the work of one installer.
+type installJob struct {
+	ranges    []manifest.Range
+	isAwaited bool
+	// outputPath, if set, is a file that receives the ranges instead of the page cache.
+	outputPath string
+	// checkProgress is called before each batch.
+	checkProgress func() error
+}
+
+func (v *Volume) runInstaller(ctx context.Context, job installJob) error {
+	if len(job.ranges) == 0 {
 		return nil
 	}
 	// On busy processors, an idle installer does not end.
 	slots, name := v.fileSystem.idleInstallerSlots, idleInstallerName
-	if isAwaited {
+	if job.isAwaited {
 		slots, name = v.fileSystem.installerSlots, installerName
 	}
 	if err := slots.Acquire(ctx, 1); err != nil {
@@ -51,8 +65,8 @@ func (v *Volume) Fill(ctx context.Context, ranges []manifest.Range, isAwaited bo
 		defer v.fileSystem.prefetchers.add(command.Process.Pid)()
 		// On this locked thread, every wake-up would cost a thread switch.
 		sent := make(chan error, 1)
-		go func() { sent <- cmp.Or(v.sendRanges(ctx, input, ranges), input.Close()) }()
-		if !isAwaited {
+		go func() { sent <- cmp.Or(v.sendRanges(ctx, input, job), input.Close()) }()
+		if !job.isAwaited {
 			defer v.fileSystem.installerClock.track(command.Process.Pid)()
 		}
 		if err := command.Wait(); err != nil {
@@ -87,10 +101,13 @@ func (f *FileSystem) startInstaller(ctx context.Context, name string, messages i
 	return command, writer, nil
 }
 
-func (v *Volume) sendRanges(ctx context.Context, input io.Writer, ranges []manifest.Range) error {
+func (v *Volume) sendRanges(ctx context.Context, input io.Writer, job installJob) error {
 	writer := bufio.NewWriterSize(input, pipeBufferBytes/2)
 	var previous manifest.NodeID
-	for batch := range slices.Chunk(ranges, rangesPerBatch) {
+	for batch := range slices.Chunk(job.ranges, rangesPerBatch) {
+		if err := job.checkProgress(); err != nil {
+			return err
+		}
 		// The batch is complete before it is written, so that a slow installer holds no request window.
 		storedChunks := make(map[manifest.Page][]byte, len(batch))
 		if err := v.fetchRanges(ctx, batch, func(start manifest.Page, stored []byte) { storedChunks[start] = stored }); err != nil {
@@ -103,8 +120,11 @@ func (v *Volume) sendRanges(ctx context.Context, input io.Writer, ranges []manif
 				inode: v.getInode(start.Node), fileSize: v.manifest.Node(start.Node).Size, offset: start.Offset(),
 				length: v.clipLength(start, v.manifest.ChunkSize()), stored: storedChunks[start],
 			}
+			if job.outputPath != "" {
+				request.inode = noInode
+			}
 			if start.Node != previous {
-				request.path, previous = v.getFilePath(start.Node), start.Node
+				request.path, previous = cmp.Or(job.outputPath, v.getFilePath(start.Node)), start.Node
 			}
 			if err := request.writeTo(writer); err != nil {
 				return err

@@ -15,7 +15,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 )
 
-// An installer is a child process that decompresses verified chunks and stores them in the page cache. An idle one has
+// An installer is a child process that decompresses verified chunks and stores them in the page cache or a file. An idle one has
 // the lowest CPU priority. It cannot be a thread: a preempted thread would keep one of the Go scheduler's
 // processors, and delay every stop-the-world pause of the host. Like a notifier thread, it has only a clone of
 // the FUSE device.
@@ -24,6 +24,8 @@ const (
 	idleInstallerName = "burst-idle-page-installer"
 	// installerDevice is the first descriptor after standard error.
 	installerDevice = notifyDevice(3)
+	// noInode marks a request whose path is an ordinary file to write to. All such requests of an installer have one path.
+	noInode = 0
 )
 
 // init turns the program into an installer. It runs on the main thread.
@@ -98,17 +100,21 @@ func (r *installRequest) readFrom(reader io.Reader) error {
 func serveInstallRequests(reader io.Reader, isIdle bool) error {
 	var request installRequest
 	var file mappedFile
+	var output *os.File
 	buffer, allStates := acquireBuffer(), make([]byte, chunk.Size/manifest.PageSize)
 	for {
 		if err := request.readFrom(reader); err != nil {
 			return err
 		}
-		if err := file.open(request.path, request.fileSize); err != nil {
-			return fmt.Errorf("map %s: %w", request.path, err)
+		var err error
+		if request.inode == noInode {
+			output, err = request.writeRange(*buffer, output)
+		} else if err = file.open(request.path, request.fileSize); err == nil {
+			states := allStates[:countPages(request.length)]
+			file.getPageStates(request.offset, states)
+			err = request.storeMissingPages(*buffer, states)
 		}
-		states := allStates[:countPages(request.length)]
-		file.getPageStates(request.offset, states)
-		if err := request.storeMissingPages(*buffer, states); err != nil {
+		if err != nil {
 			return fmt.Errorf("store %s at offset %d: %w", request.path, request.offset, err)
 		}
 		if isIdle {
@@ -116,6 +122,20 @@ func serveInstallRequests(reader io.Reader, isIdle bool) error {
 			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 		}
 	}
+}
+
+// writeRange opens the request's file if output is nil, and returns it.
+func (r *installRequest) writeRange(buffer []byte, output *os.File) (_ *os.File, err error) {
+	if output == nil {
+		if output, err = os.OpenFile(r.path, os.O_WRONLY, 0); err != nil {
+			return nil, err
+		}
+	}
+	data, err := decodeRange(buffer, r.stored, r.length)
+	if err == nil {
+		_, err = output.WriteAt(data, r.offset)
+	}
+	return output, err
 }
 
 // storeMissingPages leaves cached pages alone, because preemption during a store would keep a page that

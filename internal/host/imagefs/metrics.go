@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	volumes                         prometheus.Gauge
+	volumes, extractedBytes         prometheus.Gauge
 	requests, readErrors            prometheus.Counter
 	workingSetPages, readaheadPages prometheus.Counter
 	samplePages, fillPages          prometheus.Counter
@@ -24,6 +24,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}, []string{"reason"})
 	return &metrics{
 		volumes:            factory.NewGauge(prometheus.GaugeOpts{Name: "burst_image_volumes", Help: "Versions that are open."}),
+		extractedBytes:     factory.NewGauge(prometheus.GaugeOpts{Name: "burst_image_extracted_bytes", Help: "Memory of the data files that are extracted to huge pages."}),
 		requests:           newCounter("burst_image_requests_total", "FUSE requests for names, attributes and pages."),
 		readErrors:         newCounter("burst_image_read_errors_total", "Page faults that could not be served."),
 		skippedWorkingSets: newCounter("burst_image_skipped_working_sets_total", "Working sets that were missing or invalid."),

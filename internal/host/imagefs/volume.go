@@ -83,6 +83,8 @@ type Volume struct {
 	sample           []manifest.Page
 	hasForeignSample bool
 	invocationCount  int
+	// extractedSizes has the files that Extract has completed.
+	extractedSizes map[manifest.NodeID]int64
 }
 
 // OpenVolume returns once the version's tree is readable. Its working sets continue to arrive.
@@ -92,7 +94,7 @@ func (f *FileSystem) OpenVolume(ctx context.Context, config VolumeConfig) (*Volu
 		fileSystem: f, config: config, name: rand.Text(),
 		source:  newPrefetchSource(config.Source, config.Subscribe, config.Disk, f.fetchTimeout),
 		indexed: make(chan struct{}), startable: make(chan struct{}), installed: make(chan struct{}),
-		ranges: map[manifest.Page]rangeState{},
+		ranges: map[manifest.Page]rangeState{}, extractedSizes: map[manifest.NodeID]int64{},
 	}
 	v.prefetchTable = sync.OnceFunc(v.startTablePrefetch)
 	v.ctx, v.cancel = context.WithCancel(context.Background())
@@ -141,9 +143,10 @@ func (v *Volume) WaitStartable(ctx context.Context) error {
 // WaitInstalled blocks until the working sets of the VolumeConfig are installed or skipped.
 func (v *Volume) WaitInstalled(ctx context.Context) error { return waitClosed(ctx, v.installed) }
 
-// Close removes the directory and frees its page cache. Processes that use it must be dead.
+// Close removes the directory and frees its page cache and its extracted files. Processes that use it must be dead.
 func (v *Volume) Close() {
 	v.cancel()
+	v.removeExtractedFiles()
 	v.fileSystem.removeVolume(v)
 }
 

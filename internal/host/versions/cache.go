@@ -7,6 +7,7 @@
 package versions
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,6 +77,10 @@ type Config struct {
 	Processors *parallelism.Controller
 	// DisableFill makes the cache fetch no version whole.
 	DisableFill bool
+	// MinExtractedBytes is the least size of the data files of a version that is extracted and installed ahead, and
+	// MeasureMachineRoom returns how much more memory such files may take on this machine. Both have defaults.
+	MinExtractedBytes  int64
+	MeasureMachineRoom func() int64
 	// FetchSample calls GetSample on the host at address.
 	FetchSample func(ctx context.Context, address string, version chunk.Hash) ([]manifest.Page, error)
 	// OnChange is called, with no lock held, when a version's State or Residency changes.
@@ -117,6 +122,10 @@ type Cache struct {
 
 // New returns a cache with no open version.
 func New(config Config) *Cache {
+	config.MinExtractedBytes = cmp.Or(config.MinExtractedBytes, defaultMinExtractedBytes)
+	if config.MeasureMachineRoom == nil {
+		config.MeasureMachineRoom = measureMachineRoom
+	}
 	c := &Cache{
 		config:  config,
 		entries: map[chunk.Hash]*entry{}, stored: map[chunk.Hash]*storedVersion{},
@@ -145,6 +154,7 @@ func (c *Cache) Restore(ctx context.Context, version *wire.Version) (*Sandbox, e
 		return nil, fmt.Errorf("restore version %s: %w", e.manifest, err)
 	}
 	c.observeStage("restore", startedAt)
+	e.sandboxCount.Add(1)
 	return &Sandbox{Sandbox: process, entry: e, launchTime: time.Since(startedAt)}, nil
 }
 
@@ -203,6 +213,7 @@ func (c *Cache) EvictUnused(now time.Time) {
 	c.mutex.Unlock()
 	c.evictEntries(unused[:evictedCount])
 	c.checkStored(storedChecksPerCall, c.measureRecord)
+	c.balanceExtraction()
 	c.openResidentVersions(now)
 }
 

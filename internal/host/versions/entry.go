@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
@@ -27,10 +28,17 @@ type entry struct {
 	startable, installed chan struct{}
 	volume               *imagefs.Volume
 	image                atomic.Pointer[sandbox.Image]
+	// dataFiles and dataBytes are the results of listDataFiles.
+	dataFiles []manifest.NodeID
+	dataBytes int64
 	// fillChanged is signalled when the version may have come to need a fill.
 	fillChanged chan struct{}
 	// probes belongs to the run goroutine. It is nil until the first measurement.
 	probes *probeSet
+	// hasNoExtractionRoom is from the last fill, and belongs to it.
+	hasNoExtractionRoom bool
+	// sandboxCount is the number of sandboxes that have not exited.
+	sandboxCount atomic.Int32
 	// isAwaited is set from markAwaited until the end of its fill.
 	isAwaited, hasAskedPeers atomic.Bool
 
@@ -41,8 +49,8 @@ type entry struct {
 	lastUsedAt                 time.Time
 	// residency is zero while probes is nil.
 	residency Residency
-	// claimedBytes is the entry's part of the memory budget.
-	claimedBytes int64
+	// claimedBytes is the entry's part of the memory budget, and extractionBytes that of the limit of measureExtraction.
+	claimedBytes, extractionBytes int64
 }
 
 func newEntry(cache *Cache, version *wire.Version) *entry {
@@ -101,7 +109,13 @@ func (e *entry) open() (err error) {
 		return err
 	}
 	startedAt = e.cache.observeStage("manifest", startedAt)
-	image, err := config.Sandboxes.OpenImage(e.volume.Directory(), e.volume)
+	directory := e.volume.Directory()
+	if e.dataFiles, e.dataBytes = e.cache.listDataFiles(e.volume.Manifest()); e.dataFiles != nil {
+		if directory, err = e.volume.LinkEntries(); err != nil {
+			return err
+		}
+	}
+	image, err := config.Sandboxes.OpenImage(directory, e.volume)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,10 @@ import (
 
 const readerSource = `
 import os
+from state import check_state
 def handler(event, context):
+    if event == "state":
+        return check_state()
     return event and len(os.pread(os.open("/var/task/data", os.O_RDONLY), 32, 600000))
 `
 
@@ -58,14 +61,15 @@ func (emptyDisk) GetInto([]byte, chunk.Hash) ([]byte, bool) { return nil, false 
 func (emptyDisk) SizeBytes() int64                          { return 0 }
 func (emptyDisk) GetPinCapacityBytes() int64                { return 0 }
 
-func TestUnfetchablePageEndsOnlyTheSandboxesThatWait(t *testing.T) {
-	logger, data := slog.New(slog.DiscardHandler), manifesttest.GenerateBytes(1, 1<<20)
+// buildPythonVersion returns a version of files, a delivery that has its chunks, and a Config that lacks only Delivery and Disk.
+func buildPythonVersion(t *testing.T, files map[string][]byte) (*wire.Version, diskDelivery, Config) {
+	logger := slog.New(slog.DiscardHandler)
 	fileSystem, err := imagefs.Mount(imagefs.Config{Directory: t.TempDir()})
 	require.NoError(t, err)
-	defer fileSystem.Close()
+	t.Cleanup(func() { require.NoError(t, fileSystem.Close()) })
 	sandboxes, err := sandbox.NewManager(sandbox.Config{})
 	require.NoError(t, err)
-	defer sandboxes.Close()
+	t.Cleanup(sandboxes.Close)
 	disk, err := cache.Open(cache.Config{Directory: t.TempDir(), CapacityBytes: 1 << 30, Logger: logger})
 	require.NoError(t, err)
 	diskResult := make(chan error)
@@ -73,7 +77,7 @@ func TestUnfetchablePageEndsOnlyTheSandboxesThatWait(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, <-diskResult) })
 
 	var archive bytes.Buffer
-	directory := manifesttest.WriteFiles(t, map[string][]byte{"app.py": []byte(readerSource), "data": data})
+	directory := manifesttest.WriteFiles(t, files)
 	options := bundle.Options{Path: directory, Runtime: "python", Handler: "app.handler"}
 	require.NoError(t, bundle.Write(t.Context(), &archive, options))
 	versionBuilder, err := builder.New(builder.Config{
@@ -86,14 +90,26 @@ func TestUnfetchablePageEndsOnlyTheSandboxesThatWait(t *testing.T) {
 		Function: "f", Config: &wire.FunctionConfig{Runtime: options.Runtime, Handler: options.Handler, MemoryMb: 256, TimeoutMs: 30000},
 	}, nil, &archive)
 	require.NoError(t, err)
+	return built.Version, diskDelivery{cache: disk}, Config{
+		FileSystem: fileSystem, Sandboxes: sandboxes, Logger: logger, OnChange: func(chunk.Hash) {},
+		StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
+	}
+}
 
+// The subtests share one build, which takes most of their time.
+func TestSandboxesOfABuiltVersion(t *testing.T) {
+	data := manifesttest.GenerateBytes(1, 1<<20)
+	version, delivery, config := buildPythonVersion(t, map[string][]byte{"app.py": []byte(readerSource), "state.py": []byte(stateSource), "data": data})
+	t.Run("UnfetchablePageEndsOnlyTheSandboxesThatWait", func(t *testing.T) { checkUnfetchablePage(t, version, delivery, config, data) })
+	t.Run("DataFilesAreMappedOnceTheyAreExtracted", func(t *testing.T) { checkExtractedMappings(t, version, delivery, config) })
+}
+
+func checkUnfetchablePage(t *testing.T, version *wire.Version, delivery diskDelivery, config Config, data []byte) {
 	faulted, reportFault := context.WithCancel(t.Context())
 	released, releaseFaults := context.WithCancel(t.Context())
-	versions := New(Config{
-		FileSystem: fileSystem, Sandboxes: sandboxes, Disk: emptyDisk{}, Logger: logger, DisableFill: true, OnChange: func(chunk.Hash) {},
-		Delivery:     lossyDelivery{diskDelivery{cache: disk}, data[600000:600032], func() { reportFault(); <-released.Done() }},
-		StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
-	})
+	config.Disk, config.DisableFill = emptyDisk{}, true
+	config.Delivery = lossyDelivery{delivery, data[600000:600032], func() { reportFault(); <-released.Done() }}
+	versions := New(config)
 	defer versions.Close()
 	invokeHandler := func(s *Sandbox, event string) error {
 		_, err := s.Invoke(t.Context(), runtimeapi.Invocation{ID: "id", Event: []byte(event), Timeout: time.Minute})
@@ -108,7 +124,7 @@ func TestUnfetchablePageEndsOnlyTheSandboxesThatWait(t *testing.T) {
 		}
 	}()
 	restoreCopy := func() *Sandbox {
-		s, err := versions.Restore(t.Context(), built.Version)
+		s, err := versions.Restore(t.Context(), version)
 		require.NoError(t, err)
 		copies = append(copies, s)
 		require.NoError(t, invokeHandler(s, "false"))

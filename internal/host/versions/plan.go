@@ -67,6 +67,10 @@ type planItem struct {
 	isPinned bool
 	// isSettled means that the version was stored, or that the cache had no room for it. It outlasts a generation.
 	isSettled bool
+	// dataBytes is the result of measureDataBytes, once the version has been stored.
+	dataBytes int64
+	// isInstalledAhead makes the host treat the version as resident.
+	isInstalledAhead bool
 	// stopStoring is nil until the version has been pinned in part.
 	stopStoring           context.CancelFunc
 	storeRetry, openRetry backoff
@@ -139,6 +143,9 @@ func (p *plan) update(isReset bool, entries []PlanEntry) {
 		if isListed[hash] = true; updated.Level == LevelNone {
 			p.removeLocked(hash)
 		} else if item := p.items[hash]; item != nil {
+			if updated.Level != item.Level {
+				item.openRetry = backoff{}
+			}
 			item.PlanEntry = updated
 		} else {
 			p.items[hash] = &planItem{PlanEntry: updated}
@@ -183,8 +190,10 @@ func (p *plan) markIncomplete(hash chunk.Hash) {
 func (p *plan) isResident(hash chunk.Hash) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.items[hash] != nil && p.items[hash].Level == LevelResident
+	return p.items[hash] != nil && p.items[hash].isResident()
 }
+
+func (item *planItem) isResident() bool { return item.Level == LevelResident || item.isInstalledAhead }
 
 // openResidentVersions opens those that are not open, and starts their fills.
 func (c *Cache) openResidentVersions(now time.Time) {
@@ -192,11 +201,12 @@ func (c *Cache) openResidentVersions(now time.Time) {
 	c.mutex.Lock()
 	c.plan.mutex.Lock()
 	for hash, item := range c.plan.items {
-		if item.Level != LevelResident {
-			item.openRetry = backoff{}
-		} else if e := c.entries[hash]; e != nil {
+		if !item.isResident() {
+			continue
+		}
+		if e := c.entries[hash]; e != nil {
 			sendSignal(e.fillChanged)
-		} else if item.openRetry.isDue(now) {
+		} else if item.openRetry.isDue(now) && (item.Level == LevelResident || !now.Before(c.plan.pausedUntil)) {
 			item.openRetry.postpone(now)
 			versions = append(versions, item.Version)
 		}
@@ -234,8 +244,13 @@ func (c *Cache) storeNextVersion(ctx context.Context) bool {
 		return shouldRelease
 	}
 	err := c.storeVersion(ctx, planned, isUrgent)
+	var dataBytes int64
+	if err == nil {
+		dataBytes = c.measureDataBytes(ctx, planned.Version)
+	}
 	c.plan.mutex.Lock()
 	defer c.plan.mutex.Unlock()
+	item.dataBytes = max(item.dataBytes, dataBytes)
 	item.isPinned, c.plan.isFull = err == nil, errors.Is(err, cache.ErrFull)
 	item.isSettled = item.isSettled || item.isPinned
 	if err != nil && !c.plan.isFull && ctx.Err() == nil {

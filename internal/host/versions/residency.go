@@ -78,9 +78,9 @@ func (e *entry) maintainResidency() {
 	ticker := time.NewTicker(measureInterval)
 	defer ticker.Stop()
 	for {
-		if e.getResidency() == fullResidency || e.cache.config.DisableFill {
+		if priority, isNeeded := e.getFillPriority(); e.isComplete(priority) || e.cache.config.DisableFill {
 			e.isAwaited.Store(false)
-		} else if priority, isNeeded := e.getFillPriority(); isNeeded && retry.isDue(time.Now()) {
+		} else if isNeeded && retry.isDue(time.Now()) {
 			err := e.fill(priority)
 			if errors.Is(err, errFillSuperseded) {
 				continue
@@ -103,6 +103,14 @@ func (e *entry) maintainResidency() {
 			return
 		}
 	}
+}
+
+// isComplete reports whether a fill of priority would do nothing. Sandboxes from before an extraction still use the page cache.
+func (e *entry) isComplete(priority swarm.Priority) bool {
+	if e.getResidency() != fullResidency || priority == swarm.FillNow && e.volume.GetExtractedBytes() > 0 {
+		return false
+	}
+	return e.dataFiles == nil || e.isExtracted() || e.hasNoExtractionRoom
 }
 
 func (e *entry) rankRanges() manifest.Ranking { return e.volume.Manifest().Rank(e.volume.GetSample()) }
@@ -176,14 +184,38 @@ func (e *entry) fillCaches(ctx context.Context, ranking manifest.Ranking, priori
 				return ctx.Err()
 			}
 		}
-		ranges, chunkSize := ranking.ListWorthInstalling(), int64(e.volume.Manifest().ChunkSize())
-		if err := e.volume.Fill(ctx, ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize], isAwaited); err != nil {
+		if err := e.install(ctx, ranking.ListWorthInstalling(), isAwaited); err != nil {
 			return err
 		}
 		e.cache.observeStage("fill_memory", startedAt)
 		return nil
 	})
 	return group.Wait()
+}
+
+// install extracts the data files if they fit, and puts the other ranges in the page cache. While the version has a
+// sandbox, which an extraction cannot help, the page cache gets all ranges, and gets them first.
+func (e *entry) install(ctx context.Context, ranges []manifest.Range, isAwaited bool) error {
+	defer e.releaseUnwrittenClaim()
+	extract := func() error {
+		if e.hasNoExtractionRoom = !e.isExtracted() && !e.cache.claimExtraction(e); e.hasNoExtractionRoom {
+			return nil
+		}
+		return e.extractDataFiles(ctx, isAwaited)
+	}
+	if !isAwaited && e.sandboxCount.Load() == 0 {
+		if err := extract(); err != nil {
+			return err
+		}
+	}
+	if !isAwaited && e.isExtracted() {
+		ranges = e.removeDataRanges(ranges)
+	}
+	chunkSize := int64(e.volume.Manifest().ChunkSize())
+	if err := e.volume.Fill(ctx, ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize], isAwaited); err != nil {
+		return err
+	}
+	return extract()
 }
 
 // storeSmallState brings the state of a small version to the disk cache, so that even the first invocation in
@@ -223,7 +255,7 @@ func (e *entry) measureResidency() {
 	}
 	current := Residency{
 		StoredPermille:    e.cache.measureStored(probes.hashes),
-		InstalledPermille: getPermille(e.volume.CountCachedPages(probes.pages), len(probes.pages)),
+		InstalledPermille: getPermille(e.volume.CountInstalledPages(probes.pages), len(probes.pages)),
 	}
 	e.cache.mutex.Lock()
 	previous := e.residency

@@ -109,6 +109,8 @@ type fixture struct {
 	*testing.T
 	*Cache
 	delivery *fakeDelivery
+	// directory is the mount point, and stateName the name of the next version's file of state.
+	directory, stateName string
 }
 
 func (*fixture) OpenImage(string, fs.FS) (*sandbox.Image, error) { return nil, nil } //nolint:nilnil // see fixture
@@ -120,16 +122,20 @@ type testVersion struct {
 	stateChunks, unusedChunks []chunk.Hash
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T, edits ...func(*Config)) *fixture {
 	t.Parallel()
-	fileSystem, err := imagefs.Mount(imagefs.Config{Directory: t.TempDir()})
+	f := &fixture{T: t, delivery: &fakeDelivery{}, directory: t.TempDir(), stateName: "state"}
+	fileSystem, err := imagefs.Mount(imagefs.Config{Directory: f.directory})
 	require.NoError(t, err)
-	f := &fixture{T: t, delivery: &fakeDelivery{}}
-	f.Cache = New(Config{
+	config := Config{
 		FileSystem: fileSystem, Sandboxes: f, Delivery: f.delivery, Disk: f.delivery,
 		OnChange: func(chunk.Hash) {}, StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
 		Logger: slog.Default(),
-	})
+	}
+	for _, edit := range edits {
+		edit(&config)
+	}
+	f.Cache = New(config)
 	f.delivery.pinCapacityBytes.Store(1 << 30)
 	f.SetMemoryBudget(1 << 30)
 	t.Cleanup(func() {
@@ -141,7 +147,7 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) buildVersion(seed byte, stateBytes int) testVersion {
 	directory := manifesttest.WriteFiles(f, map[string][]byte{
-		"state": manifesttest.GenerateBytes(seed, stateBytes), "unused": manifesttest.GenerateBytes(^seed, 4*testChunkBytes),
+		f.stateName: manifesttest.GenerateBytes(seed, stateBytes), "unused": manifesttest.GenerateBytes(^seed, 4*testChunkBytes),
 	})
 	summary, err := manifesttest.NewBuilder(f, testChunkBytes).BuildWithPrior(f.Context(), directory, &f.delivery.origin, func(path string, _ []byte) uint8 {
 		if strings.HasSuffix(path, "unused") {
@@ -154,7 +160,7 @@ func (f *fixture) buildVersion(seed byte, stateBytes int) testVersion {
 	require.NoError(f, err)
 	hashes, err := loaded.ListDataChunks(f.Context(), &f.delivery.origin)
 	require.NoError(f, err)
-	version := &wire.Version{Manifest: summary.Hash[:], StoredBytes: uint64(summary.StoredBytes)}
+	version := &wire.Version{Manifest: summary.Hash[:], StoredBytes: uint64(summary.StoredBytes), SnapshotBytes: uint64(summary.SnapshotBytes)}
 	return testVersion{version, summary.Hash, hashes[:len(hashes)-4], hashes[len(hashes)-4:]}
 }
 
