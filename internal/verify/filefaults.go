@@ -60,6 +60,7 @@ var (
 		{name: "options", pattern: "raft/OPTIONS-*", damages: allDamages, isNewestOnly: true},
 		// A marker is empty: its name is its content.
 		{name: "marker", pattern: "raft/marker.*", damages: []string{damageDelete}},
+		{name: "payload", pattern: "raft/payloads/*/*", damages: allDamages},
 		{name: "chunks", pattern: "origin/*.chunks", damages: allDamages},
 		{name: "index", pattern: "origin/*.index", damages: allDamages},
 		{name: "other", damages: allDamages},

@@ -50,7 +50,7 @@ func (s *runState) deployShop(ctx context.Context, witnessAddress string) error 
 	step.Env = map[string]string{"WITNESS_ADDRESS": witnessAddress, "STEP_FUNCTION": step.Function}
 	shop := step
 	step.Handler, step.AllowEgress, step.MaxConcurrency = "orders.run_step", []string{witnessAddress}, cappedConcurrency
-	shop.Function, shop.Handler, shop.AllowInvoke, shop.AsyncRetryDelayMs = s.getShopFunction(), "orders.place_order", []string{step.Function}, orderRetryDelayMs
+	shop.Function, shop.Handler, shop.AllowInvoke, shop.AsyncRetryDelayMs = s.getShopFunction(), "orders.handle_shop_event", []string{step.Function}, orderRetryDelayMs
 	for _, deployment := range []client.Deployment{step, shop} {
 		if _, err := s.cluster.Deploy(ctx, deployment); err != nil {
 			return fmt.Errorf("deploy %s: %w", deployment.Function, err)

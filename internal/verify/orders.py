@@ -50,6 +50,15 @@ def call_step(order_id: str, step: str, **fields: Any) -> str:
         return str(json.load(response))
 
 
+def handle_shop_event(event: dict[str, Any], context: Any) -> Any:
+    """Return a large event's payload, or fail as it asks. Any other event is an order."""
+    if "payload" not in event:
+        return place_order(event, context)
+    if event["fails"]:
+        raise StepError("the event asks for a failure")
+    return event["payload"]
+
+
 def place_order(event: dict[str, str], context: Any) -> dict[str, str]:
     """Returns the answer of each step of a confirmed order."""
     order_id, scenario = context.aws_request_id, event["scenario"]

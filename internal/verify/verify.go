@@ -183,7 +183,9 @@ func (s *runState) recordHistory(ctx context.Context, witnessAddress string) (*h
 		load.Go(func() { buyerOrders[index] = s.placeOrders(ctx, loadCtx, index) })
 	}
 	var queued []*history.QueuedInvocation
+	var payloads []*history.PayloadInvocation
 	if operator != nil {
+		load.Go(func() { payloads = s.sendPayloads(ctx, loadCtx) })
 		load.Go(func() { queued = operator.runRounds(ctx, loadCtx) })
 	}
 	record := &history.History{
@@ -195,6 +197,8 @@ func (s *runState) recordHistory(ctx context.Context, witnessAddress string) (*h
 	record.Duration, record.Orders, record.Queued = s.getElapsed(), slices.Concat(buyerOrders...), queued
 
 	fmt.Fprintf(s.options.Progress, "%6.1f s  reading the final state of %d invocations\n", record.Duration.Seconds(), s.invocationCount.Load())
+	record.Payloads = payloads
+	load.Go(func() { s.readPayloads(ctx, payloads) })
 	for _, caller := range append(callers, deploys.caller, s.faultCaller) {
 		load.Go(func() { caller.readStates(ctx, caller.invocations) })
 		record.Invocations = append(record.Invocations, caller.invocations...)

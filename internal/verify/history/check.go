@@ -147,6 +147,9 @@ func Check(history *History) *Summary {
 	for _, queued := range history.Queued {
 		c.checkQueued(queued)
 	}
+	for _, payload := range history.Payloads {
+		c.checkPayload(payload)
+	}
 	c.checkLimits(history.Limits.ByHost, c.hostRuns)
 	c.checkLimits(history.Limits.ByFunction, c.functionRuns)
 	c.checkRun()

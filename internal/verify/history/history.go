@@ -211,13 +211,14 @@ type History struct {
 	Duration   time.Duration `json:"duration_ns"`
 	HasWitness bool          `json:"has_witness"`
 	// HasOutsideFaults is set when Faults is incomplete, so any rerun may have a cause.
-	HasOutsideFaults bool                `json:"has_outside_faults"`
-	Limits           Limits              `json:"limits"`
-	Faults           []Fault             `json:"faults"`
-	Deploys          []Deploy            `json:"deploys"`
-	Orders           []*Order            `json:"orders,omitempty"`
-	Queued           []*QueuedInvocation `json:"queued,omitempty"`
-	Invocations      []*Invocation       `json:"-"`
+	HasOutsideFaults bool                 `json:"has_outside_faults"`
+	Limits           Limits               `json:"limits"`
+	Faults           []Fault              `json:"faults"`
+	Deploys          []Deploy             `json:"deploys"`
+	Orders           []*Order             `json:"orders,omitempty"`
+	Queued           []*QueuedInvocation  `json:"queued,omitempty"`
+	Payloads         []*PayloadInvocation `json:"payloads,omitempty"`
+	Invocations      []*Invocation        `json:"-"`
 	// ExitError names a node that had exited by itself at the end of the run.
 	ExitError string `json:"exit_error,omitempty"`
 }

@@ -71,6 +71,7 @@ type Summary struct {
 	FailedOrderCount   int `json:"failed_orders"`
 	QueuedCount        int `json:"queued"`
 	CancelledCount     int `json:"cancelled"`
+	PayloadCount       int `json:"payloads"`
 	// SkippedFaults are part of FaultCount, but tested nothing.
 	SkippedFaults []string `json:"skipped_faults,omitempty"`
 	// LateReportCount superseded runs reached the witness just after a pause of their host.
@@ -200,6 +201,7 @@ func (s *Summary) WriteText(w io.Writer) error {
 	fmt.Fprintf(table, "Reruns\t%d; %d superseded runs reached the witness just after a pause\n", s.RerunCount, s.LateReportCount)
 	fmt.Fprintf(table, "Orders\t%d; %d ran more than once, %d failed\n", s.OrderCount, s.RepeatedOrderCount, s.FailedOrderCount)
 	fmt.Fprintf(table, "Queued\t%d; %d cancelled\n", s.QueuedCount, s.CancelledCount)
+	fmt.Fprintf(table, "Large events\t%d\n", s.PayloadCount)
 	fmt.Fprintf(table, "Origin reads\tat most %.2fx of a version\n\n", s.MaxOriginRatio)
 	fmt.Fprintln(table, "Fault\tcount\t429s\t503s\tlongest outage (ms)\tlongest decision (ms)")
 	for _, f := range s.Impacts {
