@@ -33,6 +33,13 @@ func openPatternPool(t *testing.T, server netip.AddrPort) (*Pool, func() string)
 	}
 }
 
+func countPatternGates(private *Network) int {
+	p := &private.denials.Load().patternGates
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.gates)
+}
+
 func TestNetworkAndPortRangeAllowExactlyTheirAddresses(t *testing.T) {
 	pool, getLastAddress := openPatternPool(t, startServer(t, echoAfterEOF))
 	for range 2 { // The second sandbox reuses the namespace.
@@ -63,7 +70,7 @@ func TestPatternReachesMoreAddressesThanItKeepsListeners(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "query", reply)
 	}
-	assert.Len(t, private.denials.Load().patternGates.gates, maxIdlePatternGates)
+	assert.Equal(t, maxIdlePatternGates, countPatternGates(private))
 }
 
 func TestRepeatedConnectionsOfAPatternReachTheirOwnAddresses(t *testing.T) {
@@ -76,7 +83,7 @@ func TestRepeatedConnectionsOfAPatternReachTheirOwnAddresses(t *testing.T) {
 		require.NoError(t, err, address)
 		require.Equal(t, []string{"query", address.String()}, []string{reply, getLastAddress()})
 	}
-	assert.Len(t, private.denials.Load().patternGates.gates, 3)
+	assert.Equal(t, 3, countPatternGates(private))
 }
 
 func TestWriteAfterTheCloseOfAPatternsServerFails(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -67,7 +68,7 @@ func (s *relaySocket) Write(buffer []byte) (byteCount int, err error) {
 
 // writeWithoutBlocking needs no deadline, whose timer would wake a thread after every write.
 func (s *relaySocket) writeWithoutBlocking(buffer []byte) (byteCount int, err error) {
-	if controlErr := getRawConn(s.TCPConn).Control(func(fd uintptr) { byteCount, err = unix.Write(int(fd), buffer) }); controlErr != nil {
+	if controlErr := getRawConn(s.TCPConn).Control(func(fd uintptr) { byteCount, err = syscall.Write(int(fd), buffer) }); controlErr != nil {
 		return 0, controlErr
 	} else if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
 		return 0, nil
