@@ -46,7 +46,7 @@ The goal is met in every run only for the catch-up, where it was met before. The
 The pacing of uploads alone, one run each with 125 MB/s and without a limit: 5 and 9 of 8,000 without it and none with it, for deploys of 12.4 and 12.1 s against 15.1 and 13.3 s.
 Nothing was measured above 1,500 calls a second, where compactions need more of the shared rate.
 
-## The default number of shards stays 12
+## The default number of shards stays near 12
 
 36 would give 3, 4, 6, 9, 12 and 18 stores equal shares, and was the default for half an hour. Without a cap it cost little. With one, every call moves a token between shards through two more round trips and a commit.
 
@@ -58,3 +58,6 @@ Nothing was measured above 1,500 calls a second, where compactions need more of 
 | 20 clients at a cap of 20: refused, % | 1.0, 0.7 | 42, 13 |
 
 Those refusals are false, since the clients never exceed the cap. By reading, an arrival has no rank at the cap's owner, so it can lose the race for a token until its deadline. That must be fixed before the default can grow.
+
+Until then the default follows the initial stores: the least multiple of their number from 12 on, so at most 22 for up to 22 stores. Every first store then leads as many shards as the others,
+where 12 shards left six of 18 stores without one, and gave one of 11 twice the load. Clusters of 3, 4, 6 and 12 are unchanged. The refusals at 14 to 22 shards were not measured.

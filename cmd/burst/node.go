@@ -84,7 +84,7 @@ func newNodeFlags(config *node.Config, logLevel *slog.Level) *pflag.FlagSet {
 	flags.StringSliceVar(&config.AllowedRegistries, "allow-registry", readTokens("BURST_ALLOW_REGISTRY"),
 		"gateway: `HOST[:PORT]` from which deploys may pull images, with * for any text; also BURST_ALLOW_REGISTRY (default: none)")
 
-	flags.IntVar(&config.ShardCount, "shards", 0, "store: ledger shards, fixed when the cluster is bootstrapped (default 12)")
+	flags.IntVar(&config.ShardCount, "shards", 0, "store: ledger shards, fixed when the cluster is bootstrapped (default: the least multiple of the number of --stores from 12 on)")
 	flags.IntVar(&config.CellSize, "cell-size", 0, "store: hosts in each assigned cell (default 64)")
 	flags.StringVar(&config.Origin, "origin", "", "store: s3://BUCKET/PREFIX for chunks (default: the stores' disks)")
 	flags.DurationVar(&config.ResultRetention, "result-retention", 0, "store: how long results are kept (default 24h)")

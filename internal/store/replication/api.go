@@ -48,7 +48,7 @@ type Config struct {
 	// Stores are the initial stores of a new cluster, this store among them, and the same on each of them.
 	// A store that joins a running cluster lists any current stores. A sole store admits only the stores listed here.
 	Stores []*wire.Store
-	// ShardCount is used only when the cluster is bootstrapped. The default is 12.
+	// ShardCount is used only when the cluster is bootstrapped. The default is the least multiple of the number of Stores from 12 on.
 	ShardCount int
 	// Bootstrap is BootstrapAuto by default, with which an empty store first waits BootstrapDelay for calls.
 	Bootstrap      BootstrapMode

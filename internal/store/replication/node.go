@@ -20,10 +20,15 @@ import (
 
 const (
 	maxShardCount = 1024
-	// defaultShardCount gives 3, 4, 6 and 12 stores equal shares of the leaders. More shards slow the functions that have a
+	// minDefaultShardCount lets three stores grow to 4, 6 or 12 with equal shares of the leaders. More shards slow the functions that have a
 	// small cap, whose tokens move between them; see journal/slow-stores.md.
-	defaultShardCount = 12
+	minDefaultShardCount = 12
 )
+
+// getDefaultShardCount returns the least multiple of storeCount from minDefaultShardCount on.
+func getDefaultShardCount(storeCount int) int {
+	return min((minDefaultShardCount+storeCount-1)/storeCount*storeCount, maxShardCount)
+}
 
 // Node is one store.
 type Node struct {
@@ -61,7 +66,7 @@ func New(config Config) (*Node, error) {
 
 // completeConfig fills in the defaults and validates the result.
 func completeConfig(config Config) (Config, error) {
-	config.ShardCount = cmp.Or(config.ShardCount, defaultShardCount)
+	config.ShardCount = cmp.Or(config.ShardCount, getDefaultShardCount(max(len(config.Stores), 1)))
 	config.FailureTimeout = cmp.Or(config.FailureTimeout, 140*time.Millisecond)
 	config.DeadStoreTimeout = cmp.Or(config.DeadStoreTimeout, 2*time.Minute)
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, 64<<20)

@@ -1,10 +1,12 @@
 package replication
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -47,4 +49,24 @@ func TestShardsOfAFailedStoreGoToBothSurvivors(t *testing.T) {
 		counts[[2]uint64(placements[shard+1].StoreIds)]++
 	}
 	require.Equal(t, []int{2, 2, 2, 2, 2, 2}, slices.Collect(maps.Values(counts)))
+}
+
+func TestDefaultShardCountGivesEachInitialStoreAnEqualShare(t *testing.T) {
+	for storeCount := replicaCount; storeCount <= 18; storeCount++ {
+		var stores []*wire.Store
+		for index := range storeCount {
+			stores = append(stores, &wire.Store{Name: fmt.Sprint("store-", index), Address: "address"})
+		}
+		config, err := completeConfig(Config{DataDirectory: "/data", Stores: stores})
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, config.ShardCount, minDefaultShardCount)
+		require.Less(t, config.ShardCount, 2*minDefaultShardCount)
+		directory, leaderCounts := makeFirstDirectory(stores, uint32(config.ShardCount), 0), map[uint64]int{}
+		for shard := range uint32(config.ShardCount) {
+			leaderCounts[directory.Placements[shard+1].StoreIds[0]]++
+		}
+		for _, store := range stores {
+			assert.Equal(t, config.ShardCount/storeCount, leaderCounts[getStoreID(store.Name)], "%s of %d stores", store.Name, storeCount)
+		}
+	}
 }
