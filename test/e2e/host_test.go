@@ -47,10 +47,16 @@ type tableFunction struct {
 	table []byte
 }
 
-func (c *testCluster) deployTable(t *testing.T, tableBytes int) tableFunction {
+func newTableDeployment(t *testing.T, tableBytes int) client.Deployment {
 	deployment := newPythonDeployment(t, "table", tableSource)
 	deployment.Env, deployment.NoReuse = map[string]string{"TABLE_BYTES": fmt.Sprint(tableBytes)}, true
-	return tableFunction{c.deploy(t, deployment), sha3.SumSHAKE128([]byte("table"), tableBytes)}
+	return deployment
+}
+
+func computeTable(tableBytes int) []byte { return sha3.SumSHAKE128([]byte("table"), tableBytes) }
+
+func (c *testCluster) deployTable(t *testing.T, tableBytes int) tableFunction {
+	return tableFunction{c.deploy(t, newTableDeployment(t, tableBytes)), computeTable(tableBytes)}
 }
 
 // getCase returns an event for the given [start, end) ranges, and its expected result.

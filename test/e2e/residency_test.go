@@ -27,15 +27,17 @@ func (c *testCluster) countStages(t require.TestingT, stage string) int {
 func (c *testCluster) findVolumeDirectory(t *testing.T) string {
 	node, err := c.GetNode("host-0")
 	require.NoError(t, err)
-	match := regexp.MustCompile(`/images/\w+/`).Find(c.invoke(t, "table", "", `"maps"`).Body)
+	match := regexp.MustCompile(`/images(?:-extracted)?(/\w+/)`).FindSubmatch(c.invoke(t, "table", "", `"maps"`).Body)
 	require.NotNil(t, match)
-	return fmt.Sprintf("/proc/%d/root%s%s", node.PID, c.DataDirectory(node.Name), match)
+	return fmt.Sprintf("/proc/%d/root%s/images%s", node.PID, c.DataDirectory(node.Name), match[1])
 }
 
 func TestScanFillsTheVersionAndLaterCopiesDoNotFault(t *testing.T) {
 	const tableBytes, stepBytes = 32 << 20, 32 << 10
 	cluster := startCluster(t, localcluster.Options{Hosts: 1})
-	function := cluster.deployTable(t, tableBytes)
+	deployment := newTableDeployment(t, tableBytes)
+	deployment.NoPreseed = true // The host would otherwise install it ahead.
+	function := tableFunction{cluster.deploy(t, deployment), computeTable(tableBytes)}
 	invokeTable := func(ranges ...[2]int) {
 		event, expected := function.getCase(ranges...)
 		require.Equal(t, expected, string(cluster.invoke(t, "table", "", event).Body))

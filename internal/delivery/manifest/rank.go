@@ -21,6 +21,8 @@ const (
 	// StateWeight is the least weight of the process's memory and of its data files. Copies use little of
 	// the chunks below it, which are mostly code, and all use the same ones.
 	StateWeight = 8
+	// CodeWeight is the weight of the code that the process has mapped. Files below it are not known to be used at all.
+	CodeWeight = 2
 	// NoChunk is the chunk index of a hole.
 	NoChunk = -1
 )
@@ -184,16 +186,16 @@ func (m *Manifest) listDataRanges() iter.Seq[Range] {
 	}
 }
 
-// ListWorthInstalling returns the weighted ranges, without those below StateWeight if they are the majority,
+// ListWorthInstalling returns the weighted ranges, without those below minWeight if those below StateWeight are the majority,
 // as an interpreter is in a small version. It then adds at most one hole for every four ranges.
-func (r Ranking) ListWorthInstalling() []Range {
+func (r Ranking) ListWorthInstalling(minWeight uint8) []Range {
 	const rangesPerHole = 4
 	ranges := slices.DeleteFunc(slices.Clone(r.Weighted), func(current Range) bool { return current.Weight < StateWeight })
 	holes := r.Holes[:min(len(r.Holes), len(ranges)/rangesPerHole)]
 	if 2*len(ranges) >= len(r.Weighted) {
-		ranges = r.Weighted
+		minWeight = 0
 	}
-	return slices.Concat(ranges, holes)
+	return append(slices.DeleteFunc(slices.Clone(r.Weighted), func(current Range) bool { return current.Weight < minWeight }), holes...)
 }
 
 // ChooseProbes returns count of ranges, each of which ends an equal share of their total weight. The share of

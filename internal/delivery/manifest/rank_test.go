@@ -44,11 +44,13 @@ func TestRankPrefersSampleThenWeightPerStoredByte(t *testing.T) {
 	require.NotContains(t, listPageIndexes(ranking.Weighted), uint32(3))
 }
 
-func TestCodeIsInstalledOnlyBesideMoreState(t *testing.T) {
+func TestCodeIsInstalledOnlyBesideMoreStateOrOnRequest(t *testing.T) {
 	state, code := newWeightedPage(manifest.StateWeight, 0), newWeightedPage(2, 0)
-	require.Equal(t, []uint32{1, 2, 0}, listPageIndexes(buildWeighted(t, code, state, state).Rank(nil).ListWorthInstalling()))
+	require.Equal(t, []uint32{1, 2, 0}, listPageIndexes(buildWeighted(t, code, state, state).Rank(nil).ListWorthInstalling(manifest.StateWeight)))
 	small := buildWeighted(t, code, code, code, code, state)
-	require.Equal(t, []uint32{2, 4}, listPageIndexes(small.Rank([]manifest.Page{{Node: 1, Index: 2}}).ListWorthInstalling()))
+	require.Equal(t, []uint32{2, 4}, listPageIndexes(small.Rank([]manifest.Page{{Node: 1, Index: 2}}).ListWorthInstalling(manifest.StateWeight)))
+	withFile := buildWeighted(t, newWeightedPage(1, 0), code, code, state)
+	require.Equal(t, []uint32{3, 1, 2}, listPageIndexes(withFile.Rank(nil).ListWorthInstalling(manifest.CodeWeight)))
 }
 
 func TestNeighboursAreTheDataOfEachPagesGroup(t *testing.T) {

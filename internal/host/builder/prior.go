@@ -27,7 +27,7 @@ const (
 	// weightFunctionFile is for the function's other files, which a handler may open.
 	weightFunctionFile = 1
 	// weightCode is for mapped executables and libraries, and for the interpreter's other mapped files.
-	weightCode = 2
+	weightCode = manifest.CodeWeight
 	// weightDataFile is for open files, and for the function's other mapped files.
 	weightDataFile = manifest.StateWeight
 	// Memory gains weightPerPointerStep for each of pointerStepCount steps in the share of its words that

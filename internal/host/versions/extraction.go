@@ -16,8 +16,8 @@ import (
 // imagefs.Volume.Extract. That memory is not reclaimable, so it takes at most a quarter of what sandboxes could still use, and
 // none of the machine's second half, which also bounds the total of several hosts on one machine.
 const (
-	// defaultMinExtractedBytes is about what a handler must be able to read for the mapping to cost it several milliseconds.
-	defaultMinExtractedBytes = 64 << 20
+	// defaultMinExtractedBytes is above the memory of a bare interpreter, and below that of one with a web framework and an SDK.
+	defaultMinExtractedBytes = 24 << 20
 	// Unused versions are closed when they exceed the limit by a quarter of it.
 	extractionSlackDivisor = 4
 )
@@ -113,6 +113,14 @@ func (c *Cache) balanceExtraction() {
 	displaced, _ := c.listExtractedUnusedLocked(claimedBytes-limitBytes-limitBytes/extractionSlackDivisor, nil)
 	c.mutex.Unlock()
 	c.evictEntries(displaced)
+}
+
+// listWorthInstalling includes the code of a large version, whose first run makes a third of its faults there.
+func (e *entry) listWorthInstalling(ranking manifest.Ranking) []manifest.Range {
+	if e.dataFiles != nil {
+		return ranking.ListWorthInstalling(manifest.CodeWeight)
+	}
+	return ranking.ListWorthInstalling(manifest.StateWeight)
 }
 
 func (e *entry) isExtracted() bool {

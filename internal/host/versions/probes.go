@@ -19,10 +19,10 @@ type probeSet struct {
 	pages  []manifest.Page
 }
 
-func newProbeSet(ctx context.Context, volume *imagefs.Volume, ranking manifest.Ranking) (*probeSet, error) {
-	hashes, _, err := volume.ListChunkHashes(ctx, manifest.ChooseProbes(ranking.Weighted, probeCount))
+func newProbeSet(ctx context.Context, volume *imagefs.Volume, storedRanges, installedRanges []manifest.Range) (*probeSet, error) {
+	hashes, _, err := volume.ListChunkHashes(ctx, manifest.ChooseProbes(storedRanges, probeCount))
 	probes := &probeSet{hashes: hashes}
-	for _, current := range manifest.ChooseProbes(ranking.ListWorthInstalling(), probeCount) {
+	for _, current := range manifest.ChooseProbes(installedRanges, probeCount) {
 		probes.pages = append(probes.pages, current.Start)
 	}
 	slices.SortFunc(probes.pages, manifest.ComparePages)

@@ -116,7 +116,7 @@ func (e *entry) isComplete(priority swarm.Priority) bool {
 func (e *entry) rankRanges() manifest.Ranking { return e.volume.Manifest().Rank(e.volume.GetSample()) }
 
 func (e *entry) startMeasuring(ranking manifest.Ranking) error {
-	probes, err := newProbeSet(e.ctx, e.volume, ranking)
+	probes, err := newProbeSet(e.ctx, e.volume, ranking.Weighted, e.listWorthInstalling(ranking))
 	if err != nil {
 		return err
 	}
@@ -184,7 +184,7 @@ func (e *entry) fillCaches(ctx context.Context, ranking manifest.Ranking, priori
 				return ctx.Err()
 			}
 		}
-		if err := e.install(ctx, ranking.ListWorthInstalling(), isAwaited); err != nil {
+		if err := e.install(ctx, e.listWorthInstalling(ranking), isAwaited); err != nil {
 			return err
 		}
 		e.cache.observeStage("fill_memory", startedAt)
