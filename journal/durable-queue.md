@@ -80,14 +80,35 @@ Expiry and timeouts are the only ones. A wrong clock can end an invocation early
 
 ## Figures
 
-`go test ./test/e2e -run 'TestLoad(Of|During)' -v -queue.events N`. All nodes and the clients shared **three cores** of a busy machine, with 2 hosts of 25 slots. Each figure is from one run.
+`go test ./test/e2e -run TestLoad... -v -queue.events N`. All nodes and the clients shared an otherwise idle 32-core AMD EPYC virtual machine and its one disk, with 2 hosts of 25 slots. Each figure is from one run unless it lists more.
 
 | Goal | Measured | Verdict |
 | --- | --- | --- |
-| A million events, each with one result, through kills of a store, a host and a gateway | 100,000 from the Go SDK, all with one result | Met at a tenth of the size |
-| The stores' memory stays flat | Anonymous memory 200 MiB before, 240 MiB with 100,000 queued, 275 MiB after their results. In the run with 24,000, the store that had been restarted reached 340 MiB, and the others 230 MiB. | Not shown: Pebble's caches were still filling. A simulation bounds the leader's part. |
-| Enqueueing is as fast as invoking | 1,550 to 2,030 a second, against 780 to 910 synchronous invocations | Met; `burst bench sustained` was not run beside it |
-| A failover is as quick with the backlog | 40 invocations from the kill took 110 ms without it and 62 ms with 100,000; 54 and 76 ms with 24,000 | Met, within the noise |
-| A synchronous p99 rises by under 20% | Unpaced 7.6 to 169 ms. Paced 13.9 to 20.4 ms, and 30 ms in the first seconds, at 150 events a second | **Missed** by these cores, which the stores share with the sandboxes |
-| Of 2,000 buyers for 50 slots, none is overtaken by one who arrived a second later | At most 153 ms later, and 233 ms under a cap of 40 | Met |
-| They are accepted within 50 ms | p99 28 ms, and 88 ms under the cap | **Missed** under a cap, where shards poll the owner |
+| A million events, each with one result, through kills | `TestLoadOfQueuedEvents`: 1,000,000 from the Go SDK, all with one result. They drained at 3,745 a second while two stores, both hosts and both gateways were killed in turn. | Met |
+| The stores' memory stays flat | Go's heap goal was 282 to 289 MiB with 250,000 queued, 293 to 296 with a million, and 289 to 294 after their results. Anonymous memory rose from 290 to 410 and 720 MiB. | Met for the heap. The rest is outside it, and within Pebble's cache of 512 MiB, which was still filling. |
+| Enqueueing is as fast as invoking | `TestLoadOfEnqueueing`, alternately, 800 senders and 1,200 slots: 27,160, 27,302 and 26,118 a second, against 19,706, 20,373 and 20,879. The SDK enqueued 13,500 to 19,100 through one gateway. | Met with the same client |
+| A failover is as quick with the backlog | 40 invocations from a store's kill took 33 and 34 ms without it, and 26 and 32 ms with a million | Met |
+| Of 2,000 buyers for 50 slots, none is overtaken by one who arrived a second later | `TestLoadOfWaitingBuyers`: at most 48 ms later, and 240 ms under a cap of 40. Before the watermarks, 45 and 290 ms, at the same throughput. | Met |
+| They are accepted within 50 ms | p99 4.3 ms, and 6.2 ms under the cap | Met. On three busy cores it had been 88 ms, which I wrongly blamed on the polling of the cap's owner. |
+
+### A synchronous function beside the backlog
+
+`TestLoadBesideABacklog`, with 150,000 queued. The goal is a p99 that rises by under 20%.
+
+| The events' handler | Events a second | p99 of a function that returns at once, ms | p99 of one of 20 ms |
+| --- | --- | --- | --- |
+| 200 ms, as the e-mails had | 210 | 5.8 to 6.8 (+17%) | 25.5 to 27.1 (+6%) |
+| 50 ms | 720 | 5.1 to 8.6 (**+69%**) | 26.0 to 29.0 (+12%) |
+| Returns at once | 2,600 to 3,150 | 5.2 to 11.8 (**+127%**) | 25.4 to 32.6 (**+28%**) |
+| The same, a million queued | 3,840 | 5.9 to 15.6 (**+164%**) | |
+
+The goal is met for handlers that do work, and **missed** for short ones, by 3 to 10 ms. The added time does not depend on the synchronous function. The processors were half idle, so the pacer did not act.
+The likely cause, which was not isolated, is that each of a request's two commits waits for a sync that is already under way, here on a disk that three stores share.
+
+| Option | Verdict |
+| --- | --- |
+| Pace by the share of time with a commit in flight | 500 synchronous requests a second fill that alone, so any steady traffic would hold the queue at its minimum. |
+| Start events only as fast as synchronous requests arrive | It meets the goal by the first row. A site with 50 requests and 1,000 events a second would then expire its events, to save 5 ms. |
+| **Keep the pacing by processor time** | `--max-concurrency` on the queue's function gives the first row to whoever needs it. |
+
+Neither of the first two was built.

@@ -22,3 +22,6 @@ An operation takes the members that it implements, and what remains must be empt
 
 OpenTofu with the AWS provider 6.46.0: an apply, a plan without changes, an update of code, environment, description, tags, concurrency and CORS, another such plan, and a destroy. That takes 110 s on
 3 shared cores, against about 1 s for each build. The AWS CLI and the Go SDK cover the rest.
+
+A second configuration had a change in every plan: `logging_config` was accepted as neutral and not reported, and `snap_start` had the same flaw. **What is accepted must be reported**, and the test's configuration now has both.
+`image_config.command`, the usual way to name an image's handler, was refused, and now sets `--handler`. Operations such as `ListLayers` got an empty 404, because their paths begin with another API version.

@@ -58,3 +58,18 @@ a build overwrites `/etc/hosts` in place, and the files would no longer be verif
 
 A layout with one 3 GiB file, which compresses to 24 MB, deployed in 16 s on the same cores. The peak resident memory was 91 MB for the client, 251 MB for the
 host and under 300 MB for each store. Its working set was 491 kB, and its first start, with no chunk on the host, took 113 ms. An image of incompressible data was not tried.
+
+An image of 3.0 GB in 30,000 files, stored in 197 MB, deployed from a registry in 20 s on three cores. No host's peak resident memory rose above the 615 MB of earlier Java deploys, and the stores' stayed under 410 MB.
+With empty caches its first invocation took 445 ms at the client, for a working set of 1.6 MB.
+
+## What a first user found
+
+| Find | Change |
+| --- | --- |
+| `CMD python -m flask run`, in a Dockerfile's shell form, got the mode `exec` and started in 422 ms, against 29 ms behind a script with `exec`. Debian's `sh` stays the parent. | A command without `;`, `&`, `\|`, parentheses, backticks or a newline, whose first word is a program of the image, gets `exec` in front. |
+| An entry point with CRLF, or for a missing interpreter, failed with "execve: no such file or directory" for a file that exists | Each names its cause, as do a missing mode and a missing command. |
+| `docker save \| gzip` was "invalid tar header" | It is read. An OCI archive is refused with the advice to unpack it. |
+| A function's builds went to random hosts, so on a large cluster no cache was ever warm | A gateway prefers the host of its last successful build of that function. A hash of the name would have sent every repeat to a host that fails the build. |
+
+Whiteouts, hard and symbolic links, zstd layers, links that point out of the root, and 16 kinds of zip file gave the right files or a refusal with the cause.
+A `bootstrap` that needs `curl` fails on a runtime made from a machine's files when it comes through the API. Adding `curl` would put its libraries into every Go function's version.

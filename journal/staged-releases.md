@@ -38,14 +38,17 @@ Every response has `Burst-Version`. With `/fn/NAME:VERSION/` open to all, anybod
 
 ## Figures
 
-`TestLoadDuringARelease`, once, on three shared cores: 83 restores a second of a Python function with a million strings, on 3 hosts. The `burst` profile itself was not run.
+`TestLoadDuringARelease`, twice, on an otherwise idle 32-core AMD EPYC virtual machine: 640 restores a second of a Python function with four million strings, on 12 hosts with links of 1 Gbit/s.
+Each run reads 20 random strings and holds its slot for 2 s. The `burst` profile's goals are a p99 of 50 ms for the start and 100 ms for the overhead. The profile itself was not run: it needs 40 cores, and its checker knows no staged version.
 
-| Step of 500 invocations | On the new version, after the acknowledgement | Start latency p50, p99 | Accepted |
+| Step of 2,560 invocations, all accepted | On the new version, after the acknowledgement | Start p99, ms | Overhead p99, ms |
 | --- | --- | --- | --- |
-| Stable, from idle | 0 of 448 | 5.2, 232 ms | 500 |
-| 5% canary | 23 of 447 | 5.2, 20 ms | 500 |
-| Promoted | 449 of 449 | 4.3, 18 ms | 500 |
-| Rolled back | 0 of 449 | 4.3, 22 ms | 498 |
+| Stable, from idle, just after the deploys | 0 of 2,294; 0 of 2,292 | 69; 39 | 178; 201 |
+| 5% canary | 76 of 1,642; 95 of 1,968 | 7.8; 4.9 | 28; 18 |
+| Promoted | All 2,293; all 2,293 | 3.9; 4.0 | 11; 10 |
+| Rolled back | 0 of 2,296; 0 of 2,295 | 6.8; 5.7 | 29; 18 |
+
+The three changes are within the goals. The first step, which has no lead-in and no change, is not.
 
 ## Not done
 

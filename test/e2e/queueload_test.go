@@ -164,8 +164,22 @@ func TestLoadOfQueuedEvents(t *testing.T) {
 	cluster.logStoreMemory(t, "without a backlog")
 
 	require.NoError(t, cluster.client.SetPaused(ctx, "mail", true))
-	for quarter := range 4 {
-		cluster.logStoreMemory(t, fmt.Sprintf("after quarter %d at %.0f events/s", quarter+1, cluster.sendEvents(t, "mail", eventCount/4)))
+	killAndRestart := func(node string) {
+		assert.NoError(t, cluster.Kill(ctx, node))
+		time.Sleep(time.Second)
+		assert.NoError(t, cluster.Restart(ctx, node))
+	}
+	for quarter, victims := range [][]string{nil, {"store-1", "gateway-0"}, nil, {"gateway-0", "store-2"}} {
+		var faults sync.WaitGroup
+		faults.Go(func() {
+			for _, node := range victims {
+				time.Sleep(2 * time.Second)
+				killAndRestart(node)
+			}
+		})
+		rate := cluster.sendEvents(t, "mail", eventCount/4)
+		faults.Wait()
+		cluster.logStoreMemory(t, fmt.Sprintf("after quarter %d at %.0f events/s", quarter+1, rate))
 	}
 	measureFailover("with the backlog")
 
@@ -174,9 +188,7 @@ func TestLoadOfQueuedEvents(t *testing.T) {
 	victims, queuedCounts := []string{"store-1", "host-0", "gateway-0", "store-2", "host-1", "gateway-1"}, []uint64{}
 	for second, isDrained := 0, false; !isDrained; second++ {
 		if second%10 == 5 && len(victims) > 0 {
-			require.NoError(t, cluster.Kill(ctx, victims[0]))
-			time.Sleep(time.Second)
-			require.NoError(t, cluster.Restart(ctx, victims[0]))
+			killAndRestart(victims[0])
 			victims = victims[1:]
 		}
 		status, err := cluster.client.GetStatus(ctx)
