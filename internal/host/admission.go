@@ -27,6 +27,7 @@ func (h schedulerInterface) Reserve(reservation *wire.Reservation) {
 	if h.lease.State().Valid && h.canStart(reservation.Version) {
 		h.memory.AdoptEstimate(reservation.Version, int64(reservation.MemoryBytes))
 		h.slots.Reserve(reservation.Id, reservation.Version, int(reservation.PromisedIdleCount))
+		h.slots.SetColdTime(reservation.Version, time.Duration(reservation.FirstRunCpuUs)*time.Microsecond)
 		h.askPeers(reservation.Version, reservation.Peers)
 	}
 }

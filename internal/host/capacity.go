@@ -25,9 +25,6 @@ const (
 	residencyDivisor = 2
 	// residencyStepBytes keeps small changes of the budget from causing reports.
 	residencyStepBytes = 32 << 20
-
-	// While its CPUs are short, a host has one first run of a costly version for every coresPerColdRun cores.
-	coresPerColdRun = 4
 )
 
 // meteredSandbox keeps a sandbox's runs within the host's memory, and counts them.
@@ -104,10 +101,6 @@ func (h *Host) measureCPUQueue(cpuLoad float64, counts slots.Counts) (length, li
 	}
 	// The load includes other processes, and leaves out the restores that wait inside this one.
 	return uint32(min(counts.Running, int(cpuLoad)+counts.Restoring)), uint32(rate * policy.MaxCPUBacklog.Seconds())
-}
-
-func (h *Host) isCPUShort() bool {
-	return h.cpu.GetLoad(0) >= float64(runtime.NumCPU())
 }
 
 // throughputMeter measures the events that handlers receive each second.

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -133,7 +132,7 @@ func New(config Config) (*Host, error) {
 	if err := h.openMachineResources(); err != nil {
 		return nil, fmt.Errorf("start host: %w", errors.Join(err, h.closeMachineResources()))
 	}
-	h.cpu.GetIdleClassTime = h.fileSystem.GetInstallerCPUTime
+	h.cpu.GetIdleClassTime, h.cpu.SampleInterval = h.fileSystem.GetInstallerCPUTime, cpuload.GetShortestInterval()
 	h.sessions = schedulerclient.New(schedulerclient.Config{Endpoint: config.Endpoint, Members: config.Members, Host: schedulerInterface{h}, Logger: config.Logger})
 	h.lease = membership.NewLease(membership.LeaseConfig{
 		Endpoint: config.Endpoint, Router: config.Router, Members: config.Members, OnChange: h.handleLease, Logger: config.Logger,
@@ -163,7 +162,7 @@ func New(config Config) (*Host, error) {
 	h.slots = slots.New(slots.Config[*meteredSandbox]{
 		Capacity: config.Slots, Restore: h.restoreSandbox, OnChange: h.sessions.MarkChanged,
 		OnSettle: h.sessions.SettleCredit, OnScarceSlotFreed: h.sessions.Flush,
-		IsCPUShort: h.isCPUShort, GetCPUTime: (*meteredSandbox).GetCPUTime, MaxColdCount: max(1, runtime.NumCPU()/coresPerColdRun),
+		CountFreeCPUs: h.cpu.CountFreeCPUs,
 	})
 	h.calls = calls.New(calls.Config{Endpoint: config.Endpoint, Router: config.Router, Clock: config.Clock})
 	followers := &logexport.Followers{WaitToSend: func(ctx context.Context, byteCount int) error {

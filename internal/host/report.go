@@ -34,13 +34,17 @@ func (h *Host) reportCPULoadChange(reportedLoad float64) (newReportedLoad float6
 
 func (h schedulerInterface) GetLoad() *wire.HostLoad {
 	counts, cache := h.slots.GetCounts(), h.swarm.Cache()
-	cpuLoad := h.cpu.GetLoad(0)
+	cpuLoad, startQueues := h.cpu.GetLoad(0), h.slots.ListStartQueues()
+	for _, queue := range startQueues { // A deferred restore delays no other version.
+		counts.Restoring = max(0, counts.Restoring-int(queue.Length))
+	}
 	load := &wire.HostLoad{
 		BusyCount: uint32(counts.Running), RestoringCount: uint32(counts.Restoring + h.versions.CountStarting()), FreeMemoryBytes: uint64(h.getFreeMemory()),
 		CoreCount: uint32(runtime.NumCPU()), CpuLoad: float32(cpuLoad), ResidencyBytes: uint64(h.residencyBytes.Load()),
 		CacheBytes: uint64(cache.GetCapacityBytes()), PlanBytes: uint64(h.versions.GetPlanCapacity()),
 		PeerBytes: h.swarm.GetPeerBytes(), EvictedOwnedBytes: cache.GetEvictedOwnedBytes(), SettledCopiesDigest: h.versions.GetSettledCopiesDigest(),
 	}
+	load.StartQueues = startQueues
 	load.CpuQueueLength, load.CpuQueueLimit = h.measureCPUQueue(cpuLoad, counts)
 	if err := h.getFault(); err != nil {
 		load.Fault = strings.ToValidUTF8(err.Error(), "\uFFFD")

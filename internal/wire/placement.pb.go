@@ -441,8 +441,9 @@ type HostLoad struct {
 	// Memory for further runs, including that of idle sandboxes.
 	FreeMemoryBytes uint64 `protobuf:"varint,30,opt,name=free_memory_bytes,json=freeMemoryBytes,proto3" json:"free_memory_bytes,omitempty"`
 	// The runs that compete for a CPU, and the number that the host starts in policy.MaxCPUBacklog. Both are zero unless its CPUs are saturated.
-	CpuQueueLength uint32 `protobuf:"varint,31,opt,name=cpu_queue_length,json=cpuQueueLength,proto3" json:"cpu_queue_length,omitempty"`
-	CpuQueueLimit  uint32 `protobuf:"varint,32,opt,name=cpu_queue_limit,json=cpuQueueLimit,proto3" json:"cpu_queue_limit,omitempty"`
+	CpuQueueLength uint32        `protobuf:"varint,31,opt,name=cpu_queue_length,json=cpuQueueLength,proto3" json:"cpu_queue_length,omitempty"`
+	CpuQueueLimit  uint32        `protobuf:"varint,32,opt,name=cpu_queue_limit,json=cpuQueueLimit,proto3" json:"cpu_queue_limit,omitempty"`
+	StartQueues    []*StartQueue `protobuf:"bytes,33,rep,name=start_queues,json=startQueues,proto3" json:"start_queues,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -582,6 +583,76 @@ func (x *HostLoad) GetCpuQueueLimit() uint32 {
 	return 0
 }
 
+func (x *HostLoad) GetStartQueues() []*StartQueue {
+	if x != nil {
+		return x.StartQueues
+	}
+	return nil
+}
+
+// StartQueue counts the runs and reservations of one version that wait for a warm sandbox or a free CPU.
+type StartQueue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in VersionReport.
+	VersionKey uint64 `protobuf:"fixed64,1,opt,name=version_key,json=versionKey,proto3" json:"version_key,omitempty"`
+	Length     uint32 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	// The number that the host serves in placement.MaxStartWait.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartQueue) Reset() {
+	*x = StartQueue{}
+	mi := &file_placement_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartQueue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartQueue) ProtoMessage() {}
+
+func (x *StartQueue) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartQueue.ProtoReflect.Descriptor instead.
+func (*StartQueue) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StartQueue) GetVersionKey() uint64 {
+	if x != nil {
+		return x.VersionKey
+	}
+	return 0
+}
+
+func (x *StartQueue) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *StartQueue) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 // VersionUsage holds totals that start again from zero when a version is opened.
 type VersionUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -596,6 +667,11 @@ type VersionUsage struct {
 	// Invocations that have ended, and their CPU time.
 	EndedCount uint64 `protobuf:"varint,6,opt,name=ended_count,json=endedCount,proto3" json:"ended_count,omitempty"`
 	CpuUs      uint64 `protobuf:"varint,7,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	// The part of those that were the first of their sandbox.
+	FirstRunCount uint64 `protobuf:"varint,30,opt,name=first_run_count,json=firstRunCount,proto3" json:"first_run_count,omitempty"`
+	FirstRunCpuUs uint64 `protobuf:"varint,31,opt,name=first_run_cpu_us,json=firstRunCpuUs,proto3" json:"first_run_cpu_us,omitempty"`
+	// Invocations that have ended within placement.MaxShortRunTime.
+	ShortRunCount uint64 `protobuf:"varint,32,opt,name=short_run_count,json=shortRunCount,proto3" json:"short_run_count,omitempty"`
 	// Handlers keep faulting, and the host is fetching the whole version for them.
 	IsAwaited     bool `protobuf:"varint,8,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -604,7 +680,7 @@ type VersionUsage struct {
 
 func (x *VersionUsage) Reset() {
 	*x = VersionUsage{}
-	mi := &file_placement_proto_msgTypes[6]
+	mi := &file_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +692,7 @@ func (x *VersionUsage) String() string {
 func (*VersionUsage) ProtoMessage() {}
 
 func (x *VersionUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[6]
+	mi := &file_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +705,7 @@ func (x *VersionUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionUsage.ProtoReflect.Descriptor instead.
 func (*VersionUsage) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{6}
+	return file_placement_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VersionUsage) GetRestoreCount() uint64 {
@@ -681,6 +757,27 @@ func (x *VersionUsage) GetCpuUs() uint64 {
 	return 0
 }
 
+func (x *VersionUsage) GetFirstRunCount() uint64 {
+	if x != nil {
+		return x.FirstRunCount
+	}
+	return 0
+}
+
+func (x *VersionUsage) GetFirstRunCpuUs() uint64 {
+	if x != nil {
+		return x.FirstRunCpuUs
+	}
+	return 0
+}
+
+func (x *VersionUsage) GetShortRunCount() uint64 {
+	if x != nil {
+		return x.ShortRunCount
+	}
+	return 0
+}
+
 func (x *VersionUsage) GetIsAwaited() bool {
 	if x != nil {
 		return x.IsAwaited
@@ -713,7 +810,7 @@ type VersionReport struct {
 
 func (x *VersionReport) Reset() {
 	*x = VersionReport{}
-	mi := &file_placement_proto_msgTypes[7]
+	mi := &file_placement_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +822,7 @@ func (x *VersionReport) String() string {
 func (*VersionReport) ProtoMessage() {}
 
 func (x *VersionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[7]
+	mi := &file_placement_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +835,7 @@ func (x *VersionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReport.ProtoReflect.Descriptor instead.
 func (*VersionReport) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{7}
+	return file_placement_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VersionReport) GetKey() uint64 {
@@ -827,7 +924,7 @@ type PlanEntry struct {
 
 func (x *PlanEntry) Reset() {
 	*x = PlanEntry{}
-	mi := &file_placement_proto_msgTypes[8]
+	mi := &file_placement_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +936,7 @@ func (x *PlanEntry) String() string {
 func (*PlanEntry) ProtoMessage() {}
 
 func (x *PlanEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[8]
+	mi := &file_placement_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +949,7 @@ func (x *PlanEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEntry.ProtoReflect.Descriptor instead.
 func (*PlanEntry) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{8}
+	return file_placement_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlanEntry) GetVersion() *Version {
@@ -904,7 +1001,7 @@ type PlanUpdate struct {
 
 func (x *PlanUpdate) Reset() {
 	*x = PlanUpdate{}
-	mi := &file_placement_proto_msgTypes[9]
+	mi := &file_placement_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1013,7 @@ func (x *PlanUpdate) String() string {
 func (*PlanUpdate) ProtoMessage() {}
 
 func (x *PlanUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[9]
+	mi := &file_placement_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1026,7 @@ func (x *PlanUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanUpdate.ProtoReflect.Descriptor instead.
 func (*PlanUpdate) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{9}
+	return file_placement_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PlanUpdate) GetIsReset() bool {
@@ -969,7 +1066,7 @@ type Prefetch struct {
 
 func (x *Prefetch) Reset() {
 	*x = Prefetch{}
-	mi := &file_placement_proto_msgTypes[10]
+	mi := &file_placement_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1078,7 @@ func (x *Prefetch) String() string {
 func (*Prefetch) ProtoMessage() {}
 
 func (x *Prefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[10]
+	mi := &file_placement_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1091,7 @@ func (x *Prefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
 func (*Prefetch) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{10}
+	return file_placement_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Prefetch) GetId() uint64 {
@@ -1044,7 +1141,7 @@ type PrefetchResult struct {
 
 func (x *PrefetchResult) Reset() {
 	*x = PrefetchResult{}
-	mi := &file_placement_proto_msgTypes[11]
+	mi := &file_placement_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1153,7 @@ func (x *PrefetchResult) String() string {
 func (*PrefetchResult) ProtoMessage() {}
 
 func (x *PrefetchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[11]
+	mi := &file_placement_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1166,7 @@ func (x *PrefetchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchResult.ProtoReflect.Descriptor instead.
 func (*PrefetchResult) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{11}
+	return file_placement_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PrefetchResult) GetId() uint64 {
@@ -1123,7 +1220,7 @@ const file_placement_proto_rawDesc = "" +
 	"\ademands\x18\x03 \x03(\v2#.burst.v1.DemandReport.DemandsEntryR\ademands\x1a:\n" +
 	"\fDemandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"\xaf\x04\n" +
+	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"\xe8\x04\n" +
 	"\bHostLoad\x12\x1d\n" +
 	"\n" +
 	"busy_count\x18\x01 \x01(\rR\tbusyCount\x12'\n" +
@@ -1145,7 +1242,14 @@ const file_placement_proto_rawDesc = "" +
 	"\x15settled_copies_digest\x18( \x01(\x06R\x13settledCopiesDigest\x12*\n" +
 	"\x11free_memory_bytes\x18\x1e \x01(\x04R\x0ffreeMemoryBytes\x12(\n" +
 	"\x10cpu_queue_length\x18\x1f \x01(\rR\x0ecpuQueueLength\x12&\n" +
-	"\x0fcpu_queue_limit\x18  \x01(\rR\rcpuQueueLimit\"\xfe\x01\n" +
+	"\x0fcpu_queue_limit\x18  \x01(\rR\rcpuQueueLimit\x127\n" +
+	"\fstart_queues\x18! \x03(\v2\x14.burst.v1.StartQueueR\vstartQueues\"[\n" +
+	"\n" +
+	"StartQueue\x12\x1f\n" +
+	"\vversion_key\x18\x01 \x01(\x06R\n" +
+	"versionKey\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xf7\x02\n" +
 	"\fVersionUsage\x12#\n" +
 	"\rrestore_count\x18\x01 \x01(\x04R\frestoreCount\x12\x1f\n" +
 	"\vstart_count\x18\x02 \x01(\x04R\n" +
@@ -1155,7 +1259,10 @@ const file_placement_proto_rawDesc = "" +
 	"\bstall_us\x18\x05 \x01(\x04R\astallUs\x12\x1f\n" +
 	"\vended_count\x18\x06 \x01(\x04R\n" +
 	"endedCount\x12\x15\n" +
-	"\x06cpu_us\x18\a \x01(\x04R\x05cpuUs\x12\x1d\n" +
+	"\x06cpu_us\x18\a \x01(\x04R\x05cpuUs\x12&\n" +
+	"\x0ffirst_run_count\x18\x1e \x01(\x04R\rfirstRunCount\x12'\n" +
+	"\x10first_run_cpu_us\x18\x1f \x01(\x04R\rfirstRunCpuUs\x12&\n" +
+	"\x0fshort_run_count\x18  \x01(\x04R\rshortRunCount\x12\x1d\n" +
 	"\n" +
 	"is_awaited\x18\b \x01(\bR\tisAwaited\"\x87\x03\n" +
 	"\rVersionReport\x12\x10\n" +
@@ -1221,7 +1328,7 @@ func file_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_placement_proto_goTypes = []any{
 	(VersionState)(0),      // 0: burst.v1.VersionState
 	(PlanLevel)(0),         // 1: burst.v1.PlanLevel
@@ -1231,42 +1338,44 @@ var file_placement_proto_goTypes = []any{
 	(*FunctionUpdate)(nil), // 5: burst.v1.FunctionUpdate
 	(*DemandReport)(nil),   // 6: burst.v1.DemandReport
 	(*HostLoad)(nil),       // 7: burst.v1.HostLoad
-	(*VersionUsage)(nil),   // 8: burst.v1.VersionUsage
-	(*VersionReport)(nil),  // 9: burst.v1.VersionReport
-	(*PlanEntry)(nil),      // 10: burst.v1.PlanEntry
-	(*PlanUpdate)(nil),     // 11: burst.v1.PlanUpdate
-	(*Prefetch)(nil),       // 12: burst.v1.Prefetch
-	(*PrefetchResult)(nil), // 13: burst.v1.PrefetchResult
-	nil,                    // 14: burst.v1.DemandRecords.FunctionsEntry
-	nil,                    // 15: burst.v1.DemandReport.DemandsEntry
-	(*Version)(nil),        // 16: burst.v1.Version
-	(*Empty)(nil),          // 17: burst.v1.Empty
+	(*StartQueue)(nil),     // 8: burst.v1.StartQueue
+	(*VersionUsage)(nil),   // 9: burst.v1.VersionUsage
+	(*VersionReport)(nil),  // 10: burst.v1.VersionReport
+	(*PlanEntry)(nil),      // 11: burst.v1.PlanEntry
+	(*PlanUpdate)(nil),     // 12: burst.v1.PlanUpdate
+	(*Prefetch)(nil),       // 13: burst.v1.Prefetch
+	(*PrefetchResult)(nil), // 14: burst.v1.PrefetchResult
+	nil,                    // 15: burst.v1.DemandRecords.FunctionsEntry
+	nil,                    // 16: burst.v1.DemandReport.DemandsEntry
+	(*Version)(nil),        // 17: burst.v1.Version
+	(*Empty)(nil),          // 18: burst.v1.Empty
 }
 var file_placement_proto_depIdxs = []int32{
-	14, // 0: burst.v1.DemandRecords.functions:type_name -> burst.v1.DemandRecords.FunctionsEntry
-	16, // 1: burst.v1.FunctionState.version:type_name -> burst.v1.Version
+	15, // 0: burst.v1.DemandRecords.functions:type_name -> burst.v1.DemandRecords.FunctionsEntry
+	17, // 1: burst.v1.FunctionState.version:type_name -> burst.v1.Version
 	2,  // 2: burst.v1.FunctionState.history:type_name -> burst.v1.DemandHistory
-	16, // 3: burst.v1.FunctionState.other_versions:type_name -> burst.v1.Version
+	17, // 3: burst.v1.FunctionState.other_versions:type_name -> burst.v1.Version
 	4,  // 4: burst.v1.FunctionUpdate.functions:type_name -> burst.v1.FunctionState
-	15, // 5: burst.v1.DemandReport.demands:type_name -> burst.v1.DemandReport.DemandsEntry
-	0,  // 6: burst.v1.VersionReport.state:type_name -> burst.v1.VersionState
-	8,  // 7: burst.v1.VersionReport.usage:type_name -> burst.v1.VersionUsage
-	16, // 8: burst.v1.PlanEntry.version:type_name -> burst.v1.Version
-	1,  // 9: burst.v1.PlanEntry.level:type_name -> burst.v1.PlanLevel
-	10, // 10: burst.v1.PlanUpdate.entries:type_name -> burst.v1.PlanEntry
-	16, // 11: burst.v1.Prefetch.version:type_name -> burst.v1.Version
-	2,  // 12: burst.v1.DemandRecords.FunctionsEntry.value:type_name -> burst.v1.DemandHistory
-	17, // 13: burst.v1.Functions.WatchFunctions:input_type -> burst.v1.Empty
-	3,  // 14: burst.v1.Functions.RecordDemand:input_type -> burst.v1.DemandRecords
-	6,  // 15: burst.v1.DemandExchange.ReportDemand:input_type -> burst.v1.DemandReport
-	5,  // 16: burst.v1.Functions.WatchFunctions:output_type -> burst.v1.FunctionUpdate
-	17, // 17: burst.v1.Functions.RecordDemand:output_type -> burst.v1.Empty
-	17, // 18: burst.v1.DemandExchange.ReportDemand:output_type -> burst.v1.Empty
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 5: burst.v1.DemandReport.demands:type_name -> burst.v1.DemandReport.DemandsEntry
+	8,  // 6: burst.v1.HostLoad.start_queues:type_name -> burst.v1.StartQueue
+	0,  // 7: burst.v1.VersionReport.state:type_name -> burst.v1.VersionState
+	9,  // 8: burst.v1.VersionReport.usage:type_name -> burst.v1.VersionUsage
+	17, // 9: burst.v1.PlanEntry.version:type_name -> burst.v1.Version
+	1,  // 10: burst.v1.PlanEntry.level:type_name -> burst.v1.PlanLevel
+	11, // 11: burst.v1.PlanUpdate.entries:type_name -> burst.v1.PlanEntry
+	17, // 12: burst.v1.Prefetch.version:type_name -> burst.v1.Version
+	2,  // 13: burst.v1.DemandRecords.FunctionsEntry.value:type_name -> burst.v1.DemandHistory
+	18, // 14: burst.v1.Functions.WatchFunctions:input_type -> burst.v1.Empty
+	3,  // 15: burst.v1.Functions.RecordDemand:input_type -> burst.v1.DemandRecords
+	6,  // 16: burst.v1.DemandExchange.ReportDemand:input_type -> burst.v1.DemandReport
+	5,  // 17: burst.v1.Functions.WatchFunctions:output_type -> burst.v1.FunctionUpdate
+	18, // 18: burst.v1.Functions.RecordDemand:output_type -> burst.v1.Empty
+	18, // 19: burst.v1.DemandExchange.ReportDemand:output_type -> burst.v1.Empty
+	17, // [17:20] is the sub-list for method output_type
+	14, // [14:17] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -1281,7 +1390,7 @@ func file_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_placement_proto_rawDesc), len(file_placement_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1092,8 +1092,10 @@ type Reservation struct {
 	MemoryBytes uint64 `protobuf:"varint,4,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// The idle sandboxes of the version that other credits count on. The reservation takes only a further one.
 	PromisedIdleCount uint32 `protobuf:"varint,5,opt,name=promised_idle_count,json=promisedIdleCount,proto3" json:"promised_idle_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The CPU time of a sandbox's first run. It is zero unless the function has lately had short runs, whose sandboxes may be worth waiting for.
+	FirstRunCpuUs uint64 `protobuf:"varint,30,opt,name=first_run_cpu_us,json=firstRunCpuUs,proto3" json:"first_run_cpu_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reservation) Reset() {
@@ -1157,6 +1159,13 @@ func (x *Reservation) GetMemoryBytes() uint64 {
 func (x *Reservation) GetPromisedIdleCount() uint32 {
 	if x != nil {
 		return x.PromisedIdleCount
+	}
+	return 0
+}
+
+func (x *Reservation) GetFirstRunCpuUs() uint64 {
+	if x != nil {
+		return x.FirstRunCpuUs
 	}
 	return 0
 }
@@ -2012,13 +2021,14 @@ const file_scheduler_proto_rawDesc = "" +
 	"\bversions\x18\x03 \x03(\v2\x17.burst.v1.VersionReportR\bversions\x12,\n" +
 	"\x12settled_credit_ids\x18\x04 \x03(\x06R\x10settledCreditIds\x12C\n" +
 	"\x10prefetch_results\x18\x05 \x03(\v2\x18.burst.v1.PrefetchResultR\x0fprefetchResults\x12C\n" +
-	"\x10memory_estimates\x18\x06 \x03(\v2\x18.burst.v1.MemoryEstimateR\x0fmemoryEstimates\"\xb3\x01\n" +
+	"\x10memory_estimates\x18\x06 \x03(\v2\x18.burst.v1.MemoryEstimateR\x0fmemoryEstimates\"\xdc\x01\n" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x14\n" +
 	"\x05peers\x18\x03 \x03(\tR\x05peers\x12!\n" +
 	"\fmemory_bytes\x18\x04 \x01(\x04R\vmemoryBytes\x12.\n" +
-	"\x13promised_idle_count\x18\x05 \x01(\rR\x11promisedIdleCount\"\xd9\x02\n" +
+	"\x13promised_idle_count\x18\x05 \x01(\rR\x11promisedIdleCount\x12'\n" +
+	"\x10first_run_cpu_us\x18\x1e \x01(\x04R\rfirstRunCpuUs\"\xd9\x02\n" +
 	"\fHostCommands\x12:\n" +
 	"\x19cancelled_reservation_ids\x18\x01 \x03(\x06R\x17cancelledReservationIds\x129\n" +
 	"\freservations\x18\x02 \x03(\v2\x15.burst.v1.ReservationR\freservations\x12'\n" +

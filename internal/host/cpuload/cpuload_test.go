@@ -5,20 +5,21 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestLoadCountsWaitingThreadsWhereTheCPUsAreBusy(t *testing.T) {
 	for name, test := range map[string]struct {
-		current  sample
-		expected float64
+		current                 sample
+		runnableCount, expected float64
 	}{
-		"half used":                {sample{ownBusy: 1, machineBusy: 1, runnableCount: 1}, 1},
-		"overloaded":               {sample{ownBusy: 2, machineBusy: 2, runnableCount: 10}, 10},
-		"idle beside a busy host":  {sample{machineBusy: 2, runnableCount: 10}, 0},
-		"busy beside another host": {sample{ownBusy: 2, machineBusy: 4, runnableCount: 10}, 5},
+		"half used":                {sample{ownBusy: 1, machineBusy: 1}, 1, 1},
+		"overloaded":               {sample{ownBusy: 2, machineBusy: 2}, 10, 10},
+		"idle beside a busy host":  {sample{machineBusy: 2}, 10, 0},
+		"busy beside another host": {sample{ownBusy: 2, machineBusy: 4}, 10, 5},
 	} {
 		test.current.ownCount, test.current.ownTotal = 2, 3
-		require.InDelta(t, test.expected, computeLoad(sample{ownTotal: 1}, test.current), 0.01, name)
+		require.InDelta(t, test.expected, computeLoad(sample{ownTotal: 1}, test.current, test.runnableCount), 0.01, name)
 	}
 }
 
@@ -28,4 +29,12 @@ func TestMonitorSeesASpinningThread(t *testing.T) {
 	for m.GetLoad(0) < 0.5 {
 		require.True(t, time.Now().Before(deadline))
 	}
+}
+
+func TestSampleSumsTheLinesOfTheAllowedCPUs(t *testing.T) {
+	var allowed unix.CPUSet
+	allowed.Set(1)
+	var actual sample
+	actual.addCPUTimes("cpu  9 9 9 9 9 9 9 9 9 9\ncpu0 100 0 0 700 0 0 0 0 0 0\ncpu1 100 200 300 4000 1000 100 100 200 50 50\nintr 1 2 3\nprocs_running 7\n", &allowed)
+	require.Equal(t, sample{ownBusy: 10, ownTotal: 60, machineBusy: 11, ownCount: 1}, actual)
 }

@@ -24,7 +24,7 @@ func (t *Table[S]) waitForCallerSandbox(ctx context.Context, r *run, slot *slots
 	}
 	if sandbox, err = t.waitForSandbox(ctx, r, slot); err != nil || !isReplay || !r.isReused {
 		return sandbox, err
-	} else if !slot.ReplaceSandbox() {
+	} else if !slot.ExchangeSandbox() {
 		return sandbox, errEpochEnded
 	}
 	return t.waitForSandbox(ctx, r, slot)

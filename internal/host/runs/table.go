@@ -224,6 +224,7 @@ func (t *Table[S]) admitRunLocked(peer *Peer, request *wire.ReleaseRequest, isLe
 		t.outcomes.WithLabelValues("rejected").Inc()
 		return nil, answer
 	}
+	slot.SetCallDepth(int(request.CallDepth))
 	r, ctx := &run{key: key, id: request.Run, shard: request.Run.Shard, releasedAt: time.Now(), isReleasedInDrain: t.isDraining()}, t.ctx
 	t.active[key] = r
 	t.setTickIntervalLocked(TickInterval)

@@ -36,6 +36,11 @@ func (p *Pool[S]) Claim(reservationID uint64, version *wire.Version) *Claim[S] {
 		}
 	}
 	slot.group.observe(version)
+	if newest := slot.group.idle.Back(); newest != nil && slot.state == stateReserved && slot.isAlive && !slot.isUsed && newest.Value.(*Slot[S]).isUsed {
+		fresh := slot
+		slot = newest.Value.(*Slot[S])
+		defer p.makeIdleLocked(fresh)
+	}
 	p.setStateLocked(slot, stateRunning)
 	p.config.OnChange(slot.group.manifest)
 	claim := &Claim[S]{pool: p, bound: slot.restored, slot: slot}
@@ -87,7 +92,12 @@ func (c *Claim[S]) WaitRestored(ctx context.Context) (sandbox S, isUsed bool, er
 
 // ReplaceSandbox kills the sandbox that WaitRestored has returned, and binds the claim to a new restore.
 // It returns false if the pool has been reset since the claim.
-func (c *Claim[S]) ReplaceSandbox() bool {
+func (c *Claim[S]) ReplaceSandbox() bool { return c.bindToRestore(false) }
+
+// ExchangeSandbox is ReplaceSandbox for a sandbox that other runs may still use, if a slot is free.
+func (c *Claim[S]) ExchangeSandbox() bool { return c.bindToRestore(true) }
+
+func (c *Claim[S]) bindToRestore(isReusable bool) bool {
 	p := c.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -99,7 +109,11 @@ func (c *Claim[S]) ReplaceSandbox() bool {
 	c.slot = p.startSlotLocked(previous.group.version, false)
 	c.bound = c.slot.restored
 	p.setStateLocked(c.slot, stateRunning)
-	p.removeLocked(previous)
+	if isReusable && len(p.slots) <= p.config.Capacity && !previous.group.isCapped() {
+		p.makeIdleLocked(previous)
+	} else {
+		p.removeLocked(previous)
+	}
 	return true
 }
 

@@ -11,17 +11,23 @@ import (
 	"github.com/burst-runtime/burst/internal/host/slots"
 )
 
-// runWithShortCPU starts with one sandbox of versionA in its first run, which has taken coldTime.
+// runWithShortCPU starts with one sandbox of versionA in its first run, which takes coldTime.
 func runWithShortCPU(t *testing.T, coldTime time.Duration, test func(f *fixture, first *slots.Claim[*fakeSandbox], isCPUShort *atomic.Bool)) {
 	synctest.Test(t, func(*testing.T) {
 		var isCPUShort atomic.Bool
 		isCPUShort.Store(true)
 		f := newFixture(10, func(config *slots.Config[*fakeSandbox]) {
-			config.IsCPUShort, config.MaxColdCount = isCPUShort.Load, 1
-			config.GetCPUTime = func(*fakeSandbox) time.Duration { return coldTime }
+			config.CountFreeCPUs = func() int {
+				if isCPUShort.Load() {
+					return 0
+				}
+				return 1
+			}
 		})
 		defer f.Close()
-		test(f, f.claimRestored(1, versionA), &isCPUShort)
+		first := f.claimRestored(1, versionA)
+		f.SetColdTime(versionA, coldTime)
+		test(f, first, &isCPUShort)
 	})
 }
 
@@ -38,11 +44,11 @@ func TestRunWaitsForAWarmSandboxWhileTheCPUsAreShort(t *testing.T) {
 }
 
 func TestDeferralIsBoundedByTheCostOfAFirstRun(t *testing.T) {
-	for coldTime, expectedDelay := range map[time.Duration]time.Duration{10 * time.Millisecond: 0, 50 * time.Millisecond: 500 * time.Millisecond, time.Minute: time.Second} {
+	for coldTime, expectedDelay := range map[time.Duration]time.Duration{10 * time.Millisecond: 0, 30 * time.Millisecond: 600 * time.Millisecond, time.Minute: time.Second} {
 		runWithShortCPU(t, coldTime, func(f *fixture, _ *slots.Claim[*fakeSandbox], _ *atomic.Bool) {
 			startedAt := time.Now()
 			require.False(t, isUsed(f.claimRestored(2, versionA)))
-			require.Equal(t, expectedDelay, time.Since(startedAt))
+			require.InDelta(t, expectedDelay, time.Since(startedAt), float64(2*time.Millisecond))
 		})
 	}
 }
@@ -51,14 +57,16 @@ func TestNoRestoreWaitsWithoutAProspectOfAWarmSandboxOrWithAFreeCPU(t *testing.T
 	runWithShortCPU(t, time.Second, func(f *fixture, _ *slots.Claim[*fakeSandbox], isCPUShort *atomic.Bool) {
 		f.claimRestored(2, versionB)
 		require.Equal(t, 2, f.countAlive(), "another version")
+		f.claimRestored(5, versionB)
+		require.Equal(t, 3, f.countAlive(), "a version without short runs")
 		f.claimRestored(3, versionA)
 		isCPUShort.Store(false)
 		time.Sleep(20 * time.Millisecond)
-		require.Equal(t, 3, f.countAlive(), "a free CPU")
+		require.Equal(t, 4, f.countAlive(), "a free CPU")
 		isCPUShort.Store(true)
 		time.Sleep(3 * time.Second)
 		f.claimRestored(4, versionA)
-		require.Equal(t, 4, f.countAlive(), "long runs")
+		require.Equal(t, 5, f.countAlive(), "long runs")
 	})
 }
 
@@ -70,5 +78,65 @@ func TestCancelledDeferredReservationRestoresNothing(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Equal(t, 1, f.countAlive())
 		require.Equal(t, slots.Counts{Running: 1}, f.GetCounts())
+	})
+}
+
+func TestOneFreeCPUStartsOneRestoreAtATimeWithTheDeepestCallFirst(t *testing.T) {
+	runWithShortCPU(t, time.Second, func(f *fixture, _ *slots.Claim[*fakeSandbox], isCPUShort *atomic.Bool) {
+		f.claimRestored(2, versionB)
+		f.SetColdTime(versionB, time.Second)
+		f.Reserve(3, versionA, 0)
+		f.Claim(4, versionA).SetCallDepth(0)
+		call := f.Claim(5, versionB)
+		call.SetCallDepth(1)
+		synctest.Wait()
+		isCPUShort.Store(false)
+		require.False(t, isUsed(call))
+		require.Equal(t, 3, f.countAlive())
+		queues := f.ListStartQueues()
+		require.Len(t, queues, 1)
+		require.EqualValues(t, 2, queues[0].Length)
+	})
+}
+
+func TestQueueLimitFollowsTheRateAtWhichSandboxesBecomeFree(t *testing.T) {
+	runWithShortCPU(t, time.Second, func(f *fixture, running *slots.Claim[*fakeSandbox], _ *atomic.Bool) {
+		running.Free(true)
+		running = f.claimRestored(2, versionA)
+		f.claimRestored(3, versionA) // This first run never ends.
+		for id := range uint64(1000) {
+			next := f.Claim(4+id, versionA)
+			time.Sleep(time.Millisecond)
+			running.Free(true)
+			running = next
+		}
+		f.Claim(2000, versionA)
+		require.InDelta(t, 150, f.ListStartQueues()[0].Limit, 5)
+		require.Equal(t, 2, f.countAlive())
+	})
+}
+
+func TestWarmSandboxGoesBeforeAFreshOne(t *testing.T) {
+	runWithShortCPU(t, 0, func(f *fixture, first *slots.Claim[*fakeSandbox], _ *atomic.Bool) {
+		f.Reserve(2, versionA, 0)
+		synctest.Wait()
+		first.Free(true)
+		second := f.claimRestored(2, versionA)
+		require.True(t, isUsed(second), "although a fresh one is reserved")
+		f.Reserve(3, versionA, 0)
+		second.Free(true)
+		f.Cancel(3)
+		require.True(t, isUsed(f.claimRestored(4, versionA)), "although a fresh one has become idle later")
+		require.Equal(t, slots.Counts{Running: 1, Idle: 1}, f.GetCounts())
+	})
+}
+
+func TestExchangedSandboxStaysWarm(t *testing.T) {
+	runWithShortCPU(t, 0, func(f *fixture, first *slots.Claim[*fakeSandbox], _ *atomic.Bool) {
+		first.Free(true)
+		replay := f.claimRestored(2, versionA)
+		require.True(t, replay.ExchangeSandbox())
+		require.False(t, isUsed(replay))
+		require.True(t, isUsed(f.claimRestored(3, versionA)))
 	})
 }

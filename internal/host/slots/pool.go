@@ -18,6 +18,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/expiring"
+	"github.com/burst-runtime/burst/internal/scheduler/decay"
 	"github.com/burst-runtime/burst/internal/scheduler/policy"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -54,10 +55,8 @@ type Config[S Sandbox] struct {
 	Capacity int
 	// Restore starts a sandbox. It runs in a goroutine of its own.
 	Restore func(ctx context.Context, version *wire.Version) (S, error)
-	// IsCPUShort, if set, lets restores wait for warm sandboxes. The next two must then be set too. GetCPUTime does not block.
-	IsCPUShort   func() bool
-	GetCPUTime   func(S) time.Duration
-	MaxColdCount int
+	// CountFreeCPUs, if set, lets restores wait for warm sandboxes.
+	CountFreeCPUs func() int
 	// The callbacks below are called with the pool locked. OnChange follows a change of a version's counts.
 	OnChange func(manifest chunk.Hash)
 	// OnSettle, if set, follows the claim or cancellation of a credit, with or without a reservation.
@@ -89,6 +88,9 @@ type Pool[S Sandbox] struct {
 	exitingCounts map[chunk.Hash]int
 	// idle holds every idle slot, oldest first.
 	idle list.List
+	// deferred holds the slots whose restores have yet to begin. isPolling is set while a goroutine serves them.
+	deferred  map[*Slot[S]]struct{}
+	isPolling bool
 	// settled holds the IDs of claimed and cancelled reservations, which Reserve may still repeat.
 	settled   expiring.Map[uint64, struct{}]
 	rotatedAt time.Time
@@ -102,15 +104,18 @@ type group struct {
 	// isRetired keeps the slots from becoming idle.
 	isRetired bool
 	counts    Counts
-	// idle holds the idle slots, oldest first, but those still restoring before all others. unbound holds the
-	// claims whose slots are restoring, oldest first.
+	// idle holds the idle slots: those still restoring, then the unused ones, then the warm ones with the most recently used
+	// last. unbound holds the claims whose slots are restoring, oldest first.
 	idle, unbound list.List
-	// cold holds the busy slots from the start of their restore to the end of their first run, oldest first. coldTime is the
-	// CPU time of the last such run.
+	// cold holds the busy slots from the start of their restore to the end of their first run, oldest first. coldTime is
+	// set by SetColdTime.
 	cold     list.List
 	coldTime time.Duration
 	// coldChangedAt is when the first of those slots began, or a later run freed a warm sandbox.
 	coldChangedAt time.Time
+	deferredCount int
+	// freed counts the runs that have left a warm sandbox, and served also the first runs that have begun.
+	freed, served decay.Sum
 }
 
 // New returns an empty pool.
@@ -118,6 +123,7 @@ func New[S Sandbox](config Config[S]) *Pool[S] {
 	return &Pool[S]{
 		config: config, slots: map[*Slot[S]]struct{}{}, groups: map[chunk.Hash]*group{}, reservations: map[uint64]*Slot[S]{},
 		settled: expiring.Map[uint64, struct{}]{Limit: maxSettledCount}, rotatedAt: time.Now(), exitingCounts: map[chunk.Hash]int{},
+		deferred: map[*Slot[S]]struct{}{},
 	}
 }
 
@@ -310,5 +316,5 @@ func (p *Pool[S]) takeSlotLocked(version *wire.Version, promisedIdleCount int) *
 	if len(p.slots) >= p.config.Capacity {
 		p.removeLocked(p.idle.Front().Value.(*Slot[S]))
 	}
-	return p.startSlotLocked(version, p.config.IsCPUShort != nil && !version.GetConfig().GetNoReuse())
+	return p.startSlotLocked(version, p.mayDefer(version))
 }

@@ -34,8 +34,8 @@ type Slot[S Sandbox] struct {
 	isPrewarmed, isExiting               bool
 	expiresAt                            time.Time
 	poolElement, groupElement            *list.Element
-	// isDeferred is set until the restore may begin. coldElement is in group.cold, or nil.
-	isDeferred  bool
+	// deferral is nil once the restore may begin. coldElement is in group.cold, or nil.
+	deferral    *deferral
 	coldElement *list.Element
 	// claimElement is set while a claim waits for this restore.
 	claimElement *list.Element
@@ -59,13 +59,17 @@ func (p *Pool[S]) startSlotLocked(version *wire.Version, mayDefer bool) *Slot[S]
 	}
 	p.groups[manifest].observe(version)
 	ctx, cancel := context.WithCancel(context.Background())
-	slot := &Slot[S]{group: p.groups[manifest], cancelRestore: cancel, restored: make(chan struct{}), isRestoring: true, isDeferred: mayDefer}
+	slot := &Slot[S]{group: p.groups[manifest], cancelRestore: cancel, restored: make(chan struct{}), isRestoring: true}
 	p.slots[slot] = struct{}{}
 	p.counts.Restoring++
 	slot.group.counts.Restoring++
+	var deferralEnded <-chan struct{}
+	if mayDefer {
+		deferralEnded = p.deferRestoreLocked(slot)
+	}
 	p.goroutines.Go(func() {
-		if mayDefer {
-			p.deferRestore(ctx, slot)
+		if deferralEnded != nil {
+			<-deferralEnded
 		}
 		if p.restoreSandbox(ctx, slot, version) {
 			slot.sandbox.WaitExit()
@@ -89,7 +93,7 @@ func (p *Pool[S]) restoreSandbox(ctx context.Context, slot *Slot[S], version *wi
 	if slot.isAlive && slot.state == stateNone {
 		slot.sandbox.Kill()
 	} else if slot.isAlive && slot.state == stateIdle && !p.offerLocked(slot) {
-		slot.group.idle.MoveToBack(slot.groupElement)
+		slot.rankIdleLocked()
 		slot.sandbox.Freeze()
 	}
 	p.config.OnChange(slot.group.manifest)
@@ -108,7 +112,7 @@ func (p *Pool[S]) handleExit(slot *Slot[S]) {
 }
 
 func (p *Pool[S]) makeIdleLocked(slot *Slot[S]) {
-	if slot.isDead || slot.isDeferred || slot.group.isRetired || !p.hasSlotLocked(slot) {
+	if slot.isDead || slot.deferral != nil || slot.group.isRetired || !p.hasSlotLocked(slot) {
 		p.removeLocked(slot)
 		return
 	}
@@ -140,6 +144,7 @@ func (p *Pool[S]) removeLocked(slot *Slot[S]) {
 	delete(p.slots, slot)
 	p.setStateLocked(slot, stateNone)
 	slot.cancelRestore()
+	p.endDeferralLocked(slot)
 	if slot.isAlive {
 		slot.sandbox.Kill()
 		p.setExitingLocked(slot, slot.group.isCapped())
@@ -154,6 +159,8 @@ func (p *Pool[S]) setStateLocked(slot *Slot[S], next state) {
 	p.setPrewarmedLocked(slot, false)
 	if next == stateIdle || next == stateNone {
 		slot.leaveColdLocked()
+	} else if slot.state == stateIdle && !slot.isUsed && p.mayDefer(slot.group.version) {
+		slot.enterColdLocked()
 	}
 	if slot.state == stateIdle {
 		p.idle.Remove(slot.poolElement)
@@ -161,15 +168,24 @@ func (p *Pool[S]) setStateLocked(slot *Slot[S], next state) {
 	}
 	if next == stateIdle {
 		slot.poolElement, slot.groupElement = p.idle.PushBack(slot), slot.group.idle.PushBack(slot)
-		if slot.isRestoring {
-			slot.group.idle.MoveToFront(slot.groupElement)
-		}
+		slot.rankIdleLocked()
 	}
 	for _, counts := range []*Counts{&p.counts, &slot.group.counts} {
 		counts.add(slot.state, -1)
 		counts.add(next, 1)
 	}
 	slot.state = next
+}
+
+// rankIdleLocked orders group.idle, so that no run pays for a first one while a warm sandbox is idle.
+func (s *Slot[S]) rankIdleLocked() {
+	if s.isUsed {
+		return
+	}
+	s.group.idle.MoveToFront(s.groupElement)
+	for next := s.groupElement.Next(); !s.isRestoring && next != nil && next.Value.(*Slot[S]).isRestoring; next = s.groupElement.Next() {
+		s.group.idle.MoveAfter(s.groupElement, next)
+	}
 }
 
 func (p *Pool[S]) setPrewarmedLocked(slot *Slot[S], isPrewarmed bool) {

@@ -34,7 +34,7 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 	}
 	s.isUsed = true
 	s.entry.usage.runCount.Add(1)
-	defer s.recordRun()
+	defer s.recordRun(time.Now())
 	s.replaceMeter(s.entry.volume.StartStallMeter(s.Sandbox))
 	defer s.replaceMeter(nil)
 	return s.Sandbox.Invoke(ctx, invocation)

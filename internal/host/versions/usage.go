@@ -7,13 +7,14 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // usage holds the totals of one opening of a version, from which schedulers learn its costs; see wire.VersionUsage.
 type usage struct {
-	restoreCount, runCount atomic.Uint64
-	starts, cpu            durationTotal
+	restoreCount, runCount, shortRunCount atomic.Uint64
+	starts, cpu, firstRunCPU              durationTotal
 }
 
 type durationTotal struct{ count, microseconds atomic.Uint64 }
@@ -35,6 +36,7 @@ func (c *Cache) GetUsage(manifest chunk.Hash) *wire.VersionUsage {
 		RestoreCount: e.usage.restoreCount.Load(), RunCount: e.usage.runCount.Load(),
 		StartCount: e.usage.starts.count.Load(), StartUs: e.usage.starts.microseconds.Load(),
 		EndedCount: e.usage.cpu.count.Load(), CpuUs: e.usage.cpu.microseconds.Load(), IsAwaited: e.isAwaited.Load(),
+		FirstRunCount: e.usage.firstRunCPU.count.Load(), FirstRunCpuUs: e.usage.firstRunCPU.microseconds.Load(), ShortRunCount: e.usage.shortRunCount.Load(),
 	}
 	if isClosed(e.startable) {
 		totals.StallUs = uint64(e.volume.GetLoadTime().Microseconds())
@@ -45,24 +47,34 @@ func (c *Cache) GetUsage(manifest chunk.Hash) *wire.VersionUsage {
 // CountStarting returns the restored sandboxes that have an invocation and have not entered its handler.
 func (c *Cache) CountStarting() int { return int(c.startingCount.Load()) }
 
-// measureStart counts the sandbox as starting until invocation is delivered or end is called.
+// measureStart counts the sandbox as starting until invocation is delivered or end is called. end must follow recordRun.
 func (s *Sandbox) measureStart(invocation *runtimeapi.Invocation) (end func()) {
 	cache, onDelivered := s.entry.cache, invocation.OnDelivered
 	cache.startingCount.Add(1)
-	end = sync.OnceFunc(func() { cache.startingCount.Add(-1) })
+	var startCPUTime atomic.Int64
+	endStart := sync.OnceFunc(func() { cache.startingCount.Add(-1) })
 	invocation.OnDelivered = func(deliveredAt time.Time) {
 		if onDelivered != nil {
 			onDelivered(deliveredAt)
 		}
 		s.entry.usage.starts.add(s.launchTime + s.takeCPUTime())
-		end()
+		startCPUTime.Store(s.recordedCPUTime.Load())
+		endStart()
 		cache.config.OnChange(s.entry.manifest)
 	}
-	return end
+	return func() {
+		endStart()
+		if cpuTime := time.Duration(s.recordedCPUTime.Load() - startCPUTime.Load()); cpuTime > 0 {
+			s.entry.usage.firstRunCPU.add(cpuTime)
+		}
+	}
 }
 
 // recordRun counts an invocation that has ended.
-func (s *Sandbox) recordRun() {
+func (s *Sandbox) recordRun(startedAt time.Time) {
+	if time.Since(startedAt) < placement.MaxShortRunTime {
+		s.entry.usage.shortRunCount.Add(1)
+	}
 	if cpuTime := s.takeCPUTime(); cpuTime > 0 {
 		s.entry.usage.cpu.add(cpuTime)
 	}

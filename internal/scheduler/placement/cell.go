@@ -240,7 +240,9 @@ func (h *Host) ApplyReport(report *wire.HostReport, now time.Time) {
 			held.busyCount, held.idleCount, held.prewarmedCount = int(state.BusyCount), int(state.IdleCount), int(state.PrewarmedCount)
 			held.storedPermille, held.installedPermille = int(state.StoredPermille), int(state.InstalledPermille)
 			// Runs that still wait have saved the next none of its faults. Counting them would draw more starts to the wait.
-			if !state.Usage.GetIsAwaited() {
+			if v.hasShortRuns(now) {
+				held.runCount = max(held.runCount, int(state.Usage.GetEndedCount()))
+			} else if !state.Usage.GetIsAwaited() {
 				held.runCount = max(held.runCount, int(state.Usage.GetRunCount()))
 			}
 		})
@@ -261,6 +263,19 @@ func (h *Host) HasIdleSandbox(v *Version) bool { return v.getHolding(h).getFreeI
 
 // CountRestores returns those in progress, as reported and as placed since.
 func (h *Host) CountRestores() int { return int(h.Load.GetRestoringCount()) + h.newRestoreCount }
+
+// GetStartWait returns the wait in the host's wire.StartQueue of a version, as a share of MaxStartWait.
+func (h *Host) GetStartWait(key VersionKey) float64 {
+	for _, queue := range h.Load.GetStartQueues() {
+		if queue.VersionKey == key {
+			return float64(int(queue.Length)+h.newRestoreCount) / float64(max(1, queue.Limit))
+		}
+	}
+	return 0
+}
+
+// GetPendingCount returns the number of placements of v on the host that have not started.
+func (h *Host) GetPendingCount(v *Version) int { return v.getHolding(h).pendingCount }
 
 // GetPendingReuseCount returns the number of the host's idle sandboxes of v that placements count on.
 func (h *Host) GetPendingReuseCount(v *Version) int { return v.getHolding(h).pendingReuseCount }

@@ -23,6 +23,11 @@ const (
 	// reservedHostFactor is the delay that opening a version causes to the sets of a host, in first runs.
 	reservedHostFactor = 4
 
+	// MaxShortRunTime is the longest run whose sandbox another one may wait for. One such run counts for shortRunLifetime.
+	MaxShortRunTime, shortRunLifetime = 2 * time.Second, time.Minute
+	// MaxStartWait is the time in which a host serves the limit of a wire.StartQueue. It is half of the promised start latency.
+	MaxStartWait = 150 * time.Millisecond
+
 	// cpuWindow is the time over which hosts measure their CPU load.
 	cpuWindow = 100 * time.Millisecond
 	// reportWindow smooths what hosts report. One sample of CPU load is mostly noise, and a run is reported before its stall.
@@ -31,10 +36,12 @@ const (
 
 // costs are what hosts have measured of a function, in seconds on a host with a free core.
 type costs struct {
-	// start is a restore up to the handler's entry, and cpu one invocation.
-	start, cpu movingAverage
+	// start is a restore up to the handler's entry, cpu one invocation, and firstRun the first of a sandbox.
+	start, cpu, firstRun movingAverage
 	// stall is the page faults of a first run on a host that has only the working set.
 	stall movingAverage
+	// shortRunAt is when a run within MaxShortRunTime was last reported.
+	shortRunAt time.Time
 }
 
 // movingAverage forgets old samples as new ones arrive, and not with time.
@@ -54,12 +61,14 @@ func (a *movingAverage) getMean(prior float64) float64 {
 }
 
 // versionCosts are the terms of the estimates for one version, in seconds.
-type versionCosts struct{ start, cpu, stall, opening, transfer float64 }
+// warmUp is what a first run takes beyond cpu.
+type versionCosts struct{ start, cpu, warmUp, stall, opening, transfer float64 }
 
 func (p *Planner) getCosts(f *function, descriptor *wire.Version) versionCosts {
 	start, transfer := f.costs.start.getMean(priorStartTime), p.getTransferTime(descriptor.StoredBytes)
+	cpu := f.costs.cpu.getMean(priorCPUTime)
 	return versionCosts{
-		start: start, cpu: f.costs.cpu.getMean(priorCPUTime), stall: f.costs.stall.getMean(priorStallShare * transfer),
+		start: start, cpu: cpu, warmUp: max(0, f.costs.firstRun.getMean(cpu)-cpu), stall: f.costs.stall.getMean(priorStallShare * transfer),
 		opening: start + p.getTransferTime(descriptor.WorkingSetBytes), transfer: transfer,
 	}
 }
@@ -70,6 +79,19 @@ func (c *Cell) GetCPUTime(function string) float64 {
 		return f.costs.cpu.getMean(priorCPUTime)
 	}
 	return priorCPUTime
+}
+
+func (v *Version) hasShortRuns(now time.Time) bool {
+	return v.function != nil && now.Sub(v.function.costs.shortRunAt) < shortRunLifetime
+}
+
+// GetFirstRunCPUTime is the value of wire.Reservation.FirstRunCpuUs.
+func (v *Version) GetFirstRunCPUTime(now time.Time) time.Duration {
+	if !v.hasShortRuns(now) {
+		return 0
+	}
+	firstRun := &v.function.costs.firstRun
+	return time.Duration(firstRun.sum / max(1, firstRun.weight) * float64(time.Second))
 }
 
 func (h *holding) getMissingShare() float64 { return 1 - float64(h.storedPermille)/1000 }
@@ -95,6 +117,10 @@ func (h *Host) recordUsage(v *Version, held *holding, usage *wire.VersionUsage, 
 	const secondsPerMicrosecond = 1e-6
 	f.costs.start.add(secondsPerMicrosecond*subtract((*wire.VersionUsage).GetStartUs), subtract((*wire.VersionUsage).GetStartCount))
 	f.costs.cpu.add(secondsPerMicrosecond*subtract((*wire.VersionUsage).GetCpuUs), subtract((*wire.VersionUsage).GetEndedCount))
+	f.costs.firstRun.add(secondsPerMicrosecond*subtract((*wire.VersionUsage).GetFirstRunCpuUs), subtract((*wire.VersionUsage).GetFirstRunCount))
+	if subtract((*wire.VersionUsage).GetShortRunCount) > 0 {
+		f.costs.shortRunAt = now
+	}
 
 	runCount := subtract((*wire.VersionUsage).GetRunCount)
 	settledCount := held.unsettledRuns.Add(runCount, reportWindow, now)
@@ -146,9 +172,14 @@ func (h *Host) estimateCost(v *Version, costs *versionCosts, set *replicaSet, no
 	}
 	stall := costs.stall * held.getExposure()
 	work = costs.cpu + stall
+	// Short runs of which none has ended here will probably wait for pages as long as they have so far. Each further one would
+	// take a fresh sandbox for that time, and all would need a CPU at once afterwards.
+	if held.busyCount > 0 && held.usage.GetEndedCount() == 0 && v.hasShortRuns(now) {
+		cost += (time.Duration(held.usage.GetStallUs()) * time.Microsecond).Seconds()
+	}
 	if held.getFreeIdleCount() == 0 {
 		work += costs.start
-		cost += costs.start * h.getUtilization() // A full host leaves later starts no choice.
+		cost += costs.warmUp + costs.start*h.getUtilization() // A full host leaves later starts no choice.
 	}
 	switch {
 	case held.isOpen():
@@ -163,7 +194,7 @@ func (h *Host) estimateCost(v *Version, costs *versionCosts, set *replicaSet, no
 	// Under processor sharing, an arrival that is slowed by a factor adds the square of it to the total delay.
 	// A remote fault mostly waits, which delays no other thread.
 	slowdown, remoteStall := h.getSlowdown(now), min(stall, costs.stall*held.getMissingShare())
-	return (cost+work-remoteStall)*slowdown*slowdown + remoteStall*slowdown, work
+	return (cost+work-remoteStall)*slowdown*slowdown + remoteStall*slowdown + h.GetStartWait(v.key)*MaxStartWait.Seconds(), work
 }
 
 // Candidate is a type that embeds *Host.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -30,6 +31,9 @@ type cpuCharge struct {
 	queuePerCore float64
 	// cell is the sum over all hosts, because calls can run on any. It is set only if runCount exceeds 1.
 	cell cpuQueue
+	// calleeStartWait is the result of sumStartWaits.
+	calleeStartWait float64
+	version         *placement.Version
 }
 
 // cpuQueue counts runs.
@@ -52,6 +56,7 @@ func (c *Cell) getCPUCharge(version *wire.Version) (charge cpuCharge) {
 		seconds *= callerCostFactor
 	}
 	charge.runCount, charge.queuePerCore = len(reached), min(max(MaxCPUBacklog.Seconds()/seconds, minCPUQueuePerCore), maxCPUQueuePerCore)
+	charge.version, charge.calleeStartWait = c.placement.GetVersion(version), c.sumStartWaits(reached[1:])
 	for _, h := range c.hosts {
 		if charge.runCount > 1 && h.getCapacity().slots > 0 {
 			queue := charge.getHostQueue(h)
@@ -63,13 +68,16 @@ func (c *Cell) getCPUCharge(version *wire.Version) (charge cpuCharge) {
 
 func (c *cpuCharge) getHostQueue(h *Host) cpuQueue {
 	limit := max(c.queuePerCore*float64(h.Load.GetCoreCount()), float64(h.Load.GetCpuQueueLimit())/float64(c.runCount))
+	if c.runCount > 1 { // The credits of its calls are a part of runCount.
+		return cpuQueue{int(h.Load.GetCpuQueueLength()), h.GetPendingCount(c.version), limit}
+	}
 	return cpuQueue{int(h.Load.GetCpuQueueLength()), h.creditCount, limit}
 }
 
 func (g *grant) isLimitedByCPU() bool { return !math.IsInf(g.cpuFactor, 1) }
 
 func (g *grant) isShortOfCPU(h *Host) bool {
-	return g.isLimitedByCPU() && (g.hasFullCPUQueue(h) || g.exceedsPace())
+	return g.isLimitedByCPU() && (g.hasFullStartQueue(h) || g.hasFullCPUQueue(h) || g.exceedsPace())
 }
 
 func (g *grant) hasFullCPUQueue(h *Host) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -50,6 +51,21 @@ func TestCPUQueueIsLimitedByTheCostOfAnOrderAndItsCalls(t *testing.T) {
 		w.setCPUQueues(test.queueLength)
 		require.Equal(t, test.isAccepted, w.submitAll(&wire.PlaceRequest{Version: test.version}, 1).acceptedCount == 1, name)
 		require.Equal(t, 50, w.submitAll(&wire.PlaceRequest{Version: payment, CallDepth: 1}, 50).acceptedCount, name)
+	}
+}
+
+func TestOrderIsRefusedIfItAndItsCallsWouldWaitForSandboxes(t *testing.T) {
+	shop, payment, search := newCallerVersion("shop", "payment"), newTestVersion("payment"), newTestVersion("search")
+	for lengths, isAccepted := range map[[2]uint32]bool{{6, 0}: true, {0, 6}: true, {6, 6}: false, {10, 0}: false, {0, 10}: false} {
+		w := newWorld(t, 1, 1, 1000)
+		w.measureCosts(time.Millisecond, shop, payment, search)
+		for index, version := range []*wire.Version{shop, payment} {
+			w.hosts[0].startQueues = append(w.hosts[0].startQueues, &wire.StartQueue{VersionKey: placement.KeyOf(version.Manifest), Length: lengths[index], Limit: 10})
+		}
+		w.reportAll()
+		require.Equal(t, isAccepted, w.submitAll(&wire.PlaceRequest{Version: shop}, 1).acceptedCount == 1, lengths)
+		require.Equal(t, 20, w.submitAll(&wire.PlaceRequest{Version: payment, CallDepth: 1}, 20).acceptedCount)
+		require.Equal(t, 20, w.submitAll(&wire.PlaceRequest{Version: search}, 20).acceptedCount)
 	}
 }
 

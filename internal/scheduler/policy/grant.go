@@ -256,7 +256,7 @@ func (g *grant) addCredits(v *placement.Version, count int, isAllowed, isWorthwh
 			g.useAnnouncement()
 			reservation = &wire.Reservation{
 				Id: id, Version: g.request.Version, Peers: h.ListPeers(v), MemoryBytes: uint64(g.function.memoryBytes),
-				PromisedIdleCount: uint32(h.GetPendingReuseCount(v)),
+				PromisedIdleCount: uint32(h.GetPendingReuseCount(v)), FirstRunCpuUs: uint64(v.GetFirstRunCPUTime(g.now).Microseconds()),
 			}
 		}
 		h.expectReport(reservation, g.now)

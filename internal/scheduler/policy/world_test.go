@@ -60,6 +60,7 @@ type testHost struct {
 	isSilent bool
 
 	memoryBytes, cpuQueueLength, cpuQueueLimit int
+	startQueues                                []*wire.StartQueue
 	runningCounts, idleCounts                  map[*wire.Version]int
 	// usage is reported for every version.
 	usage *wire.VersionUsage
@@ -224,7 +225,7 @@ func (h *testHost) scheduleReport() {
 
 func (h *testHost) sendReport() {
 	report := &wire.HostReport{SettledCreditIds: h.settledIDs, Load: &wire.HostLoad{
-		CoreCount: 2, CpuQueueLength: uint32(h.cpuQueueLength), CpuQueueLimit: uint32(h.cpuQueueLimit),
+		CoreCount: 2, CpuQueueLength: uint32(h.cpuQueueLength), CpuQueueLimit: uint32(h.cpuQueueLimit), StartQueues: h.startQueues,
 	}}
 	freeBytes := h.memoryBytes
 	for version, count := range h.runningCounts {
