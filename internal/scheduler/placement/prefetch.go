@@ -60,9 +60,9 @@ func (h *Host) finishPrefetches(results []*wire.PrefetchResult) {
 	})
 }
 
-// ListPeers returns the addresses of hosts that have run v, if h has neither run nor stored it.
+// ListPeers returns the addresses of hosts that have run v, if h has neither run nor installed it.
 func (h *Host) ListPeers(v *Version) (addresses []string) {
-	if held := v.getHolding(h); held.runCount > 0 || held.storedPermille >= filledPermille {
+	if held := v.getHolding(h); held.runCount > 0 || held.installedPermille >= filledPermille {
 		return nil
 	}
 	c := h.cell
