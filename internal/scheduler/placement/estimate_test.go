@@ -91,6 +91,46 @@ func TestOnlyACPUBoundHandlerLeavesItsIdleSandboxOnABusyHost(t *testing.T) {
 	}
 }
 
+func TestCostlyFirstRunKeepsAnInvocationWithItsWarmSandbox(t *testing.T) {
+	for firstRunTime, isReused := range map[time.Duration]bool{5 * time.Millisecond: false, 200 * time.Millisecond: true} {
+		f := newFixture(1, 2, 1)
+		version, state := f.deploy(1)[0], newFilledReport()
+		f.hosts[1].report(version, newFilledReport())
+		state.IdleCount, state.Usage = 1, &wire.VersionUsage{EndedCount: 1000, CpuUs: 5_000_000, FirstRunCount: 32, FirstRunCpuUs: uint64(32 * firstRunTime.Microseconds())}
+		f.hosts[0].hostLoad.CpuLoad = 3 * float32(max(1, f.hosts[0].hostLoad.CoreCount))
+		for range 2 {
+			f.hosts[0].report(version, state)
+			f.now = f.now.Add(10 * time.Second)
+		}
+		require.Equal(t, isReused, f.place(version, 1)[f.hosts[0]] == 1, firstRunTime)
+	}
+}
+
+func TestFirstRunTimeIsKnownOnlyWhileRunsAreShort(t *testing.T) {
+	f := newFixture(1, 1, 1)
+	version := f.deploy(1)[0]
+	getTime := func(shortRunCount uint64) time.Duration {
+		state := newFilledReport()
+		state.Usage = &wire.VersionUsage{EndedCount: 2, FirstRunCount: 2, FirstRunCpuUs: 125_000, ShortRunCount: shortRunCount}
+		f.hosts[0].report(version, state)
+		return f.cells[0].GetVersion(version).GetFirstRunCPUTime(f.now)
+	}
+	require.Zero(t, getTime(0))
+	require.InDelta(t, 62_500*time.Microsecond, getTime(1), 1000)
+	f.now = f.now.Add(shortRunLifetime)
+	require.Zero(t, getTime(1))
+}
+
+func TestStartsAvoidAHostWithAStartQueue(t *testing.T) {
+	f := newFixture(1, 2, 1)
+	version := f.deploy(1)[0]
+	f.hosts[0].hostLoad.StartQueues = []*wire.StartQueue{{VersionKey: KeyOf(version.Manifest), Length: 8, Limit: 8}}
+	for _, h := range f.hosts {
+		h.report(version, newFilledReport())
+	}
+	require.Equal(t, 3, f.place(version, 3)[f.hosts[1]])
+}
+
 func TestStartsFollowTheCoreCounts(t *testing.T) {
 	f := newFixture(1, 2, 1)
 	version := f.deploy(1)[0]
@@ -127,6 +167,10 @@ func TestHostThatLacksAVersionIsToldOfPeers(t *testing.T) {
 	f.hosts[0].report(version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_OPEN, Usage: &wire.VersionUsage{RunCount: 1}})
 	require.Equal(t, []string{"host-0"}, f.hosts[1].ListPeers(f.cells[0].GetVersion(version)))
 	require.Empty(t, f.hosts[0].ListPeers(f.cells[0].GetVersion(version)))
+	f.hosts[1].report(version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_STORED, StoredPermille: 1000})
+	require.Len(t, f.hosts[1].ListPeers(f.cells[0].GetVersion(version)), 1, "faults on the disk are in series too")
+	f.hosts[1].report(version, newFilledReport())
+	require.Empty(t, f.hosts[1].ListPeers(f.cells[0].GetVersion(version)))
 }
 
 func BenchmarkChooseHosts(b *testing.B) {
