@@ -21,6 +21,12 @@ That time is the duration without faults for a tree, and with joins the time in 
 The first proposal looks equivalent, and is not. One thread's call stalls for 2 s while another's callee works for 2 s. The first thread's next call of 2 s then starts at 2 s and ends at 4 s, although the
 handler needs 2 s without the fault. The host does not know which thread makes a call, so it must carry the highest loss forward, not the highest progress.
 
+## New callees
+
+In the checkout, every payment outlasted the first report, and reports took about a tenth of the hosts' profile: a read at the callee's shard, two or three gRPC calls, and a sample of the callee's threads for each.
+The early report exists to find a join's baseline. An unnamed call of a first run starts its callee, so its baseline is zero and its result is exact. Its reports only keep the timeout from being late, and come every tenth of the
+caller's timeout, within the same 100 to 500 ms. After a restore such a call can join after all, and is then charged 500 ms too much at most. Half of the simulation's new calls use this rule, with no early timeout.
+
 ## Cycles
 
 Runs that await each other report no progress to each other.
@@ -43,6 +49,6 @@ A caller is now blocked only if one call has made no progress for a minute, or i
 ## Limits
 
 - A joined run that is lost before its first report leaves no record of how far it was, so its rerun counts for nothing. Counting it in full, as at first, could save a false timeout. The callee's own timeout bounds the wait.
-- A result that arrives without any report counts for at most 100 ms, which may precede the join.
+- A result that arrives without any report counts for at most one interval, which may precede a join.
 - A call counts 50 ms however long its payload takes, so a loop of large calls times out late.
 - `schedstat` shows a thread that yields as it shows a preempted one. Counting that time would save false timeouts on a saturated host, so [the late, bounded timeout](cpu-wait-counts-against-the-timeout.md) stays.
