@@ -48,3 +48,31 @@ Simulated, with 12 shards, message delays up to 1 ms, runs up to 200 ms, and 6,0
 No variant refused one client at cap 1 (2.0 messages for each invocation) or four at cap 4 (4.3). Spare tokens gain
 less than we expected under steady load, because a shard keeps the tokens that it has used. They remain for bursts,
 where demand only grows; we have not measured that case.
+
+## Requests that race for one idle token
+
+On real stores, 20 clients at a cap of 20 were still refused in about 1% of their calls, and more on busy processors. Each call then moves a token, which takes a
+recall and a commit, and an arrival waits for half of its decision time: enough for about two commits. The simulation above had commits of 1 ms, and hid that.
+
+Each request had its own view of the recalled tokens. Two that ran together took the first answer that arrived, which was the same, and the second one learned
+from its commit that it had nothing. It had meanwhile discarded the other answers. The owner now keeps every answer, and the grants that it is committing, in one account that all
+requests share. That only guides it: the ledger still computes each grant, so the cap does not depend on this.
+
+Simulated, 12 shards, message delays up to 1 ms, a wait of 25 ms, as many clients as the cap, refusals in 4,000 requests:
+
+| Cap | Commit, ms | Runs up to, ms | Before | After |
+| --- | --- | --- | --- | --- |
+| 4 | 3 | 2 | 23 | 0 |
+| 20 | 3 | 2 | 7 | 0 |
+| 20 | 6 | 2 | 77 | 3 |
+| 20 | 6 | 20 | 135 | 0 |
+| 20 | 10 | 2 | 385 | 80 |
+| 100 | 6 | 20 | 6 | 6 |
+
+Refusals remain when commits are slow. They say that the stores did not count in time, and do not name the cap.
+
+| Option, on paper | Objection |
+| --- | --- |
+| Accept an arrival into the queue when its token is late | It ends these refusals. But at a full cap a slow owner would accept up to a cap's worth in each shard, which then waits for as long as the holders run. |
+| Wait for longer | The acceptance needs a commit too, so the 429 becomes a 503. |
+| Commit only each shard's highest holding, and move tokens in the owner's memory | It saves the commit. A new owner would count those maxima until every shard has answered, so one unavailable shard would stop a small cap altogether. |

@@ -34,6 +34,8 @@ var arrivalRank = &wire.QueueRank{Class: classArrival}
 type functionQueue struct {
 	tokenPool
 	function string
+	// uncommitted is used only in the shard that owns the cap.
+	uncommitted uncommittedAccount
 	// waiters is sorted by invocation.rank. A call keeps its position while its acceptance commits.
 	waiters []*invocation
 	// length counts the invocations whose state isInQueueLength, and depthLengths those of each call depth.

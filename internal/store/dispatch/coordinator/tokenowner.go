@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -23,12 +25,28 @@ type tokenDemandKey struct {
 	shard    uint32
 }
 
+// uncommittedAccount is what the owner of a cap knows beyond the ledger's account. Concurrent requests share it, so that they
+// neither count on the same idle token nor recall one that is known to be idle.
+type uncommittedAccount struct {
+	// statements holds the last answer of each shard to a recall. Each grant commits them.
+	statements ledger.Holdings
+	// grants holds the expected outcome of the grants that are being committed.
+	grants []*wire.TokenHolding
+}
+
+func (c *Coordinator) getExpectedHoldings(function string) ledger.Holdings {
+	holdings, account := c.config.Ledger.GetHoldings(function), &c.getQueue(function).uncommitted
+	for _, holding := range slices.Concat(account.statements, account.grants) {
+		holdings, _ = holdings.Merge(holding)
+	}
+	return holdings
+}
+
 // tokenRecall is the owner's state for one request that needs other shards' idle tokens.
 type tokenRecall struct {
 	request *wire.AcquireTokensRequest
-	// holdings is the ledger's account merged with statements.
+	// holdings is the result of getExpectedHoldings at the last decision.
 	holdings     ledger.Holdings
-	statements   []*wire.TokenHolding
 	pendingCount int
 	// usedCount sums the tokens in use in the shards that have answered.
 	usedCount uint32
@@ -40,7 +58,7 @@ type tokenRecall struct {
 // ledger computes the grant; the checks here order the shards, and avoid recalls and commits that cannot help.
 func (c *Coordinator) GrantTokens(request *wire.AcquireTokensRequest, reply func(*wire.TokenGrant)) {
 	maps.DeleteFunc(c.tokenDemands, func(_ tokenDemandKey, demand tokenDemand) bool { return c.env.Now().After(demand.expiresAt) })
-	recall := &tokenRecall{request: request, holdings: c.config.Ledger.GetHoldings(request.Function), reply: reply}
+	recall := &tokenRecall{request: request, holdings: c.getExpectedHoldings(request.Function), reply: reply}
 	// Every shard with a queue polls the owner, so only the one that is next causes recalls.
 	if _, isSufficient := c.countGrantable(recall); !isSufficient && c.countPrecedingDemand(request, 0) == 0 {
 		for _, held := range recall.holdings {
@@ -86,9 +104,8 @@ func (c *Coordinator) recallFromShard(recall *tokenRecall, shard uint32) {
 	c.env.RecallTokens(request, func(statement *wire.TokenHolding) {
 		recall.pendingCount--
 		recall.usedCount += statement.GetCount()
-		if statement.GetTerm() != 0 {
-			recall.holdings, _ = recall.holdings.Merge(statement)
-			recall.statements = append(recall.statements, statement)
+		if account := &c.getQueue(request.Function).uncommitted; statement.GetTerm() != 0 {
+			account.statements, _ = account.statements.Merge(statement)
 		}
 		c.maybeDecideGrant(recall)
 	})
@@ -96,8 +113,12 @@ func (c *Coordinator) recallFromShard(recall *tokenRecall, shard uint32) {
 
 func (c *Coordinator) maybeDecideGrant(recall *tokenRecall) {
 	request, reply := recall.request, recall.reply
+	if reply == nil {
+		return
+	}
+	recall.holdings = c.getExpectedHoldings(request.Function)
 	grantableCount, isSufficient := c.countGrantable(recall)
-	if reply == nil || recall.pendingCount > 0 && !isSufficient {
+	if recall.pendingCount > 0 && !isSufficient {
 		return
 	}
 	recall.reply = nil
@@ -111,12 +132,16 @@ func (c *Coordinator) maybeDecideGrant(recall *tokenRecall) {
 		reply(&wire.TokenGrant{IsCapReached: isCapReached})
 		return
 	}
+	account, expected := &c.getQueue(request.Function).uncommitted, proto.CloneOf(request.Holding)
+	expected.Count += uint32(grantableCount)
+	account.grants = append(account.grants, expected)
 	// The lower cap keeps the tokens for which other shards wait out of the grant.
-	grant := &wire.LedgerCommand_GrantTokens{Recalled: recall.statements, Request: &wire.AcquireTokensRequest{
+	grant := &wire.LedgerCommand_GrantTokens{Recalled: account.statements, Request: &wire.AcquireTokensRequest{
 		Function: request.Function, Holding: request.Holding, NeededCount: request.NeededCount,
 		MaxConcurrency: request.MaxConcurrency - uint32(min(demandedCount, recall.countFreeTokens()-grantableCount)),
 	}}
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_GrantTokens_{GrantTokens: grant}}, func(outcome ledger.Outcome) {
+		account.grants = slices.DeleteFunc(account.grants, func(other *wire.TokenHolding) bool { return other == expected })
 		reply(&wire.TokenGrant{Count: outcome.GrantedCount, IsCapReached: isCapReached})
 	})
 }

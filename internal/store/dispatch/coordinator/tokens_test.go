@@ -116,6 +116,23 @@ func TestRefusalNamesTheCapOnlyIfItIsReached(t *testing.T) {
 	requireRefusals(causeConcurrency)
 }
 
+// Every call moves a token, and a request that loses a race for one needs a second commit.
+func TestClientsWithinCapAreNotRefusedWhileCommitsAreSlow(t *testing.T) {
+	for _, maxConcurrency := range []int{4, 20} {
+		w := newQuietWorld(t, worldConfig{shardCount: 12, hostCount: 4, slotCount: 100}, uint32(maxConcurrency), 0)
+		w.drawRunTime, w.commitDelay = func() time.Duration { return w.drawDelay(20 * time.Millisecond) }, 5*time.Millisecond
+		for requests := w.submitEvents(maxConcurrency, smallEvent); len(w.checker.requests) < 400; w.advanceTime(100 * time.Microsecond) {
+			for index, request := range requests {
+				if status := request.getLastReply().GetStatus(); status == statusRefused {
+					w.failf("%s was refused at a cap of %d: %v", request.name, maxConcurrency, request.getLastReply())
+				} else if status == statusCompleted {
+					requests[index] = w.submitEvents(1, smallEvent)[0]
+				}
+			}
+		}
+	}
+}
+
 func TestNewLeaderCountsARetryFromBeforeTheCap(t *testing.T) {
 	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 10}, 0, time.Millisecond)
 	past := w.startFailingEvent()
