@@ -2,6 +2,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -139,11 +140,15 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 	config.Metrics.MustRegister(gauges)
 	handler = functionurl.NewHandler(functionurl.Config{Invoker: g.invoker, Tokens: config.Tokens, Address: config.HTTPAddress}, mux)
 	cutOff := &cutOffDetector{listLeaders: config.Router.ListShardLeaders, hasReplied: ledger.HasReplied, ping: pingStore(config.Endpoint)}
-	return handler, newShedder(g.invoker, config.Tokens), cutOff.checkReady, func(ctx context.Context) error {
+	lateness := &latenessDetector{cutOff: cutOff, readPeerCounts: g.readLateProbeCounts}
+	lateness.registerMetrics(config.Metrics)
+	checkReady = func() error { return cmp.Or(cutOff.checkReady(), lateness.checkReady()) }
+	return handler, newShedder(g.invoker, config.Tokens), checkReady, func(ctx context.Context) error {
 		var streams sync.WaitGroup
 		defer streams.Wait()
 		streams.Go(func() { ledger.Run(ctx) })
 		streams.Go(func() { cutOff.run(ctx) })
+		streams.Go(func() { lateness.run(ctx) })
 		streams.Go(func() { g.pauses.run(ctx) })
 		streams.Go(func() { g.exportStatus(ctx, gauges) })
 		streams.Go(func() {

@@ -114,13 +114,16 @@ func (s *statusCollector) queryOrigin(ctx context.Context) {
 }
 
 func (s *statusCollector) queryGateway(ctx context.Context, gateway *wire.Member) error {
-	request := &wire.MetricsRequest{Names: []string{invoker.MetricRecentDecisions, invoker.MetricRecovery}}
+	request := &wire.MetricsRequest{Names: []string{invoker.MetricRecentDecisions, invoker.MetricRecovery, metricSlow}}
 	response, err := wire.NewNodeClient(s.Endpoint.Conn(gateway.Address, transport.ClassControl)).GetMetrics(ctx, request)
 	acceptedCount, refusedCount, unconfirmedCount := invoker.CountDecisions(response.GetSamples(), invoker.MetricRecentDecisions)
 	s.update(func() {
 		s.observation.AcceptedCount += acceptedCount
 		s.observation.RefusedCount += refusedCount
 		s.observation.UnconfirmedCount += unconfirmedCount
+		if slices.ContainsFunc(response.GetSamples(), func(sample *wire.MetricSample) bool { return sample.Name == metricSlow && sample.Total > 0 }) {
+			s.observation.SlowGateways = append(s.observation.SlowGateways, gateway.Name)
+		}
 		if refusedCount+unconfirmedCount > 0 {
 			s.observation.RecoveryAges = append(s.observation.RecoveryAges, invoker.GetRecoveryAge(response.Samples))
 		}

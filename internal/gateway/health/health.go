@@ -44,6 +44,8 @@ type Observation struct {
 	PrewarmSlots     map[string]uint32
 	// DuplicateNodes describes the processes that wait for the name of another live one.
 	DuplicateNodes []string
+	// SlowGateways names the gateways that fail their health check for being much later than the others.
+	SlowGateways []string
 	// These count the decisions of all gateways in the last minute.
 	AcceptedCount, RefusedCount, UnconfirmedCount uint64
 	// RecoveryAges has the time since the last of those 429s and 503s for each gateway that has any, or zero if it has accepted nothing since.
@@ -165,6 +167,9 @@ func isUnreportedHost(node api.Node) bool {
 }
 
 func (a *assessment) checkDecisions() {
+	for _, name := range slices.Sorted(slices.Values(a.SlowGateways)) {
+		a.addFinding(api.StateDegraded, "gateway %s reaches the stores much later than the others, so it fails its health check. Check its CPU and its network", name)
+	}
 	if len(a.RecoveryAges) > 0 && slices.Min(a.RecoveryAges) >= recoveryDelay {
 		return
 	}
