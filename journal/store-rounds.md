@@ -76,3 +76,27 @@ E is the cheapest, and is not built: with one processor, a compaction, a hash or
 Against 315b97f, with everything that is built: 2.71 to 3.07 ms against 3.25 to 3.43 at 500 a second, and 1.17 to 1.30 against 1.50 to 1.91 with 64 clients, who got 1,362 to 1,480 calls a second against 1,042 to 1,376.
 An idle call took 4.9 to 5.7 ms against 4.2 to 6.4. The goals of half the CPU and of 2.5 ms are missed. The profile is flat: `fdatasync` 16%, socket writes 10%, applying 9%.
 A credit for sequential callers is not built: a spare credit needs an idle sandbox, and three stores would compete for the caller's only one.
+
+## A least interval, and hand-offs
+
+**Roofline.** A call is two commits. One commit with a round of its own needs two syncs of 137 µs of CPU time, one frame each way at 75 µs, and about 100 µs to apply it three times: 0.9 ms for a call, and 0.2 ms if rounds cost nothing.
+At 500 calls a second the stores took 2.7 to 3.4 ms, with 50 context switches. The profile there: switching and waking 28%, `fdatasync` 15%, applying 9%, socket writes 8%, decoding 5%, the monitor thread 4%. Idle heartbeats are a seventh of it.
+At 2,500 a second a call still had 1.4 syncs, because a commit takes under a millisecond and a round had little more than two commands.
+
+Sixteen cores of an otherwise idle 32-core AMD EPYC virtual machine, three stores, a gateway, a scheduler and two hosts, an empty Python handler. Three alternating runs of 2 s each. Times vary by 20% between runs, and the counts by 5%.
+
+| Variant | 2,500 a second: stores' CPU for each call, µs | Syncs | p50; p99, ms | 8 clients: calls a second | 500 a second: CPU, µs | Switches |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 1,247 to 1,474 | 1.42 to 1.49 | 6.8 to 7.6; 10.3 to 14.8 | 1,202 to 1,476 | 2,719 to 3,395 | 50 to 52 |
+| F: no hand-offs to the event loop or the stream's writer | 1,223 to 1,299 | 1.34 to 1.46 | 6.9 to 7.6; 10.6 to 11.7 | 1,320 to 1,497 | 2,767 to 3,041 | 46 to 47 |
+| G: rounds 2 ms apart from 750 commands a second | 1,067 to 1,123 | 0.94 to 0.95 | 8.4 to 8.6; 12.2 to 12.7 | 1,226 to 1,230 | unchanged by design: 2,827 to 3,255 | 50 to 51 |
+| **H: G, and a round joins a follower's sync after 1 ms** | 941 to 1,143 | 0.89 to 0.90 | 7.4 to 8.6; 12.3 to 13.2 | 1,164 to 1,298 | 2,729 to 3,376 | 51 to 53 |
+| F and H | 956 to 1,077 | 0.85 to 0.87 | 7.5 to 8.3; 11.2 to 12.3 | 1,260 to 1,324 | 2,356 to 2,934 | 46 to 48 |
+
+H is built. It saves a fifth of the CPU time, and costs a busy store's calls about a millisecond, and a few clients in a closed loop a tenth of their rate. Its first version left the timer unset when the interval grew, and the round then waited for the next event.
+
+**Wrong guess.** F let the goroutine that reads a frame, or finishes a write, run the event loop itself and write to the socket without blocking. That removes 9 of a commit's 18 hand-offs, and I expected it to remove as many wake-ups. It removed 8% of the switches, and no time that these runs can show:
+the runtime wakes one idle thread for a whole chain of hand-offs, so a chain is cheaper only once it has none, and every chain kept one, to Pebble's log writer, the applier or the ledger's loop. F is not built, since it makes every reader a possible event loop.
+
+One processor, tried again on three busy cores, saved 24% at 400 a second, and is still not built: a sale opens on an idle store. At 500 a second the goal of half of 315b97f's CPU time is missed, as is the idle call of 2.5 ms, which takes 2.7 to 4.6.
+What is left to try is a log of the store's own, written with one `O_DSYNC` call by the goroutine that has the entries, in place of Pebble's write, sync, thread and memtable, which are a quarter of the time.

@@ -226,6 +226,7 @@ func (e *engine) processReplicas() {
 func (e *engine) tick() {
 	e.tickCount++
 	e.tickDelays()
+	e.rounds.updateRate()
 	e.tickBulkPacer()
 	e.logPendingAdmission()
 	for _, r := range e.orderedReplicas {

@@ -110,6 +110,7 @@ func (r *replica) forwardRequests() {
 			continue
 		}
 		l.proposed, batch.proposalTime = append(l.proposed, batch), time.Now()
+		r.engine.rounds.commandCount += batch.commandCount
 	}
 	r.isDirty = true
 }
