@@ -74,13 +74,13 @@ func (e *entry) maintainResidency() {
 	} else if len(e.version.WorkingSets) == 1 && !e.volume.HasSample() && e.volume.HasEagerTable() && !e.cache.config.DisableFill {
 		e.storeNeighbours()
 	}
-	var retry backoff
+	retries := map[swarm.Priority]*backoff{swarm.FillSpare: {}, swarm.FillNow: {}}
 	ticker := time.NewTicker(measureInterval)
 	defer ticker.Stop()
 	for {
 		if priority, isNeeded := e.getFillPriority(); e.isComplete(priority) || e.cache.config.DisableFill {
 			e.isAwaited.Store(false)
-		} else if isNeeded && retry.isDue(time.Now()) {
+		} else if isNeeded && retries[priority].isDue(time.Now()) {
 			err := e.fill(priority)
 			if errors.Is(err, errFillSuperseded) {
 				continue
@@ -89,7 +89,7 @@ func (e *entry) maintainResidency() {
 				e.cache.config.Logger.Warn("fill failed", "version", e.manifest, "error", err)
 			}
 			e.isAwaited.Store(false)
-			retry.postpone(time.Now())
+			retries[priority].postpone(time.Now())
 		}
 		select {
 		case <-e.fillChanged:
@@ -232,13 +232,29 @@ func (e *entry) storeSmallState() (isStored bool) {
 
 // storeNeighbours brings the state beside the working set to the disk cache, which saves a first invocation
 // about a fifth of its faults. In a surge, the bytes would delay the other faults by as much, so it takes spare time only.
+// That can be seconds, so it stops once the version is awaited.
 func (e *entry) storeNeighbours() {
 	state, _ := e.volume.ListNeighbours()
 	if len(state) == 0 {
 		return
 	}
-	if hashes, _, err := e.volume.ListChunkHashes(e.ctx, state); err == nil {
-		_ = e.cache.config.Delivery.Fill(e.ctx, e.manifest, hashes, swarm.FillSpare) // Faults fetch what is missing.
+	ctx, cancel := context.WithCancel(e.ctx)
+	defer cancel()
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		if hashes, _, err := e.volume.ListChunkHashes(ctx, state); err == nil {
+			_ = e.cache.config.Delivery.Fill(ctx, e.manifest, hashes, swarm.FillSpare) // Faults fetch what is missing.
+		}
+	}()
+	for !isClosed(ended) {
+		if e.isAwaited.Load() {
+			cancel()
+		}
+		select {
+		case <-e.fillChanged:
+		case <-ended:
+		}
 	}
 }
 

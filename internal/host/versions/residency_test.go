@@ -253,6 +253,23 @@ func TestAwaitedVersionIsInstalledWhileItsFillRuns(t *testing.T) {
 	require.True(t, f.GetUsage(version.hash).IsAwaited)
 }
 
+func TestAwaitedFillDoesNotWaitForTheNeighboursOfTheWorkingSet(t *testing.T) {
+	f := newFixture(t)
+	f.delivery.fillGate = make(chan context.Context)
+	version := f.buildVersion(1, largeBytes)
+	loaded, err := manifesttest.Load(t.Context(), &f.delivery.origin, version.hash)
+	require.NoError(t, err)
+	workingSet, _, err := loaded.BuildWorkingSet(t.Context(), []manifest.Page{{Node: 1, Index: 8}}, &f.delivery.origin)
+	require.NoError(t, err)
+	version.WorkingSets = [][]byte{workingSet[:]}
+	require.NoError(t, f.Prefetch(t.Context(), version.Version))
+	neighboursCtx := <-f.delivery.fillGate
+	f.getEntry(version).markAwaited()
+	f.waitUntil(func() bool { return neighboursCtx.Err() != nil })
+	<-f.delivery.fillGate
+	f.waitResidency(version, fullResidency)
+}
+
 func TestFillsShareTheMemoryBudgetAndDisplaceOnlyVersionsOutOfUse(t *testing.T) {
 	f := newFixture(t)
 	f.SetMemoryBudget(150 * testChunkBytes)
