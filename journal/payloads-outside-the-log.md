@@ -19,7 +19,7 @@ write-ahead log and one sync with every group, and later entries of its shard co
 
 A follower that lacks a payload holds the append, and those behind it, while it reads the payload from the leader or another replica. To Raft that is a slow network.
 That rule alone is safe, but it would block the shard. So the leader first tells its followers to read the payload, and proposes the entry when a quorum
-has it. If that fails, it proposes anyway. Commands that were submitted later can therefore commit first, which the coordinator always had to expect of a late report.
+has it. If that fails, it proposes anyway. Commands that were submitted later can therefore commit first. The coordinator's simulation has that as a fault.
 
 Followers pull, and nobody pushes. With a push, the append to the slower follower overtakes the payload, and it would be fetched a second time.
 

@@ -37,7 +37,7 @@ type Environment interface {
 	DrawRandom() uint64
 	IsEpochEnded(epoch uint64) bool
 
-	// Propose commits command and calls done when its writes are readable.
+	// Propose commits command and calls done when its writes are readable. One with an event or a result may commit after later ones.
 	Propose(command *wire.LedgerCommand, done func(ledger.Outcome))
 	// ConfirmLeader calls done once a quorum has confirmed the term at some time after the call,
 	// and the ledger has applied what was committed by then.

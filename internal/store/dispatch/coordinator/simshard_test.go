@@ -169,10 +169,20 @@ func (l *simLeader) IsEpochEnded(epoch uint64) bool {
 }
 
 func (l *simLeader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome)) {
+	command.Version = clusterversion.Latest
+	next := proposal{proto.CloneOf(command), done}
+	mayHavePayload := command.GetAccept() != nil || command.GetEnqueue() != nil || command.GetComplete() != nil
+	if mayHavePayload && l.world.faults.latePayload > 0 && l.world.drawChance(l.world.faults.latePayload) {
+		l.schedule(l.world.drawDelay(300*time.Millisecond), func() { l.appendProposal(next) })
+	} else {
+		l.appendProposal(next)
+	}
+}
+
+func (l *simLeader) appendProposal(next proposal) {
 	if l.isCurrent() {
-		command.Version = clusterversion.Latest
-		l.world.checker.checkFirstSlot(command.GetMove())
-		l.uncommitted = append(l.uncommitted, proposal{proto.CloneOf(command), done})
+		l.world.checker.checkFirstSlot(next.command.GetMove())
+		l.uncommitted = append(l.uncommitted, next)
 		l.schedule(l.world.commitDelay+l.world.drawLatency(), l.commitNext)
 	}
 }

@@ -81,6 +81,7 @@ func runSimulation(t *testing.T, seed uint64, offerShare float64, metrics *Metri
 	w := newWorld(t, worldConfig{seed: seed, shardCount: 1 + int(seed%4), hostCount: 4, slotCount: 2 + int(seed%7), maxAttempts: 3}, metrics)
 	w.offerShare = offerShare
 	w.drawFaultRates()
+	w.faults.latePayload = offerShare / 2
 	w.runLoadUntilQuiescent()
 	return w
 }

@@ -17,6 +17,8 @@ import (
 // faultRates are probabilities for each message or run.
 type faultRates struct {
 	loss, duplication, longDelay, platformError, stalePlacement float64
+	// latePayload delays a command with an event or a result, so that later proposals commit before it.
+	latePayload float64
 }
 
 type worldConfig struct {
