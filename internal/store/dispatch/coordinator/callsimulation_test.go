@@ -221,7 +221,7 @@ func (w *world) restoreBackup(backup []ledgertest.State) *world {
 	for key, past := range w.checker.histories {
 		shard := restored.findShard(key).committed
 		if result := shard.ledger.FindResult(shard.state, key); result != nil {
-			restored.checker.histories[key] = &history{record: past.record, result: result, completionTime: w.now}
+			restored.checker.histories[key] = &history{record: past.record, result: result, completionTime: w.now, attemptHistory: past.attemptHistory}
 		} else if resumed := restored.checker.histories[key]; resumed != nil {
 			resumed.lostCount, resumed.waitCount = resumed.lostCount+past.lostCount, past.waitCount
 		}

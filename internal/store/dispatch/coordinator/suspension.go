@@ -27,7 +27,9 @@ func (c *Coordinator) CheckCall(request *wire.CheckCallRequest, reply func(*wire
 		call, status := request.Call, &wire.CallStatus{}
 		switch inv := c.findInvocation(getCallKey(call)); {
 		case inv != nil:
-			if status.IsPending = !call.IsAsync; status.IsPending && inv.state == stateSuspended {
+			// An invocation stays in the table from the commit of its result until that proposal's callback.
+			status.IsPending = !call.IsAsync && (inv.record == nil || c.isUnfinished(inv.record))
+			if status.IsPending && inv.state == stateSuspended {
 				status.AwaitedCalls, status.AwaitedCallDepth = inv.record.AwaitedCalls, inv.record.CallDepth+1
 			}
 			c.unloadIfIdle(inv)
