@@ -21,6 +21,8 @@ const (
 	minColdTime          = 12 * time.Millisecond
 	maxDeferral          = time.Second
 	deferralPollInterval = 3 * time.Millisecond
+	// maxRootDeferral applies to an invocation that no function has called, and keeps its start within the promised 300 ms.
+	maxRootDeferral = 210 * time.Millisecond
 	// Each poll takes one in freeCPUDivisor of the free CPUs, because a restore loads them only after a delay.
 	freeCPUDivisor = 4
 	// rateWindow is the window of group.freed and group.served.
@@ -79,8 +81,11 @@ func (p *Pool[S]) startDueRestores(freeCPUCount int) bool {
 	for _, slot := range slices.SortedFunc(maps.Keys(p.deferred), func(a, b *Slot[S]) int {
 		return cmp.Or(b.deferral.callDepth-a.deferral.callDepth, a.deferral.startedAt.Compare(b.deferral.startedAt))
 	}) {
-		g := slot.group
-		if now.Sub(slot.deferral.startedAt) >= g.getMaxDeferral() || startCount > 0 && !g.expectsWarmSandbox(now) {
+		g, timeout := slot.group, slot.group.getMaxDeferral()
+		if slot.deferral.callDepth == 0 {
+			timeout = min(timeout, maxRootDeferral)
+		}
+		if now.Sub(slot.deferral.startedAt) >= timeout || startCount > 0 && !g.expectsWarmSandbox(now) {
 			p.endDeferralLocked(slot)
 			slot.enterColdLocked()
 			startCount--

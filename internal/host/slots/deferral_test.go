@@ -53,6 +53,15 @@ func TestDeferralIsBoundedByTheCostOfAFirstRun(t *testing.T) {
 	}
 }
 
+func TestRootInvocationStartsWithinThePromise(t *testing.T) {
+	runWithShortCPU(t, time.Minute, func(f *fixture, _ *slots.Claim[*fakeSandbox], _ *atomic.Bool) {
+		startedAt, root := time.Now(), f.Claim(2, versionA)
+		root.SetCallDepth(0)
+		require.False(t, isUsed(root))
+		require.Equal(t, 210*time.Millisecond, time.Since(startedAt))
+	})
+}
+
 func TestNoRestoreWaitsWithoutAProspectOfAWarmSandboxOrWithAFreeCPU(t *testing.T) {
 	runWithShortCPU(t, time.Second, func(f *fixture, _ *slots.Claim[*fakeSandbox], isCPUShort *atomic.Bool) {
 		f.claimRestored(2, versionB)

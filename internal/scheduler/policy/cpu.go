@@ -19,9 +19,11 @@ const (
 	minCPUQueuePerCore, maxCPUQueuePerCore = 3, 16
 	// callerCostFactor shortens the queue for an order, which waits in it again for each call and each answer.
 	callerCostFactor = 2
-	// For paceDuration after a refusal, a costly function may exceed its rate of the last second only by paceFactor. Most of
-	// its work comes after the hosts' next reports, so it would otherwise be admitted in waves.
-	paceDuration, paceFactor = time.Second, 1.2
+	// For paceDuration after a refusal, a costly function gets paceFactor times the rate that would fill the CPUs, judged by its
+	// rate in paceWindow. Most of its work comes after the hosts' next reports, so it would otherwise be admitted in waves.
+	paceDuration, paceWindow, paceFactor = time.Second, 400 * time.Millisecond, 1.1
+	// minPaceUtilization bounds the growth of that rate on idle hosts.
+	minPaceUtilization = 0.25
 )
 
 // cpuCharge is what an arrival brings, with one call of every function that it can reach.
@@ -33,7 +35,9 @@ type cpuCharge struct {
 	cell cpuQueue
 	// calleeStartWait is the result of sumStartWaits.
 	calleeStartWait float64
-	version         *placement.Version
+	// utilization is the share of the cell's CPUs that is in use, or 1 if threads wait.
+	utilization float64
+	version     *placement.Version
 }
 
 // cpuQueue counts runs.
@@ -57,12 +61,15 @@ func (c *Cell) getCPUCharge(version *wire.Version) (charge cpuCharge) {
 	}
 	charge.runCount, charge.queuePerCore = len(reached), min(max(MaxCPUBacklog.Seconds()/seconds, minCPUQueuePerCore), maxCPUQueuePerCore)
 	charge.version, charge.calleeStartWait = c.placement.GetVersion(version), c.sumStartWaits(reached[1:])
+	var load, coreCount float64
 	for _, h := range c.hosts {
+		load, coreCount = load+float64(h.Load.GetCpuLoad()), coreCount+float64(h.Load.GetCoreCount())
 		if charge.runCount > 1 && h.getCapacity().slots > 0 {
 			queue := charge.getHostQueue(h)
 			charge.cell = cpuQueue{charge.cell.length + queue.length, charge.cell.creditCount + queue.creditCount, charge.cell.limit + queue.limit}
 		}
 	}
+	charge.utilization = min(1, load/max(1, coreCount))
 	return charge
 }
 
@@ -92,8 +99,11 @@ func (g *grant) hasFullCPUQueue(h *Host) bool {
 
 func (g *grant) exceedsPace() bool {
 	f := g.function
-	return g.now.Before(f.pacedUntil) &&
-		f.recentlyGranted.GetSum(rateWindow, g.now)+float64(len(g.answer.Credits)) >= 1+paceFactor*f.granted.GetRate(time.Second, g.now)*rateWindow.Seconds()
+	if !g.now.Before(f.pacedUntil) {
+		return false
+	}
+	maxRate := paceFactor * f.paceGranted.GetRate(paceWindow, g.now) / max(minPaceUtilization, g.cpuCharge.utilization)
+	return f.recentlyGranted.GetSum(rateWindow, g.now)+float64(len(g.answer.Credits)) >= 1+maxRate*rateWindow.Seconds()
 }
 
 // startPacing follows a refusal for CPU. One that only the pace has caused does not prolong it.

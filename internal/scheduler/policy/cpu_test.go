@@ -91,3 +91,18 @@ func TestCostlyFunctionIsPacedForASecondAfterARefusal(t *testing.T) {
 		require.Equal(t, 100, w.submitAll(request, 100).acceptedCount)
 	}
 }
+
+func TestPaceLeavesRoomForTheIdleCPUs(t *testing.T) {
+	countAccepted := func(cpuLoad float32) (count int) {
+		w, request := newWorld(t, 1, 1, 1000), &wire.PlaceRequest{Version: newTestVersion("shop")}
+		w.measureCosts(100*time.Millisecond, request.Version)
+		w.submitAll(request, 40)
+		w.advanceTime(paceWindow)
+		w.setCPUQueues(100)
+		require.Equal(t, ReasonNoCPU, w.submitAll(request, 1).lastReason)
+		w.hosts[0].cpuLoad = cpuLoad
+		w.setCPUQueues(0)
+		return w.submitAll(request, 100).acceptedCount
+	}
+	require.Greater(t, countAccepted(0.5), 2*countAccepted(2))
+}

@@ -76,8 +76,8 @@ type function struct {
 	cycleKey string
 	// memoryBytes is the last estimate that a host has reported, or zero.
 	memoryBytes int64
-	// granted has a window of a second, and recentlyGranted one of rateWindow. Both leave out calls.
-	granted, recentlyGranted decay.Sum
+	// granted has a window of a second, paceGranted one of paceWindow, and recentlyGranted one of rateWindow. All leave out calls.
+	granted, paceGranted, recentlyGranted decay.Sum
 	// pacedUntil is set by startPacing.
 	pacedUntil time.Time
 	// requestedAt is the time of the last request, and activeAt that of the last request or estimate.
@@ -154,6 +154,7 @@ func (s *shares) recordRequest(version *wire.Version, now time.Time) {
 
 func (s *shares) recordGrant(f *function, count int, now time.Time) {
 	f.recentlyGranted.Add(float64(count), rateWindow, now)
+	f.paceGranted.Add(float64(count), paceWindow, now)
 	f.granted.Add(float64(count), time.Second, now)
 	s.granted.Add(float64(count), time.Second, now)
 }

@@ -60,6 +60,7 @@ type testHost struct {
 	isSilent bool
 
 	memoryBytes, cpuQueueLength, cpuQueueLimit int
+	cpuLoad                                    float32
 	startQueues                                []*wire.StartQueue
 	runningCounts, idleCounts                  map[*wire.Version]int
 	// usage is reported for every version.
@@ -225,7 +226,7 @@ func (h *testHost) scheduleReport() {
 
 func (h *testHost) sendReport() {
 	report := &wire.HostReport{SettledCreditIds: h.settledIDs, Load: &wire.HostLoad{
-		CoreCount: 2, CpuQueueLength: uint32(h.cpuQueueLength), CpuQueueLimit: uint32(h.cpuQueueLimit), StartQueues: h.startQueues,
+		CoreCount: 2, CpuQueueLength: uint32(h.cpuQueueLength), CpuQueueLimit: uint32(h.cpuQueueLimit), StartQueues: h.startQueues, CpuLoad: h.cpuLoad,
 	}}
 	freeBytes := h.memoryBytes
 	for version, count := range h.runningCounts {
