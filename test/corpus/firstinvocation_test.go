@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,7 +38,8 @@ func answerOrder(w http.ResponseWriter, request *http.Request) {
 }
 
 // BenchmarkFirstInvocationOfApplications reports a sandbox's median CPU time for its restore, its first invocation and
-// those from the hundredth on, and the mean of those between. CHECKOUT_APPLICATION is the output of examples/checkout/build.sh. If that has a package
+// those from the hundredth on, the mean of those between, and the median of warm ones that must open their HTTP connections again.
+// CHECKOUT_APPLICATION is the output of examples/checkout/build.sh. If that has a package
 // named next, its index.handler must serve GET /seats/3.
 func BenchmarkFirstInvocationOfApplications(b *testing.B) {
 	directory := os.Getenv("CHECKOUT_APPLICATION") + "/"
@@ -79,13 +81,13 @@ func BenchmarkFirstInvocationOfApplications(b *testing.B) {
 				}
 				selected := f.deployAs(barrier.Full)
 				require.Empty(b, selected.causes)
-				measureInvocations(b, selected.restore, application.event)
+				measureInvocations(b, selected.restore, application.event, provider.CloseClientConnections)
 			})
 		}
 	}
 }
 
-func measureInvocations(b *testing.B, restore func() process, event string) {
+func measureInvocations(b *testing.B, restore func() process, event string, closeConnections func()) {
 	const settleTime, learningCopyCount, warmIndex, warmCount = 5 * time.Millisecond, 4, 99, 21
 	var privateBytes int64
 	// measureCopy returns the CPU time of the restore, and then that of each invocation.
@@ -96,8 +98,18 @@ func measureInvocations(b *testing.B, restore func() process, event string) {
 		time.Sleep(4 * settleTime)
 		total := restored.GetCPUTime()
 		times := []time.Duration{total}
-		for range invocationCount {
-			result, err := restored.Invoke(b.Context(), runtimeapi.Invocation{ID: "id", Event: []byte(event), Timeout: waitTimeout, Calls: http.HandlerFunc(answerOrder)})
+		for index := range invocationCount {
+			answerCall := answerOrder
+			if index >= warmIndex+warmCount {
+				closeConnections()
+				time.Sleep(settleTime)
+				var once sync.Once
+				answerCall = func(w http.ResponseWriter, request *http.Request) {
+					once.Do(func() { w.Header().Set("Connection", "close") })
+					answerOrder(w, request)
+				}
+			}
+			result, err := restored.Invoke(b.Context(), runtimeapi.Invocation{ID: "id", Event: []byte(event), Timeout: waitTimeout, Calls: http.HandlerFunc(answerCall)})
 			require.NoError(b, err)
 			require.Empty(b, result.FunctionError, "%s", result.Body)
 			time.Sleep(settleTime)
@@ -108,12 +120,14 @@ func measureInvocations(b *testing.B, restore func() process, event string) {
 		privateBytes = restored.GetPrivateBytes()
 		return times
 	}
-	reused := measureCopy(warmIndex + warmCount)
+	reused := measureCopy(warmIndex + 2*warmCount)
 	var laterTotal time.Duration
 	for _, elapsed := range reused[2 : 1+warmIndex] {
 		laterTotal += elapsed
 	}
-	samples := map[string][]time.Duration{"warm-ms": reused[1+warmIndex:], "later-ms": {laterTotal / (warmIndex - 1)}}
+	samples := map[string][]time.Duration{
+		"later-ms": {laterTotal / (warmIndex - 1)}, "warm-ms": reused[1+warmIndex:][:warmCount], "reconnected-ms": reused[1+warmIndex+warmCount:],
+	}
 	for range learningCopyCount {
 		measureCopy(1)
 	}

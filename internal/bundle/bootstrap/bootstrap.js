@@ -255,6 +255,10 @@ async function finishInitialization() {
 
 async function main() {
   setClockObservation(false);
+  if (process.versions.node.startsWith("20.")) {
+    // Each of many copies would optimize functions that it runs too seldom to repay that. Later versions wait longer by default.
+    setFlagsFromString("--interrupt-budget=1000000"); // see journal/first-invocation.md
+  }
   client = await connect(process.env.AWS_LAMBDA_RUNTIME_API);
   configureLogging();
   if (process.env.AWS_EXECUTION_ENV === "AWS_Lambda_nodejs") {
