@@ -65,7 +65,7 @@ used at once. A populated copy cannot show that a page is not needed, so one res
 ## Preparing libraries
 
 Only running code warms V8. So the bootstrap runs each library on clients, an application and a loopback server of its own; the function's
-instances have its middleware. A tracer or a replaced method would see those requests, so either turns it off. Next.js cannot render without the function's pages.
+instances have its middleware. A tracer or a replaced method would see those requests, so either turns it off. Next.js cannot render a page without the function's code, but its copy of React can render other elements.
 
 Go has no bootstrap. A breakpoint at `main.main` adds a call of `crypto/x509.systemRootsPool`. That changes no answer only if the program cannot name other
 authorities later, so it is skipped if any function outside the Lambda client calls `os.Setenv`, or the files are writable.
@@ -79,3 +79,46 @@ The events are the last part of initialization, so the barriers need no new rule
 - **A barrier of priming costs the priming.** Falling back to `early` would make a function slower for asking to be faster.
 - **Calls get 403**, as in a warm-up event. A real call has no invocation to be recorded under, and an invented success could be cached in every copy.
 - **The events repeat** for 200 rounds or 3 s. A second initialization gets the same count, or generators with a constant seed would differ.
+- **Growth ends the repetition**, at a quarter of the memory or of `/tmp`. A handler that left 3 MB behind filled the `/tmp` of every copy.
+
+With 27 of the test applications primed, every answer equalled a fresh process's, but only 5 kept the priming: most handlers draw an ID, which they could have kept.
+
+## A second pass
+
+Same method, on four cores beside other load. Runs of one build differ by up to 30%, so each figure is the median of three or more alternating runs.
+
+**Where it goes.** The profiles are flat. Per copy, for Express, boto3 and Go: populating 4.4, 7.2 and 1.5 ms; read faults 2.6, 2.3 and 1.6, mostly
+fault-around; the exit 2.5, 3.9 and 1.9; Go's TLS handshake 1.3 and its stack growth 0.7. The bootstraps' loops do not show in the profile of a checkout.
+There, Node.js spent 9% in TurboFan, 9% in page faults and 8% in scavenges: every copy optimizes the same functions again.
+
+**A tighter roofline.** No connection survives a snapshot, so a first invocation costs at least a warm one that connects again, plus about 2 ms of read faults.
+The benchmark now measures the former. It is already 2.1 to 2.8 times a warm invocation for FastAPI, boto3 and Go, so no change to the snapshot can bring those to twice.
+
+| First invocation | Express, SDK | Bundled | FastAPI | boto3 | Go | Axios | Next.js |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 10.2, 14.2, 18.9 | 20.2, 20.6, 20.8 | 5.3, 5.5, 5.8 | 8.7, 8.9, 10.4 | 5.9, 5.9, 7.5 | 13.4, 14.5, 15.7 | 54, 58, 60 |
+| After | 11.5, 12.1, 12.9 | 16.5, 18.1, 18.7 | 4.5, 5.1, 5.3 | 8.6, 8.8, 10.1 | 6.3, 6.3, 7.0 | 9.4, 10.0, 11.0 | 37, 38, 39 |
+| Primed, before | 10.0 | 15.9 | 4.1 | 6.1 | 6.1 | 9.4 | 44 |
+| Primed, after | 9.9 | 10.5 | 3.9 | 6.0 | 6.2 | 8.8 | 19 |
+| After, against warm | 2.6 | 3.7 | 4.6 | 4.2 | 4.2 | 4.8 | 2.5 |
+| After, against warm with new connections | 1.7 | 3.2 | 2.0 | 1.8 | 1.5 | 1.7 | 2.5 |
+
+The goal is still **missed** by default. Primed, Next.js meets it and Express is at it. Flask with boto3, which nothing was tuned to, had 16.6 before and 18.9 after, against 9.5 and 10.2 warm.
+
+| Change, alone | Gain | Verdict |
+| --- | --- | --- |
+| Node.js runs HTTPS and Axios against itself | Axios 13.5 to 10.3 | Kept |
+| Next.js's React renders a table | 72 to 49. At first none, because the server loads its pages in the background. | Kept |
+| redis-py's version is cached | It parsed its metadata for each connection, which touched 1 MB | Kept |
+| Python makes a TLS handshake in memory | The first one in a process costs both ends 3 ms more. In boto3's benchmark that is within the noise. | Kept |
+| Node.js 20's budget before TurboFan is 1 MB of bytecode, not 66 KB | Express's invocations 2 to 500 take 12 to 15% less, and the copy has 9 MB less. Next.js's first: 56 to 42; its next hundred take 8% more. Three CPU-bound loops are within the noise. | Kept. Node.js 22 counts 3,000 calls by default. |
+| The same budget, set only at the snapshot | Half of that, since small budgets remain | Dropped |
+| 300 or 1,500 rounds of preparation; `--always-sparkplug`; eager feedback vectors | None; 60% worse; none | Dropped |
+| Three more rounds after the last full collection, which drops unused maps | Express 13% less, Next.js 12% more | Dropped |
+| A semi-space of 2 MB, not 16 | Express 4 to 8% less and half the memory, Next.js 6% more | Dropped |
+| Shrinking the semi-space before the snapshot | It grows again, and Next.js's first took 33% more | Dropped |
+| Filling the holes of Python's heaps, as for Node.js | 4 to 8% of the pages | Dropped |
+| Immortal objects (Python 3.12, 3.14), whose reference counts are not written | 28 to 39% of the pages and 2 ms of 16. Only for code, types and strings: 10 to 25% of the pages. | Dropped: finalizers would never run, and the safe part gains about 1 ms. |
+| Populating the pages that are read | Not built. It would only move 2 ms from the invocation to a restore that already outlasts the acceptance. | |
+
+A bundled SDK stays cold by default, because nothing names its classes.
