@@ -204,7 +204,7 @@ func BenchmarkManyResults(b *testing.B) {
 	for _, start := range []struct {
 		name          string
 		maxTableBytes int64
-	}{{"whole-start-s", math.MaxInt64}, {"start-s", 0}} {
+	}{{"start-s", 0}, {"whole-start-s", math.MaxInt64}} {
 		require.NoError(b, db.close())
 		startTime := time.Now()
 		config.MaxVerifiedAtStartBytes = start.maxTableBytes

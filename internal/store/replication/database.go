@@ -83,6 +83,11 @@ func openDatabase(ctx context.Context, config Config) (*database, error) {
 			}
 		},
 	}
+	if contents.isPartial {
+		if err := flushLog(path, options); err != nil {
+			return nil, fmt.Errorf("flush the write-ahead log of database %s: %w", path, err)
+		}
+	}
 	if db.DB, err = pebble.Open(path, options); err != nil {
 		return nil, fmt.Errorf("open database %s: %w", path, err)
 	}
@@ -96,6 +101,17 @@ func openDatabase(ctx context.Context, config Config) (*database, error) {
 		}
 	})
 	return db, nil
+}
+
+// flushLog empties the write-ahead log. An Open that has to flush it also waits for the compactions that this starts.
+func flushLog(path string, options *pebble.Options) error {
+	options = options.Clone()
+	options.DisableAutomaticCompactions = true
+	db, err := pebble.Open(path, options)
+	if err != nil {
+		return err
+	}
+	return db.Close()
 }
 
 // markCorrupt makes the next start discard the database, and returns the error with which to stop.
