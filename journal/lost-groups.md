@@ -64,3 +64,8 @@ A replica reports an acceptance again, so that a repeat before the election succ
 
 After three of six disks were lost, three runs on overloaded cores did not become fully replicated, which looked like slow replication. The groups had caught up within a second. One version had been deployed 30 s before,
 and no host had stored all of it yet: they logged `chunk not found` too. Its chunks on just those three stores had no copy left, which the status said. When the hosts have the versions, the repair takes under 5 s.
+
+## A remedy that came too early
+
+On two cores the status once advised `accept-loss 1` although the directory had lost its quorum too, and the command timed out. An empty store reports at once that it lacks a shard, but that a quorum is lost only after its poll.
+The status now names the command only when the catalog and the directory each await the acceptance, or have a leader and a majority with data. The command repeats the acceptance while it waits for the directory, for replicas whose poll ends later.

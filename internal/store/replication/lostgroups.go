@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -35,6 +36,18 @@ const (
 // AcceptLoss lets each of the groups continue from the replicas that it has left. A shard that has none starts again without
 // its records. A repeat succeeds.
 func AcceptLoss(ctx context.Context, endpoint *transport.Endpoint, routes *router.Router, groupIDs []uint32) error {
+	for {
+		// The directory's leader may need the acceptance of a replica that has not finished its poll yet.
+		err := tryAcceptLoss(ctx, endpoint, routes, groupIDs)
+		if !errors.Is(err, context.DeadlineExceeded) && status.Code(err) != codes.DeadlineExceeded {
+			return err
+		} else if ctx.Err() != nil {
+			return fmt.Errorf("a shard starts again only while the store directory has a leader; run the command that burst status names: %w", err)
+		}
+	}
+}
+
+func tryAcceptLoss(ctx context.Context, endpoint *transport.Endpoint, routes *router.Router, groupIDs []uint32) error {
 	shards := subtract(groupIDs, acceptQuorumLoss(ctx, endpoint, routes.Stores(), groupIDs))
 	if len(shards) == 0 {
 		return nil
@@ -44,6 +57,8 @@ func AcceptLoss(ctx context.Context, endpoint *transport.Endpoint, routes *route
 			return status.Errorf(codes.FailedPrecondition, "%s does not wait for the acceptance of a loss; see burst status", describeGroups([]uint32{groupID}))
 		}
 	}
+	ctx, cancel := context.WithTimeout(ctx, acceptanceTimeout)
+	defer cancel()
 	request := &wire.AcceptLossRequest{Shards: shards}
 	_, err := router.CallMethod(ctx, routes, router.DirectoryGroup, wire.NewStoreAdminClient, wire.StoreAdminClient.AcceptLoss, request)
 	return err
@@ -114,6 +129,20 @@ func formatAcceptLossCommand(groupIDs []uint32) string {
 
 const lossRemedy = "Start a store with the disk that it had, or restore a backup"
 
+// listLostControlQuorums returns those of the catalog and the directory that await an acceptance. Both take part in the start of a shard.
+// isKnown is false while one of them awaits none and cannot commit, since its empty replicas report the loss only after their polls.
+func (e *engine) listLostControlQuorums() (groupIDs []uint32, isKnown bool) {
+	lostIDs := e.listLostQuorums()
+	for _, groupID := range []uint32{router.CatalogGroup, router.DirectoryGroup} {
+		if r := e.replicas[groupID]; slices.Contains(lostIDs, groupID) {
+			groupIDs = append(groupIDs, groupID)
+		} else if e.makeGroupStatus(r).Leader == "" || 2*len(r.listSurvivors()) <= len(r.getPlacement()) {
+			return nil, false
+		}
+	}
+	return groupIDs, true
+}
+
 // describeLostGroups describes the groups of which no live store has data, with the remedy.
 func (e *engine) describeLostGroups() (problems []string) {
 	var groupIDs []uint32
@@ -126,9 +155,10 @@ func (e *engine) describeLostGroups() (problems []string) {
 	remedy := lossRemedy
 	if slices.ContainsFunc(groupIDs, isControlGroup) {
 		remedy += ". To accept the loss, stop every node, empty the data directories of all stores, and start them once with --bootstrap force"
-	} else { // The directory and the catalog take part in the start of a shard.
-		controlIDs := slices.DeleteFunc(e.listLostQuorums(), func(groupID uint32) bool { return !isControlGroup(groupID) })
+	} else if controlIDs, isKnown := e.listLostControlQuorums(); isKnown {
 		remedy += fmt.Sprintf(". Or run `%s`: their invocations and results are then unknown, and a retry of one runs again", formatAcceptLossCommand(slices.Concat(controlIDs, groupIDs)))
+	} else {
+		remedy += ". The command that accepts the loss follows here once the catalog and the store directory have a leader, or have reported their own loss"
 	}
 	switch subject := describeGroups(groupIDs); {
 	case subject == "":

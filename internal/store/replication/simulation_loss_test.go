@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -96,6 +97,35 @@ func (s *simulation) acceptLoss(shard uint32, stores []*simulatedStore) {
 		return s.isSettled()
 	})
 	s.commitWrites(shard)
+}
+
+// The empty stores report the shard's loss at once, and that of the directory's quorum only after their polls.
+func TestSimulationOfTheRemedyWhileLossesAreReported(t *testing.T) {
+	runSeeds(t, *simulationCount/6, func(s *simulation, _ uint64) {
+		s.startSettled(simulatedStoreCount)
+		stores, directoryStores := s.listPlacedMembers(1), s.listPlacedMembers(router.DirectoryGroup)
+		for len(subtract(directoryStores, stores)) > controlReplicaCount/2 {
+			stores = append(stores, subtract(directoryStores, stores)[0])
+		}
+		s.wipeTogether(stores)
+		for _, store := range stores {
+			s.start(store)
+		}
+		command := regexp.MustCompile("every replica of shards.*`(burst accept-loss .*)`")
+		s.runUntil("every store names the command", func() bool {
+			count := 0
+			for _, member := range s.members {
+				if member.engine == nil {
+					continue
+				}
+				if match := command.FindStringSubmatch(strings.Join(member.engine.makeStatus().Losses, "\n")); match != nil {
+					require.Contains(s.t, match[1], "directory", "tick %d", s.tickCount)
+					count++
+				}
+			}
+			return count == len(s.members)
+		})
+	})
 }
 
 func TestSimulationOfAShardThatLosesAllReplicas(t *testing.T) {
