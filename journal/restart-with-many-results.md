@@ -27,8 +27,22 @@ A database of up to 64 MiB is still read whole, which repairs a damaged block wi
 
 **What is given up.** A single record that Pebble itself has lost is found by that scrub and not before the first answer, as it is on a store that keeps running.
 
+## Measurements
+
+`BenchmarkManyResults -benchtime 40000000x`: one bucket with 44 million records of 38 bytes, 1 GB of tables in the page cache, on three cores of a busy Intel Xeon virtual machine that other tests shared in the first and third run.
+It opens the database and loads the state, without Raft. Larger results lengthen only the whole verification.
+
+| Run | Start, s | With the whole verification, s | Filter, in the background, s | A new ID among the first 2 million; after the start, µs | The same in CPU time, with compactions |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 7.5 | 11.9 | 14.7 | 3.0; 8.2 | 3.9; 5.3 |
+| 2 | 5.8 | 12.2 | 4.6 | 3.2; 3.5 | 4.0; 6.5 |
+| 3, which no longer waits for a compaction | **0.64** | 18.5 | 20.0 | 3.4; 6.9 | 4.3; 5.5 |
+
+A new ID is as fast only in the run that had the cores to itself, and costs 1.2 to 2.5 µs more CPU time, or up to 5 µs more over the whole filling, which is compaction. That is on three replicas under 2% of a call's cost at 2,500 a second. Until the filter is built, lookups go to Pebble.
+
 ## Wrong guesses
 
+- The first partial start took 6 s with next to no CPU time. Pebble's `Open` flushes the write-ahead log, and then waits for the compaction that the flush has started. A large database is now opened once without compactions first.
 - The mark that makes the next start discard a damaged database was not synced, and did not have to be while every start found the damage again. The first test lost it in a power loss, and the store exited at every start.
 - The manifest's test passed with flipped bits but took 12 s under the race detector, which looked like Pebble's search for the flipped bit. It was the test's own 200 lookups for each case.
 
