@@ -20,8 +20,7 @@ type Environment struct {
 	FirstDataFile           uint64 // the other data files follow it
 	// ReportThreads adds calls that run once every thread exists, in parallel with the rest of the restore.
 	ReportThreads func(report uint64)
-	// WaitResume adds calls that return when the function's code may run, which is after ReportThreads. One byte follows on
-	// Report, which the host should leave unread; see handOverUserfault.
+	// WaitResume adds calls that return when the function's code may run, which is after ReportThreads.
 	WaitResume func(report uint64)
 	// DropCapabilities adds calls that every thread runs before it resumes.
 	DropCapabilities func()
@@ -95,7 +94,6 @@ func (r *restorer) restoreMemory() {
 		}
 	}
 	r.Call(unix.SYS_CLOSE, 0).IgnoreFailure()
-	r.disableFaultAround()
 	stack := r.process.Stack
 	r.Call(unix.SYS_PREAD64, r.getDataFile(1), stack.Position, stack.Length, stack.Offset).RequireResult(2)
 	for _, seed := range r.process.RandomSeeds {

@@ -26,7 +26,6 @@ const (
 	spareRuntimeAPI = 2 + iota // after the substitutes for 0 and 1
 	spareLog
 	spareReport
-	spareUserfault
 )
 
 // moveEnvironmentDescriptors also grows the descriptor table, which waits for an RCU grace period once threads share it.
@@ -36,8 +35,6 @@ func (r *restorer) moveEnvironmentDescriptors() {
 	r.Call(unix.SYS_DUP2, r.environment.RuntimeAPI, r.firstSpare+spareRuntimeAPI)
 	r.Call(unix.SYS_DUP2, r.environment.Log, r.firstSpare+spareLog)
 	r.Call(unix.SYS_DUP2, r.environment.Report, r.firstSpare+spareReport)
-	r.Call(unix.SYS_DUP2, r.environment.Report, r.firstSpare+spareUserfault)
-	r.Call(unix.SYS_CLOSE, r.firstSpare+spareUserfault)
 	r.environment.Report = r.firstSpare + spareReport
 	r.SetReportDescriptor(r.environment.Report)
 }

@@ -78,7 +78,6 @@ func (r *restorer) createThreads() {
 func (r *restorer) finishMainThread() {
 	main := r.process.Threads[0]
 	r.environment.WaitResume(r.environment.Report)
-	r.handOverUserfault()
 	r.restorePendingSignals(main, false, r.process.PendingSignals, r.process.SignalQueue)
 	r.restoreTimers()
 	r.restoreThreadState(main)

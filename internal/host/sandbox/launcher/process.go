@@ -84,10 +84,8 @@ func (p *Process) Resume() { _ = unix.Shutdown(int(p.controlFile.Fd()), unix.SHU
 // GetLateFailure returns the error with which entry failed after WaitStarted, or nil. It does not wait.
 func (p *Process) GetLateFailure(entry *Entry) error {
 	report := make([]byte, stub.ReportBytes)
-	for byteCount := 1; byteCount == 1; { // see checkpoint.Environment.WaitResume
-		if byteCount, _, _ = unix.Recvfrom(int(p.controlFile.Fd()), report, unix.MSG_DONTWAIT); byteCount <= 0 {
-			return nil
-		}
+	if byteCount, _, _ := unix.Recvfrom(int(p.controlFile.Fd()), report, unix.MSG_DONTWAIT); byteCount <= 0 {
+		return nil
 	}
 	err := stub.DecodeFailure(report, entry.program.Bytes())
 	if entry.executes {
