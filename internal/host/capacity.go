@@ -23,6 +23,8 @@ const (
 	memoryReserveDivisor = 20
 	// residencyDivisor leaves half of the available memory to new sandboxes and the disk cache's pages.
 	residencyDivisor = 2
+	// From busyLoad runnable threads for each CPU, the host prepares no network namespaces.
+	busyLoad = 0.5
 	// residencyStepBytes keeps small changes of the budget from causing reports.
 	residencyStepBytes = 32 << 20
 )

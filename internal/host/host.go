@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -208,6 +209,7 @@ func (h *Host) openMachineResources() (err error) {
 	}
 	h.sandboxes, err = sandbox.NewManager(sandbox.Config{
 		UseCgroups: config.UseCgroups, GetLease: h.getLease, ListNodeHosts: (&nodePorts{config: config}).listHosts, Logger: config.Logger, Metrics: config.Metrics,
+		IsBusy: func() bool { return h.cpu.GetLoad(0) >= busyLoad*float64(runtime.NumCPU()) },
 	})
 	if err != nil {
 		return err

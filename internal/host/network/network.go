@@ -46,6 +46,7 @@ type Pool struct {
 	getLease      LeaseFunc
 	dial          dialFunc
 	patternDialer *patternDialer
+	isBusy        func() bool // may be nil
 	// connectionCount counts the TCP connections and UDP flows of all sandboxes.
 	connectionCount    atomic.Int64
 	maxConnectionCount int64

@@ -10,6 +10,9 @@ const (
 	spareDelay, spareInterval = time.Second, 10 * time.Millisecond
 )
 
+// SetBusyCheck makes the pool create no spares while isBusy. It must precede NewNetwork.
+func (p *Pool) SetBusyCheck(isBusy func() bool) { p.isBusy = isBusy }
+
 // deferSparesLocked follows each use of a namespace.
 func (p *Pool) deferSparesLocked() {
 	if p.takenAt = time.Now(); p.spareTimer == nil {
@@ -27,15 +30,24 @@ func (p *Pool) addSpare() {
 	}
 	if !p.isClosed && len(p.idle) < min(sparesPerUsedNamespace*len(p.forwarders), maxSpareNamespaces) {
 		p.mu.Unlock()
-		created, err := createNamespace()
-		if err == nil {
-			p.returnNamespace(created)
-		}
+		delay, err := p.createSpareUnlessBusy()
 		p.mu.Lock()
 		if err == nil { // otherwise a sandbox that needs one reports the error
-			p.spareTimer.Reset(spareInterval)
+			p.spareTimer.Reset(delay)
 			return
 		}
 	}
 	p.spareTimer = nil
+}
+
+// createSpareUnlessBusy returns the time until the next attempt.
+func (p *Pool) createSpareUnlessBusy() (time.Duration, error) {
+	if p.isBusy != nil && p.isBusy() {
+		return spareDelay, nil
+	}
+	created, err := createNamespace()
+	if err == nil {
+		p.returnNamespace(created)
+	}
+	return spareInterval, err
 }

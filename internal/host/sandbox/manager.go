@@ -42,8 +42,10 @@ type Config struct {
 	GetLease network.LeaseFunc
 	// ListNodeHosts, if set, names the ports that no egress pattern allows.
 	ListNodeHosts network.ListNodeHostsFunc
-	Logger        *slog.Logger
-	Metrics       prometheus.Registerer
+	// IsBusy, if set, defers work that only prepares for later sandboxes.
+	IsBusy  func() bool
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // Manager owns the sandboxes of one host. It is safe for concurrent use.
@@ -79,6 +81,7 @@ func NewManager(config Config) (_ *Manager, err error) {
 		}
 	}
 	m.networks = network.NewPool(m.logger, config.GetLease)
+	m.networks.SetBusyCheck(config.IsBusy)
 	if config.ListNodeHosts != nil {
 		m.networks.SetNodeLister(config.ListNodeHosts)
 	}
