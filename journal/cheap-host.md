@@ -51,6 +51,18 @@ On 16 quiet cores at 150 orders a second, a fixed `GOMAXPROCS=3` alone took the 
 
 What remains has no peak: a fifth of the host's samples are in the kernel's wake-ups and context switches.
 
+## Calls
+
+A later profile of the checkout had a fifth of the host's samples in gRPC, for journal appends and for the reports of callees' clocks. Appends now use the batched stream of submits, [new callees report late](one-clock.md#new-callees),
+and a run no longer builds its own 18 HTTP routes, which took 0.2 ms of each order. gRPC then left the profile. With these and a freeze after 100 ms, the hosts' CPU time at 80 orders a second on 6 busy cores
+fell from 17.1 to 12.6 ms for each order, or from 0.78 to 0.65 of the stores' (one run each).
+
+| Not built | Why |
+| --- | --- |
+| Committing a journal entry beside the callee's acceptance, not before it | A new leader of the callee's shard would release a call whose entry may be lost. |
+| Routing a call to its caller's shard, so that one commit holds both | It would save 3 of an order's 11 commits, but a call's shard follows from its stored ID. |
+| No last sample of the CPU wait after a success | It is 3% of the host's time, and a caller that has joined the run would be charged for the wait. |
+
 ## Restores
 
 I expected a shared lock, and found none. On a quiet 32-core AMD EPYC machine, `b27bfbe` restored 411 copies a second on 4 cores, 1,132 on 10 and 1,609 to 1,737 on 20, and 1,692 on 20 without cgroups. The host and its sandboxes used about 8.5 ms

@@ -5,6 +5,8 @@
 The loop: slow orders need more sandboxes, a fresh sandbox's first run costs several warm ones, and that slows the orders further. Admission allowed 16 competing runs for each core, which suits runs of 5 ms and is a queue of seconds for these.
 It also saw only an order's first function. Most of the work arrives later, as calls, which are never refused.
 
+The first design follows. [The second](#a-second-design-restores-follow-the-free-cpus) replaced its deferral and its pace.
+
 ## Design
 
 | Part | Rule | Where |
@@ -60,3 +62,44 @@ Three alternating runs at 180 orders a second, about three times the capacity, w
 
 **Cheap handlers are unchanged.** `burst bench sustained --reuse --state-mb 4 --hosts 2 --slots 200 --starts 18000 --duration 6s` shared the same 4 cores with its generator, which retries refusals. It completed 9,229 and 8,418 before, and 10,073 and 8,327 after.
 The median start with retries was 6 to 10 s on both sides, and the decisions' p99.9 over 450 ms. That set-up saturates the gateways and stores too, so it does not show whether hosts alone meet the goal.
+
+## A second design: restores follow the free CPUs
+
+**Problem.** On 16 cores, 13% of a step to 400 orders a second were refused, and a host's crash cost a fifth of the goodput. On 6 busy cores, 110 orders a second took 317 first runs, although 115 sandboxes serve that rate.
+A trace of the hosts' load, the first runs, the page stalls and the cause of each refusal showed seven causes.
+
+| Cause | Change |
+| --- | --- |
+| Deferred restores all began at the first sample that showed a free CPU, and samples were 100 ms apart. | The host counts the runnable threads every 3 ms while any restore waits, and starts one for every four free CPUs, deepest call first. A version's sandboxes so stop growing once they saturate the CPUs. |
+| Admission saw those waits only as a part of the host's load. | Hosts report each version's queue, and what they serve in 150 ms. That refuses only the functions that can reach the version. |
+| A run took its reserved fresh sandbox although a warm one was idle, and placement charged a restore only its 5 ms. | Warm sandboxes go first, and a restore is also charged the excess of a first run. |
+| A replay killed the warm sandbox that it could not use. | That sandbox stays. |
+| The spare credits of all four functions each counted as four runs, which alone filled the limit. | Only the caller's own credits count. |
+| After a wave of refusals the pace rose by a fifth each second, with most CPUs idle: 245, 99, 166 and 374 orders in successive seconds. | The pace is 1.1 times the rate of the last 400 ms, divided by the CPUs' utilization. |
+| A host that had stored a version got no fault sample. Its first run made about 1,000 local faults in series: 0.3 s on idle CPUs, and up to 3 s on busy ones. Runs that wait for pages need no CPU, so hundreds were admitted meanwhile. | Such a host gets a sample, and placement avoids it until a run has ended there. |
+
+Restores wait only if the function has had a run of under 2 s in the last minute. Before, handlers that hold their sandbox for 11 s waited up to a second for a warm one that could not come.
+
+**Measured** with `burst bench checkout --cores 0-15 --duration 6s` on AMD EPYC virtual machines, one run in each cell: goodput / p99 overhead in ms. The two machines were slower than the one above, and cannot be compared with each other.
+
+| | 400 a second | 900 |
+| --- | --- | --- |
+| First machine: before | 216 / 1,456 | 240 / 1,460 |
+| The first five changes, and cheaper calls | 254 / 1,923 | 291 / 2,688 |
+| Those without any pace (other tenants took a tenth of the CPU time) | 130 / 8,065 | 162 / 5,674 |
+| | | **900, with a crash** |
+| Second machine: before, with cheaper calls | 212 / 1,809 | 196 / 1,439 |
+| All changes but the pace | 343 / 384 | 307 / 789 |
+| Those without any pace | 348 / 1,131 | 341 / 1,675 |
+| **All changes** | **350 / 918** | **373 / 905** |
+| All, with the control nodes at nice -5 | | 360 / 945 |
+
+The first five were not measured one by one: on the shared development machine, two equal runs differed by more than any of them.
+
+**Wrong guesses.**
+
+- I took first runs for ten times a warm one, and their CPU time for the limit of the step. They took two to three times as much (25 to 40 ms for Express, 10 for Go, about 20 for Python). Page stalls were the larger cause, and admitting more before they were fixed made the p99 worse.
+- I expected the queue to make the pace unnecessary. Without it the p99 doubled.
+
+**Not solved.** When the nodes share their CPUs with hosts, Linux spreads the sandboxes badly. With 6 cores of a busy machine, one core had 114 runnable threads while two had none, and the CPUs were 85% busy.
+The probable cause is that it balances weights, and one thread of a store outweighs all sandboxes. At nice 0 the CPUs were 92% busy, but that gives up the decisions' deadline, and nice -5 gained nothing on the quiet machine.
