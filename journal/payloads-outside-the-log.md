@@ -45,6 +45,7 @@ Segments would save a file's creation, but an event lives for milliseconds or da
 Deleting at the apply of a completion was rejected: the log may still be needed by a follower, a backup may hold an older view, and expiry, lost proposals, moved replicas and crashes would each
 need a rule. One collector lists the files, and deletes those that neither the log nor the state names. It rests 30 times as long as it scans, so garbage stays in proportion to what is kept.
 A payload counts toward the size of the log, or a log of 1 MB would keep gigabytes. The same scan finds missing files.
+At first it forgot a damaged file that only the log named, as after a restart before the log is applied again. One run in twenty of a test showed that.
 
 A payload that no replica has intact cannot be read, and fails backups and state transfers of its shard until it expires; `burst status` names the stores.
 Skipping it was rejected, because a move of replicas could then delete the last good copy on a store that is down.

@@ -62,7 +62,9 @@ func (r *replica) collectPayloads(scanTime *time.Duration) error {
 	}); err != nil || isReplacing {
 		return err
 	}
-	view, state := r.applier.openSavedState()
+	// The log covers what is not saved yet, and a save here would add to those for which the groups take turns.
+	view, state := e.db.NewSnapshot(), &wire.AppliedState{}
+	readMessage(view, makeGroupKey(kindApplied, r.groupID), state)
 	startTime, isKept, stateBytes := time.Now(), map[kv.Payload]bool{}, int64(0)
 	kv.ScanPayloads(newRecordReader(view, r.groupID, state), func(named kv.Payload) {
 		isKept[named], stateBytes = true, stateBytes+int64(named.ByteCount)
@@ -81,7 +83,7 @@ func (r *replica) collectPayloads(scanTime *time.Duration) error {
 			delete(isKept, named)
 		}
 	}
-	r.repairPayloads(isKept, isLost)
+	r.repairPayloads(isKept, isLost, isLogged)
 	if len(unused) > 0 {
 		// After a power loss, the log and the state must not name a deleted file again.
 		mustSucceed(e.db.LogData(nil, pebble.Sync))
@@ -92,15 +94,18 @@ func (r *replica) collectPayloads(scanTime *time.Duration) error {
 	return err
 }
 
-// repairPayloads repairs the state's payloads in isAbsent, and forgets those in wasLost that the state no longer keeps.
-func (r *replica) repairPayloads(isAbsent, wasLost map[kv.Payload]bool) {
+// repairPayloads repairs the state's payloads in isAbsent, and forgets the others in wasLost. One that the log names stays
+// suspect, because the state may be about to keep it.
+func (r *replica) repairPayloads(isAbsent, wasLost, isLogged map[kv.Payload]bool) {
 	e := r.engine
 	if len(isAbsent)+len(wasLost) == 0 {
 		return
 	}
 	e.postEvent(func() {
 		for named := range wasLost {
-			delete(r.payloads.lost, named)
+			if delete(r.payloads.lost, named); isLogged[named] {
+				r.suspectPayload(named)
+			}
 		}
 		for named := range isAbsent {
 			r.payloads.lost[named] = true
