@@ -56,3 +56,35 @@ Seven cores, `trades` (129 MB), which the rule was not tuned on, and a new seed 
 
 Origin reads were 0.96 to 0.98x for the searches. Loopback hides the 256 round trips, so a run on many machines must still show the overhead there. Searches 4 s after a deploy also wait for the
 installer: on three cores, their p99 overhead went from 4,878 to 3,104 and 3,257 ms, where the handlers' own 73 ms of CPU time saturated the processors.
+
+## The starts that got slower
+
+I blamed the installer for the p99 start of 330 to 375 ms above. That was mostly wrong. A timeline of the start's stages put the delay before the restore: a host that is short of CPU deferred restores for up to a second, in the hope of a warm sandbox,
+and the benchmark's handlers hold theirs for seconds. The fill only made the processors busy enough for that. With `catalog` on one two-core host, the p99 start was 689 ms with deferral at 12 starts a second, and 77 ms without it at 16.
+A restore is now deferred only for a version whose runs are known to be short.
+
+## A fill that began seconds late
+
+Some cold rounds had 4,000 to 5,500 remote faults instead of 800. An opening fetched the neighbours of its working set at the pace of idle processors, which in a surge is 1% of them, and looked for an awaited fill only
+afterwards. A finished spare fill also postponed it by a backoff. Neither does now. In one pair of the runs below, remote faults fell from 63 to 38 for each start.
+
+## At the full rate, cold searches still miss
+
+`cold --search` with 20 starts a second on each of six two-core hosts; [the method](extracted-data-files.md#measurements). The goal is 150 / 1,500.
+
+| Variant | p99 start / p99 overhead, ms |
+| --- | --- |
+| Waiting for the neighbours | 494 / 6,443; 813 / 4,350 |
+| **Today** | 399 / 5,699; 380 / 2,966 |
+| Extraction at idle priority, also when awaited | 329 / 4,911; 491 / 3,718 |
+| Two installers for one version | 544 / 5,381; 700 / 3,578 |
+| That, after 128 faults | 603 / 3,773 |
+
+No variant differs by more than its runs do, and two installers slow the starts. **These runs break promise 5.** One such host with one function (`reviews`, on a shared Xeon virtual machine) gave 123 / 1,062, with the version on disk after 1.4 s for a link time of 1.0 s.
+The hosts are short of CPU. By the figures above, one version costs 0.5 to 1.3 s to store, about 1 s to install and as much to extract, while `catalog`'s handlers need 1.6 of the two cores until then. In a run of three hosts, starts spilled to a host outside
+their set, whose first search then made it fill a second version. Placement stops charging for that once the host has opened the version. Charging until it has arrived is the next thing to try, and then [extents](cost-of-storing.md).
+
+## A function of 2 GB
+
+`trades` with `--state-mb 2000` has 1.8 GB, and 586 MB stored, which a link of 1 Gbit/s carries in 4.7 s. One two-core host with one store, on a shared Xeon virtual machine, ran ten searches in 8 s from an empty cache, once.
+The slowest took 4.9 s, 1.04 times the link's time. The version was on disk 6.9 s after its fill began, 1.47 times. The installer kept pace at about 280 MB/s.

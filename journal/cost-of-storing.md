@@ -32,4 +32,6 @@ With 32 hosts, one run each, `through_owners` went from 12.4 to 10.4 ms and from
   faults need an index into it.
 - **Fetching what a faulted page points to.** A prototype halved the overhead of lookups on three hosts, where its 800 further chunks shared messages. In a cell of 64 each goes to another owner, and costs about as
   much CPU time as a fault (inferred). [Added work slows the faults of lookups](awaited-versions.md), so it needs a run on many machines first.
-- **Installing a new version on idle hosts.** It would spare the first searches after a deploy their local faults, for 0.6 to 2.5 s of CPU and the snapshot's size in memory on every host at each deploy.
+
+A later profile of `through_owners` on four hosts had 8.3 ms for each MB and was flat: receiving 2.3, of which decoding 0.8; serving 2.2; writing 1.6; SHA-256 1.2; starting fetches 1.2; ending them 1.0 (the parts include the
+benchmark's setup, so they add up to more). No local change would save over a tenth. Hosts now [install a new version ahead](extracted-data-files.md).
