@@ -74,3 +74,15 @@ It cannot forward a request, so its 503s end only when the load balancer stops s
 
 A route outlives its claim, so the detector reads the claims: the stores beside the gateway answer, and give up their shards when they lose their quorum. An idle gateway pings instead,
 ten times a second. The load balancer's own interval comes on top, so the goal of 500 ms needs one that checks every 100 ms and acts on one failure.
+
+Six stores as processes on three cores of a busy machine:
+
+| Zone's fault | Load | 503s end after |
+| --- | --- | --- |
+| Killed, each in turn | `burst verify`, 30 a second | 126 ms at most |
+| Wiped, each in turn | The same | 304 ms at most |
+| Cut off, each in turn | The same, whose clients ignore `/healthz` | They last as long as the fault, at that zone's gateway |
+| Cut off, one run | `burst bench national`, 16 a second, which follows `/healthz` | 158 ms |
+| Paused, one run | The same | 293 ms |
+
+At 16 a second the last two have a resolution of about 200 ms. Their reruns began after 2.7 to 3.0 s, and up to 4.1 s beside three joining hosts, so the goal of 1.5 s is missed: it is below the lease.
