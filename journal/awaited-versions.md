@@ -82,7 +82,10 @@ afterwards. A finished spare fill also postponed it by a backoff. Neither does n
 
 No variant differs by more than its runs do, and two installers slow the starts. **These runs break promise 5.** One such host with one function (`reviews`, on a shared Xeon virtual machine) gave 123 / 1,062, with the version on disk after 1.4 s for a link time of 1.0 s.
 The hosts are short of CPU. By the figures above, one version costs 0.5 to 1.3 s to store, about 1 s to install and as much to extract, while `catalog`'s handlers need 1.6 of the two cores until then. In a run of three hosts, starts spilled to a host outside
-their set, whose first search then made it fill a second version. Placement stops charging for that once the host has opened the version. Charging until it has arrived is the next thing to try, and then [extents](cost-of-storing.md).
+their set, whose first search then made it fill a second version. Placement stops charging for that once the host has opened the version.
+
+I tried charging until it has arrived, on three one-core hosts with 100 MB of state. Alternating runs gave 306 / 3,031, 486 / 3,416 and 506 / 3,452 with it, and 290 / 2,356, 314 / 5,296 and 438 / 3,797 without. It ended the spill in the
+second pair, but every p99 start was worse, so it was not kept. Left to try are a higher CPU priority for a sandbox until its handler begins, and [extents](cost-of-storing.md).
 
 ## A function of 2 GB
 
