@@ -25,19 +25,24 @@ func (e *engine) reclaimDeletedRanges() {
 	for clock.Sleep(e.ctx, reclaimInterval) {
 		for _, r := range e.orderedReplicas {
 			state := r.applier.state.Load()
-			for _, kind := range generationKinds {
-				all, current := makeGroupKey(kind, r.groupID), makeGenerationPrefix(kind, r.groupID, state.Generation)
-				e.compactBeforeFirstKey(all, current, len(current))
-				e.compactBeforeFirstKey(makePrefixEnd(current), makePrefixEnd(all), len(current))
-				buckets := slices.Concat(current, []byte{kv.BucketTable})
-				e.compactBeforeFirstKey(buckets, makePrefixEnd(buckets), len(current)+kv.BucketPrefixBytes)
-			}
+			e.reclaimRecords(r.groupID, state.Generation)
 			if state.Index-previousIndexes[r.groupID] <= maxIdleEntryCount {
 				log := makeGroupKey(kindLog, r.groupID)
 				e.compactBeforeFirstKey(log, makePrefixEnd(log), len(makeLogKey(r.groupID, 0)))
 			}
 			previousIndexes[r.groupID] = state.Index
 		}
+	}
+}
+
+// reclaimRecords compacts the deleted generations and buckets of a group, with their indexes.
+func (e *engine) reclaimRecords(groupID uint32, generation uint64) {
+	for _, kind := range generationKinds {
+		all, current := makeGroupKey(kind, groupID), makeGenerationPrefix(kind, groupID, generation)
+		e.compactBeforeFirstKey(all, current, len(current))
+		e.compactBeforeFirstKey(makePrefixEnd(current), makePrefixEnd(all), len(current))
+		buckets := slices.Concat(current, []byte{kv.BucketTable})
+		e.compactBeforeFirstKey(buckets, makePrefixEnd(buckets), len(current)+kv.BucketPrefixBytes)
 	}
 }
 
