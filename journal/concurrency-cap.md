@@ -76,3 +76,6 @@ Refusals remain when commits are slow. They say that the stores did not count in
 | Accept an arrival into the queue when its token is late | It ends these refusals. But at a full cap a slow owner would accept up to a cap's worth in each shard, which then waits for as long as the holders run. |
 | Wait for longer | The acceptance needs a commit too, so the 429 becomes a 503. |
 | Commit only each shard's highest holding, and move tokens in the owner's memory | It saves the commit. A new owner would count those maxima until every shard has answered, so one unavailable shard would stop a small cap altogether. |
+
+Measured on an idle 32-core AMD EPYC, 20 clients at a cap of 20, three alternating runs of about 4,500 calls: 4, 26 and 1 were refused at commit 0d009609, and none at 9cc87c89, which has other changes too.
+On three busy cores, one run each, 5.5% before and 0.9% after.

@@ -68,3 +68,20 @@ The first threshold was 64 KiB, which was a wrong guess. Stores' CPU in ms for e
 A file adds a round and two syncs, about 4 ms here. The threshold is 256 KiB, from which a gateway also allows more time for its decision.
 
 The case of 5 MiB above gave no 503 to 15 submits, in each of six runs. Its test depended on timing, so `TestCommandsCommitWhileAPayloadIsBeingReplicated` replaces it.
+
+On an otherwise idle 32-core AMD EPYC with one disk: three stores, one gateway, two hosts, a Python handler, random bytes, Poisson arrivals. Three alternating runs of 4 s, or 8 s for the last
+two rows, of commits 0d009609 and 9cc87c89. The second also has other changes of that half hour. The CPU is that of all three stores, with their idle work.
+
+| At 50 calls a second | In the log | In files |
+| --- | --- | --- |
+| CPU for a small call, ms | 8.1, 8.6, 7.7 | 8.3, 9.2, 8.5 |
+| CPU for a 1 MB event, ms | 60.0, 37.0, 39.2 | 26.7, 26.2, 25.1 |
+| CPU for a 1 MB result, ms | 74.2, 55.6, 59.7 | 32.0, 31.0, 29.3 |
+| MB written for an event | 5.9, 6.3, 7.0 | 3.0, 3.0, 3.0 |
+| MB written for a result | 13.9, 13.5, 14.3 | 3.0, 3.0, 3.0 |
+| Another function at 2,500 a second beside the events: not accepted, of 20,000 | 18, 0, 0 | 0, 0, 0 |
+| Its p99, ms | 34.4, 30.8, 30.5 | 33.8, 19.3, 20.9 |
+
+The goal of 12 ms for an event is missed: it costs 17 to 18 ms more than a small call. In a profile on busy cores, the file's write and sync were 23% of a store's time, sending to followers 15%,
+receiving from the gateway 9% and the release to the host 6%; system calls were 38% and copies 10%. Plain frames in place of gRPC would save some of the copies. Sending a payload to the second follower cannot be saved.
+Up to 1% of the large events themselves got 429, before and after.
