@@ -139,7 +139,7 @@ func describeLostPayloads(name string, report *wire.StoreReport) []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("files of large events or results on store %s are missing or damaged, and it copies them from the other replicas. "+
-		"If this lasts, start any store that is down", name)}
+		"If this lasts, start any store that is down. If none is, no replica has them: restore a backup, or wait until they expire", name)}
 }
 
 // scrubPayloads verifies every file after the start and then once in each ScrubInterval, until the store stops.
