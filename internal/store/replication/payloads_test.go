@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/payload"
 	"github.com/burst-runtime/burst/internal/store/replication"
@@ -274,6 +276,14 @@ func TestDamagedPayloadIsRepairedOrReportedAndNeverReturned(t *testing.T) {
 	c.WaitForStatus("the loss is reported", func(status *wire.StoreClusterStatus) bool { return !status.FullyReplicated && len(status.Problems) > 0 })
 	c.changePayload(payloadRelease, lost)
 	c.WaitFullyReplicated()
+}
+
+func TestShardIsBackedUpDespiteAPayloadThatNoReplicaHas(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{StoreCount: 1, ShardCount: 1}, nil)
+	damagePayload(t, c.Disk(0), c.addPayload(payloadKeep))
+	err := replication.Backup(t.Context(), c.routes, io.Discard)
+	knownfailure.Expect(t, "a payload that every replica has lost fails each export of its shard", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestRestoreSyncsThePayloadsOfABackup(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -116,21 +117,32 @@ func TestRefusalNamesTheCapOnlyIfItIsReached(t *testing.T) {
 	requireRefusals(causeConcurrency)
 }
 
-// Every call moves a token, and a request that loses a race for one needs a second commit.
-func TestClientsWithinCapAreNotRefusedWhileCommitsAreSlow(t *testing.T) {
-	for _, maxConcurrency := range []int{4, 20} {
-		w := newQuietWorld(t, worldConfig{shardCount: 12, hostCount: 4, slotCount: 100}, uint32(maxConcurrency), 0)
-		w.drawRunTime, w.commitDelay = func() time.Duration { return w.drawDelay(20 * time.Millisecond) }, 5*time.Millisecond
-		for requests := w.submitEvents(maxConcurrency, smallEvent); len(w.checker.requests) < 400; w.advanceTime(100 * time.Microsecond) {
-			for index, request := range requests {
-				if status := request.getLastReply().GetStatus(); status == statusRefused {
-					w.failf("%s was refused at a cap of %d: %v", request.name, maxConcurrency, request.getLastReply())
-				} else if status == statusCompleted {
-					requests[index] = w.submitEvents(1, smallEvent)[0]
-				}
+// findRefusalWithinCap returns the first refusal that maxConcurrency sequential clients get, or nil. Nearly every call moves a token.
+func findRefusalWithinCap(t *testing.T, maxConcurrency int, commitDelay time.Duration) *wire.InvocationState {
+	w := newQuietWorld(t, worldConfig{shardCount: 12, hostCount: 4, slotCount: 100}, uint32(maxConcurrency), 0)
+	w.drawRunTime, w.commitDelay = func() time.Duration { return w.drawDelay(20 * time.Millisecond) }, commitDelay
+	for requests := w.submitEvents(maxConcurrency, smallEvent); len(w.checker.requests) < 400; w.advanceTime(100 * time.Microsecond) {
+		for index, request := range requests {
+			if reply := request.getLastReply(); reply.GetStatus() == statusRefused {
+				return reply
+			} else if reply.GetStatus() == statusCompleted {
+				requests[index] = w.submitEvents(1, smallEvent)[0]
 			}
 		}
 	}
+	return nil
+}
+
+// A request that lost a race for a token would need a second commit.
+func TestClientsWithinCapAreNotRefusedWhileCommitsAreSlow(t *testing.T) {
+	for _, maxConcurrency := range []int{4, 20} {
+		require.Nil(t, findRefusalWithinCap(t, maxConcurrency, 5*time.Millisecond), "cap %d", maxConcurrency)
+	}
+}
+
+func TestClientsWithinCapAreNotRefusedWhileTwoCommitsFitTheDeadline(t *testing.T) {
+	refusal := findRefusalWithinCap(t, 20, decisionLimit/3)
+	knownfailure.Expect(t, "slow commits cause refusals below a small cap", func(t require.TestingT) { require.Nil(t, refusal) })
 }
 
 func TestNewLeaderCountsARetryFromBeforeTheCap(t *testing.T) {
