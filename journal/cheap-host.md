@@ -76,6 +76,56 @@ for each at every size. The 20 cores were three quarters busy, and what limits t
 
 250 restores a second for each core would be 4 ms, which is less than the copies' own share. It needs fewer pages mapped and unmapped, not a faster host.
 
+## A second pass
+
+`burst bench checkout --hosts 1 --stores 1 --gateways 1 --schedulers 1 --rate 50 --duration 10s`, on 4 cores of a busy Xeon virtual machine, in three alternating runs. Each row adds to the one above.
+
+| | Host, ms for each order | Host / store | A warm call at 400 a second: host, ms |
+| --- | --- | --- | --- |
+| Before | 13.7; 14.0; 13.2 | 1.41; 1.44; 1.43 | 1.02; 1.08; 1.07 |
+| Freezing after 100 ms, not 10. An idle sandbox's OOM score changes at the next sample, not at once. One `stat` counts the descriptors. | 11.2; 11.2; 9.5 | 1.31; 1.34; 1.21 | |
+| Tracer threads are filled by tracees, and scan once less for each event. Discarding snapshot memory takes three stops, not five. | 11.8; 9.7; 11.7 | 1.27; 1.26; 1.38 | 0.85; 0.85; 0.99 |
+
+The last row is within the noise here. Two earlier pairs gave 11.95 to 11.57 and 11.14 to 10.85, with the other roles unchanged within about as much.
+
+- **100 ms.** A busy function's sandboxes are mostly reused after 10 to 50 ms. Work that a handler has left now runs for that much longer. Checking the CPU clock at 10 ms would bound it as before, for a wake-up after most calls.
+- **Tracees.** `waitid` visits each of its caller's, and 32 Node.js copies are 384. A thread now takes copies up to the square root of the host's tracees, and at least 32.
+- **The relay** set a write deadline for each chunk, whose timer woke a thread 20 ms later. Without it, and with pooled buffers, `BenchmarkEgress` on one processor went from 84, 94 and 98 µs to 74, 75 and 70 for a request, and
+  from 923, 672 and 748 to 842, 597 and 734 with a new connection. A connection remains two handshakes, a notified `socket` and about ten wake-ups. Giving the sandbox the host's own socket would remove those, and with them the lease's and the journal's control of each write.
+- **Spare namespaces** were a tenth of the host's CPU time in the seconds after a step. They now wait until the CPUs are half idle. That was not timed alone.
+
+What remains in an order is flat: Go's monitor thread and the growth of goroutines' stacks are 3 to 7% each.
+
+### The roofline of a restore
+
+`perf` at 150 starts a second on those 4 cores, in ms for each start of the three lookup functions:
+
+| Part | ms | Could a design avoid it? |
+| --- | --- | --- |
+| The functions' own instructions | 1.5 | No |
+| Copying written pages, and the faults themselves | about 1.5 | No |
+| Mapping and unmapping neighbouring pages | 1.8 | About half; see [fault-around](fault-around.md) |
+| Threads, mappings, the rest of the exit | about 2.4 | Only by reusing a process |
+| Namespaces, mounts, two clones | 1.2 | Only by sharing them |
+| The host's process | 2.2 | In part: it is wake-ups and system calls without a peak |
+
+The goal of 4 ms is below the rows that keep each copy a new, isolated process. The sandbox package alone, with empty handlers on ext4, restores 120 to 220 copies a second for each core.
+
+### Twenty cores
+
+`sustained --hosts 1 --slots 2000 --host-cores 20 --control-cores 10 --state-mb 50` at 3,000 a second, on an AMD EPYC machine with busy neighbours. One run each.
+
+| Launchers | Restores a second | p99 start, s | Sandboxes alive | Idle |
+| --- | --- | --- | --- | --- |
+| 5 (the default) | 1,372 | 2.2 | 111 | about a quarter |
+| 10 | 1,261 | 2.2 | 652 | 21% |
+| 20 | 1,122 | 5.2 | 885 | |
+| 5, with a real-time policy | 1,178 | 6.0 | 510 | 13% |
+
+The queue is in front of the launchers, so I took them for the limit. They are what keeps the host from collapsing. With more of them, exits fall behind, and **the shared lock appears: the kernel's task list lock**. In the last row its writers had 10% of the
+samples, and its readers spun for 4%, in `waitid`, in `kill` of a process group and in `mm_update_next_owner`. The last walks every process of the machine when a memory's owner exits before its other threads, so it grows with the backlog. The shrinkers' mutex, for
+each new `/proc` and `/tmp`, had 2%. Each thread of a copy takes the task list lock at its clone, attach, exit and reaping. Fewer threads in a snapshot, or ending the leader last, are the next things to try. On 2 cores, 4 launchers also tripled the p99 for the same rate.
+
 ## Against the release
 
 On that machine, in three alternating runs of `315b97f` and `39dd4cf`, which also has other work:
