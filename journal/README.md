@@ -48,6 +48,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [Exhausted and denied egress](egress-exhaustion.md) | In use |
 | [Wildcards, networks and port ranges in the egress allowlist](egress-patterns.md) | In use |
 | [The egress relay defeated TCP keepalive and TCP_USER_TIMEOUT](egress-keepalive.md) | In use |
+| [The setup of a sandbox's network is lost time](network-setup-is-lost-time.md) | In use |
 
 ## Calls and reruns
 
@@ -76,6 +77,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [Keeping every decision within 50 ms](decision-deadline.md) | In use |
 | [The gateway's stream, and pushing back](gateway-admission.md) | Partly replaced by [gateway-window](gateway-window.md) |
 | [A window on undecided requests](gateway-window.md) | In use |
+| [A gateway that is far later than its peers](slow-gateways.md) | In use |
 | [Admission by bytes](event-byte-admission.md) | Partly replaced by [store-admission](store-admission.md) |
 | [One budget for a store](store-admission.md) | In use |
 | [Refusing work before a disk fills](result-space.md) | In use |
@@ -107,9 +109,11 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [Opening a version that no host has](cold-opening.md) | In use |
 | [Fills yield](fills-yield.md) | Partly replaced by [awaited-versions](awaited-versions.md) |
 | [Versions that handlers wait for](awaited-versions.md) | In use |
+| [Extracting data files, and installing ahead](extracted-data-files.md) | In use |
 | [Storing versions ahead, and releasing them](storing-ahead.md) | In use |
 | [The CPU time of storing a version](cost-of-storing.md) | In use |
 | [The origin's read budget, and when to hedge](origin-read-budget.md) | In use |
+| [Repeated cold bursts](repeated-cold-bursts.md) | In use |
 | ["Fully replicated" without the chunks](origin-audit.md) | In use |
 | [Repair of the origin from the hosts' caches](repair-from-host-caches.md) | In use |
 | [Two clusters on one prefix, and a changed `--origin`](bucket-owners.md) | In use |
@@ -131,14 +135,17 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [What a store may conclude from its own disk](store-evidence.md) | In use |
 | [One way to copy a state, and other mechanisms that went](store-state-transfer.md) | In use |
 | [Finding damage to a store's files](store-damage.md) | In use |
+| [Restarting a store that holds a day of results](restart-with-many-results.md) | In use |
 | [Groups that started again from nothing](lost-groups.md) | In use |
 | [A restart while another store is down](demotion.md) | In use |
 | [Zones](zones.md) | In use |
 | [Work without the catalog](work-without-the-catalog.md) | In use |
 | [Results by reference, and slow clients](result-transfer.md) | In use |
+| [Large events and results outside the Raft log](payloads-outside-the-log.md) | In use |
 | [Clusters without an identity](cluster-identity.md) | In use |
-| [The cluster version](cluster-version.md) | Withdrawn; see [protocol-version](protocol-version.md) |
-| [One protocol version, checked in the handshake](protocol-version.md) | In use |
+| [The cluster version](cluster-version.md) | Withdrawn; see [rolling-upgrades](rolling-upgrades.md) |
+| [One protocol version, checked in the handshake](protocol-version.md) | Partly replaced by [rolling-upgrades](rolling-upgrades.md) |
+| [Rolling upgrades](rolling-upgrades.md) | In use |
 | [The formats of cluster version 6](formats-of-cluster-version-6.md) | In use |
 | [Transport between nodes](node-transport.md) | In use |
 | [A backup was no consistent cut](backup-as-one-instant.md) | In use |
