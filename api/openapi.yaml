@@ -865,7 +865,6 @@ components:
               url: {type: string}
               draining: {type: boolean}
               remaining_work: {type: string, description: Why a draining host or gateway cannot be stopped yet.}
-              work_unknown: {type: boolean, description: The draining node did not answer.}
               in_store_directory: {type: boolean, description: The node is or was a store.}
               supported_version: {type: integer, description: The highest cluster version of the node's binary.}
               catalog: {type: boolean, description: The store holds a replica of the catalog.}

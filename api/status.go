@@ -124,8 +124,6 @@ type Node struct {
 	Draining bool   `json:"draining,omitempty"`
 	// RemainingWork says why a draining host or gateway cannot be stopped yet.
 	RemainingWork string `json:"remaining_work,omitempty"`
-	// IsWorkUnknown is set if RemainingWork only says that the node did not answer.
-	IsWorkUnknown bool `json:"work_unknown,omitempty"`
 	// Down is set for a node that is absent or did not answer.
 	Down bool `json:"down,omitempty"`
 	// DownSince is when an absent node left, if that is known.

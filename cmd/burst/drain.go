@@ -79,10 +79,9 @@ func pollStatus(ctx context.Context, c *client.Client) (api.Status, error) {
 // its data is on three others.
 func waitDrained(ctx context.Context, c *client.Client, name string) error {
 	hasWork := func(node api.Node) bool {
-		return node.Name == name && (!node.Draining || node.BusyCount > 0 || node.RemainingWork != "" || slices.Contains(node.Roles, api.RoleStore))
+		return node.Name == name && (!node.Draining || node.BusyCount > 0 || slices.Contains(node.Roles, api.RoleStore))
 	}
 	var reportedProblems []string
-	gateway := drainingGateway{name: name}
 	for {
 		status, err := pollStatus(ctx, c)
 		if err != nil {
@@ -91,19 +90,32 @@ func waitDrained(ctx context.Context, c *client.Client, name string) error {
 		if len(status.Conditions) < len(status.Problems) {
 			return errors.New("the drain has begun, but the gateway runs an earlier release, whose status has no conditions; wait for it with that release's command line")
 		}
-		status.Problems = append(listBlockingProblems(status, name), gateway.observeStatus(status)...)
-		if !slices.ContainsFunc(status.Nodes, hasWork) && len(status.Problems) == 0 {
-			printNotice("%s", gateway.describeCompletion())
-			return nil
+		status.Problems = listBlockingProblems(status, name)
+		var node api.Node
+		for _, listed := range slices.Concat(status.AbsentNodes, status.Nodes) {
+			if listed.Name == name {
+				node = listed
+			}
 		}
-		if index := slices.IndexFunc(status.Nodes, hasWork); index >= 0 && status.Nodes[index].RemainingWork != "" {
-			status.Problems = append(status.Problems, name+" cannot be stopped, because "+status.Nodes[index].RemainingWork)
+		if node.RemainingWork != "" {
+			status.Problems = append(status.Problems, name+" cannot be stopped, because "+node.RemainingWork)
+		}
+		if !slices.ContainsFunc(status.Nodes, hasWork) && len(status.Problems) == 0 {
+			printNotice("%s", describeDrainedNode(name, node))
+			return nil
 		}
 		if len(status.Problems) > 0 && !slices.Equal(status.Problems, reportedProblems) {
 			printNotice("Waiting until this is resolved: %s", strings.Join(status.Problems, "; "))
 		}
 		reportedProblems = status.Problems
 	}
+}
+
+func describeDrainedNode(name string, node api.Node) string {
+	if node.Down && slices.Contains(node.Roles, api.RoleGateway) {
+		return name + " is drained, but it is down, so its open requests are unknown. If it still runs, stop it with SIGTERM."
+	}
+	return name + " can be stopped."
 }
 
 // listBlockingProblems returns the problems for which the drain of the node with the given name waits.

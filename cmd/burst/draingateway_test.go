@@ -11,7 +11,6 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 // minuteStatusTransport answers with each of statuses for a minute.
@@ -30,15 +29,14 @@ func TestDrainWaitsForAGatewayThatGoesDownWithARequest(t *testing.T) {
 		return api.Status{Nodes: []api.Node{{Name: "node", Roles: roles, Draining: true, RemainingWork: remainingWork}}}
 	}
 	busy, silent, idle := makeLiveStatus("it serves 1 requests"), makeLiveStatus("timeout"), makeLiveStatus("")
-	silent.Nodes[0].IsWorkUnknown = true
-	absent := api.Status{AbsentNodes: []api.Node{{Name: "node", Roles: roles, Draining: true, Down: true}}}
-	paused := api.Status{AbsentNodes: []api.Node{{Name: "node", Roles: roles, Draining: true, Down: true, RemainingWork: "its port accepts connections"}}}
+	stopped := api.Status{AbsentNodes: []api.Node{{Name: "node", Roles: roles, Draining: true, Down: true}}}
+	absent := api.Status{AbsentNodes: []api.Node{{Name: "node", Roles: roles, Draining: true, Down: true, RemainingWork: "it may still hold requests"}}}
 	for name, statuses := range map[string][]api.Status{
-		"it returns":                {busy, silent, absent, busy, idle},
-		"it is forgotten":           {busy, silent, absent, {}},
-		"it has never answered":     {silent, absent},
-		"it is paused":              {paused, paused, idle},
-		"it is paused, then killed": {paused, paused, absent},
+		"it returns":                      {busy, silent, absent, busy, idle},
+		"it is forgotten":                 {busy, silent, absent, {}},
+		"it finishes and stops":           {busy, stopped},
+		"it was down before":              {stopped},
+		"it went down before this repeat": {absent, absent, idle},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -53,30 +51,5 @@ func TestDrainWaitsForAGatewayThatGoesDownWithARequest(t *testing.T) {
 			})
 		})
 	}
-	gateway := drainingGateway{name: "node"}
-	require.Empty(t, gateway.observeStatus(absent))
-	require.Contains(t, gateway.describeCompletion(), "open requests are unknown")
-	gateway.observeStatus(idle)
-	require.Empty(t, gateway.observeStatus(paused), "the gateway's own answer outweighs its open port")
-}
-
-func TestRepeatedDrainWaitsForAnUnreachableGateway(t *testing.T) {
-	roles := []string{api.RoleGateway}
-	busy := api.Status{Nodes: []api.Node{{Name: "node", Roles: roles, Draining: true, RemainingWork: "it serves 1 requests"}}}
-	absent := api.Status{AbsentNodes: []api.Node{{Name: "node", Roles: roles, Draining: true, Down: true}}}
-	var commandErrors [2]error
-	synctest.Test(t, func(t *testing.T) {
-		transport := minuteStatusTransport{time.Now(), []api.Status{busy, absent, absent}}
-		c, err := client.New(client.Config{Endpoints: []string{"http://127.0.0.1:1"}, HTTPClient: &http.Client{Transport: transport}})
-		require.NoError(t, err)
-		for index := range commandErrors {
-			ctx, cancel := context.WithTimeout(t.Context(), 80*time.Second+drainPollInterval/2)
-			commandErrors[index] = waitDrained(ctx, c, "node")
-			cancel()
-		}
-	})
-	require.ErrorIs(t, commandErrors[0], context.DeadlineExceeded)
-	knownfailure.Expect(t, "A repeated drain does not wait for an unreachable gateway", func(t require.TestingT) {
-		require.ErrorIs(t, commandErrors[1], context.DeadlineExceeded)
-	})
+	require.Contains(t, describeDrainedNode("node", stopped.AbsentNodes[0]), "open requests are unknown")
 }

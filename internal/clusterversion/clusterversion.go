@@ -22,7 +22,9 @@ const (
 	V2 = 2
 	// V6 put the version into every command, and is the first that can be active under a later binary.
 	V6 = 6
+	// V7 records whether a draining gateway has answered its earlier requests.
+	V7 = 7
 
 	// Oldest and Latest bound the versions at which this binary can run.
-	Oldest, Latest = V6, V6
+	Oldest, Latest = V6, V7
 )

@@ -115,7 +115,6 @@ func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error)
 	s.addReplication()
 	s.addAbsentNodes()
 	s.observation.UnfinishedCounts, s.observation.PrewarmSlots = s.unfinishedCounts, s.selectRoster().GetPrewarmSlots()
-	s.probeAbsentGateways(ctx)
 	if missingCount := len(view.Hosts()) - len(s.hosts); missingCount > 0 {
 		s.addConditions(api.ConditionHostsUnreported, fmt.Sprintf("%d hosts have no session with a scheduler", missingCount))
 	}
@@ -260,10 +259,14 @@ func (s *statusCollector) addAbsentNodes() {
 		if node.Draining = absent.Draining; absent.EndedUnixMs != 0 {
 			node.DownSince = time.UnixMilli(absent.EndedUnixMs).UTC()
 		}
+		if absent.HasOpenDrain {
+			node.RemainingWork = fmt.Sprintf("it is down, and may still hold requests from before the drain; if its process has ended, run `burst forget %s`", absent.Name)
+		}
 		if listed := s.nodes[absent.Name]; listed == nil {
 			s.status.AbsentNodes = append(s.status.AbsentNodes, node)
 		} else if listed.Down {
 			// A store stays listed after its other roles have lost their leases.
+			listed.RemainingWork = node.RemainingWork
 			listed.DownSince, listed.Roles = node.DownSince, slices.Compact(slices.Sorted(slices.Values(slices.Concat(listed.Roles, node.Roles))))
 		}
 	}

@@ -139,38 +139,8 @@ func (s *statusCollector) queryDrain(ctx context.Context, member *wire.Member) {
 		state = &wire.DrainState{RemainingWork: "it does not answer: " + status.Convert(err).Message()}
 	}
 	s.update(func() {
-		s.nodes[member.Name].RemainingWork, s.nodes[member.Name].IsWorkUnknown = state.RemainingWork, err != nil
+		s.nodes[member.Name].RemainingWork = state.RemainingWork
 	})
-}
-
-// probeAbsentGateways sets the RemainingWork of each gateway that lost its lease during its drain and whose port still accepts
-// connections, as that of a paused process does.
-func (s *statusCollector) probeAbsentGateways(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), inspectTimeout/8) // A silent node may have used up the timeout of ctx.
-	defer cancel()
-	addresses := map[int]string{} // by index in AbsentNodes
-	for _, absent := range s.selectRoster().GetAbsentNodes() {
-		for _, member := range absent.LastMembers {
-			if !absent.Draining || !member.Draining || member.Role != wire.Role_ROLE_GATEWAY {
-				continue
-			}
-			if index := slices.IndexFunc(s.status.AbsentNodes, func(node api.Node) bool { return node.Name == absent.Name }); index >= 0 {
-				addresses[index] = member.Address
-			}
-		}
-	}
-	for _, node := range s.nodes { // Another node may have taken the address.
-		maps.DeleteFunc(addresses, func(_ int, address string) bool { return address == node.Address && !node.Down })
-	}
-	var probes sync.WaitGroup
-	for index, address := range addresses {
-		probes.Go(func() {
-			if s.Endpoint.ProbeConnection(ctx, address) == nil {
-				s.status.AbsentNodes[index].RemainingWork = "it went down during its drain, and its port still accepts connections"
-			}
-		})
-	}
-	probes.Wait()
 }
 
 func (s *statusCollector) queryScheduler(ctx context.Context, scheduler *wire.Member) error {

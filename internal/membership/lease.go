@@ -266,6 +266,14 @@ func ReportExit(ctx context.Context, groups router.GroupCaller, instanceID strin
 	})
 }
 
+// FinishDrain reports that the named gateway holds no request from before the drain that its member's OpenDrainId named.
+func FinishDrain(ctx context.Context, groups router.GroupCaller, name string, openDrainID uint64) error {
+	return callMembership(ctx, groups, func(ctx context.Context, client wire.MembershipClient) error {
+		_, err := client.FinishDrain(ctx, &wire.FinishDrainRequest{Name: name, OpenDrainId: openDrainID})
+		return err
+	})
+}
+
 func renewAtCatalog(ctx context.Context, groups router.GroupCaller, request *wire.RenewRequest) (response *wire.RenewResponse, err error) {
 	err = callMembership(ctx, groups, func(ctx context.Context, client wire.MembershipClient) (err error) {
 		response, err = client.Renew(ctx, request)

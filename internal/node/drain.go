@@ -14,19 +14,43 @@ import (
 // shutdownTimeout outlasts the longest wait for a result.
 const shutdownTimeout = api.MaxWait + transferTimeout
 
-// drainReportDuration outlasts the interval between two polls of `burst drain`, also if each waits for a silent node.
-const drainReportDuration = 3 * time.Second
+const drainCheckInterval = 100 * time.Millisecond
 
-// followDrain keeps drainStart. While the node is no member, the last state holds.
+// followDrain keeps drainStart and openDrainID. While the node is no member, the last state holds.
 func (n *node) followDrain(ctx context.Context) error {
+	var lastID uint64
 	n.members.Follow(ctx, func(view *membership.View) {
-		if member := view.Member(n.config.Name); member.GetDraining() {
-			n.drainStart.CompareAndSwap(nil, new(time.Now()))
-		} else if member != nil {
-			n.drainStart.Store(nil)
+		member := view.Member(n.config.Name)
+		if member == nil {
+			return
 		}
+		if !member.Draining {
+			n.drainStart.Store(nil)
+		} else if n.drainStart.Load() == nil || member.OpenDrainId != 0 && member.OpenDrainId != lastID {
+			n.drainStart.Store(new(time.Now()))
+		}
+		lastID = member.OpenDrainId
+		n.openDrainID.Store(lastID)
 	})
 	return nil
+}
+
+// reportFinishedDrains runs on a gateway.
+func (n *node) reportFinishedDrains(ctx context.Context) error {
+	for clock.Sleep(ctx, drainCheckInterval) {
+		n.reportFinishedDrain(ctx)
+	}
+	return nil
+}
+
+// reportFinishedDrain closes the open drain, if there is one and its requests have ended. After a failure it stays open.
+func (n *node) reportFinishedDrain(ctx context.Context) {
+	id := n.openDrainID.Load() // followDrain stores it last.
+	if drainStart := n.drainStart.Load(); id != 0 && drainStart != nil && n.limiter.CountRequestsBefore(*drainStart) == 0 {
+		if err := membership.FinishDrain(ctx, n.router, n.config.Name, id); err != nil && ctx.Err() == nil {
+			n.logger.Warn("cannot report that the drain has finished", "error", err)
+		}
+	}
 }
 
 // GetDrainState leaves out the requests that began during the drain. They may never end, because a client or a proxy need not read /healthz,
@@ -38,7 +62,6 @@ func (s infoServer) GetDrainState(context.Context, *wire.Empty) (*wire.DrainStat
 		return &wire.DrainState{RemainingWork: "it has not learned of the drain yet"}, nil
 	}
 	count := n.limiter.CountRequestsBefore(*drainStart)
-	n.hasReportedRequests.Store(count > 0)
 	if count > 0 && n.config.HasRole(api.RoleGateway) {
 		return &wire.DrainState{RemainingWork: fmt.Sprintf("it serves %d requests that began before the drain", count)}, nil
 	}
@@ -63,11 +86,7 @@ func (n *node) finishRequests(ctx context.Context) {
 		n.logger.Info("finishing open requests; a second signal stops the node at once")
 		ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
 		defer cancel()
-		hadReportedRequests := n.hasReportedRequests.Load()
 		(*shutDown)(ctx)
-		// A drain waits for a gateway whose last answer to it reported requests, so it needs another answer.
-		if hadReportedRequests || n.hasReportedRequests.Load() {
-			clock.Sleep(ctx, drainReportDuration)
-		}
+		n.reportFinishedDrain(ctx)
 	}
 }

@@ -57,8 +57,8 @@ type node struct {
 	// handler is mux, unless the gateway role has wrapped it.
 	handler http.Handler
 	limiter *httplimit.Limiter
-	// hasReportedRequests is set if the last call of GetDrainState counted open requests.
-	hasReportedRequests atomic.Bool
+	// openDrainID is that of the node's member.
+	openDrainID atomic.Uint64
 	// shutDownHTTP is nil until the port is open, drainStart unless the node drains, and the next two unless it is a host.
 	shutDownHTTP         atomic.Pointer[func(context.Context)]
 	drainStart           atomic.Pointer[time.Time]

@@ -125,7 +125,7 @@ func (n *node) addGateway() error {
 		Lease: n.addLease(wire.Role_ROLE_GATEWAY), HTTPAddress: n.httpAddress, DataDirectory: n.config.DataDirectory, AllowedRegistries: n.config.AllowedRegistries,
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Clock: n.clock, Tokens: n.config.Tokens, Logger: n.logger, Metrics: n.metrics,
 	})
-	n.handler, n.shedder, n.tasks = handler, shedder, append(n.tasks, run)
+	n.handler, n.shedder, n.tasks = handler, shedder, append(n.tasks, run, n.reportFinishedDrains)
 	n.addJoinRoutes()
 	// A draining gateway goes on serving, but tells its load balancer to stop sending.
 	n.readinessChecks = append(n.readinessChecks, func() error {

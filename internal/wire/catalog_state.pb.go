@@ -64,6 +64,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_ChangeRouting
 	//	*CatalogCommand_BeginLeave
 	//	*CatalogCommand_ForgetHostsAbsentBefore
+	//	*CatalogCommand_FinishDrain
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -404,6 +405,15 @@ func (x *CatalogCommand) GetForgetHostsAbsentBefore() int64 {
 	return 0
 }
 
+func (x *CatalogCommand) GetFinishDrain() *FinishDrainRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_FinishDrain); ok {
+			return x.FinishDrain
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -543,6 +553,11 @@ type CatalogCommand_ForgetHostsAbsentBefore struct {
 	ForgetHostsAbsentBefore int64 `protobuf:"varint,101,opt,name=forget_hosts_absent_before,json=forgetHostsAbsentBefore,proto3,oneof"`
 }
 
+type CatalogCommand_FinishDrain struct {
+	// Cluster version 7.
+	FinishDrain *FinishDrainRequest `protobuf:"bytes,102,opt,name=finish_drain,json=finishDrain,proto3,oneof"`
+}
+
 func (*CatalogCommand_Register_) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_EndEpochs_) isCatalogCommand_Operation() {}
@@ -602,6 +617,8 @@ func (*CatalogCommand_ChangeRouting) isCatalogCommand_Operation() {}
 func (*CatalogCommand_BeginLeave) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_ForgetHostsAbsentBefore) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_FinishDrain) isCatalogCommand_Operation() {}
 
 type CatalogCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -722,8 +739,10 @@ type CatalogNode struct {
 	Cell     string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	Draining bool                   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The last ended epoch of each role, and the time of the last end. Cluster version 2.
-	LastMembers   []*Member `protobuf:"bytes,3,rep,name=last_members,json=lastMembers,proto3" json:"last_members,omitempty"`
-	EndedUnixMs   int64     `protobuf:"varint,4,opt,name=ended_unix_ms,json=endedUnixMs,proto3" json:"ended_unix_ms,omitempty"`
+	LastMembers []*Member `protobuf:"bytes,3,rep,name=last_members,json=lastMembers,proto3" json:"last_members,omitempty"`
+	EndedUnixMs int64     `protobuf:"varint,4,opt,name=ended_unix_ms,json=endedUnixMs,proto3" json:"ended_unix_ms,omitempty"`
+	// Nonzero while a gateway may hold requests from before its drain, and different for each drain. Cluster version 7.
+	OpenDrainId   uint64 `protobuf:"varint,5,opt,name=open_drain_id,json=openDrainId,proto3" json:"open_drain_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +801,13 @@ func (x *CatalogNode) GetLastMembers() []*Member {
 func (x *CatalogNode) GetEndedUnixMs() int64 {
 	if x != nil {
 		return x.EndedUnixMs
+	}
+	return 0
+}
+
+func (x *CatalogNode) GetOpenDrainId() uint64 {
+	if x != nil {
+		return x.OpenDrainId
 	}
 	return 0
 }
@@ -1393,7 +1419,7 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\rrouting.proto\x1a\ftokens.proto\"\xc1\x13\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\rrouting.proto\x1a\ftokens.proto\"\x84\x14\n" +
 	"\x0eCatalogCommand\x12\x18\n" +
 	"\aversion\x18\x13 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
@@ -1433,7 +1459,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x0echange_routing\x18P \x01(\v2\x17.burst.v1.RoutingChangeH\x00R\rchangeRouting\x12!\n" +
 	"\vbegin_leave\x18d \x01(\x04H\x00R\n" +
 	"beginLeave\x12=\n" +
-	"\x1aforget_hosts_absent_before\x18e \x01(\x03H\x00R\x17forgetHostsAbsentBefore\x1a\x7f\n" +
+	"\x1aforget_hosts_absent_before\x18e \x01(\x03H\x00R\x17forgetHostsAbsentBefore\x12A\n" +
+	"\ffinish_drain\x18f \x01(\v2\x1c.burst.v1.FinishDrainRequestH\x00R\vfinishDrain\x1a\x7f\n" +
 	"\bRegister\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.burst.v1.RegisterRequestR\arequest\x12\x1b\n" +
 	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x12!\n" +
@@ -1463,12 +1490,13 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x0elast_change_id\x18\x06 \x01(\x04R\flastChangeId\x12%\n" +
 	"\x0etoken_revision\x18\a \x01(\x04R\rtokenRevision\x12*\n" +
 	"\x11has_issued_change\x18\x14 \x01(\bR\x0fhasIssuedChange\x12$\n" +
-	"\x0elast_loss_term\x18\x1e \x01(\x04R\flastLossTerm\"\x96\x01\n" +
+	"\x0elast_loss_term\x18\x1e \x01(\x04R\flastLossTerm\"\xba\x01\n" +
 	"\vCatalogNode\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x123\n" +
 	"\flast_members\x18\x03 \x03(\v2\x10.burst.v1.MemberR\vlastMembers\x12\"\n" +
-	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\"\xe9\x04\n" +
+	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\x12\"\n" +
+	"\ropen_drain_id\x18\x05 \x01(\x04R\vopenDrainId\"\xe9\x04\n" +
 	"\x0fCatalogFunction\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12<\n" +
 	"\x10retired_versions\x18\x02 \x03(\v2\x11.burst.v1.VersionR\x0fretiredVersions\x12\x1a\n" +
@@ -1543,13 +1571,14 @@ var file_catalog_state_proto_goTypes = []any{
 	(*DemandRecords)(nil),                 // 23: burst.v1.DemandRecords
 	(*LabelChange)(nil),                   // 24: burst.v1.LabelChange
 	(*RoutingChange)(nil),                 // 25: burst.v1.RoutingChange
-	(*Member)(nil),                        // 26: burst.v1.Member
-	(*Version)(nil),                       // 27: burst.v1.Version
-	(*FunctionConfig)(nil),                // 28: burst.v1.FunctionConfig
-	(*DemandHistory)(nil),                 // 29: burst.v1.DemandHistory
-	(*FunctionLabels)(nil),                // 30: burst.v1.FunctionLabels
-	(*Canary)(nil),                        // 31: burst.v1.Canary
-	(*RegisterRequest)(nil),               // 32: burst.v1.RegisterRequest
+	(*FinishDrainRequest)(nil),            // 26: burst.v1.FinishDrainRequest
+	(*Member)(nil),                        // 27: burst.v1.Member
+	(*Version)(nil),                       // 28: burst.v1.Version
+	(*FunctionConfig)(nil),                // 29: burst.v1.FunctionConfig
+	(*DemandHistory)(nil),                 // 30: burst.v1.DemandHistory
+	(*FunctionLabels)(nil),                // 31: burst.v1.FunctionLabels
+	(*Canary)(nil),                        // 32: burst.v1.Canary
+	(*RegisterRequest)(nil),               // 33: burst.v1.RegisterRequest
 }
 var file_catalog_state_proto_depIdxs = []int32{
 	12, // 0: burst.v1.CatalogCommand.refusal:type_name -> burst.v1.Refusal
@@ -1577,24 +1606,25 @@ var file_catalog_state_proto_depIdxs = []int32{
 	22, // 22: burst.v1.CatalogCommand.shorten_settings:type_name -> burst.v1.Empty
 	24, // 23: burst.v1.CatalogCommand.change_labels:type_name -> burst.v1.LabelChange
 	25, // 24: burst.v1.CatalogCommand.change_routing:type_name -> burst.v1.RoutingChange
-	26, // 25: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
-	27, // 26: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
-	27, // 27: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	28, // 28: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
-	29, // 29: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
-	30, // 30: burst.v1.CatalogFunction.labels:type_name -> burst.v1.FunctionLabels
-	31, // 31: burst.v1.CatalogFunction.canary:type_name -> burst.v1.Canary
-	11, // 32: burst.v1.CatalogFunction.aliases:type_name -> burst.v1.CatalogFunction.AliasesEntry
-	27, // 33: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	27, // 34: burst.v1.CatalogIntent.retired_runtimes:type_name -> burst.v1.Version
-	27, // 35: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	32, // 36: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	13, // 37: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	26, // 25: burst.v1.CatalogCommand.finish_drain:type_name -> burst.v1.FinishDrainRequest
+	27, // 26: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
+	28, // 27: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
+	28, // 28: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
+	29, // 29: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
+	30, // 30: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
+	31, // 31: burst.v1.CatalogFunction.labels:type_name -> burst.v1.FunctionLabels
+	32, // 32: burst.v1.CatalogFunction.canary:type_name -> burst.v1.Canary
+	11, // 33: burst.v1.CatalogFunction.aliases:type_name -> burst.v1.CatalogFunction.AliasesEntry
+	28, // 34: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	28, // 35: burst.v1.CatalogIntent.retired_runtimes:type_name -> burst.v1.Version
+	28, // 36: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	33, // 37: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	13, // 38: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }
@@ -1639,6 +1669,7 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_ChangeRouting)(nil),
 		(*CatalogCommand_BeginLeave)(nil),
 		(*CatalogCommand_ForgetHostsAbsentBefore)(nil),
+		(*CatalogCommand_FinishDrain)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

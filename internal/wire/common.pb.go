@@ -555,8 +555,10 @@ type Member struct {
 	IsLeaving bool `protobuf:"varint,12,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	// The highest cluster version of the binary. Cluster version 6.
 	SupportedVersion uint32 `protobuf:"varint,30,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in CatalogNode. Cluster version 7.
+	OpenDrainId   uint64 `protobuf:"varint,31,opt,name=open_drain_id,json=openDrainId,proto3" json:"open_drain_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -676,6 +678,13 @@ func (x *Member) GetIsLeaving() bool {
 func (x *Member) GetSupportedVersion() uint32 {
 	if x != nil {
 		return x.SupportedVersion
+	}
+	return 0
+}
+
+func (x *Member) GetOpenDrainId() uint64 {
+	if x != nil {
+		return x.OpenDrainId
 	}
 	return 0
 }
@@ -1178,7 +1187,7 @@ const file_common_proto_rawDesc = "" +
 	"\x0fcreated_unix_ms\x18\n" +
 	" \x01(\x03R\rcreatedUnixMs\x12#\n" +
 	"\rsnapshot_mode\x18\v \x01(\tR\fsnapshotMode\x12\x1b\n" +
-	"\tis_staged\x18P \x01(\bR\bisStaged\"\x87\x03\n" +
+	"\tis_staged\x18P \x01(\bR\bisStaged\"\xab\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x0e.burst.v1.RoleR\x04role\x12\x18\n" +
@@ -1194,7 +1203,8 @@ const file_common_proto_rawDesc = "" +
 	"\x04zone\x18\v \x01(\tR\x04zone\x12\x1d\n" +
 	"\n" +
 	"is_leaving\x18\f \x01(\bR\tisLeaving\x12+\n" +
-	"\x11supported_version\x18\x1e \x01(\rR\x10supportedVersion\"p\n" +
+	"\x11supported_version\x18\x1e \x01(\rR\x10supportedVersion\x12\"\n" +
+	"\ropen_drain_id\x18\x1f \x01(\x04R\vopenDrainId\"p\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +

@@ -127,6 +127,58 @@ func (x *LeaveRequest) GetEpoch() uint64 {
 	return 0
 }
 
+type FinishDrainRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	OpenDrainId   uint64                 `protobuf:"varint,2,opt,name=open_drain_id,json=openDrainId,proto3" json:"open_drain_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishDrainRequest) Reset() {
+	*x = FinishDrainRequest{}
+	mi := &file_membership_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishDrainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishDrainRequest) ProtoMessage() {}
+
+func (x *FinishDrainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_membership_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishDrainRequest.ProtoReflect.Descriptor instead.
+func (*FinishDrainRequest) Descriptor() ([]byte, []int) {
+	return file_membership_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FinishDrainRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FinishDrainRequest) GetOpenDrainId() uint64 {
+	if x != nil {
+		return x.OpenDrainId
+	}
+	return 0
+}
+
 type ExitReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	InstanceId    string                 `protobuf:"bytes,1,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
@@ -136,7 +188,7 @@ type ExitReport struct {
 
 func (x *ExitReport) Reset() {
 	*x = ExitReport{}
-	mi := &file_membership_proto_msgTypes[2]
+	mi := &file_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -148,7 +200,7 @@ func (x *ExitReport) String() string {
 func (*ExitReport) ProtoMessage() {}
 
 func (x *ExitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_membership_proto_msgTypes[2]
+	mi := &file_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -161,7 +213,7 @@ func (x *ExitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitReport.ProtoReflect.Descriptor instead.
 func (*ExitReport) Descriptor() ([]byte, []int) {
-	return file_membership_proto_rawDescGZIP(), []int{2}
+	return file_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ExitReport) GetInstanceId() string {
@@ -181,7 +233,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_membership_proto_msgTypes[3]
+	mi := &file_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +245,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_membership_proto_msgTypes[3]
+	mi := &file_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +258,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_membership_proto_rawDescGZIP(), []int{3}
+	return file_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RegisterResponse) GetEpoch() uint64 {
@@ -232,7 +284,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_membership_proto_msgTypes[4]
+	mi := &file_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +296,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_membership_proto_msgTypes[4]
+	mi := &file_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +309,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_membership_proto_rawDescGZIP(), []int{4}
+	return file_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RenewRequest) GetEpochs() []uint64 {
@@ -278,7 +330,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_membership_proto_msgTypes[5]
+	mi := &file_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +342,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_membership_proto_msgTypes[5]
+	mi := &file_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +355,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_membership_proto_rawDescGZIP(), []int{5}
+	return file_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RenewResponse) GetEndedEpochs() []uint64 {
@@ -332,7 +384,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_membership_proto_msgTypes[6]
+	mi := &file_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +396,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_membership_proto_msgTypes[6]
+	mi := &file_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +409,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_membership_proto_rawDescGZIP(), []int{6}
+	return file_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WatchRequest) GetRevision() uint64 {
@@ -390,7 +442,7 @@ type ViewUpdate struct {
 
 func (x *ViewUpdate) Reset() {
 	*x = ViewUpdate{}
-	mi := &file_membership_proto_msgTypes[7]
+	mi := &file_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +454,7 @@ func (x *ViewUpdate) String() string {
 func (*ViewUpdate) ProtoMessage() {}
 
 func (x *ViewUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_membership_proto_msgTypes[7]
+	mi := &file_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +467,7 @@ func (x *ViewUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewUpdate.ProtoReflect.Descriptor instead.
 func (*ViewUpdate) Descriptor() ([]byte, []int) {
-	return file_membership_proto_rawDescGZIP(), []int{7}
+	return file_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ViewUpdate) GetRevision() uint64 {
@@ -464,7 +516,10 @@ const file_membership_proto_rawDesc = "" +
 	"\vinstance_id\x18\x03 \x01(\tR\n" +
 	"instanceId\"$\n" +
 	"\fLeaveRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"-\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"L\n" +
+	"\x12FinishDrainRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
+	"\ropen_drain_id\x18\x02 \x01(\x04R\vopenDrainId\"-\n" +
 	"\n" +
 	"ExitReport\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\tR\n" +
@@ -487,14 +542,15 @@ const file_membership_proto_rawDesc = "" +
 	"last_epoch\x18\x02 \x01(\x04R\tlastEpoch\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12*\n" +
 	"\amembers\x18\x04 \x03(\v2\x10.burst.v1.MemberR\amembers\x12!\n" +
-	"\fended_epochs\x18\x05 \x03(\x04R\vendedEpochs2\xa9\x02\n" +
+	"\fended_epochs\x18\x05 \x03(\x04R\vendedEpochs2\xe7\x02\n" +
 	"\n" +
 	"Membership\x12A\n" +
 	"\bRegister\x12\x19.burst.v1.RegisterRequest\x1a\x1a.burst.v1.RegisterResponse\x128\n" +
 	"\x05Renew\x12\x16.burst.v1.RenewRequest\x1a\x17.burst.v1.RenewResponse\x123\n" +
 	"\n" +
 	"ReportExit\x12\x14.burst.v1.ExitReport\x1a\x0f.burst.v1.Empty\x120\n" +
-	"\x05Leave\x12\x16.burst.v1.LeaveRequest\x1a\x0f.burst.v1.Empty\x127\n" +
+	"\x05Leave\x12\x16.burst.v1.LeaveRequest\x1a\x0f.burst.v1.Empty\x12<\n" +
+	"\vFinishDrain\x12\x1c.burst.v1.FinishDrainRequest\x1a\x0f.burst.v1.Empty\x127\n" +
 	"\x05Watch\x12\x16.burst.v1.WatchRequest\x1a\x14.burst.v1.ViewUpdate0\x012J\n" +
 	"\n" +
 	"LeaseRelay\x12<\n" +
@@ -514,41 +570,44 @@ func file_membership_proto_rawDescGZIP() []byte {
 	return file_membership_proto_rawDescData
 }
 
-var file_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_membership_proto_goTypes = []any{
-	(*RegisterRequest)(nil),  // 0: burst.v1.RegisterRequest
-	(*LeaveRequest)(nil),     // 1: burst.v1.LeaveRequest
-	(*ExitReport)(nil),       // 2: burst.v1.ExitReport
-	(*RegisterResponse)(nil), // 3: burst.v1.RegisterResponse
-	(*RenewRequest)(nil),     // 4: burst.v1.RenewRequest
-	(*RenewResponse)(nil),    // 5: burst.v1.RenewResponse
-	(*WatchRequest)(nil),     // 6: burst.v1.WatchRequest
-	(*ViewUpdate)(nil),       // 7: burst.v1.ViewUpdate
-	(*Member)(nil),           // 8: burst.v1.Member
-	(*Empty)(nil),            // 9: burst.v1.Empty
+	(*RegisterRequest)(nil),    // 0: burst.v1.RegisterRequest
+	(*LeaveRequest)(nil),       // 1: burst.v1.LeaveRequest
+	(*FinishDrainRequest)(nil), // 2: burst.v1.FinishDrainRequest
+	(*ExitReport)(nil),         // 3: burst.v1.ExitReport
+	(*RegisterResponse)(nil),   // 4: burst.v1.RegisterResponse
+	(*RenewRequest)(nil),       // 5: burst.v1.RenewRequest
+	(*RenewResponse)(nil),      // 6: burst.v1.RenewResponse
+	(*WatchRequest)(nil),       // 7: burst.v1.WatchRequest
+	(*ViewUpdate)(nil),         // 8: burst.v1.ViewUpdate
+	(*Member)(nil),             // 9: burst.v1.Member
+	(*Empty)(nil),              // 10: burst.v1.Empty
 }
 var file_membership_proto_depIdxs = []int32{
-	8, // 0: burst.v1.RegisterRequest.member:type_name -> burst.v1.Member
-	8, // 1: burst.v1.ViewUpdate.members:type_name -> burst.v1.Member
-	0, // 2: burst.v1.Membership.Register:input_type -> burst.v1.RegisterRequest
-	4, // 3: burst.v1.Membership.Renew:input_type -> burst.v1.RenewRequest
-	2, // 4: burst.v1.Membership.ReportExit:input_type -> burst.v1.ExitReport
-	1, // 5: burst.v1.Membership.Leave:input_type -> burst.v1.LeaveRequest
-	6, // 6: burst.v1.Membership.Watch:input_type -> burst.v1.WatchRequest
-	4, // 7: burst.v1.LeaseRelay.Renew:input_type -> burst.v1.RenewRequest
-	9, // 8: burst.v1.PeerView.GetView:input_type -> burst.v1.Empty
-	3, // 9: burst.v1.Membership.Register:output_type -> burst.v1.RegisterResponse
-	5, // 10: burst.v1.Membership.Renew:output_type -> burst.v1.RenewResponse
-	9, // 11: burst.v1.Membership.ReportExit:output_type -> burst.v1.Empty
-	9, // 12: burst.v1.Membership.Leave:output_type -> burst.v1.Empty
-	7, // 13: burst.v1.Membership.Watch:output_type -> burst.v1.ViewUpdate
-	5, // 14: burst.v1.LeaseRelay.Renew:output_type -> burst.v1.RenewResponse
-	7, // 15: burst.v1.PeerView.GetView:output_type -> burst.v1.ViewUpdate
-	9, // [9:16] is the sub-list for method output_type
-	2, // [2:9] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	9,  // 0: burst.v1.RegisterRequest.member:type_name -> burst.v1.Member
+	9,  // 1: burst.v1.ViewUpdate.members:type_name -> burst.v1.Member
+	0,  // 2: burst.v1.Membership.Register:input_type -> burst.v1.RegisterRequest
+	5,  // 3: burst.v1.Membership.Renew:input_type -> burst.v1.RenewRequest
+	3,  // 4: burst.v1.Membership.ReportExit:input_type -> burst.v1.ExitReport
+	1,  // 5: burst.v1.Membership.Leave:input_type -> burst.v1.LeaveRequest
+	2,  // 6: burst.v1.Membership.FinishDrain:input_type -> burst.v1.FinishDrainRequest
+	7,  // 7: burst.v1.Membership.Watch:input_type -> burst.v1.WatchRequest
+	5,  // 8: burst.v1.LeaseRelay.Renew:input_type -> burst.v1.RenewRequest
+	10, // 9: burst.v1.PeerView.GetView:input_type -> burst.v1.Empty
+	4,  // 10: burst.v1.Membership.Register:output_type -> burst.v1.RegisterResponse
+	6,  // 11: burst.v1.Membership.Renew:output_type -> burst.v1.RenewResponse
+	10, // 12: burst.v1.Membership.ReportExit:output_type -> burst.v1.Empty
+	10, // 13: burst.v1.Membership.Leave:output_type -> burst.v1.Empty
+	10, // 14: burst.v1.Membership.FinishDrain:output_type -> burst.v1.Empty
+	8,  // 15: burst.v1.Membership.Watch:output_type -> burst.v1.ViewUpdate
+	6,  // 16: burst.v1.LeaseRelay.Renew:output_type -> burst.v1.RenewResponse
+	8,  // 17: burst.v1.PeerView.GetView:output_type -> burst.v1.ViewUpdate
+	10, // [10:18] is the sub-list for method output_type
+	2,  // [2:10] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_membership_proto_init() }
@@ -563,7 +622,7 @@ func file_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_membership_proto_rawDesc), len(file_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

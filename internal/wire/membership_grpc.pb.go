@@ -19,11 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Membership_Register_FullMethodName   = "/burst.v1.Membership/Register"
-	Membership_Renew_FullMethodName      = "/burst.v1.Membership/Renew"
-	Membership_ReportExit_FullMethodName = "/burst.v1.Membership/ReportExit"
-	Membership_Leave_FullMethodName      = "/burst.v1.Membership/Leave"
-	Membership_Watch_FullMethodName      = "/burst.v1.Membership/Watch"
+	Membership_Register_FullMethodName    = "/burst.v1.Membership/Register"
+	Membership_Renew_FullMethodName       = "/burst.v1.Membership/Renew"
+	Membership_ReportExit_FullMethodName  = "/burst.v1.Membership/ReportExit"
+	Membership_Leave_FullMethodName       = "/burst.v1.Membership/Leave"
+	Membership_FinishDrain_FullMethodName = "/burst.v1.Membership/FinishDrain"
+	Membership_Watch_FullMethodName       = "/burst.v1.Membership/Watch"
 )
 
 // MembershipClient is the client API for Membership service.
@@ -41,6 +42,8 @@ type MembershipClient interface {
 	ReportExit(ctx context.Context, in *ExitReport, opts ...grpc.CallOption) (*Empty, error)
 	// Leave drains a live epoch for good. Once it has ended, its node is not listed as absent.
 	Leave(ctx context.Context, in *LeaveRequest, opts ...grpc.CallOption) (*Empty, error)
+	// FinishDrain reports that a gateway has answered the requests from before its drain. Protocol 9.
+	FinishDrain(ctx context.Context, in *FinishDrainRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Watch sends what changed since a revision, then every later change.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ViewUpdate], error)
 }
@@ -93,6 +96,16 @@ func (c *membershipClient) Leave(ctx context.Context, in *LeaveRequest, opts ...
 	return out, nil
 }
 
+func (c *membershipClient) FinishDrain(ctx context.Context, in *FinishDrainRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Membership_FinishDrain_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *membershipClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ViewUpdate], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Membership_ServiceDesc.Streams[0], Membership_Watch_FullMethodName, cOpts...)
@@ -127,6 +140,8 @@ type MembershipServer interface {
 	ReportExit(context.Context, *ExitReport) (*Empty, error)
 	// Leave drains a live epoch for good. Once it has ended, its node is not listed as absent.
 	Leave(context.Context, *LeaveRequest) (*Empty, error)
+	// FinishDrain reports that a gateway has answered the requests from before its drain. Protocol 9.
+	FinishDrain(context.Context, *FinishDrainRequest) (*Empty, error)
 	// Watch sends what changed since a revision, then every later change.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[ViewUpdate]) error
 	mustEmbedUnimplementedMembershipServer()
@@ -150,6 +165,9 @@ func (UnimplementedMembershipServer) ReportExit(context.Context, *ExitReport) (*
 }
 func (UnimplementedMembershipServer) Leave(context.Context, *LeaveRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Leave not implemented")
+}
+func (UnimplementedMembershipServer) FinishDrain(context.Context, *FinishDrainRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishDrain not implemented")
 }
 func (UnimplementedMembershipServer) Watch(*WatchRequest, grpc.ServerStreamingServer[ViewUpdate]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
@@ -247,6 +265,24 @@ func _Membership_Leave_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Membership_FinishDrain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinishDrainRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).FinishDrain(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_FinishDrain_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).FinishDrain(ctx, req.(*FinishDrainRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Membership_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(WatchRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -280,6 +316,10 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Leave",
 			Handler:    _Membership_Leave_Handler,
+		},
+		{
+			MethodName: "FinishDrain",
+			Handler:    _Membership_FinishDrain_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

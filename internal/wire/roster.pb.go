@@ -162,6 +162,7 @@ type AbsentNode struct {
 	LastMembers   []*Member `protobuf:"bytes,2,rep,name=last_members,json=lastMembers,proto3" json:"last_members,omitempty"`
 	EndedUnixMs   int64     `protobuf:"varint,3,opt,name=ended_unix_ms,json=endedUnixMs,proto3" json:"ended_unix_ms,omitempty"`
 	Draining      bool      `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
+	HasOpenDrain  bool      `protobuf:"varint,5,opt,name=has_open_drain,json=hasOpenDrain,proto3" json:"has_open_drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +221,13 @@ func (x *AbsentNode) GetEndedUnixMs() int64 {
 func (x *AbsentNode) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *AbsentNode) GetHasOpenDrain() bool {
+	if x != nil {
+		return x.HasOpenDrain
 	}
 	return false
 }
@@ -287,13 +295,14 @@ const file_roster_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a?\n" +
 	"\x11PrewarmSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x95\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbb\x01\n" +
 	"\n" +
 	"AbsentNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\flast_members\x18\x02 \x03(\v2\x10.burst.v1.MemberR\vlastMembers\x12\"\n" +
 	"\rended_unix_ms\x18\x03 \x01(\x03R\vendedUnixMs\x12\x1a\n" +
-	"\bdraining\x18\x04 \x01(\bR\bdraining\"'\n" +
+	"\bdraining\x18\x04 \x01(\bR\bdraining\x12$\n" +
+	"\x0ehas_open_drain\x18\x05 \x01(\bR\fhasOpenDrain\"'\n" +
 	"\x11ForgetNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name2\x82\x01\n" +
 	"\x06Roster\x12<\n" +

@@ -31,5 +31,13 @@ A third tester (a model) found that the first version waited until the timeout f
 An open port now counts only in the current status, without an answer of the gateway, and if no live node has that address. The two tests have these cases.
 The drain of a gateway that hangs just before the command still waits until that process ends or is forgotten, because it may hold requests.
 
-**Open.** The repeat still exits with 0 if the port is unreachable, even for a second: 5 of 5 runs (`TestRepeatedDrainWaitsForAnUnreachableGateway`). Waiting for every gateway that went down while draining would block
-the repeat for one that was drained, stopped and powered off. To tell them apart, the catalog would have to store that a gateway's requests have ended.
+The repeat still exited with 0 if the port was unreachable, even for a second: 5 of 5 runs. Waiting for every gateway that went down while draining would block
+the repeat for one that was drained, stopped and powered off.
+
+## The catalog stores it
+
+Three patches had guessed one fact, so cluster version 7 records it: the drain of a live gateway is open until that gateway reports the end of its earlier requests, which it also does just before it exits.
+The command's memory of earlier answers, the probe of the port and the wait of 3 s are deleted. Each drain has an ID, so a late report cannot close the one that follows an undo.
+Until an upgrade is finalized no drain is recorded, and one of a gateway that goes down returns with "its open requests are unknown".
+
+`TestRepeatedDrainWaitsForAnUnreachableGateway` now runs on a real cluster.

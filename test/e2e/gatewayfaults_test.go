@@ -131,3 +131,40 @@ func TestDeployWaitsForTheFirstHost(t *testing.T) {
 	require.Contains(t, response, "no host is available")
 	require.GreaterOrEqual(t, time.Since(startTime), 5*time.Second)
 }
+
+func TestRepeatedDrainWaitsForAnUnreachableGateway(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1, Gateways: 2, Stores: 1, Schedulers: 1})
+	name, config := cluster.NodeNames(api.RoleGateway)[0], cluster.ClientConfig()
+	deployment := newPythonDeployment(t, "shop", "import time\ndef handler(event, context):\n    time.sleep(600)\n")
+	deployment.TimeoutMs = 600_000
+	cluster.deploy(t, deployment)
+	request := urlRequest{"POST", config.Endpoints[0] + "/v1/functions/shop/invocations", "{}", newHeader("Authorization", "Bearer "+config.Token, api.HeaderIdempotencyKey, "order")}
+	request.expect(t, http.StatusAccepted)
+	operator, err := client.New(client.Config{Endpoints: config.Endpoints[1:], Token: config.Token}) // Its own requests must not count.
+	require.NoError(t, err)
+	defer operator.Close()
+	// A request that is refused, or that arrives after the drain, holds nothing up, so the drain is undone and repeated.
+	require.Eventually(t, func() bool {
+		undoErr := operator.SetDraining(t.Context(), name, false)
+		sendRawRequest(t, config.Endpoints[0], config.Token, http.MethodGet, "/v1/functions/shop/invocations/order?wait=10m", "")
+		drainErr := operator.SetDraining(t.Context(), name, true)
+		status, _ := operator.GetStatus(t.Context())
+		return undoErr == nil && drainErr == nil && slices.ContainsFunc(status.Nodes, func(node api.Node) bool { return strings.Contains(node.RemainingWork, "it serves") })
+	}, waitTimeout, pollInterval)
+	waitUntilAbsent := func() {
+		cluster.waitForStatus(t, func(status api.Status) bool {
+			return slices.ContainsFunc(status.AbsentNodes, func(node api.Node) bool { return node.Name == name })
+		})
+	}
+	require.NoError(t, cluster.Kill(t.Context(), name))
+	waitUntilAbsent()
+	output, err := cluster.newCommand(t, "drain", name, "--timeout", "2s").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "has not finished")
+
+	require.NoError(t, cluster.Restart(t.Context(), name))
+	runCommand(t, cluster.newCommand(t, "drain", name))
+	require.NoError(t, cluster.Stop(t.Context(), name))
+	waitUntilAbsent()
+	runCommand(t, cluster.newCommand(t, "drain", name))
+}

@@ -47,8 +47,8 @@ var (
 	// lastOfVersion4 was deployed between two releases.
 	lastOfVersion4 = newBuild("8b4118d")
 	current        = newBuild("current")
-	// previousVersion runs beside current.
-	previousVersion = current
+	// previousVersion is a commit whose latest cluster version is clusterversion.Oldest. After a release, it is that release.
+	previousVersion = newBuild("e3cbc0b0")
 	// releasedExamples has one example for each runtime.
 	releasedExamples = []examples.Example{examples.SeatHold, examples.SeatHoldNode, examples.Payment}
 )

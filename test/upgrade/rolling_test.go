@@ -4,28 +4,48 @@ package upgrade
 
 import (
 	"os"
-	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/localcluster"
+	"github.com/burst-runtime/burst/internal/transport"
 )
 
 // After each step the verifier waits for full replication, which needs equal checksums. Without a snapshot, the stores of both
 // builds have computed those from one log.
 func TestUpgradeAndRollbackNodeByNodeUnderLoad(t *testing.T) {
 	t.Parallel()
-	firstBinary := filepath.Join(t.TempDir(), "burst")
-	mustRun(".", "cp", previousVersion.getBinary(), firstBinary)
-	cluster, err := localcluster.Up(t.Context(), localcluster.Options{Directory: t.TempDir(), Binary: firstBinary, Hosts: 2, Slots: 32})
+	cluster, err := localcluster.Up(t.Context(), localcluster.Options{Directory: t.TempDir(), Binary: previousVersion.getBinary(), Hosts: 2, Slots: 32})
 	require.NoError(t, err)
 	c := adoptCluster(t, cluster)
+	waitForVersion := func(expected uint32) {
+		require.Eventually(t, func() bool {
+			status, err := c.client.GetStatus(t.Context())
+			return err == nil && status.ClusterVersion == expected
+		}, waitTimeout, 50*time.Millisecond)
+	}
+	waitForVersion(clusterversion.Oldest)
 	c.verifyUpgrade(t, previousVersion, "--upgrade-and-roll-back", "1", 3*len(c.ListNodes())+1)
 	for _, store := range c.NodeNames(api.RoleStore) {
 		log, err := os.ReadFile(c.LogPath(store))
 		require.NoError(t, err)
 		require.NotContains(t, string(log), "installing a snapshot", "%s must have applied the log", store)
+	}
+
+	// The verifier has finalized the upgrade.
+	waitForVersion(clusterversion.Latest)
+	for name, expected := range map[string]string{"store-0": "unsupported format", "scheduler-0": transport.ErrProtocolMismatch.Error()} {
+		require.NoError(t, c.Stop(t.Context(), name))
+		_ = c.RestartWithBinary(t.Context(), name, previousVersion.getBinary()) // The store exits.
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			log, err := os.ReadFile(c.LogPath(name))
+			require.NoError(t, err)
+			require.Contains(t, string(log), expected)
+		}, waitTimeout, 50*time.Millisecond)
 	}
 }

@@ -85,7 +85,7 @@ func (l *leader) commitStoreDrain(ctx context.Context, request *wire.SetDraining
 	return command.ChangeId, isDown, err
 }
 
-func (s *state) drainStore(store kv.ReadWriter, changeID uint64, drain *wire.CatalogCommand_DrainStore) outcome {
+func (s *state) drainStore(store kv.ReadWriter, changeID uint64, drain *wire.CatalogCommand_DrainStore, version uint32) outcome {
 	name := drain.Request.Name
 	staying := slices.DeleteFunc(drain.ActiveStores, func(other string) bool { return s.storeRemovals.rows[other] != nil })
 	switch isStaying := slices.Contains(staying, name); {
@@ -99,7 +99,7 @@ func (s *state) drainStore(store kv.ReadWriter, changeID uint64, drain *wire.Cat
 	if s.nodes.rows[name] == nil { // The node has no other role.
 		return outcome{}
 	}
-	return s.setDraining(store, drain.Request)
+	return s.setDraining(store, drain.Request, version)
 }
 
 func (s *state) finishStoreRemoval(store kv.ReadWriter, changeID uint64, name string) outcome {

@@ -2,13 +2,11 @@ package catalog
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -43,7 +41,7 @@ func (s *state) register(store kv.ReadWriter, command *wire.CatalogCommand_Regis
 	}
 	s.nodes.set(store, member.Name, node)
 	s.counters.LastEpoch++
-	member.Epoch, member.Draining = s.counters.LastEpoch, node.Draining
+	member.Epoch, member.Draining, member.OpenDrainId = s.counters.LastEpoch, node.Draining, node.OpenDrainId
 	s.members.set(store, member.Epoch, request)
 	s.recordMemberChange(member.Epoch)
 	return outcome{member: member}
@@ -101,21 +99,13 @@ func (s *state) endEpochs(store kv.ReadWriter, epochs []uint64) outcome {
 	return outcome{}
 }
 
-func (s *state) setDraining(store kv.ReadWriter, request *wire.SetDrainingRequest) outcome {
+func (s *state) setDraining(store kv.ReadWriter, request *wire.SetDrainingRequest, version uint32) outcome {
 	if s.nodes.rows[request.Name] == nil {
 		return outcome{err: status.Errorf(codes.NotFound, "no host, scheduler or gateway is named %q", request.Name)}
 	}
 	node := s.nodes.copyRow(request.Name)
-	node.Draining = request.Draining
-	s.nodes.set(store, request.Name, node)
-	for _, epoch := range slices.Sorted(maps.Keys(s.members.rows)) {
-		if row := s.members.rows[epoch]; row.Member.Name == request.Name {
-			row = proto.CloneOf(row)
-			row.Member.Draining = request.Draining || row.Member.IsLeaving
-			s.members.set(store, epoch, row)
-			s.recordMemberChange(epoch)
-		}
-	}
+	node.Draining, node.OpenDrainId = request.Draining, s.selectOpenDrainID(request, version)
+	s.setDrainState(store, request.Name, node)
 	return outcome{}
 }
 

@@ -61,7 +61,7 @@ func (s server) GetRoster(_ context.Context, request *wire.RosterRequest) (*wire
 	for name, node := range s.state.nodes.rows {
 		if !isLive[name] && !hasLeft(node) {
 			report.AbsentNodes = append(report.AbsentNodes,
-				&wire.AbsentNode{Name: name, LastMembers: node.LastMembers, EndedUnixMs: node.EndedUnixMs, Draining: node.Draining})
+				&wire.AbsentNode{Name: name, LastMembers: node.LastMembers, EndedUnixMs: node.EndedUnixMs, Draining: node.Draining, HasOpenDrain: node.OpenDrainId != 0})
 		}
 	}
 	if request.ListsFunctions && report.IsLeader {

@@ -159,9 +159,11 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 	case *wire.CatalogCommand_ForgetNode:
 		return applyChange(describeForgetting(id, operation.ForgetNode), func() outcome { return s.forgetNode(store, operation.ForgetNode) })
 	case *wire.CatalogCommand_SetDraining:
-		return applyChange(describeDrain(id, operation.SetDraining), func() outcome { return s.setDraining(store, operation.SetDraining) })
+		return applyChange(describeDrain(id, operation.SetDraining), func() outcome { return s.setDraining(store, operation.SetDraining, command.Version) })
 	case *wire.CatalogCommand_DrainStore_:
-		return applyChange(describeDrain(id, operation.DrainStore.Request), func() outcome { return s.drainStore(store, id, operation.DrainStore) })
+		return applyChange(describeDrain(id, operation.DrainStore.Request), func() outcome { return s.drainStore(store, id, operation.DrainStore, command.Version) })
+	case *wire.CatalogCommand_FinishDrain:
+		return s.finishDrain(store, operation.FinishDrain)
 	case *wire.CatalogCommand_FinishStoreRemoval:
 		return s.finishStoreRemoval(store, id, operation.FinishStoreRemoval)
 	case *wire.CatalogCommand_BeginChange:
