@@ -49,6 +49,7 @@ missing between its grant and its next request, while it scans, after a change o
 Exact order costs about six calls for each event, and serializes the promotions. That is free at a cap of 1, where the next record is selected while the last one runs. Other functions get a tolerance of 250 ms, so a round of 11 calls
 covers 250 ms of arrivals. A sparse backlog still drains one record for each commit, which is about 100 times as fast as it grew. The watermark advances at the commit and not at the proposal, because a pause can fail a promotion.
 A shard that does not answer for a second is overtaken: stopping every queue for one shard's outage would be worse.
+The first version missed a shard that answers but cannot promote, for lack of space or with 1,024 retries waiting, which then held all the others. It now lets them pass after the same second.
 
 An arrival with `--queue-timeout` takes the ordinary path, and is queued where it would have been refused, or if its shard has waiting requests. Queueing every request would cost the checkout a commit and its pooled credits.
 It cannot overtake another shard's line, because the scheduler gives a freed slot to a waiting offer before it reads the next request.

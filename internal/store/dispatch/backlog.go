@@ -9,15 +9,13 @@ import (
 
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/change"
+	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // This file implements coordinator.BacklogEnvironment.
-
-// backlogProgressTimeout is how long the other shards wait for one without a leader before they overtake its records.
-const backlogProgressTimeout = time.Second
 
 func (l *leader) GetClusterTime() time.Time { return l.service.config.Clock.Now() }
 
@@ -49,7 +47,7 @@ func (l *leader) ReserveEventStart() time.Duration { return l.service.pacer.rese
 
 func (l *leader) AwaitBacklogProgress(request *wire.BacklogProgressRequest, done func(*wire.BacklogProgress)) {
 	go func() {
-		progress := callShard(l, request.Shard, backlogProgressTimeout, wire.LedgerClient.AwaitBacklogProgress, request)
+		progress := callShard(l, request.Shard, coordinator.MaxShardWait, wire.LedgerClient.AwaitBacklogProgress, request)
 		l.post(func() { done(progress) })
 	}()
 }

@@ -41,7 +41,7 @@ func (l *simLeader) ListBacklogItems(partition ledger.Partition, after ledger.Ba
 
 // AwaitBacklogProgress repeats the call for a second, as the router does.
 func (l *simLeader) AwaitBacklogProgress(request *wire.BacklogProgressRequest, done func(*wire.BacklogProgress)) {
-	deadline := l.world.now + time.Second
+	deadline := l.world.now + MaxShardWait
 	var callShard func()
 	callShard = func() {
 		callFromLeader(l, func(reply func(*wire.BacklogProgress)) {

@@ -16,6 +16,8 @@ const (
 	maxOvertaking = 250 * time.Millisecond
 	// progressWaitTimeout is how long a request waits for the watermark, so that a slow shard does not appear silent.
 	progressWaitTimeout = 100 * time.Millisecond
+	// MaxShardWait is how long the other shards wait for one that is silent or blocked before they overtake its records.
+	MaxShardWait = time.Second
 )
 
 // dueOrder is a partition's state of the order between shards.
@@ -23,6 +25,8 @@ type dueOrder struct {
 	// peers is indexed by the shard's number less one.
 	peers           []peerProgress
 	progressWaiters []*progressWaiter
+	// blockedSince is zero unless isShardBlocked was true at the last servePartition.
+	blockedSince time.Time
 }
 
 // peerProgress is what the last request to another shard has returned.
@@ -93,10 +97,18 @@ func (c *Coordinator) measureProgress(p *partition, dueUnixNs int64) *wire.Backl
 	if p != nil && !p.isComplete {
 		watermark = min(watermark, p.scannedTo.DueUnixNs)
 	}
+	if p != nil && !p.blockedSince.IsZero() && c.env.Now().Sub(p.blockedSince) >= MaxShardWait {
+		watermark = max(watermark, dueUnixNs) // A later one would be cached beyond the end of the block.
+	}
 	return &wire.BacklogProgress{WatermarkUnixNs: watermark}
 }
 
 func (c *Coordinator) reportProgress(p *partition) {
+	if len(p.head) == 0 || !c.isShardBlocked(p.Function) {
+		p.blockedSince = time.Time{}
+	} else if p.blockedSince.IsZero() {
+		p.blockedSince = c.env.Now()
+	}
 	p.progressWaiters = slices.DeleteFunc(p.progressWaiters, func(waiter *progressWaiter) bool {
 		progress := c.measureProgress(p, waiter.dueUnixNs)
 		isReached := progress.WatermarkUnixNs >= waiter.dueUnixNs

@@ -66,20 +66,38 @@ func TestDueOrderSurvivesChangesOfLeader(t *testing.T) {
 	}
 }
 
-func TestShardWithoutLeaderDelaysOnlyItsOwnEvents(t *testing.T) {
+func TestShardThatCannotStartEventsDelaysOnlyItsOwn(t *testing.T) {
 	t.Parallel()
-	w := newQuietWorld(t, worldConfig{shardCount: 4, hostCount: 1, slotCount: 4}, 0, 10*time.Millisecond)
-	resumeFunction, otherCount := queueEventsDuringPause(w, 0, 60, 400*time.Millisecond), 0
-	for key := range w.checker.histories {
-		if w.findShard(key) != w.shards[0] {
-			otherCount++
+	for cause, stopShard := range map[string]func(*simShard) (restoreShard func()){
+		"no leader": func(shard *simShard) func() {
+			shard.getCurrentLeader().isStopped = true
+			return func() { shard.replaceLeader(0) }
+		},
+		"waiting retries": func(shard *simShard) func() {
+			queue := shard.getCurrentLeader().coordinator.getQueue(testFunction)
+			queue.delayedCount += maxDelayedCount
+			return func() { queue.delayedCount -= maxDelayedCount }
+		},
+	} {
+		for _, maxConcurrency := range []uint32{0, 1} {
+			w := newQuietWorld(t, worldConfig{shardCount: 4, hostCount: 1, slotCount: 4}, maxConcurrency, 10*time.Millisecond)
+			resumeFunction, otherCount := queueEventsDuringPause(w, maxConcurrency, 60, 400*time.Millisecond), 0
+			shard := w.shards[0]
+			if shard == w.findShard(ledger.Key{Function: testFunction}) { // It owns the cap.
+				shard = w.shards[1]
+			}
+			for key := range w.checker.histories {
+				if w.findShard(key) != shard {
+					otherCount++
+				}
+			}
+			restoreShard := stopShard(shard)
+			resumeFunction()
+			w.advanceTime(10 * time.Second)
+			require.Len(t, w.checker.promotions, otherCount, "%s, max concurrency %d", cause, maxConcurrency)
+			restoreShard()
+			w.advanceTime(time.Minute)
+			require.Len(t, w.checker.promotions, 60, "%s, max concurrency %d", cause, maxConcurrency)
 		}
 	}
-	w.shards[0].getCurrentLeader().isStopped = true
-	resumeFunction()
-	w.advanceTime(10 * time.Second)
-	require.Len(t, w.checker.promotions, otherCount)
-	w.shards[0].replaceLeader(0)
-	w.advanceTime(time.Minute)
-	require.Len(t, w.checker.promotions, 60)
 }

@@ -208,8 +208,12 @@ func (c *Coordinator) takeEventStart(p *partition) bool {
 
 // isPromotionBlocked applies those reasons to refuse an arrival that need no other node.
 func (c *Coordinator) isPromotionBlocked(function string) bool {
-	return c.config.Ledger.IsPaused(function) || c.getQueue(function).delayedCount >= maxDelayedCount ||
-		c.findLongQueue(function) != "" || c.env.GetSpaceShortage(function, false) != ""
+	return c.config.Ledger.IsPaused(function) || c.isShardBlocked(function)
+}
+
+// isShardBlocked covers the reasons that may not apply to the other shards.
+func (c *Coordinator) isShardBlocked(function string) bool {
+	return c.getQueue(function).delayedCount >= maxDelayedCount || c.findLongQueue(function) != "" || c.env.GetSpaceShortage(function, false) != ""
 }
 
 // selectVersion does not check the caller again, whose request has been accepted.
