@@ -77,6 +77,8 @@ func TestLambdaManagementAPI(t *testing.T) {
 	assert.Equal(t, []string{"1", base64.StdEncoding.EncodeToString(hash[:])}, []string{*created.Version, *created.CodeSha256})
 	_, err = sdk.CreateFunction(ctx, &creation)
 	require.ErrorContains(t, err, "ResourceConflictException")
+	_, err = sdk.UpdateFunctionConfiguration(ctx, &lambda.UpdateFunctionConfigurationInput{FunctionName: name, SnapStart: &types.SnapStart{ApplyOn: "Always"}})
+	require.ErrorContains(t, err, "SnapStart.ApplyOn")
 
 	t.Run("an update keeps the other settings, and a published version its code", func(t *testing.T) {
 		c.updateConfig(t, "shop", map[string]any{"max_concurrency": 7})

@@ -55,6 +55,9 @@ func (s *settings) take(f fields) error {
 		"MemorySize": &s.memoryMB, "Timeout": &s.timeoutSeconds, "Environment": &s.environment,
 		"SnapStart": &s.snapStart, "ImageConfig": &imageConfig,
 	})
+	if s.snapStart != nil && !slices.Contains([]string{"", "None", "PublishedVersions"}, s.snapStart.ApplyOn) {
+		return newParameterError("SnapStart.ApplyOn is %.80q, expected None or PublishedVersions", s.snapStart.ApplyOn)
+	}
 	if s.hasImageConfig = imageConfig != nil; err != nil || !s.hasImageConfig {
 		return err
 	}
