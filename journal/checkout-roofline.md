@@ -58,13 +58,14 @@ must fit into the first 100 ms, which are 1.6 core-seconds for 40 orders: 40 ms 
 
 ## The result
 
-[performance.md](../docs/performance.md#a-checkout-on-16-cores) has the last comparison. The steps to it, on 16 cores of an idle AMD EPYC machine, in single runs except the last row:
+[performance.md](../docs/performance.md#a-checkout-on-16-cores) has the last comparison. The steps to it, on 16 cores of an idle AMD EPYC machine, in single runs except the last two rows:
 
 | Commit | Added | Result |
 | --- | --- | --- |
 | `b27bfbe` | [A cheaper host](cheap-host.md) | With various settings, and two clusters at once on separate cores, 3 of 7 runs at 150 a second collapsed. The others used 56 to 61 ms for each order. Both runs at 300 collapsed. |
 | `39dd4cf` | Prepared first requests, cheaper rounds | 150 a second at a p99 of 109 to 122 ms, with 44 ms. 250 with a new Redis connection for each call, with 42 ms. Goodput 211 at 300, and 127 at 400. |
 | `08d663e` | Admission by CPU cost | Goodput 348 to 358 at 400, with 34 to 35 ms. |
+| `f1df263` | [Restores that follow the free CPUs](cpu-overload.md#a-second-design-restores-follow-the-free-cpus), versions installed ahead, cheaper calls and rounds | Goodput 378, 372 and 382 at 400, with 33 to 35 ms. At 1,200 it was 412, 427 and 416, and with a crash 375, 328 and 406. |
 
 That machine ran `315b97f` at 150 a second without a collapse, in one run, so the first row's collapses owe something to its neighbours, for which its CPUs waited up to a seventh as long as they ran.
 35 ms is 1.9 times the bound above. The handlers take 14 ms against the floor's 8.7, because each copy serves about 30 orders in the step. Hosts and stores take 19, mostly in wake-ups between threads and processes.
