@@ -87,7 +87,7 @@ Expiry and timeouts are the only ones. A wrong clock can end an invocation early
 | --- | --- | --- |
 | A million events, each with one result, through kills | `TestLoadOfQueuedEvents`: 1,000,000 from the Go SDK, all with one result. They drained at 3,745 a second while two stores, both hosts and both gateways were killed in turn. A second million, on three cores, also had two stores and their gateway killed during the calls, with the same outcome. | Met |
 | The stores' memory stays flat | Go's heap goal was 282 to 289 MiB with 250,000 queued, 293 to 296 with a million, and 289 to 294 after their results. Anonymous memory rose from 290 to 410 and 720 MiB. | Met for the heap. The rest is outside it, and within Pebble's cache of 512 MiB, which was still filling. |
-| Enqueueing is as fast as invoking | `TestLoadOfEnqueueing`, alternately, 800 senders and 1,200 slots: 27,160, 27,302 and 26,118 a second, against 19,706, 20,373 and 20,879. The SDK enqueued 13,500 to 19,100 through one gateway. | Met with the same client |
+| Enqueueing is as fast as invoking | `TestLoadOfEnqueueing`, alternately, 800 senders and 1,200 slots: 27,160, 27,302 and 26,118 a second, against 19,706, 20,373 and 20,879. The SDK enqueued 13,500 to 19,100 through one gateway. | Met with the same client. `burst bench sustained --reuse`, offered 27,000 a second on as many slots, was overloaded and refused half; its ceiling was not searched for. |
 | A failover is as quick with the backlog | 40 invocations from a store's kill took 33 and 34 ms without it, and 26 and 32 ms with a million | Met |
 | Of 2,000 buyers for 50 slots, none is overtaken by one who arrived a second later | `TestLoadOfWaitingBuyers`: at most 48 ms later, and 240 ms under a cap of 40. Before the watermarks, 45 and 290 ms, at the same throughput. | Met |
 | They are accepted within 50 ms | p99 4.3 ms, and 6.2 ms under the cap | Met. On three busy cores it had been 88 ms, which I wrongly blamed on the polling of the cap's owner. |

@@ -73,3 +73,24 @@ With empty caches its first invocation took 445 ms at the client, for a working 
 
 Whiteouts, hard and symbolic links, zstd layers, links that point out of the root, and 16 kinds of zip file gave the right files or a refusal with the cause.
 A `bootstrap` that needs `curl` fails on a runtime made from a machine's files when it comes through the API. Adding `curl` would put its libraries into every Go function's version.
+
+## On an idle machine
+
+A 32-core AMD EPYC virtual machine with a default local cluster of 4 hosts. Eight one-line changes of a Python function were deployed back to back, in three alternating runs of each commit.
+
+| `burst deploy`, ms | First | The next seven |
+| --- | --- | --- |
+| A random host builds (`d34b75d8`) | 1,183, 982, 956 | 771 to 1,325; 7 of 21 over a second |
+| The last host builds (`0d009609`) | 979, 1,054, 1,005 | 708 to 862 |
+
+The goal of a second is met while the host's caches are warm, which is 20 s for the encodings and two minutes for the chunks. A change after a longer pause is like the first, at about a second.
+The time is spread evenly over extraction, the snapshot, chunking and the trial copies. Seeding the encodings from the runtime's manifest would help most on few cores, and was not built.
+
+`TestLoadOfAnImageAndAZip` starts 640 restores a second from silence, at once after a deploy to empty caches, on 12 hosts. The zip and the image alternated three times.
+
+| ms | Start p50 | Start p99 | Overhead p50 | Overhead p99 |
+| --- | --- | --- | --- | --- |
+| Zip | 26, 2.2, 2.4 | 435, 147, 36 | 148, 16, 17 | 578, 754, 512 |
+| Image | 2.3, 2.3, 3.6 | 141, 71, 60 | 30, 19, 58 | 696, 620, 836 |
+
+Neither is ahead by more than the runs differ. The first row's first run is also the cluster's first load.
