@@ -121,4 +121,4 @@ The goal is still **missed** by default. Primed, Next.js meets it and Express is
 | Immortal objects (Python 3.12, 3.14), whose reference counts are not written | 28 to 39% of the pages and 2 ms of 16. Only for code, types and strings: 10 to 25% of the pages. | Dropped: finalizers would never run, and the safe part gains about 1 ms. |
 | Populating the pages that are read | Not built. It would only move 2 ms from the invocation to a restore that already outlasts the acceptance. | |
 
-A bundled SDK stays cold by default, because nothing names its classes.
+A bundled SDK stays cold by default, because nothing names its classes. Next.js 14 and 16 gain nothing (97 and 57 ms); the cause was not examined.

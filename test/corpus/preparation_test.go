@@ -45,6 +45,10 @@ func TestPreparationOfNodeLibrariesRunsNoCodeOfTheFunction(t *testing.T) {
 		"Axios's defaults":       {`const axios = require("axios"); axios.defaults.adapter = () => callCount++; axios.interceptors.request.use(() => callCount++);`, "[true, 0]"},
 		"Axios's method":         {`require("axios").Axios.prototype.request = () => callCount++;`, "[true, 0]"},
 		"replaced HTTPS request": {`require("node:https").request = () => callCount++;`, "[false, 0]"},
+		"replaced lookup":        {`require("node:dns").lookup = (_name, _options, done) => done(new Error(callCount++));`, "[false, 0]"},
+		"replaced connect":       {`require("node:net").Socket.prototype.connect = () => callCount++;`, "[false, 0]"},
+		"replaced TLS context":   {`require("node:tls").createSecureContext = () => callCount++;`, "[false, 0]"},
+		"performance observer":   {`new PerformanceObserver(() => callCount++).observe({ entryTypes: ["http"] });`, "[false, 0]"},
 		"own dispatcher":         {`require("undici").setGlobalDispatcher({ dispatch: () => callCount++ });`, "[true, 0]"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -56,7 +60,8 @@ let callCount = 0;
 require("serverless-http")(express().use(() => callCount++));
 new S3Client().middlewareStack.add(() => () => callCount++);
 `+program.source+`
-exports.handler = async () => [Object.keys(require.cache).some((path) => path.endsWith("iconv-lite/encodings/index.js")), callCount];`)
+exports.handler = async () => [Object.keys(require.cache).some((path) => path.endsWith("iconv-lite/encodings/index.js")),
+  callCount + performance.getEntriesByType("resource").length];`)
 			f.withServer(func(http.ResponseWriter, *http.Request) { t.Error("the function's server got a request") })
 			require.JSONEq(t, program.expected, f.deployAs(barrier.Full).restore().call("0"))
 		})

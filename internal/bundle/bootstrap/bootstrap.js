@@ -21,7 +21,7 @@ const { Invocation } = require("./invocation.js");
 const { loadHandler } = require("./loader.js");
 const { configureLogging, REQUEST_ID } = require("./logging.js");
 const { closeDebugger } = require("./pools.js");
-const { loadFetch, prepareLibraries } = require("./preparation.js");
+const { loadFetch, prepareLibraries, watchForTracing } = require("./preparation.js");
 const { findLateCompletion } = require("./reachability.js");
 const { prepareSnapshot, reseed, startTracking } = require("./reseed.js");
 const hooks = require("./snapshot-restore.js");
@@ -286,6 +286,8 @@ async function main() {
   }
   if (MODE === "early") {
     require("./early.js").observeBarriers(stopAtBarrier);
+  } else if (MODE === "full") {
+    watchForTracing();
   }
   const handler = await loadHandler(process.env.LAMBDA_TASK_ROOT, process.env._HANDLER);
   lateCompletion = findLateCompletion(handler, process.env.LAMBDA_TASK_ROOT);

@@ -7,8 +7,10 @@
 const { hasSubscribers } = require("node:diagnostics_channel");
 const { once } = require("node:events");
 const { readFileSync } = require("node:fs");
+const { Socket } = require("node:net");
 
 const { waitForIO } = require("./connections.js");
+const { observeCalls } = require("./patches.js");
 const prepared = require("./prepared-requests.js");
 
 const ROUND_COUNT = 30;
@@ -21,22 +23,40 @@ const DISPATCHER = Symbol.for("undici.globalDispatcher.1");
 const { clearTimeout, fetch, setTimeout } = globalThis; // the function may replace them
 
 let defaultDispatcher;
+let hasNetworkObserver = false;
+let trackedConnect;
+
+/** Must precede the function's imports. */
+function watchForTracing() {
+  trackedConnect = Socket.prototype.connect;
+  observeCalls(require("node:perf_hooks").PerformanceObserver.prototype, "observe", (_observer, [options]) => {
+    hasNetworkObserver ||= /\b(dns|http|net|resource)\b/.test([options?.type, options?.entryTypes]);
+  });
+}
+
+const hasOwnSecureContext = () => /configSecureContext/.test(require("node:tls").createSecureContext);
 
 function isTraced() {
   const http = require("node:http");
   return (
+    hasNetworkObserver ||
+    Socket.prototype.connect !== trackedConnect ||
+    !hasOwnSecureContext() ||
     TRACING_CHANNELS.some(hasSubscribers) ||
     Object.keys(require.cache).some((path) => TRACING_MODULE.test(path)) ||
     !/return new ClientRequest\(/.test(http.request) ||
     !/return new Server\(/.test(http.createServer) ||
     !/(new |Construct\()ClientRequest\b/.test(require("node:https").request) ||
     !/normalizeConnectArgs/.test(require("node:tls").connect) ||
+    !/GetAddrInfoReqWrap/.test(require("node:dns").lookup) ||
+    !/new Hash\(/.test(require("node:crypto").createHash) ||
     Object.hasOwn(http.Server.prototype, "emit")
   );
 }
 
 /** The function may have given fetch a proxy or interceptors through the package undici. */
-function listFetchRequests(url) {
+function listFetchRequests(url, closers) {
+  closers.push(() => performance.clearResourceTimings(`${url}/`));
   const isOwn = fetch !== undefined && fetch === globalThis.fetch && globalThis[DISPATCHER] === defaultDispatcher;
   return isOwn ? [async () => (await fetch(url, { method: "POST", headers: prepared.JSON_HEADERS, body: prepared.BODY })).json()] : [];
 }
@@ -69,7 +89,7 @@ async function listRequests(hasEgress, closers) {
   if (hasEgress) {
     const pem = readFileSync(`${__dirname}/preparation.pem`);
     const port = await listen(new (require("node:https").Server)({ cert: pem, key: pem }, answerRequest), closers);
-    requests.push(...listFetchRequests(url), ...prepared.listAxiosRequests(url, closers), ...prepared.listHTTPRequests(`https://localhost:${port}/keep`, pem, closers));
+    requests.push(...listFetchRequests(url, closers), ...prepared.listAxiosRequests(url, closers), ...prepared.listHTTPRequests(`https://localhost:${port}/keep`, pem, closers));
   }
   return requests;
 }
@@ -95,7 +115,7 @@ async function runRequests(hasEgress) {
 /** Ignores each failure, which the first request then meets as in a fresh process. */
 async function prepareLibraries(hasEgress) {
   try {
-    if (hasEgress && !/use-(openssl|system)-ca/.test(process.env.NODE_OPTIONS) && String(process.config.variables.node_shared_openssl) !== "true") {
+    if (hasEgress && hasOwnSecureContext() && !/use-(openssl|system)-ca/.test(process.env.NODE_OPTIONS) && String(process.config.variables.node_shared_openssl) !== "true") {
       require("node:tls").createSecureContext(); // parses the built-in authorities, once for the process
     }
     if (prepared.findModules("next/dist/server/next-server.js").length > 0) {
@@ -111,4 +131,4 @@ async function prepareLibraries(hasEgress) {
   }
 }
 
-module.exports = { loadFetch, prepareLibraries };
+module.exports = { loadFetch, prepareLibraries, watchForTracing };
