@@ -66,10 +66,12 @@ preload, which runs before the bootstrap's wrappers. Copies then had the deploy'
 | Observe every read, and select `exec` | Chosen |
 
 In an early run the vDSO's clock functions make system calls, and a seccomp filter stops those of the wall clock. The wrappers still choose the
-point of the snapshot, so they now decide only speed. A bootstrap brackets its own reads and those of log lines with two `access` calls: a
+point of the snapshot, so they now decide only speed. A bootstrap brackets its own reads and those of listed imports with two `access` calls: a
 count of them could have hidden a native read behind a call that read nothing, and a preload has no client for a request.
 
 With 23 applications forced to `early`, two libraries read the clock without returning it: OpenSSL's generator, and ICU under Node.js (the first
 `toISOString`, the constructor of `Intl.DateTimeFormat`). They are recognized by a function on the stack, not by their file, because OpenSSL also dates
 certificates, and ICU may be linked into Node.js. V8's own functions were tried first, but conda-forge's Node.js 24 hides them. A build that hides
 these too selects `exec`.
+
+Python's `logging` was exempt too, but a program can keep a record and its time. Its first record now ends the early snapshot. `console.log` shows its time to no code.

@@ -155,9 +155,10 @@ func TestEarlySnapshotPrecedesTheFirstClockRead(t *testing.T) {
 		assert.GreaterOrEqual(t, decodeJSON[float64](t, selected.restore().call("0")), float64(earliest))
 	}
 	runSources(t, map[string]string{
-		"time":     `from time import time; started = time() * 1000`,
-		"datetime": `import datetime; started = datetime.datetime.now().timestamp() * 1000`,
-		"getpid":   `import os, time; started = (os.getpid() == int(os.readlink("/proc/self")) + 0 * os.urandom(1)[0] == os.getpid()) * time.time() * 1000`,
+		"time":       `from time import time; started = time() * 1000`,
+		"datetime":   `import datetime; started = datetime.datetime.now().timestamp() * 1000`,
+		"getpid":     `import os, time; started = (os.getpid() == int(os.readlink("/proc/self")) + 0 * os.urandom(1)[0] == os.getpid()) * time.time() * 1000`,
+		"log record": `import logging; started = logging.makeLogRecord({}).created * 1000`,
 		"event loop": `import asyncio, time
 async def read_clock(): return await asyncio.sleep(0.001, time.time() * 1000)
 started = asyncio.run(asyncio.wait_for(read_clock(), 60))`,
@@ -185,12 +186,13 @@ func TestClockReadOfNativeCodeOrAPreloadSelectsExec(t *testing.T) {
 		assert.GreaterOrEqual(t, decodeJSON[float64](t, selected.restore().call("0")), float64(earliest))
 	}
 	runSources(t, map[string]string{
-		"partial":          `started = functools.partial(time.time)() * 1000`,
-		"after a log line": `logging.warning("line"); started = functools.partial(time.time)() * 1000`,
-		"SQLite":           `started, = __import__("sqlite3").connect(":memory:").execute("select (julianday() - 2440587.5) * 864e5").fetchone()`,
-		"time":             `started = __import__("ctypes").CDLL(None).time(None) * 1000 + 1100`,
+		"partial":               `started = functools.partial(time.time)() * 1000`,
+		"after a harmless read": `import dateutil; started = functools.partial(time.time)() * 1000`,
+		"SQLite":                `started, = __import__("sqlite3").connect(":memory:").execute("select (julianday() - 2440587.5) * 864e5").fetchone()`,
+		"time":                  `started = __import__("ctypes").CDLL(None).time(None) * 1000 + 1100`,
 	}, func(t *testing.T, source string) {
-		check(t, python.newInlineFunction(t, ".py", "import functools, logging, os, time\n"+source+"\nos.urandom(8)\ndef handler(event, context): return started"))
+		check(t, python.newInlineFunction(t, ".py", "import functools, os, time\n"+source+"\nos.urandom(8)\ndef handler(event, context): return started").
+			withFile("dateutil/__init__.py", "import time; time.time()"))
 	})
 	const nodeHandler = "\nMath.random(); exports.handler = async () => started;"
 	runSources(t, map[string]string{
@@ -205,12 +207,12 @@ const started = Date.parse(new Intl.DateTimeFormat("en-US", { ...options, hourCy
 	})
 }
 
-func TestLogLinesAndTLSContextsMayPrecedeAnEarlySnapshot(t *testing.T) {
+func TestHarmlessClockReadsMayPrecedeAnEarlySnapshot(t *testing.T) {
 	t.Parallel()
-	for _, f := range []*function{python.newInlineFunction(t, ".py", `import logging, os, ssl
-logging.warning("line"); ssl.create_default_context()
+	for _, f := range []*function{python.newInlineFunction(t, ".py", `import dateutil, os, ssl
+ssl.create_default_context()
 os.urandom(8)
-def handler(event, context): pass`), node.newInlineFunction(t, ".js", `
+def handler(event, context): pass`).withFile("dateutil/__init__.py", "import time; time.time()"), node.newInlineFunction(t, ".js", `
 console.log("line"); require("node:tls").createSecureContext(); new Intl.DateTimeFormat("en").format(0);
 Math.random(); exports.handler = async () => {};`)} {
 		require.Len(t, f.deployAs(barrier.Early).causes, 1)

@@ -15,6 +15,7 @@ import (
 const fewCopyCount = 10
 
 func (f *function) withFile(name, content string) *function {
+	require.NoError(f.t, os.MkdirAll(filepath.Dir(filepath.Join(f.directory, "root", bundle.TaskRoot, name)), 0o755))
 	path := filepath.Join(f.directory, "root", bundle.TaskRoot, name)
 	require.NoError(f.t, os.RemoveAll(path)) // it may be a link to the suite's file
 	require.NoError(f.t, os.WriteFile(path, []byte(content), 0o755))

@@ -55,7 +55,7 @@ def _observe_call(frame: FrameType, event: str, function: Any) -> None:
         set_clock_observation(True)
     elif event == "c_call":
         name = function.__module__, function.__name__
-        if name in _CLOCK_FUNCTIONS and (frame.f_globals.get("__name__") == "logging" or _is_harmless_import()):
+        if name in _CLOCK_FUNCTIONS and _is_harmless_import():
             _harmless_read = function
             set_clock_observation(False)
         elif name in _CLOCK_FUNCTIONS:
