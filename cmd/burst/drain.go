@@ -13,6 +13,7 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 )
 
 const drainPollInterval = 500 * time.Millisecond
@@ -82,6 +83,7 @@ func waitDrained(ctx context.Context, c *client.Client, name string) error {
 		return node.Name == name && (!node.Draining || node.BusyCount > 0 || slices.Contains(node.Roles, api.RoleStore))
 	}
 	var reportedProblems []string
+	isRecorded := false
 	for {
 		status, err := pollStatus(ctx, c)
 		if err != nil {
@@ -97,11 +99,13 @@ func waitDrained(ctx context.Context, c *client.Client, name string) error {
 				node = listed
 			}
 		}
+		// The catalog then knows whether a gateway that goes down still holds requests.
+		isRecorded = isRecorded || node.Draining && !node.Down && status.ClusterVersion >= clusterversion.V7
 		if node.RemainingWork != "" {
 			status.Problems = append(status.Problems, name+" cannot be stopped, because "+node.RemainingWork)
 		}
 		if !slices.ContainsFunc(status.Nodes, hasWork) && len(status.Problems) == 0 {
-			printNotice("%s", describeDrainedNode(name, node))
+			printNotice("%s", describeDrainedNode(name, node, isRecorded))
 			return nil
 		}
 		if len(status.Problems) > 0 && !slices.Equal(status.Problems, reportedProblems) {
@@ -111,8 +115,8 @@ func waitDrained(ctx context.Context, c *client.Client, name string) error {
 	}
 }
 
-func describeDrainedNode(name string, node api.Node) string {
-	if node.Down && slices.Contains(node.Roles, api.RoleGateway) {
+func describeDrainedNode(name string, node api.Node, isRecorded bool) string {
+	if node.Down && !isRecorded && slices.Contains(node.Roles, api.RoleGateway) {
 		return name + " is drained, but it is down, so its open requests are unknown. If it still runs, stop it with SIGTERM."
 	}
 	return name + " can be stopped."

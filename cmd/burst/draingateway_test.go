@@ -51,5 +51,6 @@ func TestDrainWaitsForAGatewayThatGoesDownWithARequest(t *testing.T) {
 			})
 		})
 	}
-	require.Contains(t, describeDrainedNode("node", stopped.AbsentNodes[0]), "open requests are unknown")
+	require.Contains(t, describeDrainedNode("node", stopped.AbsentNodes[0], false), "open requests are unknown")
+	require.Contains(t, describeDrainedNode("node", stopped.AbsentNodes[0], true), "can be stopped")
 }

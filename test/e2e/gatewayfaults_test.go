@@ -144,18 +144,21 @@ func TestRepeatedDrainWaitsForAnUnreachableGateway(t *testing.T) {
 	require.NoError(t, err)
 	defer operator.Close()
 	// A request that is refused, or that arrives after the drain, holds nothing up, so the drain is undone and repeated.
-	require.Eventually(t, func() bool {
-		undoErr := operator.SetDraining(t.Context(), name, false)
-		sendRawRequest(t, config.Endpoints[0], config.Token, http.MethodGet, "/v1/functions/shop/invocations/order?wait=10m", "")
-		drainErr := operator.SetDraining(t.Context(), name, true)
-		status, _ := operator.GetStatus(t.Context())
-		return undoErr == nil && drainErr == nil && slices.ContainsFunc(status.Nodes, func(node api.Node) bool { return strings.Contains(node.RemainingWork, "it serves") })
-	}, waitTimeout, pollInterval)
+	drainWithOpenRequest := func() {
+		require.Eventually(t, func() bool {
+			undoErr := operator.SetDraining(t.Context(), name, false)
+			sendRawRequest(t, config.Endpoints[0], config.Token, http.MethodGet, "/v1/functions/shop/invocations/order?wait=10m", "")
+			drainErr := operator.SetDraining(t.Context(), name, true)
+			status, _ := operator.GetStatus(t.Context())
+			return undoErr == nil && drainErr == nil && slices.ContainsFunc(status.Nodes, func(node api.Node) bool { return strings.Contains(node.RemainingWork, "it serves") })
+		}, waitTimeout, pollInterval)
+	}
 	waitUntilAbsent := func() {
 		cluster.waitForStatus(t, func(status api.Status) bool {
 			return slices.ContainsFunc(status.AbsentNodes, func(node api.Node) bool { return node.Name == name })
 		})
 	}
+	drainWithOpenRequest()
 	require.NoError(t, cluster.Kill(t.Context(), name))
 	waitUntilAbsent()
 	output, err := cluster.newCommand(t, "drain", name, "--timeout", "2s").CombinedOutput()
@@ -164,7 +167,17 @@ func TestRepeatedDrainWaitsForAnUnreachableGateway(t *testing.T) {
 
 	require.NoError(t, cluster.Restart(t.Context(), name))
 	runCommand(t, cluster.newCommand(t, "drain", name))
-	require.NoError(t, cluster.Stop(t.Context(), name))
+
+	// A gateway that answers its last request after SIGTERM closes the drain before it exits.
+	drainWithOpenRequest()
+	stopped := make(chan error, 1)
+	go func() { stopped <- cluster.Stop(t.Context(), name) }()
+	require.Eventually(t, func() bool {
+		socket, err := net.Dial("tcp", strings.TrimPrefix(config.Endpoints[0], "http://"))
+		return err != nil || socket.Close() != nil
+	}, waitTimeout, pollInterval)
+	urlRequest{"POST", config.Endpoints[1] + "/v1/functions/shop/invocations/order/cancel", "", newHeader("Authorization", "Bearer "+config.Token)}.expect(t, http.StatusOK)
+	require.NoError(t, <-stopped)
 	waitUntilAbsent()
 	runCommand(t, cluster.newCommand(t, "drain", name))
 }
