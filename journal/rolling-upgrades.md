@@ -39,3 +39,6 @@ be fully replicated, which needs equal checksums, and no store may have installe
 
 Two pinned commits would stay valid for ever and test nothing that is shipped, so one side is the working tree. The other is the last commit of cluster version 6. Version 7 is the record of a
 [gateway's open drain](bugs/drain-of-an-absent-gateway.md#the-catalog-stores-it): a new call, a new command, and a new effect of one that every gateway's restart sends.
+
+With the gate of that effect removed, one store of three was outvoted during a gateway's drain, and agreed again after its undo. The status between two steps would have missed that, so a store now logs each
+conflict of checksums, and the test requires that none did.

@@ -35,6 +35,7 @@ func TestUpgradeAndRollbackNodeByNodeUnderLoad(t *testing.T) {
 		log, err := os.ReadFile(c.LogPath(store))
 		require.NoError(t, err)
 		require.NotContains(t, string(log), "installing a snapshot", "%s must have applied the log", store)
+		require.NotContains(t, string(log), "the checksums of two replicas differ")
 	}
 
 	// The verifier has finalized the upgrade.

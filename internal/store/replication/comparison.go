@@ -140,6 +140,9 @@ func (r *replica) updateAgreements() {
 	own := r.listChecksums()
 	for _, id := range listReplicaIDs(r.replicas) {
 		other := r.getReportedChecksums(id)
+		if r.comparison.agreements[id] && haveConflict(own, other) { // A later write can end the conflict before anyone reads the status.
+			r.logger.Warn("the checksums of two replicas differ", "store", findEntry(r.engine.directory, id).GetName())
+		}
 		r.comparison.agreements[id] = haveAgreement(own, other) || r.comparison.agreements[id] && len(own) > 0 && len(other) > 0 && !haveConflict(own, other)
 	}
 }
