@@ -117,7 +117,7 @@ The goal of 4 ms is below the rows that keep each copy a new, isolated process. 
 
 | Launchers | Restores a second | p99 start, s | Sandboxes alive | Idle |
 | --- | --- | --- | --- | --- |
-| 5 (the default) | 1,372 | 2.2 | 111 | about a quarter |
+| 5 (the default) | 1,372 | 2.2 | 111 | 24% in the run without fault-around |
 | 10 | 1,261 | 2.2 | 652 | 21% |
 | 20 | 1,122 | 5.2 | 885 | |
 | 5, with a real-time policy | 1,178 | 6.0 | 510 | 13% |
