@@ -166,8 +166,11 @@ started = asyncio.run(asyncio.wait_for(read_clock(), 60))`,
 		check(t, python.newInlineFunction(t, ".py", source+"\nimport os; os.urandom(8)\ndef handler(event, context): return started"))
 	})
 	runSources(t, map[string]string{
-		"Date.now":    `const started = Date.now();`,
-		"new Date":    `const Kept = Date, date = new Date(), started = Kept === Date && date.constructor === Date && date.getTime();`,
+		"Date.now": `const started = Date.now();`,
+		"new Date": `const Kept = Date, date = new Date(), started = Kept === Date && date.constructor === Date && date.getTime();`,
+		// A file's time is too coarse to compare, so this checks which process has written it.
+		"file time": `const fs = require("fs"); fs.writeFileSync("/tmp/file", ""); const writer = fs.readlinkSync("/proc/self");
+const now = Date.now(), started = writer === fs.readlinkSync("/proc/self") ? now : 0;`,
 		"timeOrigin":  `const started = performance.timeOrigin + performance.now();`,
 		"process.pid": `const { pid } = process; Math.random(); const started = pid === Number(require("fs").readlinkSync("/proc/self")) && Date.now();`,
 	}, func(t *testing.T, source string) {

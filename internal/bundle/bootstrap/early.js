@@ -80,8 +80,8 @@ function observeBarriers(stop) {
     ...resolvers.map((resolver) => [resolver, listLookups(resolver), onConnection]),
     [childProcess, ["execFileSync", "execSync", "spawnSync"], onSubprocess],
     [childProcess.ChildProcess.prototype, ["spawn"], onSubprocess],
-    [fs, ["open", "openSync"], observeOpen],
-    [fs.promises, ["open"], observeOpen],
+    [fs, ["open", "openSync", "writeFileSync"], observeOpen],
+    [fs.promises, ["appendFile", "open", "writeFile"], observeOpen],
     [fs, ["watch"], createObserver("state", "a file watcher")],
   ]) {
     names.forEach((name) => observeCalls(owner, name, observe));
