@@ -44,9 +44,10 @@ func mountSmallDisk(t *testing.T, byteCount int) string {
 }
 
 // fillResultSpace submits event until a refusal names shortage. It returns the accepted IDs.
+// It repeats an ID after any other refusal, because one that got 503 may have been accepted, and then takes space too.
 func (c *testCluster) fillResultSpace(t *testing.T, event, shortage string) (ids []string) {
-	for ctx, index := newContext(t), 0; ; index++ {
-		id := fmt.Sprint("fill-", index)
+	for ctx := newContext(t); ; {
+		id := fmt.Sprint("fill-", len(ids))
 		_, err := c.client.Submit(ctx, client.Request{Function: "padding", ID: id, Event: []byte(event)}, 0)
 		refused, isRefused := errors.AsType[*client.RefusedError](err)
 		if !isRefused {
