@@ -64,7 +64,9 @@ func TestAcknowledgedEventsCompleteWhenANodeIsKilled(t *testing.T) {
 		})
 		applyFaults(t, failedNode, c.Restart)
 		c.waitFullyReplicated(t)
-		c.waitForStatus(t, func(status api.Status) bool { return status.UnfinishedCount == 0 })
+		c.waitForStatus(t, func(status api.Status) bool {
+			return status.QueuedCount+status.UnfinishedCount == 0 && status.UnavailableShardCount == 0
+		})
 		runInParallel(t, eventCount, 16, func(ctx context.Context, index int) error {
 			invocation, err := c.client.Get(ctx, "delay", fmt.Sprint(role, index), 0)
 			for errors.As(err, new(*client.RefusedError)) {

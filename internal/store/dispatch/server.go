@@ -59,12 +59,17 @@ func (s *server) GetShardStatus(ctx context.Context, request *wire.ShardStatusRe
 	if err != nil {
 		return nil, err
 	}
+	// The queue is read first, so that a record that is promoted meanwhile is counted at least once.
+	backlogs, err := askLeader(ctx, l, func(reply func(map[string]*wire.BacklogStatus)) { reply(l.coordinator.DescribeBacklogs()) })
+	if err != nil {
+		return nil, err
+	}
 	shardStatus := l.describeBacklog()
+	shardStatus.Backlogs = backlogs
 	shardStatus.ResultRetentionMs = l.GetResultRetention().Milliseconds()
 	shardStatus.SpaceShortage = l.describeShortages()
 	return askLeader(ctx, l, func(reply func(*wire.ShardStatus)) {
 		l.coordinator.CopyTotals(shardStatus)
-		shardStatus.Backlogs = l.coordinator.DescribeBacklogs()
 		reply(shardStatus)
 	})
 }
