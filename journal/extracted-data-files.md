@@ -61,4 +61,14 @@ on that machine, and `burst --search` 45 / 427 without and 807 / 2,842 with. **S
 
 `burst` deploys with `--no-preseed`, so nothing is installed ahead. Its tail has 3 remote faults for each start, which suggests starts that spill to hosts outside the replica set.
 
-**Costs.** Each host spends about 1 s of idle CPU time on each deploy of 300 MB, and keeps that memory. `steady`, `redeploy`, `mixed` and `onsale` were not run with it.
+**Costs.** Each host spends about 1 s of idle CPU time on each deploy of 300 MB, and keeps that memory. A replaced or deleted version keeps it for two more minutes, unless another needs it. These are single, shortened runs
+on the same six hosts. `onsale` was not run.
+
+| | Without | With | Hosts' CPU for each start, ms: without; with |
+| --- | --- | --- | --- |
+| `fresh --search`, with a host crash | 123 / 2,020 | 28 / 97 | 34; 30 |
+| `steady`, six functions for 20 s | 29 / 43 | 24 / 36 | 32; 32 |
+| `mixed --versions 45`, 600 starts | 32 / 72 | 22 / 46 | 18; 13 |
+| `redeploy --deploys 4 --duration 30s` | 18 / 156 | 19 / 140, and one first try of 600 failed | 77; 84 |
+
+The last column leaves out the installers, which are other processes.
