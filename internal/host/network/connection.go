@@ -94,6 +94,7 @@ func (c *connection) relay(waitForLease func() error, expandReceiveBuffer func()
 // abort resets both sockets: a truncated stream must not look complete.
 func (c *connection) abort() {
 	_ = c.outer.SetLinger(0) // relay may close outer as soon as inner is closed
+	c.innerRelay.recordWrite()
 	reset(c.inner)
 	c.innerRelay.recordWrite()
 	c.outer.Close()

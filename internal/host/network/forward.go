@@ -167,7 +167,7 @@ func (f *forwarder) expandReceiveBuffer(c *connection) {
 func (f *forwarder) newConnection(inner, outer *net.TCPConn, releaseSlot func()) *connection {
 	return &connection{
 		inner: inner, outer: outer, releaseSlot: releaseSlot, isOrphaned: make(chan struct{}),
-		innerRelay: &relaySocket{TCPConn: inner, afterWrite: f.hooks.recordInput},
+		innerRelay: &relaySocket{TCPConn: inner, onWrite: f.hooks.recordInput},
 		outerRelay: &relaySocket{TCPConn: outer, beforeWrite: f.hooks.callBeforeWrite},
 	}
 }
@@ -220,11 +220,11 @@ func copyStream(destination, source *relaySocket, waitToSend func() error) error
 		if err := waitToSend(); err != nil {
 			return err
 		}
+		destination.recordWrite() // The sandbox can see the bytes or the FIN long before this goroutine runs again.
 		if readErr != nil {
 			_ = destination.CloseWrite() // fails only if destination is gone
 			return nil
 		}
-		destination.recordWrite() // the write may block until the sandbox runs
 		if _, err := destination.Write(buffer[:byteCount]); errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		} else if err != nil {

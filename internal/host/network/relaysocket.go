@@ -26,7 +26,7 @@ const minRetryInterval, maxRetryInterval = 20 * time.Millisecond, time.Second
 type relaySocket struct {
 	*net.TCPConn
 	beforeWrite  func() error // may be nil; copyStream calls it
-	afterWrite   func()       // may be nil; copyStream and abort call it
+	onWrite      func()       // may be nil; copyStream and abort call it before and after they send anything
 	writeTimeout atomic.Int64 // a time.Duration; 0 is no timeout
 
 	writeMu  sync.Mutex // held during a write
@@ -123,7 +123,7 @@ func (s *relaySocket) discardInput() {
 }
 
 func (s *relaySocket) recordWrite() {
-	if s.afterWrite != nil {
-		s.afterWrite()
+	if s.onWrite != nil {
+		s.onWrite()
 	}
 }
