@@ -23,6 +23,9 @@ has it. If that fails, it proposes anyway. Commands that were submitted later ca
 
 Followers pull, and nobody pushes. With a push, the append to the slower follower overtakes the payload, and it would be fetched a second time.
 
+A follower reserves disk space before it fetches. At first only the append was checked, which follows the write: each group of a nearly full store
+wrote a payload before it declined, and twelve of 6 MB filled the disk of `TestAcceptedResultsLargerThanTheDiskAllCommit`.
+
 ## The reference
 
 The [agreement on formats](formats-of-cluster-version-6.md) had a SHA-256. It is 128 random bits and a length instead.

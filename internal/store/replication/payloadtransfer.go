@@ -110,14 +110,24 @@ func (r *replica) ensurePayload(ctx context.Context, named kv.Payload, sourceID 
 		return err
 	}
 	defer r.payloads.fetchSlots.Release(1)
+	byteCount, isReserved := int64(named.ByteCount), false
+	defer func() {
+		if isReserved {
+			e.postEvent(func() {
+				e.disk.reservedBytes -= byteCount
+				e.disk.admittedBytes[0] += byteCount
+			})
+		}
+	}()
 	return r.payloads.files.Ensure(ctx, named, func() ([][]byte, error) {
 		var sources []payloadPeer
 		if err := e.call(func() error {
 			sources = e.listPayloadPeers(append([]uint64{sourceID}, listReplicaIDs(r.replicas)...))
-			return nil
+			return r.reservePayloadSpace(byteCount)
 		}); err != nil {
 			return nil, err
 		}
+		isReserved = true
 		failures := []error{fmt.Errorf("none of %d live replicas of group %d has sent payload %v", len(sources), r.groupID, named)}
 		for _, source := range sources {
 			parts, err := r.fetchPayload(ctx, named, source)
@@ -128,6 +138,18 @@ func (r *replica) ensurePayload(ctx context.Context, named kv.Payload, sourceID 
 		}
 		return nil, errors.Join(failures...)
 	})
+}
+
+// reservePayloadSpace declines a payload that does not fit, unless the group has no quorum without this replica. The check of
+// its append would come too late, because a payload is written ahead of that.
+func (r *replica) reservePayloadSpace(byteCount int64) error {
+	e := r.engine
+	if byteCount > r.countRoomBytes() && r.hasQuorumWithout(e.storeID) {
+		r.declineWrite()
+		return status.Errorf(codes.ResourceExhausted, "this store has no room for a payload of %d bytes", byteCount)
+	}
+	e.disk.reservedBytes += byteCount
+	return nil
 }
 
 func (r *replica) fetchPayload(ctx context.Context, named kv.Payload, source payloadPeer) (parts [][]byte, err error) {
