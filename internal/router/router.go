@@ -119,7 +119,7 @@ func (r *Router) ListRemovedStores() []*wire.Store { return r.table.Load().remov
 
 // GetRoute returns the announced leader of a group, if there is one.
 func (r *Router) GetRoute(groupID uint32) (_ Route, isKnown bool) {
-	if leader := r.table.Load().routes[groupID]; leader != nil {
+	if leader := r.table.Load().getRoute(groupID); leader != nil {
 		return *leader, true
 	}
 	return Route{}, false
@@ -169,7 +169,7 @@ func (r *Router) callOnClass(ctx context.Context, groupID uint32, class transpor
 	for delays := retry.NewBackoff(minRetryDelay, maxRetryDelay); ; {
 		current := r.table.Load()
 		var retryDue <-chan time.Time
-		if leader := current.routes[groupID]; leader != nil {
+		if leader := current.getRoute(groupID); leader != nil {
 			var isFinal bool
 			if isFinal, lastErr = r.callLeader(ctx, leader, class, call); isFinal {
 				return lastErr

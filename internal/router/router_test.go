@@ -28,10 +28,15 @@ type fakeStore struct {
 	handle func(context.Context) error
 	// isAlone makes the store announce only the first of stores.
 	isAlone atomic.Bool
+	// isRestarting makes the store end its streams at their next announcement.
+	isRestarting atomic.Bool
 }
 
 func (s *fakeStore) WatchLeaders(_ *wire.WatchLeadersRequest, stream wire.StoreRouting_WatchLeadersServer) error {
 	for terms := map[uint32]uint64(nil); ; {
+		if s.isRestarting.Load() {
+			return status.Error(codes.Unavailable, "restarting")
+		}
 		stores := *s.stores
 		if s.isAlone.Load() {
 			stores = stores[:1]
@@ -136,4 +141,20 @@ func TestStoreThatHasForgottenTheOthersIsNotUsed(t *testing.T) {
 	stores[0].terms <- map[uint32]uint64{1: 6}
 	require.Eventually(t, func() bool { _, isKnown := routes.GetRoute(1); return !isKnown }, time.Minute, time.Millisecond)
 	require.Len(t, routes.Stores(), 2)
+}
+
+func TestStoreWhoseStreamHasEndedGetsNoCallBeforeItsAnnouncement(t *testing.T) {
+	stores, routes := startStores(t, func(context.Context) error { return nil })
+	stores[0].terms <- map[uint32]uint64{1: 5}
+	require.NoError(t, callGroup(t.Context(), routes))
+
+	stores[0].isRestarting.Store(true)
+	stores[0].terms <- nil
+	require.Eventually(t, func() bool { _, isKnown := routes.GetRoute(1); return !isKnown }, 30*time.Second, time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, callGroup(ctx, routes), context.DeadlineExceeded)
+
+	stores[0].isRestarting.Store(false)
+	require.NoError(t, callGroup(t.Context(), routes))
 }

@@ -22,6 +22,8 @@ type table struct {
 	stores     []*wire.Store
 	shardCount uint32
 	routes     map[uint32]*Route
+	// announcements has the addresses whose streams are open.
+	announcements map[string]*wire.LeaderAnnouncement
 	// removedStores is the union over the announcements, because a store also lists the removed ones that are its own peers.
 	removedStores []*wire.Store
 	// replaced is closed when a newer table is published.
@@ -36,7 +38,7 @@ var outdatedAnnouncement = &wire.LeaderAnnouncement{}
 // A route that nobody claims any more stays until the next claim, which cancels its calls in
 // flight. That claim may have a lower term, which happens after a restore from a backup.
 func (t *table) merge(announcements map[string]*wire.LeaderAnnouncement) *table {
-	next := &table{stores: t.stores, shardCount: t.shardCount, routes: map[uint32]*Route{}, replaced: make(chan struct{})}
+	next := &table{stores: t.stores, shardCount: t.shardCount, routes: map[uint32]*Route{}, announcements: announcements, replaced: make(chan struct{})}
 	var directoryVersion uint64
 	for address, announcement := range announcements {
 		if announcement.DirectoryVersion > directoryVersion {
@@ -71,6 +73,15 @@ func (t *table) merge(announcements map[string]*wire.LeaderAnnouncement) *table 
 		}
 	}
 	return next
+}
+
+// getRoute returns the route for new calls to a group, or nil. A store whose stream has ended gets none until it has announced
+// itself again, because it may have returned with an outdated disk.
+func (t *table) getRoute(groupID uint32) *Route {
+	if route := t.routes[groupID]; route != nil && t.announcements[route.Address] != nil {
+		return route
+	}
+	return nil
 }
 
 // clear ends the routes of t, and returns a table without them.

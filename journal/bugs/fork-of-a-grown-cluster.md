@@ -42,3 +42,9 @@ refusal if there is one, lost 40 of 40 results and the new one before the fix. A
 
 Tests that grew a cluster without changing the flags now follow the manual. Three that started a member with only itself in the list now expect the refusal, correct the list, and make
 their earlier checks. `TestStatusNamesAStoreListThatPermitsAFork` went with its warning.
+
+**A call that overtook the announcement.** That test once got an answer from the rolled-back store. A router kept the route to a store whose stream had ended, and judged the
+store only by its next announcement. A waiting call and the new stream shared the connection that was being established, so the call could arrive first. A route now takes
+no new call until its store has announced itself again (`TestStoreWhoseStreamHasEndedGetsNoCallBeforeItsAnnouncement`). By reading, one window remains: if the machine
+goes silent without closing its connections and its image serves within 7 s, a gateway's stream of announcements has not ended yet, while its stream of calls reconnects.
+Closing that needs the number of known stores in the handshake.
