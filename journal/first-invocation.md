@@ -122,3 +122,6 @@ The goal is still **missed** by default. Primed, Next.js meets it and Express is
 | Populating the pages that are read | Not built. It would only move 2 ms from the invocation to a restore that already outlasts the acceptance. | |
 
 A bundled SDK stays cold by default, because nothing names its classes. Next.js 14 and 16 gain nothing (97 and 57 ms); the cause was not examined.
+
+A preparation that reached its timeout during a `fetch` left that request's resource timing in every copy, because the entry was recorded after the others had been cleared.
+With timeouts of 60 to 360 ms, 47 of 301 plain processes kept one. Now that the request is awaited first, none does.

@@ -9,7 +9,7 @@ const { once } = require("node:events");
 const { readFileSync } = require("node:fs");
 const { Socket } = require("node:net");
 
-const { waitForIO } = require("./connections.js");
+const { runPendingCallbacks, waitForIO } = require("./connections.js");
 const { observeCalls } = require("./patches.js");
 const prepared = require("./prepared-requests.js");
 
@@ -56,9 +56,15 @@ function isTraced() {
 
 /** The function may have given fetch a proxy or interceptors through the package undici. */
 function listFetchRequests(url, closers) {
-  closers.push(() => performance.clearResourceTimings(`${url}/`));
+  let lastRequest;
+  closers.push(async () => {
+    await lastRequest?.catch(() => {}); // one that the timeout has interrupted records its timing when it ends
+    await runPendingCallbacks();
+    performance.clearResourceTimings(`${url}/`);
+  });
+  const sendRequest = async () => (await fetch(url, { method: "POST", headers: prepared.JSON_HEADERS, body: prepared.BODY })).json();
   const isOwn = fetch !== undefined && fetch === globalThis.fetch && globalThis[DISPATCHER] === defaultDispatcher;
-  return isOwn ? [async () => (await fetch(url, { method: "POST", headers: prepared.JSON_HEADERS, body: prepared.BODY })).json()] : [];
+  return isOwn ? [() => (lastRequest = sendRequest())] : [];
 }
 
 /** Node.js loads fetch at its first use, which would cost each copy 100 ms. The function may have installed its own dispatcher. */
@@ -108,7 +114,7 @@ async function runRequests(hasEgress) {
       }
     }
   } finally {
-    closers.forEach((close) => close());
+    await Promise.all(closers.map((close) => close()));
   }
 }
 
