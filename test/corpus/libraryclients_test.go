@@ -322,9 +322,9 @@ func TestEarlySnapshotFollowsTheImportsOfCommonLibraries(t *testing.T) {
 	for _, f := range []*function{pythonClients.newInlineFunction(t, ".py", `
 import boto3, django.db.models, fastapi, httpx, logging, numpy.random, opentelemetry.sdk.trace, psycopg, psycopg2, psycopg_pool, pymongo, redis, requests
 import sentry_sdk, sqlalchemy.orm, time, uuid
-logging.warning("imported")
 numpy.random.seed(42)
 imported_at, value = time.monotonic_ns(), uuid.uuid4()
+logging.warning("imported")
 def handler(event, context): return imported_at`), nodeLibraries.newInlineFunction(t, ".js", `
 ["@aws-sdk/client-s3", "@sentry/node", "axios", "express", "ioredis", "knex", "lodash", "pg", "pino", "redis", "sequelize", "undici"].forEach((name) => require(name));
 console.log("imported");
