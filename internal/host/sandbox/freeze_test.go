@@ -80,6 +80,7 @@ func listProcesses(t testing.TB, s *Sandbox) (pids []string) {
 
 func freezeAndWait(t testing.TB, s *Sandbox) {
 	s.Freeze()
+	time.Sleep(freezeDelay) // Until then, a sample can show only the stops that signals cause.
 	waitUntilStopped(t, s)
 }
 
@@ -89,6 +90,8 @@ func waitUntilStopped(t testing.TB, s *Sandbox) {
 	require.Eventually(t, func() bool {
 		if states := listThreadStates(t, s); states != "" && strings.Trim(states, "t") == "" {
 			stoppedCount++
+		} else {
+			stoppedCount = 0
 		}
 		return stoppedCount >= 3
 	}, testTimeout, 10*time.Millisecond)
