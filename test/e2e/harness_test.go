@@ -179,8 +179,9 @@ func runCommand(t *testing.T, command *exec.Cmd) string {
 	return string(output)
 }
 
-// undecidedReason matches the refusals of a gateway that got no decision from the shard, as during a transfer of its leadership.
-var undecidedReason = regexp.MustCompile(`the shard's (leader is unknown|leader did not decide|store has more requests)|has not reached a store yet`)
+// undecidedReason matches the refusals of a gateway that got no decision from the shard, as during a transfer of its leadership,
+// and those of a shard that a slow commit has kept from getting a cap's token.
+var undecidedReason = regexp.MustCompile(`the shard's (leader is unknown|leader did not decide|store has more requests)|has not reached a store yet|did not count .* in time`)
 
 // sendRequest makes an HTTP/1.1 request to the first gateway with the administrator's token, unless
 // header has another. It repeats the request after a 503 (500 in the Lambda API), which a busy machine can cause at any time, and after
