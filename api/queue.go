@@ -23,9 +23,10 @@ const (
 
 // The saved errors of invocations that the platform has ended. Those of the last two have never run.
 const (
-	ErrorCancelled    = "Platform.Cancelled"
-	ErrorQueueTimeout = "Platform.QueueTimeout"
-	ErrorExpired      = "Platform.Expired"
+	ErrorAttemptsExhausted = "Platform.AttemptsExhausted"
+	ErrorCancelled         = "Platform.Cancelled"
+	ErrorQueueTimeout      = "Platform.QueueTimeout"
+	ErrorExpired           = "Platform.Expired"
 )
 
 // CancelRequest selects the invocations of a function to cancel, without naming them.

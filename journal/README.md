@@ -13,6 +13,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [Barriers for the draws of Go, Java, .NET, Ruby and C](native-barriers.md) | In use |
 | [Idle connections of Go's pools](idle-go-connections.md) | In use |
 | [The first invocation of a copy](first-invocation.md) | In use |
+| [Fault-around in a copy](fault-around.md) | In use |
 | [Renewing random state in a copy](entropy-renewal.md) | Partly replaced by [interpreter-barriers](interpreter-barriers.md) and [native-barriers](native-barriers.md) |
 | [Refusing random state that a copy cannot renew](refusing-random-state.md) | Replaced by [snapshot-modes](snapshot-modes.md) |
 | [Checkpointing a quiet runtime](quiet-runtime.md) | In use |
@@ -30,6 +31,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [Thousands of sandboxes on one machine](sandbox-density.md) | In use |
 | [What one start costs on a small host](start-cost.md) | In use |
 | [Making the host cheap again](cheap-host.md) | In use |
+| [Wake-ups in a checkout](checkout-wake-ups.md) | In use |
 | [Our own Python and Node.js bootstraps](language-bootstraps.md) | In use |
 | [Giving the answers of AWS's runtime clients](runtime-client-parity.md) | In use |
 | [The number of CPUs that a function sees](cpu-count.md) | In use |
@@ -109,6 +111,8 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [Opening a version that no host has](cold-opening.md) | In use |
 | [Fills yield](fills-yield.md) | Partly replaced by [awaited-versions](awaited-versions.md) |
 | [Versions that handlers wait for](awaited-versions.md) | In use |
+| [Searches from empty caches](cold-searches.md) | In use; the priority for starts was reverted |
+| [Slow fills take turns](fills-in-turns.md) | Reverted |
 | [Extracting data files, and installing ahead](extracted-data-files.md) | In use |
 | [Storing versions ahead, and releasing them](storing-ahead.md) | In use |
 | [The CPU time of storing a version](cost-of-storing.md) | In use |
@@ -180,6 +184,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [The verifier, and evidence that it can fail](verifier.md) | In use |
 | [Which faults the stores' simulation has](simulated-faults.md) | In use |
 | [The end-to-end tests on two cores, and their time](end-to-end-time.md) | In use |
+| [No imports between roles, and one meaning for each term](packages-and-terms.md) | In use |
 
 ## Measurements and reviews
 
@@ -187,12 +192,16 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 - [The burst profile on one machine](burst-on-one-machine.md)
 - [Restores per second for a whole cluster on one machine](sustained-one-machine.md)
 - [The redesign on separate machines](surges-on-separate-machines.md)
+- [Where the time goes](where-the-time-goes.md)
 - [From 100 to 2,000 hosts on separate machines](scale.md)
-- [The sale on 2,000 hosts](onsale.md)
+- [The first sale on 2,000 hosts](onsale.md)
+- [Figures of earlier releases](earlier-figures.md)
+- [The sale, a zone's loss and 100,000 calls a second on separate machines](sale-with-searches.md)
 - [Delivery against BitTorrent, and the shaper against tbf](delivery-against-bittorrent.md)
 - [What freezing, process IDs and residency cost, against the previous release](release-comparison.md)
 - [Independent check](independent-check.md)
 - [Checks of the fixes since 21284de](checks-of-the-fixes.md)
+- [The earlier testers' scripts, run again](earlier-testers-scripts.md)
 - [Checks of the manual and of changed tests](check-of-the-manual.md)
 - [Tests that were weakened or missing](lost-checks.md)
 - [Structure review: commands, client and local clusters](structure-review-commands.md)

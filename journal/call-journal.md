@@ -69,3 +69,20 @@ A next try of such a callee sends nothing. A connection attempt counts as a writ
 
 The aim was less source than 315b97f, and it was missed. Without tests and generated code, `host/{calls,runs,runclock,connreset,cpuwait}`, the relay's delays, the coordinator, the ledger, the journal's server and `gateway/{invoker,lambdaapi}`
 had 8,087 lines, and had 8,557 with the journal, the queue and the clock. About 1,200 went with rounds, probes and the watching of resets. The estimate had omitted warm caches, network writes and the guards of `burst replay`.
+
+Those packages have since gained the durable queue, payloads and Lambda's management API, so a later count takes single files, the same at both commits: `host/{calls,runs,runclock,connreset,cpuwait}`, `network/delay.go`,
+`runtimeapi/{calls,timeout}.go`; `invoker/{probe,repeatid,journal}.go`, `lambdaapi/{nested,legacysdk}.go`, `gateway/{othertries,replay}.go`; `policy/{callers,calleememory}.go`; `dispatch/journal.go`,
+`ledger/{journal,equalcalls,callees}.go`, and the coordinator's files of delays, holders, retries, the queue, suspension and permits. Tests and messages are left out.
+
+| Lines (without comments and blank lines) | 315b97f | With the restored IDs |
+| --- | --- | --- |
+| `host/calls` | 1,596 (1,255) | 1,793 (1,389) |
+| The rest of the host | 1,473 (1,140) | 1,588 (1,210) |
+| Stores | 702 (547) | 951 (752) |
+| Gateway and scheduler | 592 (470) | 628 (499) |
+| **All** | **4,363 (3,412)** | **4,960 (3,850), 14% more** |
+
+A reading of `host/calls` and the replay found no duplicate, and `deadcode` no unreachable function there. The journal itself, in the host and the stores, has about 1,100 lines, and 315b97f had nothing like it.
+About 250 lines serve only the stored calls of releases before cluster version 6. They must stay, and the total would be larger without them too. Shortening them once already [lost calls](bugs/call-ids-after-two-upgrades.md).
+
+The contract had 1,041 words, and has 594. Its numbers moved to [one table](../docs/failures.md#thresholds-of-calls-and-reruns).

@@ -58,6 +58,7 @@ must fit into the first 100 ms, which are 1.6 core-seconds for 40 orders: 40 ms 
 
 ## The result
 
+[Wake-ups in a checkout](checkout-wake-ups.md) has the later measurements, and what stands in the way.
 [performance.md](../docs/performance.md#a-checkout-on-16-cores) has the last comparison. The steps to it, on 16 cores of an idle AMD EPYC machine, in single runs except the last two rows:
 
 | Commit | Added | Result |

@@ -89,7 +89,7 @@ The same comparison of 18cb0f2 with 7629d4b decides nothing: the processors wait
 | `cold`: p99 start, ms | 87, 289, 111 | 1,069, 201, 129 |
 | `cold`: CPU in nodes for each start, ms | 49.1, 56.3, 50.2 | 62.6, 56.0, 45.2 |
 
-Later comparisons, in the same way. [Performance](../docs/performance.md#on-one-machine) has the latest.
+Later comparisons, in the same way. [The figures](earlier-figures.md#on-one-machine) have the latest.
 
 | | 21284de | Candidate |
 | --- | --- | --- |

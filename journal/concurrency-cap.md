@@ -79,3 +79,20 @@ Refusals remain when commits are slow. They say that the stores did not count in
 
 Measured on an idle 32-core AMD EPYC, 20 clients at a cap of 20, three alternating runs of about 4,500 calls: 4, 26 and 1 were refused at commit 0d009609, and none at 9cc87c89, which has other changes too.
 On three busy cores, one run each, 5.5% before and 0.9% after.
+
+## No refusal without a verdict
+
+The 429 for a late token was false by construction: the owner denies a token without a commit, so an answer that is late is nearly always a grant. The second option above is built after all. An arrival is refused only once the cap
+is known to be reached, and otherwise waits for as long as its caller does. Three commits in a row (the shard's previous grant, its own, and the acceptance) now have the whole decision time, where the first two had half of it.
+Beyond that the answer is a 503, as for any function whose commits are late, and a function URL waits on. `TestClientsWithinCapAreNotRefusedWhileCommitsAreSlow` has caps of 1, 4 and 20 and commits of 5, 17 and 100 ms.
+
+The price: while the owner's shard has no leader, a submit without an ID gets 503 where it got a 429 that was safe to repeat under a new ID.
+
+Twenty clients without retries at a cap of 20, for 5 s on four busy cores, while SIGSTOP stopped each store for a quarter of the time in pauses of 3 ms. Three alternating runs of about 3,600 requests:
+
+| | 429 | 503 |
+| --- | --- | --- |
+| ebdd70f1 | 283, 255, 318 | 26, 23, 38 |
+| Now | 0, 0, 11 | 123, 63, 200 |
+
+The 11 named the cap, probably rightly: a client that got 503 went on with a new ID while its last one could still run.

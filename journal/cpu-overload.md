@@ -104,6 +104,7 @@ The first five were not measured one by one: on the shared development machine, 
 A root invocation's wait was limited to 210 ms afterwards, because the start p99 of 423 ms matched the former limit. In the final runs, at 1,200 a second, it was 309 to 351 ms without the interrupted orders.
 
 **Not solved.** A function that has never run has no measured cost. A tester (a model) stepped one to twice the capacity: about 120 runs got fresh sandboxes at once and started up to 2.9 s late, against 55 ms at p99 after any earlier traffic.
+Assuming a cost would defer the restores of handlers that hold their sandbox, as in `burst`, by up to 210 ms for a warm one that cannot come. So this is a known issue with an expected failure.
 
 When the nodes share their CPUs with hosts, Linux spreads the sandboxes badly. With 6 cores of a busy machine, one core had 114 runnable threads while two had none, and the CPUs were 85% busy.
 The probable cause is that it balances weights, and one thread of a store outweighs all sandboxes. At nice 0 the CPUs were 92% busy, but that gives up the decisions' deadline, and nice -5 gained nothing on the quiet machine.

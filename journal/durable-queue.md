@@ -112,4 +112,55 @@ The likely cause, which was not isolated, is that each of a request's two commit
 | Start events only as fast as synchronous requests arrive | It meets the goal by the first row. A site with 50 requests and 1,000 events a second would then expire its events, to save 5 ms. |
 | **Keep the pacing by processor time** | `--max-concurrency` on the queue's function gives the first row to whoever needs it. |
 
-Neither of the first two was built.
+Neither of the first two was built then. The next section replaces that choice.
+
+### Where that time went
+
+The test now sends at random times, alternates twice, and divides each request into phases. The runs below had 200 requests a second and two handlers that return at once, on an otherwise idle 32-core AMD EPYC virtual machine, built without cgo.
+Each row is one run. The rates are means that include the pacer's ramp, so the peaks are higher.
+
+| Variant | Events a second | p99 alone, ms | Beside: p99 (acceptance; answer) |
+| --- | --- | --- | --- |
+| Pacing by processor time | 1,217 | 6.5 | 12.9 (7.1; 7.0) |
+| The stores on a tmpfs: syncs take 0.07 ms, not 0.5 | 1,071 | 6.1 | 11.9 (6.0; 6.7) |
+| A: no least interval between rounds | 1,392 | 6.3 | 12.4 (6.5; 6.7) |
+| B: A, no wait for a round in flight, and no moderation of streams | 1,231 | 6.5 | 9.9 (4.5; 5.4) |
+| A, and the events' commands wait up to 10 ms for a round | 887 | 6.8 | 10.4 (5.4; 6.1) |
+| B with that wait | 927 | 6.4 | 9.4 (4.4; 5.4) |
+| A fixed rate | 975 | 7.0 | 11.0 (5.0; 6.7) |
+| B at that rate | 978 | 7.0 | 9.1 (4.2; 5.7) |
+| A fixed rate | 297 | 7.3 | 7.1 (3.3; 4.4) |
+
+**The disk was a wrong guess.** The time is in the two commits, and about half of it is batching: the events' rate turns on the spacing of rounds and of streams' writes, and a synchronous request then waits for it too.
+Without any batching the rise is still 30 to 50%, whose cause was not isolated. Removing the batching would also cost the [CPU time that it saves](store-rounds.md). No variant met the goal at 1,000 events a second.
+
+So a store with synchronous requests now starts events only **100 a second faster than it gets submits**. That answers the objection above: queued submits count, so a steady flow of events builds no backlog, and a sale raises the limit with its own rate.
+Only catching up is slow. The limit ends for events that have waited a tenth of their maximum age.
+
+| Three alternating runs | Events a second | p99 alone to beside, ms |
+| --- | --- | --- |
+| Before | 1,472; 1,230; 1,369 | 6.9 to 15.0 (+117%); 6.5 to 13.9 (+114%); 6.9 to 14.2 (+106%) |
+| **With the limit** | 394; 393; 386 | 6.9 to 8.1 (+17%); 6.5 to 7.3 (+12%); 6.8 to 8.1 (+19%) |
+| Events of 50 ms; a function of 20 ms (one run each) | 379; 355 | 6.2 to 7.3 (+18%); 25.4 to 26.6 (+5%) |
+| A limit of 200; of 50 (one run each) | 511; 316 | 7.8 to 10.1 (+29%); 6.5 to 8.1 (+25%) |
+
+The goal is met **without a margin**: the run with the lower limit missed it, so the noise is as large as the distance. The limit was chosen for this load, and no higher rate of requests was run. From about 400 to 1,100 a second on three stores, the events should turn on the batching of rounds that the requests alone would not, and miss the goal.
+**The price:** beside 200 requests a second, three stores catch up at 500 events a second and not 3,000, so a million take 33 minutes and not 5.
+
+### The stores' memory
+
+The figures above came from a build with cgo, in which Pebble's cache is outside the heap. A release has none, so the collector's headroom multiplies the cache. One run of `TestLoadOfQueuedEvents` with a million events, on three cores, gave each store another cache:
+
+| Cache, MiB | Anonymous memory with 250,000 queued | Highest | With 500,000 left, about | After the results |
+| --- | --- | --- | --- | --- |
+| **512** | 351 | 966 | 691 | 508 |
+| 192 | 364 | 710 | 574 | 372 |
+| 128 | 365 | 509 | 455 | 375 |
+
+So the growth is the block cache, which the drain fills with the queue's blocks. **Memory is bounded, within the manual's 1 GiB, and not flat.** The verification at a start had a cache of the same size for blocks that it reads once, and now has 16 MiB. That was not measured.
+
+The cache stays at 512 MiB. At 128, `BenchmarkMissingKey` took 8% longer with 4 million results, but the Bloom filters of a day's results would no longer fit, and each miss reads a whole table's filter.
+Pebble has no reads that bypass the cache. Sizing it by the tables with `Cache.Reserve` is the next step. It needs a run with tens of millions of results, because the cache has four shards for each processor and a filter must fit into one.
+
+On those three cores, which other work shared, 40 invocations from a store's kill took 74 ms with 240,000 queued against 46 without, 80 against 54 with 400,000, and 462 against 38 in the run with a million and the small caches.
+The last was not explained, and the figure on 32 cores was not repeated.

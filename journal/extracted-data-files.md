@@ -36,7 +36,7 @@ A large version's sandboxes open their data files through a directory of symboli
 partial file is never visible, and a running sandbox keeps what it has mapped. Holes are written too, since a read would otherwise charge a huge page to a sandbox. Files are removed only after the last sandbox, because
 the emulation of `madvise` recognizes them by name, and an unlinked one has another.
 
-A version without a sandbox is extracted directly. One with sandboxes goes to the page cache first, where each page helps them at once, and so is decompressed twice.
+A version without a sandbox is extracted directly. One with sandboxes goes to the page cache first, where each page helps them at once, and is [copied from there](cold-searches.md#decompressing-once).
 
 Each host installs ahead its stored versions that have at least 24 MiB of data files, in the order of its plan. A bare Python or Go process is below that, and the checkout's three interpreted functions have 38 to 44 MiB. Their mapped code goes to the page cache too.
 My first limit was a share of the host's spare memory alone. But a hundred hosts on one machine would each see the same spare memory and together take all of it, so extraction also stops, within 4 MB, when half of the machine's is in use.

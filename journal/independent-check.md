@@ -1,8 +1,106 @@
 # Independent check
 
-Models that wrote none of the product listed its promises and checked them from outside, in six checks. Each used only
-the binary, `cluster.json` and HTTP, apart from one unit test in the fifth. Their clients, handlers and history checkers share no code with `burst verify`, and
-are not in the repository. The third check extended the tools of the second, and the sixth those of the fifth.
+Models that wrote none of the product listed its promises and checked them from outside, in seven checks. Each used only
+the binary, `cluster.json` and HTTP, apart from one unit test in the fifth and a debug build in the seventh. Their clients, handlers and history checkers share no code with `burst verify`, and
+are not in the repository. The third check extended the tools of the second, and the sixth those of the fifth. The seventh reused the process and firewall code of an earlier checker.
+
+## Seventh check: ebdd70f1 to a75fbab4
+
+It covered calls, the queue, staged releases, large payloads, zones, the catalog's outage and rolling upgrades together. At a75fbab4, the last commit with code,
+nothing was lost and no answer was wrong. **The 50 ms were not held, and no default `burst verify` passed.**
+
+### Method
+
+Eleven functions in Python and Node.js get 18 new IDs a second, through the native API, the queue, the Lambda API and function URLs, with duplicates, other events under one ID,
+and payloads of up to 6.2 MB. Each run reports to a witness. An order holds seats, charges through an alias, and then mails or releases, some in parallel, with a timer or with a timestamp.
+Operators deploy, stage, promote, roll back, move aliases, pause, cancel and revoke tokens meanwhile, and a schedule is due every second. Links are cut with nftables, so the nodes of a zone still reach each other.
+
+| Scenario | Cluster | Events |
+| --- | --- | --- |
+| Upgrade by zone | 6 stores, 6 hosts, 3 zones | From e3cbc0b0 to the commit, back and forward again, with faults while both run; finalize; faults |
+| Upgrade by node | 3 combined nodes, 3 hosts | The same from ebdd70f1, with 6% large payloads |
+| Catalog | 9 stores, 2 shards, 3 zones | Its majority killed for 62 s and cut off for 15 s; faults of zones |
+| Zones | 9 stores, 3 zones | Faults of zones and nodes, a wiped store while another zone is down, a replaced store, a backup and its restore |
+
+Only the last has its data on a disk, and the others on tmpfs. One command runs them in 11 minutes. It then plants 32 errors in a history, one at a time, and the checker found each.
+All runs shared a 32-core EPYC virtual machine with a load average of 50 to 500, and had six of its cores unless noted.
+
+### Promises at a75fbab4
+
+18,593 IDs in 40,093 requests, with 114 reruns. There were 40 faults (18 of zones, 20 of nodes, 2 of the catalog) and 27 rolling restarts of a node or zone.
+The upgrade by node ran out of time for its faults after `burst finalize`.
+
+| Promise | Checks | Result |
+| --- | --- | --- |
+| 1. No accepted ID is lost, or gets 429 or 404; a refused request never runs | 18,593 IDs | Held |
+| 1. A refusal has a retry-after, and a 503 the ID | 1,230 | Held, after finding 1 |
+| 1. A decision takes 50 ms | 11,994 | **Broken** in 3 by the gateway's own figure, the worst 75 ms. At the client, which shared the saturated cores, 36% took longer. |
+| 2. One result with the same bytes, and 422 for another event | 18,593 IDs | Held |
+| 2. No other run proceeds after the saved one began | 13,924 | Held |
+| 2. Only a host's fault causes a rerun, and no rolling restart does | 114 | Held |
+| 3. A result has its version's memory | 25,118 | Held. This check corrupts no chunk, which `burst verify` does. |
+| 3. A name, alias or version runs what it routes to, also from the queue or a call | 16,391 | Held |
+| 4. Origin reads stay under 3x | 268 | Held: at most 1.00x |
+| 5. p99 start in a burst, and the brief's scale | | **Not checked** |
+| No order is both released and mailed; a step has one key and is not repeated; answers are the callees' saved results | 1,217 orders, of which 352 compensated and 115 ran again | Held |
+| Nothing starts before its delay, or in a pause | 2,146 and 572 | Held |
+| A cancelled invocation never runs, and `--queued` ends all that waited | 915 and 292 | Held |
+| A schedule has one invocation for each due time | 942 | Held |
+| `--max-concurrency`, and the order under a cap of 1 without a fault | 3,168 and 66 | Held |
+| A canary gets its share | 26 of an expected 29 | Held. Without faults, at c00545d5: 898 of 3,000 at 30%. |
+| Payloads above 256 KiB are intact | 729 | Held |
+| Without the catalog nothing is refused or rerun, and invocations finish | 1,247 submits | Held, after finding 2. One was refused as the stores failed. |
+| A change's first answer is final, and a revoked token is refused | 83 and 1,176 | Held |
+| A failed invocation keeps its event and has one replay | 71 | Held |
+| A backup has every earlier ID and result | 2,711 | Held |
+| A rolling upgrade and its rollback lose nothing | 9,982 IDs | Held |
+| The cluster is fully replicated again, and no node exits | 67 | Held, within 9 s |
+| The next fault is safe once the status is fully replicated | | **Not assured** for a large, damaged database: finding 5 |
+| Expiry of results, overload and fairness, S3, images, isolation, random values | | **Not checked** |
+
+### Findings
+
+| | Finding | Outcome |
+| --- | --- | --- |
+| 1 | A 503 for a scoped token lacked `Burst-Invocation-Id`. The administrator's token passed. | Fixed and retested |
+| 2 | When the catalog's majority was cut off with its leader, the healing ended every host's epoch (2 of 2 runs). Killing the same stores passed. | [Fixed](work-without-the-catalog.md), and retested with 0, 1 and 4 of 6 hosts on its side and with a dead host |
+| 3 | Provisional failures used attempts, so four of them and two host faults saved `Platform.AttemptsExhausted`. | The check first loosened the verifier's rule, which was wrong and was undone. [Fixed](one-rerun-rule.md): the same case now survives five host faults. |
+| 4 | A comparison of replicas took a queue's account that had changed back for a record that the other lacked, so a deficient replica was kept (2 of 3 runs). | [Fixed](bugs/record-that-changed-back.md). Every such fault has recovered since. |
+| 5 | A store above 64 MiB finds a flipped bit after the status is fully replicated, and exits. `burst verify` calls that a crash. | **Open.** Restarting the store once, if it exited before the recovery, missed the exit in 2 of 3 runs. Waiting for its verification too missed one of three faults. Neither change was kept. |
+
+### Runs of the check
+
+| Commit | Scenario | Faults and restarts | IDs | Result |
+| --- | --- | --- | --- | --- |
+| ebdd70f1 | Three combined nodes | 3 | 1,214 | Finding 1; 429s for lack of CPU. Three 422s were the client's error: it changed its token between tries. |
+| ebdd70f1 | Catalog | 9 | 3,979 | Finding 1 |
+| 0b67a01f | All four | 88 | 30,091 | Findings 1 and 2. The machine stalled for 30 s in one, with 27 reruns, 10 late decisions and a deploy that outlasted the load. Under 90% were accepted in three faults. Reruns of diverging orders were the checker's error. |
+| 98d49d41 | Finding 2 and its control | 2 | | 6 of 6 hosts lost their epochs, and none in the control |
+| f155bc9b | Partitions of the catalog | 7 | 2,120 | Passed, but for one request that timed out on a paused host |
+| e871573a | Second faults, replaced stores and a backup, with 12 slots a host | 8 | 2,912 | 429s for lack of slots in two faults. The 401s after the restore were the client's error. |
+| 2a11fe67 | All four | 72 | 20,339 | 3 of 1,134 refused without the catalog, and 14% in a zone's pause, for late commits. Finding 1 in the earlier release's gateway. |
+| a75fbab4 | All four | 67 | 18,593 | 3 late decisions |
+
+### Runs of `burst verify`
+
+The runs with zones have 50 invocations a second, power losses, and damaged payloads or full disks. The last three default runs had their data on tmpfs.
+
+| Commit | Run | Faults | IDs | Result |
+| --- | --- | --- | --- | --- |
+| ebdd70f1 | Default | 11 of 87 | 115,411 | Interrupted after 8 minutes as too slow |
+| 98d49d41 | Default | 2 of 87 | 11,273 | **Failed** at a load average of 500: a deploy timed out, 284 late decisions, 34 reruns |
+| 01c9007e | Default | 4 of 87 | | Interrupted: it saturates six cores, and a build takes 30 s |
+| 01c9007e | 6 stores, 3 zones | 20 | 21,034 | **Failed** only for 54 late decisions |
+| e871573a | 9 stores, 3 zones | 18 | 20,824 | **Failed**: finding 3 in three orders, and 470 late decisions |
+| 55306224 | Default, all cores | 41 of 87 | 258,272 | **Failed**: finding 4. No decision was late. |
+| 55306224 | `drop-results-and-wipe`, twice | 3 and 5 | | Interrupted. The second, a debug build, was stuck and named the record of finding 4. |
+| c00545d5 | The same | 5 of 8 | | Interrupted as too slow; four had recovered |
+| a38c0b75 | Default, all cores | 59 of 87 | 271,669 | **Failed**: finding 5, and 11 late decisions |
+| a75fbab4 | Default, all cores | 6 of 87 | | Interrupted, to try the first change for finding 5 |
+| a75fbab4 | `flip-table` with about 180 MB of results, three times | 1, 1 and 3 | | **Failed**: finding 5, with the two changes above |
+| a75fbab4 | Default, all cores, with the first change for finding 5 in the verifier | 87, of which 2 were skipped | 741,647 | **Failed** only for 135 late decisions, in 28 minutes. The change restarted a store at fault 53, where the unchanged verifier would have stopped. |
+| a75fbab4 | 9 stores, 3 zones, with the earlier seed | 18 | 17,752 | **Failed** only for 232 late decisions |
+| a75fbab4 | 6 stores, 3 zones, with the earlier seed | 20 | 19,582 | **Failed** only for 40 late decisions |
 
 ## Sixth check: f321645 to 6952610
 

@@ -43,6 +43,10 @@ comes from the interpreter's frames.
 - .NET calls `srand` with a variable seed and then `rand`, and a program with `HttpClient` draws two GUIDs. Without entries for
   them, no .NET function had a full snapshot.
 - pgxpool draws the jitter of each connection's lifetime.
+- A breakpoint at a Go function's first instruction does not count its calls. The stack check starts the function again after the stack has grown,
+  and after a preemption, which a slow tracer provokes. `NewSource(rand.Int63())` then showed two draws and one seed, and selected `exec` in 4 of 150 runs on three overloaded cores.
+  Merging equal hits would hide a loop's earlier draws. A breakpoint after the check could be hit twice too, since a signal may preempt there. So it is on the check's branch,
+  where no signal preempts and the flags tell whether the call goes on.
 
 ## Limits that no platform can remove
 

@@ -59,3 +59,17 @@ Take one handler that catches a timeout and raises `PaymentFailed`, and another 
 - Every run loses some time, and a timer's margin can be arbitrarily small. A threshold of zero would run every error five times and still save the fifth. Lambda also rations the CPU while timers run, and returns that error.
 
 The default repeats in doubt, because a repeat under the same ID costs only time.
+
+## Provisional failures use no attempt
+
+They used to count among the six. On a saturated host, an order that fails by itself used five that way, and `burst verify` then saw a single host fault save `Platform.AttemptsExhausted`,
+also where a retry would have completed the order. The first reaction was to let the checker accept that. It was undone, because one fault must not cost an answer.
+
+| Option | Verdict |
+| --- | --- |
+| More attempts | An invocation that kills its host would kill more of them, and host faults would still share one budget with lost time. |
+| Exempt them, and bound them by the record's count of exempt runs | Suspensions and outages of the origin are in that count, so a caller that waits often would lose its reruns. |
+| A count of their own in the record | Right, but a new stored format |
+| **Exempt them, and count them in the leader's memory** | The leader subtracts them from the exempt runs that it tells the host, whose bound is therefore unchanged. A new leader allows up to five more. |
+
+A provisional timeout still uses an attempt, because only that limit bounds the reruns of a host that never gets its pages.

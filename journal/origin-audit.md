@@ -67,3 +67,6 @@ Asking S3 for the object's SHA-256, which is the chunk's name, would need no rea
 | One pass that does all three | A status request waits 1.5 s for the audit. A scrub takes minutes, a listing of a bucket seconds, and a call to a silent store 20 s. |
 | One loop that starts each as a task | The same goroutines and states behind a table. |
 | Delete the repair, and let the audit pull | This is the real saving, with the polling of every store by every other. But only the repair moves the chunks of a deploy that is not committed off a [drained store](bugs/drain-during-a-deploy-lost-chunks.md), and it works without the catalog. Intents would first have to list their chunks. |
+
+A second reader ran that against SeaweedFS through a counting proxy, with a version of 27 MB. Its deploy, two hosts and the verification read 49 MB. Each restart of all three stores then read 1.0 MB of chunks, about 5 MB of listings, and nothing else.
+I take those 54 chunks for the manifests. With the three files of verifications overwritten by random bytes, the stores read the objects once more. An object that was overwritten with as many random bytes while all stores were down was repaired after their start.

@@ -50,8 +50,9 @@ need a rule. One collector lists the files, and deletes those that neither the l
 A payload counts toward the size of the log, or a log of 1 MB would keep gigabytes. The same scan finds missing files.
 At first it forgot a damaged file that only the log named, as after a restart before the log is applied again. One run in twenty of a test showed that.
 
-A payload that no replica has intact cannot be read, and fails backups and state transfers of its shard until it expires; `burst status` names the stores.
-Skipping it was rejected, because a move of replicas could then delete the last good copy on a store that is down.
+A payload that no replica has intact cannot be read, and `burst status` names the stores. At first it failed every backup and state transfer of its shard until it expired: skipping it
+was rejected, because a move of replicas could then delete the last good copy on a store that is down. An export now omits it once every replica has answered that its file is missing or fails its checksums.
+An I/O error or a silent replica is no such answer. The record keeps its empty value, so the receiver reports the same loss. An earlier release refuses that record, as it would have refused the export.
 
 ## Measurements
 

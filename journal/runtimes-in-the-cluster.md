@@ -94,3 +94,37 @@ The time is spread evenly over extraction, the snapshot, chunking and the trial 
 | Image | 2.3, 2.3, 3.6 | 141, 71, 60 | 30, 19, 58 | 696, 620, 836 |
 
 Neither is ahead by more than the runs differ. The first row's first run is also the cluster's first load.
+
+## A deploy with cold caches
+
+The same machine and cluster, restarted before each change, which is colder than a pause. Three alternating runs of three changes for each commit.
+
+| ms | Extraction | Snapshot | Chunking | Trial copies and upload | `burst deploy` | A second change at once |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 302 to 353 | 198 to 282 | 172 to 209 | 194 to 239 | 982 to 1,157; median 1,077 | 791 to 927 |
+| A stored root is written in 8 batches (`d51b9c54`) | 177 to 229 | 200 to 291 | 172 to 244 | 180 to 257 | 860 to 1,115; median 979 | 665 to 916 |
+
+The 2,050 files were created in turn, and `openat` was 80% of the extraction's CPU time. **Three of nine cold deploys still take over a second**, all in the first run. What remains, from stack samples of one deploy on 11 busy cores:
+
+| Stage | What takes the time |
+| --- | --- |
+| Extraction | Cold, 110 ms for one call to a store for each chunk. Directories and the checks of names take 50 ms in turn. |
+| Snapshot | Python starts in 120 ms under the tracer, and the capture takes 50. |
+| Chunking | 58% is compression of the runtime's chunks, whose encodings are known. 30% is writes to the spool, which is one file. |
+| Trial | The first copy takes 130 ms, because each page that it touches is a traced fault. |
+| Outside the host | 100 ms, of which 35 are the command's start |
+
+A spool of 16 files was written and not kept, because it could not be timed on a quiet machine. The floor is the snapshot and the trial, about 0.4 s. Getting near it needs a manifest that takes the runtime's subtree by reference, with no extraction or chunking.
+
+## An image against a zip, again
+
+The test now follows the first surge with a second one. These are medians of nine pairs in three runs, with the worst in brackets. The machine's processors waited 96, 194 and 366 s for the physical ones, and the worst figures are from the last run.
+
+| ms | Start p50 | Start p99 | Overhead p50 | Overhead p99 |
+| --- | --- | --- | --- | --- |
+| Zip, empty caches | 12 (1,199) | 288 (1,937) | 388 (2,033) | 1,970 (3,469) |
+| Image, empty caches | 6.8 (40) | 161 (577) | 164 (870) | 1,349 (2,902) |
+| Zip, second surge | 2.5 (201) | 6.9 (1,141) | 7.0 (605) | 12.3 (1,569) |
+| Image, second surge | 2.4 (6.0) | 7.7 (884) | 6.5 (127) | 12.4 (967) |
+
+Once hosts have the version the two are equal, as they must be, since both are the same kind of manifest. With empty caches the image is not slower; the zip also has each cluster's first load.

@@ -46,6 +46,39 @@ The goal is met in every run only for the catch-up, where it was met before. The
 The pacing of uploads alone, one run each with 125 MB/s and without a limit: 5 and 9 of 8,000 without it and none with it, for deploys of 12.4 and 12.1 s against 15.1 and 13.3 s.
 Nothing was measured above 1,500 calls a second, where compactions need more of the shared rate.
 
+## A lost packet cost 200 ms
+
+Handing over is too late for the requests of the first second, and a decision has 35 ms. The cause of each of those 503s was one lost packet: a stream of batches has few packets in flight, so Linux waits for its least retransmission
+timeout of 200 ms. Since Linux 6.15 a socket can lower that (`TCP_RTO_MIN_US`), which also shortens its delayed acknowledgements. The streams between stores, and those of submits, now ask for 5 ms.
+
+Four cores of an overloaded 32-core AMD EPYC virtual machine with a tick of 4 ms, 500 calls a second for 10 s. From the second second on, nftables drops 5% of the packets to and from each port of one store.
+
+| Variant | 503s of about 5,000 | p99 of a call, ms |
+| --- | --- | --- |
+| Before | 19, 54, 69; 761 in a run that followed other faults | 16, 200, 13; 116 |
+| The short timeout alone | 5, 4, 4 | 551, 193, 367 |
+| **And lost segments count toward a link's delay** | 0, 1, 0 | 22, 20, 21 |
+
+**Wrong guess.** I expected the timeout alone to be enough. It hid the loss from the detector, whose heartbeats were no longer late, so the store kept its groups, and its streams to the hosts still took 200 ms for each loss.
+A link's delay is now at least its share of lost segments times 200 ms, from `TCP_INFO`. Retransmissions that the receiver reports as duplicates are subtracted: beside twelve busy loops on the four cores those were 45 of 46 and 66 of 67, and no group moved.
+
+The short timeout for every connection was rejected on paper. A chunk's transfer fills a queue by more than 5 ms, and 2,000 hosts would each send more bare acknowledgements.
+The change was not compared on separate machines, where steal may cause more spurious retransmissions than it did here.
+
+## When all stores lose processor time
+
+On separate virtual machines that lost 15 to 26% of their time to steal, 1.5 to 5.8% of first tries got 503 at 2,000 a second. I suspected the deferred follower and the wait for a round. As a model, SIGSTOP stopped each of three stores independently for a quarter of the time,
+in pauses with a mean of 5 ms, at 800 calls a second on four busy cores. Three alternating runs:
+
+| Variant | 503s of about 4,800 | Mean commit of an acceptance, ms | Stores' CPU for each call, ms |
+| --- | --- | --- | --- |
+| As built | 18, 15, 3 | 3.0, 3.3, 3.6 | 1.53 to 1.63 |
+| Both followers get every round | 15, 11, 15 | 2.6, 3.3, 2.6 | 1.66 to 1.88 |
+| A round waits 2 ms at most for the last | 104, 14, 14 | 3.9, 5.4, 4.8 | 1.58 to 1.70 |
+| Both changes | 9, 17, 2 | 2.5, 2.4, 3.5 | 1.74 to 1.90 |
+
+No variant changes the 503s, so none is built. The tail is the pause of the leader itself, which is an invocation's only coordinator.
+
 ## The default number of shards stays near 12
 
 36 would give 3, 4, 6, 9, 12 and 18 stores equal shares, and was the default for half an hour. Without a cap it cost little. With one, every call moves a token between shards through two more round trips and a commit.

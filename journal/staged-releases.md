@@ -50,6 +50,16 @@ Each run reads 20 random strings and holds its slot for 2 s. The `burst` profile
 
 The three changes are within the goals. The first step, which has no lead-in and no change, is not.
 
+`burst bench burst --release` has since put the three changes into the profile itself, with its lead-in, its three functions and its host crash, and checks each step's share. Three runs with `--hosts 12 --starts 4000`, a fifth of the full rate, on the same machine:
+
+| Run | Start p99, ms | Overhead p99, ms | On the staged version: canary; promoted; rolled back |
+| --- | --- | --- | --- |
+| 1 | 19.4 | 33.7 | 16 of 336; 397 of 397; 0 of 387 |
+| 2 | 16.5 | 30.9 | 16 of 297; 398 of 398; 0 of 391 |
+| 3 | 8.0 | 22.5 | 16 of 348; 387 of 387; 0 of 434 |
+
+Every goal of the profile was met, and each change was acknowledged within 22 ms. The version was staged 10 s before the burst, with the default delivery. The full 20,000 starts were not run.
+
 ## Not done
 
 - An alias has one version. Only the plain name has weights.

@@ -100,3 +100,55 @@ the runtime wakes one idle thread for a whole chain of hand-offs, so a chain is 
 
 One processor, tried again on three busy cores, saved 24% at 400 a second, and is still not built: a sale opens on an idle store. At 500 a second the goal of half of 315b97f's CPU time is missed, as is the idle call of 2.5 ms, which takes 2.7 to 4.6.
 What is left to try is a log of the store's own, written with one `O_DSYNC` call by the goroutine that has the entries, in place of Pebble's write, sync, thread and memtable, which are a quarter of the time.
+
+## The goals, at a5494aab
+
+An idle 32-core AMD EPYC virtual machine with one disk, `burst cluster up --gateways 1 --schedulers 1 --hosts 2`, a Python handler, and a generator without retries that is not in this repository. Three alternating runs.
+
+| | 315b97f | a5494aab | Goal |
+| --- | --- | --- | --- |
+| One sequential client, p50, ms | 3.0, 3.5, 3.8 | 3.3, 4.1, 4.5 | 2.5: missed, and slower than before in each pair |
+| Stores' CPU for each call at 500 a second, ms | 3.7, 3.7, 4.2 | 2.6, 3.0, 2.9 | Half: missed, 0.69 to 0.80 |
+| At 2,500 a second | 1.71, 1.62, 1.70 | 1.01, 1.09, 1.01 | Half: missed, 0.59 to 0.67 |
+| For each 1 MB event at 50 a second | 68, 34, 35 | 23, 23, 26 | 12: missed |
+
+First tries that were not accepted, at 500 calls a second. The goal of 0.1% is met in every run.
+
+| During | Requests | 315b97f | a5494aab |
+| --- | --- | --- | --- |
+| A deploy with 300 MiB of random bytes, which took 5 to 8 s of 12 | 6,000 | 0, 0, 0 | 0, 0, 0 |
+| A backup after 4 s of 240 kB results; the window ended about 1 s before the paced one did | 3,000 | 48, 47, 67 | 0, 0, 0 |
+| An emptied store's catch-up | 4,000 | 0, 1, 0 | 0, 0, 0 |
+| Fifty 1 MB events a second of another function | 3,000 | 0, 0, 0 | 0, 0, 0 |
+| One store stopped for 5 ms in every 10 | 3,000 | 0, 0, 0 | 0, 0, 0 |
+| 5% loss on the ports that one store had open | 4,000 | 25, 41, 275 | 3, 1, 0 |
+
+**Restate** 1.8.1, with three nodes, replication 2, fsync and idempotency keys, and the same empty handler on Node.js 22 over HTTP/1.1. Both had the same four cores of a busy machine, in three alternating runs of 5 s.
+The CPU time excludes the handlers. The goal of a third is missed.
+
+| | Restate | burst: gateway, stores, scheduler and hosts |
+| --- | --- | --- |
+| 500 a second: CPU for each call, ms | 5.2, 4.9, 5.4 | 3.0 to 3.3 without the hosts, whose count failed in two runs and was 0.8 in the third |
+| The same: p50, ms | 193, 573, 215, at the limit of the cores | 5.3, 32, 4.9 |
+| 64 clients: CPU for each call, ms | 4.3, 5.6, 4.0 | 1.6, 2.0, 2.0 |
+| The same: calls a second | 665, 447, 702 | 1,815, 1,062, 1,512; the second run also had 18% of 503s, of a cause that I did not find |
+
+Restate asks GitHub for its latest release at each start, whatever `disable-telemetry` says. It ran in a network namespace with only a loopback interface, and with that name mapped to it.
+
+### What stands in the way
+
+Wake-ups do, at 50 for each call and about 55 µs each on this machine.
+
+| Measurement, on four busy cores | Result |
+| --- | --- |
+| `BenchmarkInvocation` with 1,024 callers: full batches, disks in memory, the host and the client included | 160 µs for a call, of which 15 are the ledger's loop and a quarter the test's file system |
+| `BenchmarkCommit` at 50,000 commands a second for 40 s, on the real disk | 51 µs for a command; p50 3.5 ms, p99 18 ms |
+| An idle store | 75 ms of CPU time and 1,230 context switches a second. That is 0.45 ms of a call at 500 a second, and 4.5 ms of an event at 50. |
+| `perf` at 500 calls a second | 33% in the two kernel functions that end a switch and a wake-up, 14% in `fdatasync`, 8% applying |
+| `perf` at fifty 1 MB events | 18% writing files, of which 7 points are this ext4's search for an inode; 21% switches and wake-ups; 7% AES; 4% copies |
+| `GOMAXPROCS` 2 and 1 for all nodes, one run each at 500 a second | 2.36 and 1.94 ms against 2.56, at a p50 of 5.7 and 9.6 ms against 6.3 |
+| `GOGC` 400, one run | No gain |
+
+So the work itself is a twentieth of the cost at 500 a second, and no setting halves the rest. A log that one goroutine writes, sends and applies is still the design to try, and it changes the stored format.
+
+A sequential client needs no further credit: 747 of its 747 calls took a pooled one, in 54 µs. By the pool's formula, only a function below about 30 calls a second at each store waits for its scheduler.

@@ -33,6 +33,14 @@ about 20,000 a second.
 
 A store that started during the outage had no view of the members, took back its shards and could have placed nothing. It now copies another store's view.
 
+## A catalog that is cut off with its leader
+
+When the three stores with the catalog's majority were cut off together for over 10 s, they kept a leader, which marked every lease as expired. Its fence could not commit, and the hosts ran on.
+When the partition healed, the marks refused their renewals, and every run in the fleet was repeated.
+
+Clearing the marks after a failed fence would not do, because the attempt that is under way at the healing succeeds, and a fence is final. So the leader first reads from as many shards as a fence needs,
+and marks a host only if none of those reads has failed for a lease and a half. That adds one read to a silent host's reruns, and 3.75 s to those that have waited for most of the shards.
+
 ## Cost
 
 While more than half of the shards are down, a silent host's epoch cannot end, so the reruns of the other shards wait too. Nodes that start, and the reruns of a host that fails, still wait for the catalog.

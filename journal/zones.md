@@ -86,3 +86,17 @@ Six stores as processes on three cores of a busy machine:
 | Paused, one run | The same | 293 ms |
 
 At 16 a second the last two have a resolution of about 200 ms. Their reruns began after 2.7 to 3.0 s, and up to 4.1 s beside three joining hosts, so the goal of 1.5 s is missed: it is below the lease.
+
+## Reruns in 1.5 s need a lease of 1 s
+
+A run may move only once its host has suspended it, so the delay is the lease, its margin of 5%, a commit and a restore, and an election if the catalog's leader was in the zone.
+`burst bench national --hosts 6 --starts 300 --duration 8s --state-mb 4 --running 20 --lead-in 2s --crash-at 0.4 --functions inventory`, on four cores of a busy machine:
+
+| Lease | Longest rerun delay, ms |
+| --- | --- |
+| 2.5 s, as built; one run | 3,116 |
+| 1 s; two runs | 1,056 and 1,435 |
+
+So nothing else stands in the way, but the lease stays at 2.5 s and the goal is missed. With 1 s, any host that stalls for 0.85 s would have all its runs repeated, and by [the cost of a renewal](leases-and-epochs.md#measurements)
+2,000 hosts would take five cores of the schedulers instead of two. A new leader of the catalog must also wait out its predecessor's leases, so a change needs a cluster version.
+The design to try is two timeouts: hosts suspend after 1 s, and the catalog ends an epoch that early only if the stores of its zone are silent too.

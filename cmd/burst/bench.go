@@ -100,10 +100,13 @@ func (r *benchRun) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&s.Preseed, "preseed", s.Preseed, "let the deploy preseed hosts")
 	flags.BoolVar(&s.Reuse, "reuse", s.Reuse, "let invocations reuse idle sandboxes")
 	switch s.Profile {
+	case report.ProfileBurst:
+		flags.BoolVar(&s.HasRelease, "release", false, "stage a version of the first function; during the load, give it 5%, promote it and roll it back")
 	case report.ProfileOnsale:
 		flags.IntVar(&s.VersionCount, "versions", s.VersionCount, "live versions, including the long tail")
 		flags.IntVar(&s.LargeTailCount, "large-versions", s.LargeTailCount, "long-tail versions with --state-mb of state; the others have 1 MiB")
 		flags.IntVar(&s.TailRate, "tail-rate", s.TailRate, "long-tail invocations per second")
+		flags.Float64Var(&s.DeployFraction, "deploy-at", s.DeployFraction, "fraction of the duration after which the deploy begins; negative for the lead-in")
 	case report.ProfileNational:
 		r.addNationalFlags(flags)
 	case report.ProfileMixed:
@@ -281,13 +284,14 @@ func newBenchMergeCommand() *cobra.Command {
 
 // reportOutput holds the flags that say where a benchmark report goes.
 type reportOutput struct {
-	ignoreTiming       bool
-	jsonPath, plotPath string
+	ignoreTiming, hasBreakdown bool
+	jsonPath, plotPath         string
 }
 
 func (o *reportOutput) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.jsonPath, "report", "", "also write the report as JSON to `FILE`")
 	flags.StringVar(&o.plotPath, "plot", "", "write a plot of latency over time to an SVG `FILE`")
+	flags.BoolVar(&o.hasBreakdown, "breakdown", false, "also print each phase of an invocation, the slowest 1%, the hosts' progress and the nodes' stages")
 	flags.BoolVar(&o.ignoreTiming, "ignore-timing", false, "report the 50 ms and 300 ms promises without failing on them")
 }
 
@@ -300,7 +304,7 @@ func (o *reportOutput) write(recordings ...report.Recording) error {
 	if isJSONOutput {
 		err = merged.WriteJSON(os.Stdout)
 	} else {
-		err = merged.WriteText(os.Stdout)
+		err = merged.WriteText(os.Stdout, o.hasBreakdown)
 	}
 	return errors.Join(err, writeFileIfNamed(o.jsonPath, merged.WriteJSON), writeFileIfNamed(o.plotPath, merged.WriteSVG), merged.GetViolation(o.ignoreTiming))
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/burst-runtime/burst/internal/backup"
 	"github.com/burst-runtime/burst/internal/node"
+	"github.com/burst-runtime/burst/internal/store/restore"
 )
 
 func newRestoreCommand() *cobra.Command {
@@ -46,8 +46,8 @@ taken. The restore therefore revokes and closes all that --keep-access does not 
 			}
 			defer unlock()
 			progress := newByteProgressBar("Restoring")
-			target := backup.Target{Name: config.Name, DataDirectory: config.DataDirectory, Stores: stores, OriginURL: config.Origin, KeptAccess: keptAccess}
-			accesses, err := backup.Restore(command.Context(), target, io.TeeReader(file, progress))
+			target := restore.Target{Name: config.Name, DataDirectory: config.DataDirectory, Stores: stores, OriginURL: config.Origin, KeptAccess: keptAccess}
+			accesses, err := restore.FillStore(command.Context(), target, io.TeeReader(file, progress))
 			if _ = progress.Finish(); err != nil {
 				return err
 			}
@@ -65,7 +65,7 @@ taken. The restore therefore revokes and closes all that --keep-access does not 
 	return command
 }
 
-func writeRestoredAccess(w io.Writer, accesses []backup.Access) {
+func writeRestoredAccess(w io.Writer, accesses []restore.Access) {
 	hasRemoved := false
 	for _, access := range accesses {
 		outcome := "kept"

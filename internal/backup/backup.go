@@ -1,4 +1,4 @@
-// Package backup saves a running cluster to one stream, and fills a store's data directory from it.
+// Package backup saves a running cluster to one stream, which package store/restore reads.
 //
 // A backup holds the replicated state (functions, accepted invocations, results) and the chunks of
 // every retained version. Package backupfile has its framing.
@@ -20,8 +20,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/router"
-	"github.com/burst-runtime/burst/internal/store/catalog"
-	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/storeadmin"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -50,7 +49,7 @@ func Write(ctx context.Context, endpoint *transport.Endpoint, routes *router.Rou
 	if _, err := origin.ListRoots(ctx, routes); err != nil {
 		return err
 	}
-	intent, err := origin.OpenIntent(ctx, routes, catalog.BackupIntentName)
+	intent, err := origin.OpenIntent(ctx, routes, wire.BackupIntentName)
 	if err != nil {
 		return err
 	}
@@ -71,7 +70,7 @@ func Write(ctx context.Context, endpoint *transport.Endpoint, routes *router.Rou
 	if err := w.writeRoots(ctx, routes); err != nil {
 		return err
 	}
-	if err := replication.Backup(ctx, routes, w); err != nil {
+	if err := storeadmin.Backup(ctx, routes, w); err != nil {
 		return err
 	}
 	// Every version that the state refers to is still a root, provided that the intent has stayed open.

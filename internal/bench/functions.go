@@ -25,6 +25,8 @@ const (
 	// Tail functions have their own range of state seeds, so they serve every run.
 	firstTailSeed    = maxSeed * stateSeedsPerRun
 	smallTailStateMB = 1
+	// The tail has the code of the first tailExampleCount main functions, so one tail serves runs with and without searches.
+	tailExampleCount = 3
 	// timeoutMargin is added to the load's duration and hold to give the functions' timeout.
 	timeoutMargin = 2 * time.Minute
 )
@@ -56,7 +58,7 @@ func listFunctions(s report.Settings) []workload.Function {
 		if (rank+1)*s.LargeTailCount/tailCount > rank*s.LargeTailCount/tailCount {
 			stateMB = s.StateMB
 		}
-		example, _ := examples.Find(s.Functions[rank%len(s.Functions)])
+		example, _ := examples.Find(s.Functions[rank%min(len(s.Functions), tailExampleCount)])
 		functions = append(functions, workload.Function{
 			Name: fmt.Sprintf("tail-%d-%s-%dmb", rank, example.Name, stateMB), Example: example, Seed: firstTailSeed + uint64(rank), StateMB: stateMB,
 			Timeout: api.MaxTimeout,
@@ -68,6 +70,9 @@ func listFunctions(s report.Settings) []workload.Function {
 // listReplacements returns the versions of the first main function that are deployed under load, in order.
 func listReplacements(s report.Settings) []workload.Function {
 	replacements := slices.Repeat(listFunctions(s)[:1], s.DeployCount)
+	if s.HasRelease {
+		replacements = listFunctions(s)[:1]
+	}
 	for index := range replacements {
 		replacements[index].Seed += uint64(maxFunctionCount + index)
 	}

@@ -146,6 +146,8 @@ func (g *generator) invoke(ctx context.Context, index int) {
 		}
 		if sample.Outcome != report.OutcomeLost { // The later requests only read the result.
 			submittedAt = response.SentAt
+			sample.Submitted = cmp.Or(submittedAt, scheduledAt).Sub(scheduledAt)
+			sample.Accepted = sample.Submitted + response.Decision
 		}
 		if tryIndex == 0 {
 			sample.FirstStatus, sample.Lag = response.Status, cmp.Or(response.SentAt, scheduledAt).Sub(scheduledAt)

@@ -22,8 +22,6 @@ const (
 	// overloadScrapeCount scrapes follow the memory during an overload.
 	overloadScrapeCount  = 12
 	parallelVersionCount = 32
-	// The first deploy under load begins after this part of the load's duration.
-	deployFraction = 0.1
 )
 
 // observer is the first part's work beside the load: scrapes, the host crash and the deploy.
@@ -53,7 +51,11 @@ func (o *observer) observeLoad(ctx context.Context, start time.Time) {
 	defer tasks.Wait()
 	tasks.Go(func() { o.scrapeAndCrash(ctx, start) })
 	tasks.Go(func() { o.observations.Probe = probeHosts(ctx, o.scraper.nodes, start, o.options.Settings.Duration) })
-	tasks.Go(func() { o.recordFailure(o.deployUnderLoad(ctx, start)) })
+	if o.options.Settings.HasRelease {
+		tasks.Go(func() { o.recordFailure(o.releaseUnderLoad(ctx, start)) })
+	} else {
+		tasks.Go(func() { o.recordFailure(o.deployUnderLoad(ctx, start)) })
+	}
 	if o.options.JoinHosts != nil {
 		tasks.Go(func() { o.recordFailure(o.joinHosts(ctx, start)) })
 	}
@@ -75,12 +77,12 @@ func (o *observer) scrapeAndCrash(ctx context.Context, start time.Time) {
 		offsets = append(offsets, o.options.CrashAt)
 	}
 	slices.Sort(offsets)
-	o.scraper.scrapeAll(ctx)
+	o.scraper.scrapeAll(ctx, stagesQuery)
 	for _, offset := range slices.Compact(offsets) {
 		if !sleepUntil(ctx, start.Add(offset)) {
 			break
 		}
-		o.scraper.scrapeAll(ctx)
+		o.scraper.scrapeAll(ctx, metricsQuery)
 		if hasCrash && offset == o.options.CrashAt {
 			o.recordFailure(o.killBusiestHost(ctx, start))
 		}
@@ -125,7 +127,7 @@ func (o *observer) deployUnderLoad(ctx context.Context, start time.Time) error {
 	currentID := o.versions[0].Version
 	o.observations.ReplacedAtMs = map[string]float64{}
 	for index, replacement := range listReplacements(settings) {
-		sleepUntil(ctx, start.Add(o.spreadOverLoad(time.Duration(deployFraction*float64(settings.Duration)), index, settings.DeployCount)))
+		sleepUntil(ctx, start.Add(o.spreadOverLoad(time.Duration(settings.DeployFraction*float64(settings.Duration)), index, settings.DeployCount)))
 		if index > 0 {
 			// The cluster retains only a few versions, so the oldest is read while it exists.
 			use, err := o.readVersionUse(ctx, o.versions[0])
@@ -153,7 +155,8 @@ func (o *observer) deployUnderLoad(ctx context.Context, start time.Time) error {
 
 // finish reads the final counters and each version's origin reads.
 func (o *observer) finish(ctx context.Context, start time.Time) report.Observations {
-	o.scraper.scrapeAll(ctx)
+	o.scraper.scrapeAll(ctx, stagesQuery)
+	o.observations.Stages = o.scraper.summarizeStages()
 	o.observations.Usage = o.scraper.summarizeUsage(start.Add(o.options.Settings.Duration * 2 / 3))
 	uses := make([]report.VersionUse, len(o.versions))
 	var group errgroup.Group

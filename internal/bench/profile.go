@@ -87,7 +87,9 @@ func ListProfiles() []Profile {
 			Summary: "200 to 40,000 concurrent in 15 s over 6,000 versions, with a deploy and a host crash", HostCount: 100, CrashFraction: 0.5,
 			Settings: define(report.ProfileOnsale, 40_000, 15*time.Second, func(s *report.Settings) {
 				s.RunningCount, s.VersionCount, s.LargeTailCount, s.TailRate = 200, 6000, 20, 200
-				s.Preseed, s.DeployCount = true, 1
+				s.Functions = slices.Concat(s.Functions, heap.SearchNames)
+				// The deploy takes about 15 s, so it begins in the lead-in and is acknowledged in mid-burst.
+				s.Preseed, s.DeployCount, s.DeployFraction = true, 1, -0.5
 			}),
 		},
 		{
@@ -139,7 +141,7 @@ func ListProfiles() []Profile {
 		},
 		{
 			Summary: "17 deploys of one large function under load", HostCount: 4,
-			Settings: defineOrdinary(report.ProfileRedeploy, 3600, 1, func(s *report.Settings) { s.DeployCount, s.Duration = 17, 3*time.Minute }),
+			Settings: defineOrdinary(report.ProfileRedeploy, 3600, 1, func(s *report.Settings) { s.DeployCount, s.DeployFraction, s.Duration = 17, 0.1, 3*time.Minute }),
 		},
 		{
 			Summary: "every host in turn returns with an empty disk, under light load", HostCount: 4, CrashFraction: 0.1,
@@ -179,6 +181,8 @@ func ValidateSettings(s report.Settings) error {
 		return fmt.Errorf("--capacity %d must be at least 1", s.Capacity)
 	case s.DeployCount < 0 || s.DeployCount > stateSeedsPerRun-maxFunctionCount:
 		return fmt.Errorf("--deploys %d must be from 0 to %d", s.DeployCount, stateSeedsPerRun-maxFunctionCount)
+	case !(math.Abs(s.DeployFraction) <= 1):
+		return fmt.Errorf("--deploy-at %g must be between -1 and 1", s.DeployFraction)
 	case getScanPageCount(s) > s.StateMB*authorize.PagesPerMB:
 		return fmt.Errorf("--working-set-mb %d needs more than --state-mb %d, which compresses by 2.5x", s.WorkingSetMB, s.StateMB)
 	}

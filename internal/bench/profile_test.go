@@ -43,7 +43,7 @@ func TestEveryVersionHasDistinctState(t *testing.T) {
 		}
 	}
 	require.Len(t, seeds, 6001)
-	require.Equal(t, 23, largeCount, "three main functions and 20 in the tail")
+	require.Equal(t, 26, largeCount, "six main functions and 20 in the tail")
 }
 
 func TestCheckLimitsNamesTheSetting(t *testing.T) {
@@ -59,7 +59,7 @@ func TestBusiestHostHasNoOtherRole(t *testing.T) {
 	})
 	for index, counts := range [][]float64{{900, 901}, {0, 50}, {0, 500}} {
 		for second, count := range counts {
-			s.readings[index] = append(s.readings[index], reading{time.Unix(int64(second), 0), map[string]float64{metricServed: count, metricSent: count * 1e6}})
+			s.readings[index] = append(s.readings[index], reading{at: time.Unix(int64(second), 0), values: map[string]float64{metricServed: count, metricSent: count * 1e6}})
 		}
 	}
 	host, servedBytes, _ := s.findBusiestHost()

@@ -120,7 +120,7 @@ func findTargets(ctx context.Context, cluster *client.Client, settings report.Se
 		targets = append(targets, &target{name: function.Name, example: function.Example.Name, versionID: version.Version, oracle: function.NewOracle()})
 		versions = append(versions, version)
 	}
-	if settings.DeployCount > 0 {
+	if settings.DeployCount > 0 || settings.HasRelease {
 		if history, err := cluster.ListVersions(ctx, targets[0].name); err == nil && len(history) > 1 {
 			return nil, nil, fmt.Errorf("an earlier run with --seed %d has replaced %s: use a new seed", settings.Seed, targets[0].name)
 		}
@@ -138,6 +138,11 @@ func recordObservedLoad(ctx context.Context, g *generator, o *observer) (recordi
 	}
 	defer o.deployer.Close()
 	defer o.scraper.httpClient.CloseIdleConnections()
+	if o.options.Settings.HasRelease {
+		if err := o.stageRelease(ctx); err != nil {
+			return recording, err
+		}
+	}
 	if recording, err = recordLoad(ctx, o.options, g, o.observeLoad); err != nil {
 		return recording, err
 	}

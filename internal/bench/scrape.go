@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -38,11 +39,16 @@ var metricsQuery = url.Values{"name[]": {
 	metricCacheBytes, metricCPU, metricResident,
 }}.Encode()
 
+// stagesQuery adds many times as many lines, so no scrape during the measured load has it.
+var stagesQuery = metricsQuery + "&" + url.Values{"name[]": slices.Sorted(maps.Keys(stageMetricRoles))}.Encode()
+
 // reading is one node's metrics at one time, each summed over its labels. A histogram's name stands for
 // its count, and its sum has the suffix _sum.
 type reading struct {
 	at     time.Time
 	values map[string]float64
+	// stages is nil unless the scrape had stagesQuery.
+	stages map[string]histogram
 }
 
 // scraper collects the nodes' metrics. It is not safe for concurrent use.
@@ -62,13 +68,13 @@ func newScraper(nodes []api.Node) *scraper {
 }
 
 // scrapeAll adds a reading for every node that answers. Nodes are expected to die during a run.
-func (s *scraper) scrapeAll(ctx context.Context) {
+func (s *scraper) scrapeAll(ctx context.Context, query string) {
 	var group errgroup.Group
 	group.SetLimit(parallelScrapeCount)
 	for index, node := range s.nodes {
 		group.Go(func() error {
-			if values, err := s.scrapeNode(ctx, node); err == nil && len(values) > 0 {
-				s.readings[index] = append(s.readings[index], reading{time.Now(), values})
+			if current, err := s.scrapeNode(ctx, node, query); err == nil && len(current.values) > 0 {
+				s.readings[index] = append(s.readings[index], current)
 			}
 			return nil
 		})
@@ -76,14 +82,14 @@ func (s *scraper) scrapeAll(ctx context.Context) {
 	_ = group.Wait()
 }
 
-func (s *scraper) scrapeNode(ctx context.Context, node api.Node) (map[string]float64, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+"/metrics?"+metricsQuery, nil)
+func (s *scraper) scrapeNode(ctx context.Context, node api.Node, query string) (reading, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+"/metrics?"+query, nil)
 	if err != nil {
-		return nil, err
+		return reading{}, err
 	}
 	response, err := s.httpClient.Do(request)
 	if err != nil {
-		return nil, err
+		return reading{}, err
 	}
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
@@ -95,7 +101,11 @@ func (s *scraper) scrapeNode(ctx context.Context, node api.Node) (map[string]flo
 			values[name+"_sum"] += metric.GetHistogram().GetSampleSum()
 		}
 	}
-	return values, err
+	current := reading{at: time.Now(), values: values}
+	if query == stagesQuery {
+		current.stages = parseStages(families)
+	}
+	return current, err
 }
 
 // getIncrease returns the growth of a counter over readings, allowing for restarts of the node.

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -19,12 +20,14 @@ import (
 	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
-	"github.com/burst-runtime/burst/internal/host/sandbox"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // specFile holds a wire.BuildSpec, outside the sandbox's root. The number is the format's version.
 const specFile = "build-spec-1"
+
+// batchCount is the number of a root's files that are written at once.
+const batchCount = 8
 
 // ErrNoSpec reports a version that a release without this package has built.
 var ErrNoSpec = errors.New("the version was built by an earlier release, which recorded neither its environment nor its warm-up events")
@@ -70,9 +73,9 @@ func Load(ctx context.Context, source chunk.Source, hash chunk.Hash) (*Input, er
 // NewSource returns the source of one directory of the version's root file system, which is / for all of it.
 func (i *Input) NewSource(ctx context.Context, directory string) bundle.Source {
 	var headers []*tar.Header
-	var files []manifest.NodeID
+	var ids []manifest.NodeID
 	for id := range manifest.NodeID(i.tree.NodeCount()) { // parents come first
-		name, isInRoot := strings.CutPrefix(i.tree.GetPath(id), sandbox.RootDirectory+"/")
+		name, isInRoot := strings.CutPrefix(i.tree.GetPath(id), bundle.RootDirectory+"/")
 		if !isInRoot || !strings.HasPrefix("/"+name+"/", strings.TrimSuffix(directory, "/")+"/") {
 			continue
 		}
@@ -83,13 +86,18 @@ func (i *Input) NewSource(ctx context.Context, directory string) bundle.Source {
 			header.Typeflag, header.Linkname = tar.TypeSymlink, node.LinkTarget
 		case syscall.S_IFREG:
 			header.Typeflag, header.Size = tar.TypeReg, node.Size
-			files = append(files, id)
 		}
-		headers = append(headers, header)
+		headers, ids = append(headers, header), append(ids, id)
 	}
 	return func(sink bundle.Sink) error {
-		contents := openContents(ctx, i.tree, files)
-		defer contents.close()
-		return bundle.NewRootSource(headers, contents)(sink)
+		batches := make([]bundle.Batch, batchCount)
+		for index := range batches {
+			start, end := index*len(ids)/batchCount, (index+1)*len(ids)/batchCount
+			files := slices.DeleteFunc(slices.Clone(ids[start:end]), func(id manifest.NodeID) bool { return i.tree.Node(id).Type() != syscall.S_IFREG })
+			contents := openContents(ctx, i.tree, files)
+			defer contents.close()
+			batches[index] = bundle.Batch{Headers: headers[start:end], Contents: contents}
+		}
+		return bundle.NewRootSource(batches...)(sink)
 	}
 }

@@ -159,3 +159,6 @@ func (q *quota) charge(name string, size uint64) error {
 	q.byteCount += size
 	return nil
 }
+
+// RootDirectory is the root file system's name in a snapshot directory.
+const RootDirectory = "root"

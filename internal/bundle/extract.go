@@ -4,6 +4,7 @@ package bundle
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -104,6 +106,43 @@ func (x *extractor) AddEntry(header *tar.Header, content io.Reader) error {
 	return x.setModificationTime(name, modifiedAt)
 }
 
+// AddFiles writes the batches concurrently, because the creation of files is most of the time for a runtime. It resolves
+// every name first, and creates no link afterwards, so no path leads through one.
+func (x *extractor) AddFiles(batches []Batch) error {
+	names := make([][]string, len(batches))
+	for index, batch := range batches {
+		for _, header := range batch.Headers {
+			name, err := x.resolveEntryName(header)
+			if err == nil && name == "." {
+				err = newInvalidError("entry %.200q is the root, but no directory", header.Name)
+			} else if err == nil && x.hasEntry(name) {
+				err = x.remove(name)
+			}
+			if err != nil {
+				return err
+			}
+			names[index] = append(names[index], name)
+		}
+	}
+	group, failed := errgroup.WithContext(context.Background())
+	for index, batch := range batches {
+		group.Go(func() error {
+			buffer := make([]byte, copyBufferBytes)
+			for position, header := range batch.Headers {
+				name := names[index][position]
+				if err := writeFile(x.getPath(name), header, io.LimitReader(batch.Contents, header.Size), buffer); err != nil {
+					return err
+				}
+				if err := cmp.Or(x.setModificationTime(name, header.ModTime), failed.Err()); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
 // resolveEntryName returns a name whose parent is a directory.
 func (x *extractor) resolveEntryName(header *tar.Header) (string, error) {
 	name := header.Name
@@ -173,7 +212,7 @@ func (x *extractor) createEntry(name string, header *tar.Header, content io.Read
 		}
 		return os.Symlink(header.Linkname, x.getPath(name))
 	case header.Typeflag == tar.TypeReg:
-		return x.writeFile(x.getPath(name), header, content)
+		return writeFile(x.getPath(name), header, content, x.buffer)
 	case header.Typeflag == tar.TypeLink && x.section == SectionLayer:
 		return x.createHardLink(name, header.Linkname)
 	default:
@@ -181,7 +220,7 @@ func (x *extractor) createEntry(name string, header *tar.Header, content io.Read
 	}
 }
 
-func (x *extractor) writeFile(filePath string, header *tar.Header, content io.Reader) error {
+func writeFile(filePath string, header *tar.Header, content io.Reader, buffer []byte) error {
 	mode := fs.FileMode(0o644)
 	if header.Mode&0o111 != 0 {
 		mode = 0o755
@@ -190,8 +229,8 @@ func (x *extractor) writeFile(filePath string, header *tar.Header, content io.Re
 	if err != nil {
 		return err
 	}
-	// Hiding File.ReadFrom makes CopyBuffer use x.buffer.
-	copiedBytes, err := io.CopyBuffer(struct{ io.Writer }{file}, content, x.buffer)
+	// Hiding File.ReadFrom makes CopyBuffer use buffer.
+	copiedBytes, err := io.CopyBuffer(struct{ io.Writer }{file}, content, buffer)
 	if err == nil && copiedBytes != header.Size {
 		err = fmt.Errorf("entry %q has %d bytes, expected %d", header.Name, copiedBytes, header.Size)
 	}

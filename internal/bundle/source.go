@@ -35,6 +35,14 @@ type Sink interface {
 	BeginSection(Section) error
 	// AddEntry reads header.Size bytes of content for a regular file.
 	AddEntry(header *tar.Header, content io.Reader) error
+	// AddFiles adds regular files with distinct names to a SectionRoot. It may read the batches concurrently.
+	AddFiles(batches []Batch) error
+}
+
+// Batch is a series of entries. Contents is the concatenation of the regular files among them.
+type Batch struct {
+	Headers  []*tar.Header
+	Contents io.Reader
 }
 
 // Source passes whole sections to a Sink.
@@ -79,19 +87,35 @@ func (s *archiveSink) AddEntry(header *tar.Header, content io.Reader) error {
 	return err
 }
 
-// NewRootSource returns the source of a root that Assemble has created. headers lists parents first, and contents is the
-// concatenation of the regular files.
-func NewRootSource(headers []*tar.Header, contents io.Reader) Source {
+func (s *archiveSink) AddFiles(batches []Batch) error {
+	for _, batch := range batches {
+		for _, header := range batch.Headers {
+			if err := s.AddEntry(header, io.LimitReader(batch.Contents, header.Size)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// NewRootSource returns the source of a root that Assemble has created. The batches together list parents first.
+func NewRootSource(batches ...Batch) Source {
 	return func(sink Sink) error {
 		if err := sink.BeginSection(SectionRoot); err != nil {
 			return err
 		}
-		for _, header := range headers {
-			if err := sink.AddEntry(header, io.LimitReader(contents, header.Size)); err != nil {
-				return err
+		files := make([]Batch, len(batches))
+		for index, batch := range batches {
+			files[index].Contents = batch.Contents
+			for _, header := range batch.Headers {
+				if header.Typeflag == tar.TypeReg {
+					files[index].Headers = append(files[index].Headers, header)
+				} else if err := sink.AddEntry(header, nil); err != nil {
+					return err
+				}
 			}
 		}
-		return nil
+		return sink.AddFiles(files)
 	}
 }
 

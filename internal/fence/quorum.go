@@ -20,12 +20,22 @@ type Router interface {
 
 // Raise returns once half of the shards have committed fence, and their extensions of awaitedEpochs are older than extensionDuration.
 func Raise(ctx context.Context, routes Router, fence *wire.Fence, awaitedEpochs []uint64, extensionDuration time.Duration) error {
-	_, err := callShards(ctx, routes, func(shardCount int) int { return shardCount - shardCount/2 },
+	_, err := callShards(ctx, routes, getFenceQuorum,
 		func(ctx context.Context, client wire.FencesClient, shard uint32) (*wire.Empty, error) {
 			return client.RaiseFence(ctx, &wire.RaiseFenceRequest{Shard: shard, Fence: fence, AwaitedEpochs: awaitedEpochs, ExtensionMs: uint32(extensionDuration.Milliseconds())})
 		})
 	return err
 }
+
+// Probe returns once enough shards for a fence have confirmed their leaders. It changes nothing.
+func Probe(ctx context.Context, routes Router) error {
+	_, err := callShards(ctx, routes, getFenceQuorum, func(ctx context.Context, client wire.FencesClient, shard uint32) (*wire.FenceVerdict, error) {
+		return client.ConsultFence(ctx, &wire.ConsultFenceRequest{Shard: shard})
+	})
+	return err
+}
+
+func getFenceQuorum(shardCount int) int { return shardCount - shardCount/2 }
 
 // Consult returns what any of a majority of the shards has withdrawn. The other epochs are extended from the start of the call.
 func Consult(ctx context.Context, routes Router, epochs []uint64) (*wire.FenceVerdict, error) {

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
+	"github.com/burst-runtime/burst/internal/activity"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

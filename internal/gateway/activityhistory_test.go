@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
+	"github.com/burst-runtime/burst/internal/activity"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

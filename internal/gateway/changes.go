@@ -12,10 +12,10 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/auth"
-	"github.com/burst-runtime/burst/internal/gateway/httplimit"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
-	"github.com/burst-runtime/burst/internal/store/change"
+	"github.com/burst-runtime/burst/internal/change"
+	"github.com/burst-runtime/burst/internal/frontend/auth"
+	"github.com/burst-runtime/burst/internal/frontend/httplimit"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

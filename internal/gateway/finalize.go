@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
-	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
+	"github.com/burst-runtime/burst/internal/storeadmin"
 )
 
 // finalizeUpgrade ignores absent nodes. One that returns with the earlier release is refused in the handshake.
@@ -21,6 +21,6 @@ func (g *Gateway) finalizeUpgrade(_ http.ResponseWriter, r *http.Request) (any, 
 	for _, member := range slices.Concat(view.Gateways(), view.Schedulers(), view.Hosts()) {
 		versions[member.Name] = getSupportedVersion(member)
 	}
-	version, err := replication.FinalizeUpgrade(ctx, g.Router, versions)
+	version, err := storeadmin.FinalizeUpgrade(ctx, g.Router, versions)
 	return api.Finalization{ClusterVersion: version}, err
 }

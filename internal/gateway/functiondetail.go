@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
+	"github.com/burst-runtime/burst/internal/activity"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

@@ -18,14 +18,14 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/fence"
-	"github.com/burst-runtime/burst/internal/gateway/auth"
+	"github.com/burst-runtime/burst/internal/frontend/auth"
+	"github.com/burst-runtime/burst/internal/frontend/invoker"
+	"github.com/burst-runtime/burst/internal/frontend/lambdaapi"
+	"github.com/burst-runtime/burst/internal/frontend/ledgerclient"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 	"github.com/burst-runtime/burst/internal/gateway/dashboard"
 	"github.com/burst-runtime/burst/internal/gateway/functionurl"
 	"github.com/burst-runtime/burst/internal/gateway/health"
-	"github.com/burst-runtime/burst/internal/gateway/invoker"
-	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
-	"github.com/burst-runtime/burst/internal/gateway/ledgerclient"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/gateway/quota"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
@@ -88,7 +88,7 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		permission auth.Permission
 		handle     problem.HandlerFunc
 	}{
-		{"POST /v1/functions/{function}/invocations", auth.Invoke, g.submitInvocation},
+		{submitPattern, auth.Invoke, g.submitInvocation},
 		{"GET /v1/functions/{function}/invocations", auth.ReadLogs, withMemory(listingBytes, respond(http.StatusOK, g.listInvocations))},
 		{"GET /v1/functions/{function}/invocations/{id}", auth.Invoke, g.getInvocation},
 		{"GET /v1/functions/{function}/invocations/{id}/logs", auth.ReadLogs, withInvocationID(g.getLogs)},
@@ -131,6 +131,9 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		handle := config.Tokens.Require(route.permission, checkPathNames(route.handle))
 		if route.permission == auth.Invoke {
 			handle = splitQualifier(handle)
+		}
+		if route.pattern == submitPattern {
+			handle = withRetryID(handle)
 		}
 		mux.Handle(route.pattern, handle)
 	}

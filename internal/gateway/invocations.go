@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/hex"
 	"net/http"
 	"net/url"
@@ -9,10 +10,23 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/invoker"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/frontend/invoker"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+const submitPattern = "POST /v1/functions/{function}/invocations"
+
+// withRetryID names an ID in a 503 that precedes the submit, as when the token cannot be checked. Nothing has been recorded, so a new one serves.
+func withRetryID(next problem.HandlerFunc) problem.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		err := next(w, r)
+		if err != nil && w.Header().Get(api.HeaderInvocationID) == "" && problem.From(err).Status == http.StatusServiceUnavailable {
+			w.Header().Set(api.HeaderInvocationID, cmp.Or(r.Header.Get(api.HeaderIdempotencyKey), uuid.NewString()))
+		}
+		return err
+	}
+}
 
 func (g *Gateway) submitInvocation(w http.ResponseWriter, r *http.Request) error {
 	request := invoker.Request{Function: r.PathValue("function"), Qualifier: r.PathValue("qualifier"), ID: r.Header.Get(api.HeaderIdempotencyKey)}

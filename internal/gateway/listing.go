@@ -15,8 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
-	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -39,7 +38,7 @@ func (g *Gateway) listInvocations(_ http.ResponseWriter, r *http.Request) (any, 
 	if len(summaries) == 0 && request.After == nil && !slices.ContainsFunc(lists, (*wire.InvocationList).GetIsFunctionDeployed) {
 		return nil, problem.New(http.StatusNotFound, "function %q is not deployed", request.Function)
 	}
-	slices.SortFunc(summaries, ledger.CompareSummaries)
+	slices.SortFunc(summaries, wire.CompareSummaries)
 	page := api.InvocationPage{Invocations: []api.InvocationSummary{}}
 	for _, summary := range summaries[:min(len(summaries), limit)] {
 		page.Invocations = append(page.Invocations, describeSummary(summary))

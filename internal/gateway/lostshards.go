@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 	"github.com/burst-runtime/burst/internal/router"
-	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/storeadmin"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -36,7 +36,7 @@ func (g *Gateway) acceptLoss(_ http.ResponseWriter, r *http.Request) (any, error
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), catalogTimeout)
 	defer cancel()
-	if err := replication.AcceptLoss(ctx, g.Endpoint, g.Router, groupIDs); err != nil {
+	if err := storeadmin.AcceptLoss(ctx, g.Endpoint, g.Router, groupIDs); err != nil {
 		return nil, err
 	}
 	for _, shard := range request.Shards {

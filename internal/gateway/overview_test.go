@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
+	"github.com/burst-runtime/burst/internal/activity"
 )
 
 func TestFailingFastAndNewFunctionsAreListedAmongThousands(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/httplimit"
+	"github.com/burst-runtime/burst/internal/frontend/httplimit"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 	"github.com/burst-runtime/burst/internal/gateway/httpserver"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
 )
 
 // The memory that a handler loads, whatever its client has sent.

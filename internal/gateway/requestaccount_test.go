@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/gateway/auth"
-	"github.com/burst-runtime/burst/internal/gateway/httplimit"
+	"github.com/burst-runtime/burst/internal/frontend/auth"
+	"github.com/burst-runtime/burst/internal/frontend/httplimit"
 )
 
 func TestOnlyAValidTokenGivesTheClassOfTokens(t *testing.T) {
@@ -42,12 +42,12 @@ func TestReadsOfFailedEventsWaitForMemory(t *testing.T) {
 			<-ctx.Done()
 			return nil
 		})
-		var leases []*httplimit.Lease
+		var reservations []*httplimit.Reservation
 		for range cap(loads) {
-			leases = append(leases, limiter.Admit(httplimit.Account{}, nil, 0))
+			reservations = append(reservations, limiter.Admit(httplimit.Account{}, nil, 0))
 		}
-		for _, lease := range leases {
-			go lease.Serve(handler, httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
+		for _, reservation := range reservations {
+			go reservation.Serve(handler, httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
 		}
 		synctest.Wait()
 		require.NotEmpty(t, loads)

@@ -10,15 +10,15 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/buildinput"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 func (g *Gateway) update(w http.ResponseWriter, r *http.Request) (any, error) {
 	var request api.UpdateRequest
-	lease := &specLease{budget: g.specs, account: g.getDeployAccount(r)}
-	defer lease.release()
-	if err := lease.readJSON(w.Header(), r.Body, &request, true); err != nil {
+	reservation := &specReservation{budget: g.specs, account: g.getDeployAccount(r)}
+	defer reservation.release()
+	if err := reservation.readJSON(w.Header(), r.Body, &request, true); err != nil {
 		return nil, err
 	}
 	return describeDeploy(g.commitVersion(r.Context(), r.PathValue("function"), newRequestHasher(request).Sum(nil), func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
@@ -30,7 +30,7 @@ func (g *Gateway) update(w http.ResponseWriter, r *http.Request) (any, error) {
 			version, err := updateControls(base, request)
 			return &wire.BuildResponse{Version: version}, base, err
 		}
-		leaveQueue, err := g.deploys.admit(lease.account, w.Header())
+		leaveQueue, err := g.deploys.admit(reservation.account, w.Header())
 		if err != nil {
 			return nil, nil, err
 		}

@@ -7,7 +7,7 @@ import (
 	"net/http"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 	"github.com/burst-runtime/burst/internal/gateway/quota"
 )
 
@@ -22,17 +22,17 @@ const (
 	maxSpecSeparatorCount = 128 << 10
 )
 
-// specLease is the memory of one request's settings.
-type specLease struct {
+// specReservation is the memory of one request's settings.
+type specReservation struct {
 	budget    *quota.Pool
 	account   string
 	byteCount int64
 }
 
-func (l *specLease) release() { l.budget.Release(l.account, l.byteCount) }
+func (l *specReservation) release() { l.budget.Release(l.account, l.byteCount) }
 
 // readJSON decodes source into document once its size and its number of values are known to be within their limits. It describes a refusal in header.
-func (l *specLease) readJSON(header http.Header, source io.Reader, document any, isStrict bool) error {
+func (l *specReservation) readJSON(header http.Header, source io.Reader, document any, isStrict bool) error {
 	var encoded bytes.Buffer
 	source = http.MaxBytesReader(nil, io.NopCloser(source), api.MaxDeploySpecBytes)
 	for stepBytes := int64(freeSpecBytes); ; {

@@ -10,13 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 	"github.com/burst-runtime/burst/internal/gateway/quota"
 )
 
-func readUpdate(budget *quota.Pool, account, body string) (*specLease, error) {
-	lease := &specLease{budget: budget, account: account}
-	return lease, lease.readJSON(http.Header{}, strings.NewReader(body), new(api.UpdateRequest), true)
+func readUpdate(budget *quota.Pool, account, body string) (*specReservation, error) {
+	reservation := &specReservation{budget: budget, account: account}
+	return reservation, reservation.readJSON(http.Header{}, strings.NewReader(body), new(api.UpdateRequest), true)
 }
 
 func TestSettingsWithTooManyValuesAreRefusedBeforeTheyAreDecoded(t *testing.T) {
@@ -35,15 +35,15 @@ func TestLargeSettingsOfOneFunctionLeaveRoomForOthers(t *testing.T) {
 		Env: map[string]string{"LIST": strings.Repeat(",", api.MaxEnvBytes-4)}, WarmupEvents: [][]byte{make([]byte, api.MaxEventBytes), make([]byte, 5<<20)},
 	})
 	require.NoError(t, err)
-	var leases []*specLease
+	var reservations []*specReservation
 	for err == nil {
-		var lease *specLease
-		lease, err = readUpdate(budget, "greedy", string(body))
-		leases = append(leases, lease)
-		require.Less(t, len(leases), 5)
+		var reservation *specReservation
+		reservation, err = readUpdate(budget, "greedy", string(body))
+		reservations = append(reservations, reservation)
+		require.Less(t, len(reservations), 5)
 	}
 	require.Equal(t, http.StatusTooManyRequests, problem.From(err).Status)
-	leases[len(leases)-1].release()
+	reservations[len(reservations)-1].release()
 	_, err = readUpdate(budget, "greedy", `{"config": {"url": "off"}}`)
 	require.NoError(t, err)
 	_, err = readUpdate(budget, "other", string(body))

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 )
 
 func TestNumberOfSpoolsIsBounded(t *testing.T) {

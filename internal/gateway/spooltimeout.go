@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 )
 
 // diskTimeout bounds each operation on a spool's file. A gateway whose disk stalls still answers pings, so its clients would not leave it.

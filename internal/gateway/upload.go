@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 )
 
 // upload is what follows the settings in a request that starts a build.
@@ -21,16 +21,16 @@ type upload struct {
 // withUpload admits a multipart request to the deploy queue, decodes its settings into spec, checks them with validate,
 // and calls build once the whole body has arrived.
 func (g *Gateway) withUpload(w http.ResponseWriter, r *http.Request, spec any, validate func() error, build func(upload) (any, error)) (any, error) {
-	lease := &specLease{budget: g.specs, account: g.getDeployAccount(r)}
-	defer lease.release()
-	leaveQueue, err := g.deploys.admit(lease.account, w.Header())
+	reservation := &specReservation{budget: g.specs, account: g.getDeployAccount(r)}
+	defer reservation.release()
+	leaveQueue, err := g.deploys.admit(reservation.account, w.Header())
 	if err != nil {
 		return nil, err
 	}
 	defer leaveQueue()
 	// The first read sends 100 Continue, so an early response must discard the body as for any other client.
 	r.Header.Del("Expect")
-	part, err := readUploadSettings(w.Header(), r, lease, spec, validate)
+	part, err := readUploadSettings(w.Header(), r, reservation, spec, validate)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func (g *Gateway) withUpload(w http.ResponseWriter, r *http.Request, spec any, v
 }
 
 // readUploadSettings returns the part that follows the settings, or nil.
-func readUploadSettings(header http.Header, r *http.Request, lease *specLease, spec any, validate func() error) (*multipart.Part, error) {
+func readUploadSettings(header http.Header, r *http.Request, reservation *specReservation, spec any, validate func() error) (*multipart.Part, error) {
 	parts, err := r.MultipartReader()
 	if err != nil {
 		return nil, problem.New(http.StatusBadRequest, "%v", err)
@@ -71,7 +71,7 @@ func readUploadSettings(header http.Header, r *http.Request, lease *specLease, s
 	} else if part.FormName() != api.PartSpec {
 		return nil, problem.New(http.StatusBadRequest, "expected part %q, got %.80q", api.PartSpec, part.FormName())
 	}
-	if err := lease.readJSON(header, part, spec, false); err != nil {
+	if err := reservation.readJSON(header, part, spec, false); err != nil {
 		return nil, err
 	}
 	if err := validate(); err != nil {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/burst-runtime/burst/internal/gateway/httplimit"
+	"github.com/burst-runtime/burst/internal/frontend/httplimit"
 )
 
 // writeStepBytes is the most that a client must take within one write timeout.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
-	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/versions"
+	"github.com/burst-runtime/burst/internal/machine/cpufeature"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

@@ -28,16 +28,6 @@ func Expect(t Test, issue string, assertions func(require.TestingT)) {
 	t.Fatalf("known issue %q no longer occurs: remove it from docs/known-issues.md and make this an ordinary test", issue)
 }
 
-// ExpectIntermittent ends a test of a bug that depends on a race, and skips it whether or not assertions pass.
-func ExpectIntermittent(t Test, issue string, assertions func(require.TestingT)) {
-	t.Helper()
-	failures := collectFailures(assertions)
-	if failures == "" {
-		failures = "it did not occur in this run"
-	}
-	t.Skipf("known failure: %s\n%s", issue, failures)
-}
-
 type recorder struct{ failures strings.Builder }
 
 func (r *recorder) Errorf(format string, arguments ...any) {

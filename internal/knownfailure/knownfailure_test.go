@@ -14,12 +14,10 @@ func (o *outcome) Fatalf(string, ...any) { *o = "failed" }
 func (o *outcome) Skipf(string, ...any)  { *o = "skipped" }
 
 func TestKnownFailureNeverPasses(t *testing.T) {
-	getOutcome := func(expect func(Test, string, func(require.TestingT)), isFixed bool) (result outcome) {
-		expect(&result, "issue", func(t require.TestingT) { require.True(t, isFixed) })
+	getOutcome := func(isFixed bool) (result outcome) {
+		Expect(&result, "issue", func(t require.TestingT) { require.True(t, isFixed) })
 		return result
 	}
-	assert.EqualValues(t, "skipped", getOutcome(Expect, false))
-	assert.EqualValues(t, "failed", getOutcome(Expect, true))
-	assert.EqualValues(t, "skipped", getOutcome(ExpectIntermittent, false))
-	assert.EqualValues(t, "skipped", getOutcome(ExpectIntermittent, true))
+	assert.EqualValues(t, "skipped", getOutcome(false))
+	assert.EqualValues(t, "failed", getOutcome(true))
 }

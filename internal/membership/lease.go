@@ -111,7 +111,7 @@ func (l *Lease) Run(ctx context.Context) error {
 
 // register repeats the registration until it succeeds. It returns false if ctx ends first.
 func (l *Lease) register(ctx context.Context) (response *wire.RegisterResponse, ok bool) {
-	request := &wire.RegisterRequest{Member: l.config.Member, Token: rand.Uint64(), InstanceId: l.config.InstanceID}
+	request := &wire.RegisterRequest{Member: l.config.Member, Nonce: rand.Uint64(), InstanceId: l.config.InstanceID}
 	for loggedCode := codes.OK; ; {
 		err := callMembership(ctx, l.config.Router, func(ctx context.Context, client wire.MembershipClient) (err error) {
 			response, err = client.Register(ctx, request)

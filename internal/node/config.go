@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/auth"
-	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/frontend/auth"
+	"github.com/burst-runtime/burst/internal/scheduling/policy"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

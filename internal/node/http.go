@@ -17,11 +17,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/frontend/auth"
+	"github.com/burst-runtime/burst/internal/frontend/httplimit"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 	"github.com/burst-runtime/burst/internal/gateway"
-	"github.com/burst-runtime/burst/internal/gateway/auth"
-	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 	"github.com/burst-runtime/burst/internal/gateway/httpserver"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/transport/pki"
 )

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/auth"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/frontend/auth"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 	"github.com/burst-runtime/burst/internal/retry"
 	"github.com/burst-runtime/burst/internal/transport/pki"
 )

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/host/parallelism"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 )
 
@@ -63,7 +64,7 @@ func setNice(nice int) error {
 // processor. A store keeps all of its own, and saves a tenth of its CPU time with more slack; see journal/store-rounds.md.
 func (c Config) getMonitorSlack() time.Duration {
 	if c.HasRole(api.RoleStore) && !c.HasRole(api.RoleHost) {
-		return time.Millisecond
+		return parallelism.LongMonitorSlack
 	}
-	return 200 * time.Microsecond
+	return parallelism.ShortMonitorSlack
 }

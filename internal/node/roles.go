@@ -5,17 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/delivery/exchange"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/gateway"
 	"github.com/burst-runtime/burst/internal/host"
-	"github.com/burst-runtime/burst/internal/host/cpuload"
+	"github.com/burst-runtime/burst/internal/machine/cpuload"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/scheduler"
-	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/scheduling/policy"
 	"github.com/burst-runtime/burst/internal/store/catalog"
 	"github.com/burst-runtime/burst/internal/store/dispatch"
 	"github.com/burst-runtime/burst/internal/store/placer"
@@ -73,7 +74,7 @@ func (n *node) addStore() error {
 	var originService *origin.Service
 	replicationNode, err = replication.New(replication.Config{
 		Endpoint: n.endpoint, DataDirectory: n.config.DataDirectory, Zone: n.config.Zone, Stores: n.stores, ShardCount: n.config.ShardCount,
-		FailureTimeout: n.config.FailureTimeout, TrustDisk: n.config.TrustDisk, Logger: n.logger, Metrics: n.metrics,
+		FailureTimeout: n.config.FailureTimeout, TrustDisk: n.config.TrustDisk, Logger: n.logger, Metrics: n.metrics, Abort: abortProcess,
 		Bootstrap: replication.BootstrapMode(n.config.Bootstrap), BootstrapDelay: bootstrapDelay, ListFoundingCommands: n.listFoundingCommands,
 		ResultRetention:  cmp.Or(n.config.ResultRetention, dispatch.DefaultResultRetention),
 		IsOriginComplete: func(ctx context.Context, members []*wire.Store) bool { return originService.IsCompleteOn(ctx, members) },
@@ -173,4 +174,10 @@ func (n *node) getPlacementOptions() policy.Options {
 	options := n.config.Placement
 	options.LinkBitsPerSecond = n.config.getLinkBitsPerSecond()
 	return options
+}
+
+// abortProcess reports err as the command does. An orderly stop would wait for the goroutine that has found the damage.
+func abortProcess(err error) {
+	fmt.Fprintln(os.Stderr, "burst:", err)
+	os.Exit(1)
 }

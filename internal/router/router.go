@@ -119,10 +119,7 @@ func (r *Router) ListRemovedStores() []*wire.Store { return r.table.Load().remov
 
 // GetRoute returns the announced leader of a group, if there is one.
 func (r *Router) GetRoute(groupID uint32) (_ Route, isKnown bool) {
-	if leader := r.table.Load().getRoute(groupID); leader != nil {
-		return *leader, true
-	}
-	return Route{}, false
+	return r.table.Load().getRoute(groupID)
 }
 
 // ShardFor returns the group of an invocation, from 1 to ShardCount. The router must be ready.
@@ -169,7 +166,7 @@ func (r *Router) callOnClass(ctx context.Context, groupID uint32, class transpor
 	for delays := retry.NewBackoff(minRetryDelay, maxRetryDelay); ; {
 		current := r.table.Load()
 		var retryDue <-chan time.Time
-		if leader := current.getRoute(groupID); leader != nil {
+		if leader, isKnown := current.getRoute(groupID); isKnown {
 			var isFinal bool
 			if isFinal, lastErr = r.callLeader(ctx, leader, class, call); isFinal {
 				return lastErr
@@ -187,10 +184,13 @@ func (r *Router) callOnClass(ctx context.Context, groupID uint32, class transpor
 	}
 }
 
-func (r *Router) callLeader(ctx context.Context, leader *Route, class transport.Class, call func(context.Context, grpc.ClientConnInterface) error) (isFinal bool, err error) {
+func (r *Router) callLeader(ctx context.Context, leader Route, class transport.Class, call func(context.Context, grpc.ClientConnInterface) error) (isFinal bool, err error) {
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(leader.Current, cancel)()
+	if leader.HasSeveralStores {
+		callContext = transport.WithSeveralStores(callContext)
+	}
 	err = call(callContext, r.config.Endpoint.Conn(leader.Address, class))
 	if err == nil {
 		return true, nil

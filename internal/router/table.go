@@ -12,6 +12,9 @@ type Route struct {
 	// Address may be a detour.
 	Address string
 	Term    uint64
+	// HasSeveralStores goes with each call, so that a sole store refuses it. The call's connection may have reached
+	// another process than the one that announced the route, before the router has noticed the end of that one's stream.
+	HasSeveralStores bool
 	// Current ends when another leadership is announced.
 	Current   context.Context
 	supersede context.CancelFunc
@@ -75,13 +78,14 @@ func (t *table) merge(announcements map[string]*wire.LeaderAnnouncement) *table 
 	return next
 }
 
-// getRoute returns the route for new calls to a group, or nil. A store whose stream has ended gets none until it has announced
+// getRoute returns the route for new calls to a group, if there is one. A store whose stream has ended gets none until it has announced
 // itself again, because it may have returned with an outdated disk.
-func (t *table) getRoute(groupID uint32) *Route {
-	if route := t.routes[groupID]; route != nil && t.announcements[route.Address] != nil {
-		return route
+func (t *table) getRoute(groupID uint32) (route Route, isKnown bool) {
+	if claim := t.routes[groupID]; claim != nil && t.announcements[claim.Address] != nil {
+		route, isKnown = *claim, true
+		route.HasSeveralStores = len(t.stores) > 1
 	}
-	return nil
+	return route, isKnown
 }
 
 // clear ends the routes of t, and returns a table without them.

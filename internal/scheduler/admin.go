@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/scheduler/placement"
+	"github.com/burst-runtime/burst/internal/scheduling/placement"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

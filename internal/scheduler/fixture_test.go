@@ -16,7 +16,7 @@ import (
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/scheduler"
-	"github.com/burst-runtime/burst/internal/scheduler/placement"
+	"github.com/burst-runtime/burst/internal/scheduling/placement"
 	"github.com/burst-runtime/burst/internal/store/placer"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
@@ -196,21 +196,21 @@ func requestCredit(p *placer.Placer) *wire.PlaceResponse {
 	return <-responses
 }
 
-func (c *cluster) waitForPlacement(p *placer.Placer) (credit *wire.Placement) {
+func (c *cluster) waitForPlacement(p *placer.Placer) (credit *wire.Credit) {
 	c.t.Helper()
 	require.Eventually(c.t, func() bool {
-		credit = requestCredit(p).GetPlacement()
+		credit = requestCredit(p).GetCredit()
 		return credit != nil
 	}, waitTimeout, pollInterval)
 	return credit
 }
 
-func (c *cluster) getHost(credit *wire.Placement) *fakeHost {
+func (c *cluster) getHost(credit *wire.Credit) *fakeHost {
 	return c.hosts[c.members.View().MemberByEpoch(credit.HostEpoch).GetName()]
 }
 
 // release starts a run that never ends, and reports whether the host had a slot.
-func (c *cluster) release(credit *wire.Placement) bool {
+func (c *cluster) release(credit *wire.Credit) bool {
 	return c.getHost(credit).slots.Claim(credit.ReservationId, testVersion) != nil
 }
 

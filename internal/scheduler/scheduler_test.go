@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/membership"
-	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/scheduling/policy"
 	"github.com/burst-runtime/burst/internal/store/placer"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -48,7 +48,7 @@ func TestStandbyTakesOverBeforeTheViewChanges(t *testing.T) {
 			for c.waitForPlacement(p).Scheduler == active.member.Address {
 			}
 			for range 100 {
-				credit := requestCredit(p).GetPlacement()
+				credit := requestCredit(p).GetCredit()
 				require.NotNil(t, credit)
 				require.NotEqual(t, active.member.Address, credit.Scheduler)
 			}
@@ -122,7 +122,7 @@ func TestStaleViews(t *testing.T) {
 	for index := range 64 {
 		clients.Go(func() {
 			for runningCount.Load() < slotCount && assert.True(t, time.Now().Before(deadline), "the hosts did not fill up") {
-				if credit := requestCredit(placers[index%len(placers)]).GetPlacement(); credit != nil && c.release(credit) {
+				if credit := requestCredit(placers[index%len(placers)]).GetCredit(); credit != nil && c.release(credit) {
 					runningCount.Add(1)
 				}
 			}
@@ -144,7 +144,7 @@ func TestBurstTakesPooledCreditsAndReturnsTheRest(t *testing.T) {
 		responses := make(chan *wire.PlaceResponse, 1)
 		p.Place(&wire.PlaceRequest{Version: testVersion}, func(response *wire.PlaceResponse) { responses <- response })
 		pooledCount += len(responses)
-		require.True(t, c.release((<-responses).Placement))
+		require.True(t, c.release((<-responses).Credit))
 	}
 	c.waitForBusyCount(runningCount)
 }

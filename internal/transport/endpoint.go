@@ -90,6 +90,7 @@ type Endpoint struct {
 	oneWay      oneWayIsolation
 	cluster     clusterBinding
 	version     versionState
+	isSoleStore bool
 	// peerGates holds a *link.Gate for each address that was dialed.
 	peerGates sync.Map
 	// resolvedAddresses holds the IP address and port of the last connection to each address.

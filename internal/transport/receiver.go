@@ -31,14 +31,14 @@ func (c namedConn) NewStream(ctx context.Context, description *grpc.StreamDesc, 
 	return c.conn.NewStream(metadata.AppendToOutgoingContext(ctx, receiverKey, c.receiverName), description, method, options...)
 }
 
-// checkReceiver accepts a call that names this node or none.
+// checkReceiver accepts a call that names this node or none, and passes checkStoreCount.
 func (e *Endpoint) checkReceiver(ctx context.Context) error {
 	for _, name := range metadata.ValueFromIncomingContext(ctx, receiverKey) {
 		if name != e.Name() {
 			return status.Errorf(codes.Unavailable, "the node at %s is %s, expected %s", e.Address(), e.Name(), name)
 		}
 	}
-	return nil
+	return e.checkStoreCount(ctx)
 }
 
 func (e *Endpoint) interceptCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {

@@ -17,6 +17,8 @@ import (
 const (
 	defaultMaxPendingBytes = 4 << 20
 	maxSpareBytes          = 64 << 10
+	// shortRetransmissionTimeout lets two losses in a row fit into a decision; see journal/slow-stores.md.
+	shortRetransmissionTimeout = 5 * time.Millisecond
 )
 
 // RunStreamOptions is for both ends of the streams between a store and a host. Admission and the host's slots bound
@@ -32,6 +34,9 @@ type StreamOptions struct {
 	MaxPendingBytes int
 	// IsLossless ends the stream instead of dropping a message, so that the peer learns of the loss.
 	IsLossless bool
+	// HasShortRetransmissions suits the few streams that a decision waits for, and must be set at both ends. A lost packet
+	// then costs about shortRetransmissionTimeout instead of 200 ms. It has no effect before Linux 6.15.
+	HasShortRetransmissions bool
 	// FlushInterval is the time between two writes while Send or Flush is called more often than that.
 	FlushInterval time.Duration
 	// MaxDeferral is how long a message of SendDeferred waits for another one.
@@ -94,6 +99,9 @@ func (e *Endpoint) DialFramesUntilConnected(ctx context.Context, address, servic
 // RunStream calls serve with a stream over conn. The stream ends when serve returns, or ctx ends.
 func (e *Endpoint) RunStream(ctx context.Context, conn *FrameConn, options StreamOptions, serve func(*Stream)) {
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, defaultMaxPendingBytes)
+	if options.HasShortRetransmissions {
+		_ = conn.socket.SetMinRetransmissionTimeout(shortRetransmissionTimeout) // An older kernel keeps its default.
+	}
 	s := &Stream{conn: conn, options: options, wakeup: make(chan struct{}, 1), pending: make([]byte, frameHeaderSize)}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.deferral = time.AfterFunc(options.MaxDeferral, s.Flush)
@@ -233,6 +241,9 @@ func (s *Stream) takeFrame(spare []byte) (frame []byte) {
 
 // GetArrivalTime returns when the kernel received the current batch. Only the handler of ReceiveBatches may call it.
 func (s *Stream) GetArrivalTime() time.Time { return s.conn.socket.GetArrivalTime() }
+
+// CountSegments is that of link.TimedConn.
+func (s *Stream) CountSegments() (sentCount, lostCount uint32) { return s.conn.socket.CountSegments() }
 
 // Context returns a context that ends with the stream.
 func (s *Stream) Context() context.Context { return s.ctx }

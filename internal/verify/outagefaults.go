@@ -93,6 +93,7 @@ func onNodes(nodes []string, steps ...step) step {
 func (s *runState) waitForStatus(ctx context.Context, description string, isSatisfied func(api.Status) bool) (api.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
+	var problems []string // The last request usually ends with ctx, and has none.
 	for {
 		statusCtx, cancelStatus := context.WithTimeout(ctx, statusTimeout)
 		status, err := s.cluster.GetStatus(statusCtx)
@@ -100,8 +101,11 @@ func (s *runState) waitForStatus(ctx context.Context, description string, isSati
 		if isSatisfied(status) {
 			return status, nil
 		}
+		if err == nil {
+			problems = status.Problems
+		}
 		if !probe.Sleep(ctx, 5*retryDelay) {
-			return status, errors.Join(fmt.Errorf("expected within %s that %s; problems %q", recoveryTimeout, description, status.Problems), err)
+			return status, errors.Join(fmt.Errorf("expected within %s that %s; problems %q", recoveryTimeout, description, problems), err)
 		}
 	}
 }

@@ -213,6 +213,8 @@ type LedgerCall struct {
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The answer is NOT_LEADER unless the store leads the shard in this term. Zero matches any term.
 	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The sender knows more than one store. The answer of a store that lists only itself is then NOT_LEADER.
+	HasSeveralStores bool `protobuf:"varint,5,opt,name=has_several_stores,json=hasSeveralStores,proto3" json:"has_several_stores,omitempty"`
 	// One of the three is set.
 	Submit *SubmitRequest `protobuf:"bytes,3,opt,name=submit,proto3" json:"submit,omitempty"`
 	Get    *GetRequest    `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
@@ -264,6 +266,13 @@ func (x *LedgerCall) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *LedgerCall) GetHasSeveralStores() bool {
+	if x != nil {
+		return x.HasSeveralStores
+	}
+	return false
 }
 
 func (x *LedgerCall) GetSubmit() *SubmitRequest {
@@ -1917,12 +1926,12 @@ func (x *ShardStatus) GetBacklogs() map[string]*BacklogStatus {
 	return nil
 }
 
-// TokenHolding is the most invocations of a function that a shard may have placed or running.
-type TokenHolding struct {
+// PermitHolding is the most invocations of a function that a shard may have placed or running.
+type PermitHolding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The holder's Raft term and a counter within it order its statements. Term zero is no statement: its count
-	// only tells how many tokens are in use.
+	// only tells how many permits are in use.
 	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
@@ -1930,20 +1939,20 @@ type TokenHolding struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TokenHolding) Reset() {
-	*x = TokenHolding{}
+func (x *PermitHolding) Reset() {
+	*x = PermitHolding{}
 	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TokenHolding) String() string {
+func (x *PermitHolding) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TokenHolding) ProtoMessage() {}
+func (*PermitHolding) ProtoMessage() {}
 
-func (x *TokenHolding) ProtoReflect() protoreflect.Message {
+func (x *PermitHolding) ProtoReflect() protoreflect.Message {
 	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1955,68 +1964,68 @@ func (x *TokenHolding) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TokenHolding.ProtoReflect.Descriptor instead.
-func (*TokenHolding) Descriptor() ([]byte, []int) {
+// Deprecated: Use PermitHolding.ProtoReflect.Descriptor instead.
+func (*PermitHolding) Descriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *TokenHolding) GetShard() uint32 {
+func (x *PermitHolding) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *TokenHolding) GetTerm() uint64 {
+func (x *PermitHolding) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *TokenHolding) GetSequence() uint64 {
+func (x *PermitHolding) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
 	}
 	return 0
 }
 
-func (x *TokenHolding) GetCount() uint32 {
+func (x *PermitHolding) GetCount() uint32 {
 	if x != nil {
 		return x.Count
 	}
 	return 0
 }
 
-type AcquireTokensRequest struct {
+type AcquirePermitsRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	OwnerShard     uint32                 `protobuf:"varint,1,opt,name=owner_shard,json=ownerShard,proto3" json:"owner_shard,omitempty"`
 	Function       string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
 	MaxConcurrency uint32                 `protobuf:"varint,3,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
 	// What the requester keeps even if it is granted nothing.
-	Holding *TokenHolding `protobuf:"bytes,4,opt,name=holding,proto3" json:"holding,omitempty"`
+	Holding *PermitHolding `protobuf:"bytes,4,opt,name=holding,proto3" json:"holding,omitempty"`
 	// A total, not an increment.
 	NeededCount uint32 `protobuf:"varint,5,opt,name=needed_count,json=neededCount,proto3" json:"needed_count,omitempty"`
-	// The ranks of the waiters that need the further tokens, in order. Without any they are arrivals, which go last.
+	// The ranks of the waiters that need the further permits, in order. Without any they are arrivals, which go last.
 	Ranks         []*QueueRank `protobuf:"bytes,60,rep,name=ranks,proto3" json:"ranks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AcquireTokensRequest) Reset() {
-	*x = AcquireTokensRequest{}
+func (x *AcquirePermitsRequest) Reset() {
+	*x = AcquirePermitsRequest{}
 	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AcquireTokensRequest) String() string {
+func (x *AcquirePermitsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AcquireTokensRequest) ProtoMessage() {}
+func (*AcquirePermitsRequest) ProtoMessage() {}
 
-func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
+func (x *AcquirePermitsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2028,79 +2037,79 @@ func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AcquireTokensRequest.ProtoReflect.Descriptor instead.
-func (*AcquireTokensRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use AcquirePermitsRequest.ProtoReflect.Descriptor instead.
+func (*AcquirePermitsRequest) Descriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
-func (x *AcquireTokensRequest) GetOwnerShard() uint32 {
+func (x *AcquirePermitsRequest) GetOwnerShard() uint32 {
 	if x != nil {
 		return x.OwnerShard
 	}
 	return 0
 }
 
-func (x *AcquireTokensRequest) GetFunction() string {
+func (x *AcquirePermitsRequest) GetFunction() string {
 	if x != nil {
 		return x.Function
 	}
 	return ""
 }
 
-func (x *AcquireTokensRequest) GetMaxConcurrency() uint32 {
+func (x *AcquirePermitsRequest) GetMaxConcurrency() uint32 {
 	if x != nil {
 		return x.MaxConcurrency
 	}
 	return 0
 }
 
-func (x *AcquireTokensRequest) GetHolding() *TokenHolding {
+func (x *AcquirePermitsRequest) GetHolding() *PermitHolding {
 	if x != nil {
 		return x.Holding
 	}
 	return nil
 }
 
-func (x *AcquireTokensRequest) GetNeededCount() uint32 {
+func (x *AcquirePermitsRequest) GetNeededCount() uint32 {
 	if x != nil {
 		return x.NeededCount
 	}
 	return 0
 }
 
-func (x *AcquireTokensRequest) GetRanks() []*QueueRank {
+func (x *AcquirePermitsRequest) GetRanks() []*QueueRank {
 	if x != nil {
 		return x.Ranks
 	}
 	return nil
 }
 
-type TokenGrant struct {
+type PermitGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The total that the requester may use. A count below its holding changes nothing.
 	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	// The needed tokens are in use or kept for urgent requests, as opposed to idle in a shard that has not returned them.
+	// The needed permits are in use or kept for urgent requests, as opposed to idle in a shard that has not returned them.
 	IsCapReached bool `protobuf:"varint,2,opt,name=is_cap_reached,json=isCapReached,proto3" json:"is_cap_reached,omitempty"`
-	// Another shard has answered with TokenHolding.has_stalled_holder, or has not answered.
+	// Another shard has answered with PermitHolding.has_stalled_holder, or has not answered.
 	HasStalledHolder bool `protobuf:"varint,3,opt,name=has_stalled_holder,json=hasStalledHolder,proto3" json:"has_stalled_holder,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
-func (x *TokenGrant) Reset() {
-	*x = TokenGrant{}
+func (x *PermitGrant) Reset() {
+	*x = PermitGrant{}
 	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TokenGrant) String() string {
+func (x *PermitGrant) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TokenGrant) ProtoMessage() {}
+func (*PermitGrant) ProtoMessage() {}
 
-func (x *TokenGrant) ProtoReflect() protoreflect.Message {
+func (x *PermitGrant) ProtoReflect() protoreflect.Message {
 	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2112,26 +2121,26 @@ func (x *TokenGrant) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TokenGrant.ProtoReflect.Descriptor instead.
-func (*TokenGrant) Descriptor() ([]byte, []int) {
+// Deprecated: Use PermitGrant.ProtoReflect.Descriptor instead.
+func (*PermitGrant) Descriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
-func (x *TokenGrant) GetCount() uint32 {
+func (x *PermitGrant) GetCount() uint32 {
 	if x != nil {
 		return x.Count
 	}
 	return 0
 }
 
-func (x *TokenGrant) GetIsCapReached() bool {
+func (x *PermitGrant) GetIsCapReached() bool {
 	if x != nil {
 		return x.IsCapReached
 	}
 	return false
 }
 
-func (x *TokenGrant) GetHasStalledHolder() bool {
+func (x *PermitGrant) GetHasStalledHolder() bool {
 	if x != nil {
 		return x.HasStalledHolder
 	}
@@ -2384,30 +2393,30 @@ func (x *ExpiryWatermark) GetUnixNs() int64 {
 	return 0
 }
 
-type RecallTokensRequest struct {
+type RecallPermitsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Function string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
-	// The shard also gives up each token in use when its invocation ends.
+	// The shard also gives up each permit in use when its invocation ends.
 	IncludesUsed  bool `protobuf:"varint,3,opt,name=includes_used,json=includesUsed,proto3" json:"includes_used,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecallTokensRequest) Reset() {
-	*x = RecallTokensRequest{}
+func (x *RecallPermitsRequest) Reset() {
+	*x = RecallPermitsRequest{}
 	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecallTokensRequest) String() string {
+func (x *RecallPermitsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecallTokensRequest) ProtoMessage() {}
+func (*RecallPermitsRequest) ProtoMessage() {}
 
-func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
+func (x *RecallPermitsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2419,26 +2428,26 @@ func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecallTokensRequest.ProtoReflect.Descriptor instead.
-func (*RecallTokensRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use RecallPermitsRequest.ProtoReflect.Descriptor instead.
+func (*RecallPermitsRequest) Descriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
-func (x *RecallTokensRequest) GetShard() uint32 {
+func (x *RecallPermitsRequest) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *RecallTokensRequest) GetFunction() string {
+func (x *RecallPermitsRequest) GetFunction() string {
 	if x != nil {
 		return x.Function
 	}
 	return ""
 }
 
-func (x *RecallTokensRequest) GetIncludesUsed() bool {
+func (x *RecallPermitsRequest) GetIncludesUsed() bool {
 	if x != nil {
 		return x.IncludesUsed
 	}
@@ -2583,11 +2592,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\fledger.proto\x12\bburst.v1\x1a\rbacklog.proto\x1a\fcommon.proto\x1a\rjournal.proto\x1a\rpayload.proto\x1a\vqueue.proto\x1a\rrouting.proto\"^\n" +
 	"\vLedgerCalls\x12*\n" +
 	"\x05calls\x18\x01 \x03(\v2\x14.burst.v1.LedgerCallR\x05calls\x12#\n" +
-	"\rcancelled_ids\x18\x02 \x03(\x04R\fcancelledIds\"\xd0\x01\n" +
+	"\rcancelled_ids\x18\x02 \x03(\x04R\fcancelledIds\"\xfe\x01\n" +
 	"\n" +
 	"LedgerCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12/\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
+	"\x12has_several_stores\x18\x05 \x01(\bR\x10hasSeveralStores\x12/\n" +
 	"\x06submit\x18\x03 \x01(\v2\x17.burst.v1.SubmitRequestR\x06submit\x12&\n" +
 	"\x03get\x18\x04 \x01(\v2\x14.burst.v1.GetRequestR\x03get\x12E\n" +
 	"\x0eappend_journal\x182 \x01(\v2\x1e.burst.v1.AppendJournalRequestR\rappendJournal\"@\n" +
@@ -2748,22 +2758,21 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aT\n" +
 	"\rBacklogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.burst.v1.BacklogStatusR\x05value:\x028\x01\"j\n" +
-	"\fTokenHolding\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.burst.v1.BacklogStatusR\x05value:\x028\x01\"k\n" +
+	"\rPermitHolding\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\x82\x02\n" +
-	"\x14AcquireTokensRequest\x12\x1f\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\x84\x02\n" +
+	"\x15AcquirePermitsRequest\x12\x1f\n" +
 	"\vowner_shard\x18\x01 \x01(\rR\n" +
 	"ownerShard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12'\n" +
-	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x120\n" +
-	"\aholding\x18\x04 \x01(\v2\x16.burst.v1.TokenHoldingR\aholding\x12!\n" +
+	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x121\n" +
+	"\aholding\x18\x04 \x01(\v2\x17.burst.v1.PermitHoldingR\aholding\x12!\n" +
 	"\fneeded_count\x18\x05 \x01(\rR\vneededCount\x12)\n" +
-	"\x05ranks\x18< \x03(\v2\x13.burst.v1.QueueRankR\x05ranksJ\x04\b\x06\x10\a\"v\n" +
-	"\n" +
-	"TokenGrant\x12\x14\n" +
+	"\x05ranks\x18< \x03(\v2\x13.burst.v1.QueueRankR\x05ranksJ\x04\b\x06\x10\a\"w\n" +
+	"\vPermitGrant\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12$\n" +
 	"\x0eis_cap_reached\x18\x02 \x01(\bR\fisCapReached\x12,\n" +
 	"\x12has_stalled_holder\x18\x03 \x01(\bR\x10hasStalledHolder\"\xba\x01\n" +
@@ -2783,8 +2792,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\tEqualCall\x12#\n" +
 	"\rinvocation_id\x18\x01 \x01(\tR\finvocationId\"*\n" +
 	"\x0fExpiryWatermark\x12\x17\n" +
-	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"l\n" +
-	"\x13RecallTokensRequest\x12\x14\n" +
+	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"m\n" +
+	"\x14RecallPermitsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
 	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\"\xed\x03\n" +
@@ -2820,7 +2829,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1cINVOCATION_STATUS_NOT_LEADER\x10\b\x12 \n" +
 	"\x1cINVOCATION_STATUS_TERM_ENDED\x10\t\x12\x1a\n" +
 	"\x16INVOCATION_STATUS_SHED\x10\n" +
-	"2\xde\b\n" +
+	"2\xe3\b\n" +
 	"\x06Ledger\x12M\n" +
 	"\x0fListInvocations\x12 .burst.v1.ListInvocationsRequest\x1a\x18.burst.v1.InvocationList\x12G\n" +
 	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12>\n" +
@@ -2831,10 +2840,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0eGetFunctionURL\x12\x1f.burst.v1.GetFunctionURLRequest\x1a\x14.burst.v1.CurrentURL\x128\n" +
 	"\vGetActivity\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.ActivityReport\x12<\n" +
 	"\vSetFunction\x12\x1c.burst.v1.SetFunctionRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
-	"\x0eGetShardStatus\x12\x1c.burst.v1.ShardStatusRequest\x1a\x15.burst.v1.ShardStatus\x12E\n" +
-	"\rAcquireTokens\x12\x1e.burst.v1.AcquireTokensRequest\x1a\x14.burst.v1.TokenGrant\x12E\n" +
-	"\fRecallTokens\x12\x1d.burst.v1.RecallTokensRequest\x1a\x16.burst.v1.TokenHolding\x12@\n" +
-	"\rDeclareTokens\x12\x1e.burst.v1.AcquireTokensRequest\x1a\x0f.burst.v1.Empty\x12=\n" +
+	"\x0eGetShardStatus\x12\x1c.burst.v1.ShardStatusRequest\x1a\x15.burst.v1.ShardStatus\x12G\n" +
+	"\rAcquireTokens\x12\x1f.burst.v1.AcquirePermitsRequest\x1a\x15.burst.v1.PermitGrant\x12G\n" +
+	"\fRecallTokens\x12\x1e.burst.v1.RecallPermitsRequest\x1a\x17.burst.v1.PermitHolding\x12A\n" +
+	"\rDeclareTokens\x12\x1f.burst.v1.AcquirePermitsRequest\x1a\x0f.burst.v1.Empty\x12=\n" +
 	"\tCheckCall\x12\x1a.burst.v1.CheckCallRequest\x1a\x14.burst.v1.CallStatus\x12S\n" +
 	"\x14AwaitBacklogProgress\x12 .burst.v1.BacklogProgressRequest\x1a\x19.burst.v1.BacklogProgress\x12;\n" +
 	"\x06Cancel\x12\x17.burst.v1.CancelRequest\x1a\x18.burst.v1.CancelResponseB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
@@ -2878,14 +2887,14 @@ var file_ledger_proto_goTypes = []any{
 	(*SetFunctionRequest)(nil),     // 21: burst.v1.SetFunctionRequest
 	(*ShardStatusRequest)(nil),     // 22: burst.v1.ShardStatusRequest
 	(*ShardStatus)(nil),            // 23: burst.v1.ShardStatus
-	(*TokenHolding)(nil),           // 24: burst.v1.TokenHolding
-	(*AcquireTokensRequest)(nil),   // 25: burst.v1.AcquireTokensRequest
-	(*TokenGrant)(nil),             // 26: burst.v1.TokenGrant
+	(*PermitHolding)(nil),          // 24: burst.v1.PermitHolding
+	(*AcquirePermitsRequest)(nil),  // 25: burst.v1.AcquirePermitsRequest
+	(*PermitGrant)(nil),            // 26: burst.v1.PermitGrant
 	(*MarkReplayedRequest)(nil),    // 27: burst.v1.MarkReplayedRequest
 	(*FindEqualCallRequest)(nil),   // 28: burst.v1.FindEqualCallRequest
 	(*EqualCall)(nil),              // 29: burst.v1.EqualCall
 	(*ExpiryWatermark)(nil),        // 30: burst.v1.ExpiryWatermark
-	(*RecallTokensRequest)(nil),    // 31: burst.v1.RecallTokensRequest
+	(*RecallPermitsRequest)(nil),   // 31: burst.v1.RecallPermitsRequest
 	(*FailedEvent)(nil),            // 32: burst.v1.FailedEvent
 	nil,                            // 33: burst.v1.StoreSpace.FunctionBytesEntry
 	nil,                            // 34: burst.v1.FunctionActivity.VersionsEntry
@@ -2932,8 +2941,8 @@ var file_ledger_proto_depIdxs = []int32{
 	43, // 20: burst.v1.SetFunctionRequest.routing:type_name -> burst.v1.FunctionRouting
 	35, // 21: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
 	36, // 22: burst.v1.ShardStatus.backlogs:type_name -> burst.v1.ShardStatus.BacklogsEntry
-	24, // 23: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	44, // 24: burst.v1.AcquireTokensRequest.ranks:type_name -> burst.v1.QueueRank
+	24, // 23: burst.v1.AcquirePermitsRequest.holding:type_name -> burst.v1.PermitHolding
+	44, // 24: burst.v1.AcquirePermitsRequest.ranks:type_name -> burst.v1.QueueRank
 	38, // 25: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
 	40, // 26: burst.v1.FailedEvent.event_payload:type_name -> burst.v1.PayloadReference
 	19, // 27: burst.v1.FunctionActivity.VersionsEntry.value:type_name -> burst.v1.VersionActivity
@@ -2948,9 +2957,9 @@ var file_ledger_proto_depIdxs = []int32{
 	46, // 36: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
 	21, // 37: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
 	22, // 38: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	25, // 39: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	31, // 40: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	25, // 41: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
+	25, // 39: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquirePermitsRequest
+	31, // 40: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallPermitsRequest
+	25, // 41: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquirePermitsRequest
 	47, // 42: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
 	48, // 43: burst.v1.Ledger.AwaitBacklogProgress:input_type -> burst.v1.BacklogProgressRequest
 	49, // 44: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
@@ -2964,8 +2973,8 @@ var file_ledger_proto_depIdxs = []int32{
 	17, // 52: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
 	46, // 53: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
 	23, // 54: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	26, // 55: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	24, // 56: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	26, // 55: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.PermitGrant
+	24, // 56: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.PermitHolding
 	46, // 57: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
 	50, // 58: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
 	51, // 59: burst.v1.Ledger.AwaitBacklogProgress:output_type -> burst.v1.BacklogProgress

@@ -62,13 +62,14 @@ type LedgerClient interface {
 	// an equal generation only replaces the working sets.
 	SetFunction(ctx context.Context, in *SetFunctionRequest, opts ...grpc.CallOption) (*Empty, error)
 	GetShardStatus(ctx context.Context, in *ShardStatusRequest, opts ...grpc.CallOption) (*ShardStatus, error)
+	// The names of these three methods are part of the protocol. Their "tokens" are permits.
 	// AcquireTokens is served by the shard that owns a function's concurrency cap.
-	AcquireTokens(ctx context.Context, in *AcquireTokensRequest, opts ...grpc.CallOption) (*TokenGrant, error)
-	// RecallTokens makes a shard give up the tokens of a function that it is not using.
-	RecallTokens(ctx context.Context, in *RecallTokensRequest, opts ...grpc.CallOption) (*TokenHolding, error)
+	AcquireTokens(ctx context.Context, in *AcquirePermitsRequest, opts ...grpc.CallOption) (*PermitGrant, error)
+	// RecallTokens makes a shard give up the permits of a function that it is not using.
+	RecallTokens(ctx context.Context, in *RecallPermitsRequest, opts ...grpc.CallOption) (*PermitHolding, error)
 	// DeclareTokens commits a holding that no grant covers, on the shard that owns the cap. It returns when no shard
 	// can use an earlier grant for another invocation.
-	DeclareTokens(ctx context.Context, in *AcquireTokensRequest, opts ...grpc.CallOption) (*Empty, error)
+	DeclareTokens(ctx context.Context, in *AcquirePermitsRequest, opts ...grpc.CallOption) (*Empty, error)
 	// CheckCall tells the shard of a suspended caller about its call, or that of a queued call about its caller.
 	CheckCall(ctx context.Context, in *CheckCallRequest, opts ...grpc.CallOption) (*CallStatus, error)
 	// AwaitBacklogProgress keeps the shards' parts of a queue in one order.
@@ -185,9 +186,9 @@ func (c *ledgerClient) GetShardStatus(ctx context.Context, in *ShardStatusReques
 	return out, nil
 }
 
-func (c *ledgerClient) AcquireTokens(ctx context.Context, in *AcquireTokensRequest, opts ...grpc.CallOption) (*TokenGrant, error) {
+func (c *ledgerClient) AcquireTokens(ctx context.Context, in *AcquirePermitsRequest, opts ...grpc.CallOption) (*PermitGrant, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(TokenGrant)
+	out := new(PermitGrant)
 	err := c.cc.Invoke(ctx, Ledger_AcquireTokens_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -195,9 +196,9 @@ func (c *ledgerClient) AcquireTokens(ctx context.Context, in *AcquireTokensReque
 	return out, nil
 }
 
-func (c *ledgerClient) RecallTokens(ctx context.Context, in *RecallTokensRequest, opts ...grpc.CallOption) (*TokenHolding, error) {
+func (c *ledgerClient) RecallTokens(ctx context.Context, in *RecallPermitsRequest, opts ...grpc.CallOption) (*PermitHolding, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(TokenHolding)
+	out := new(PermitHolding)
 	err := c.cc.Invoke(ctx, Ledger_RecallTokens_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -205,7 +206,7 @@ func (c *ledgerClient) RecallTokens(ctx context.Context, in *RecallTokensRequest
 	return out, nil
 }
 
-func (c *ledgerClient) DeclareTokens(ctx context.Context, in *AcquireTokensRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *ledgerClient) DeclareTokens(ctx context.Context, in *AcquirePermitsRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Ledger_DeclareTokens_FullMethodName, in, out, cOpts...)
@@ -270,13 +271,14 @@ type LedgerServer interface {
 	// an equal generation only replaces the working sets.
 	SetFunction(context.Context, *SetFunctionRequest) (*Empty, error)
 	GetShardStatus(context.Context, *ShardStatusRequest) (*ShardStatus, error)
+	// The names of these three methods are part of the protocol. Their "tokens" are permits.
 	// AcquireTokens is served by the shard that owns a function's concurrency cap.
-	AcquireTokens(context.Context, *AcquireTokensRequest) (*TokenGrant, error)
-	// RecallTokens makes a shard give up the tokens of a function that it is not using.
-	RecallTokens(context.Context, *RecallTokensRequest) (*TokenHolding, error)
+	AcquireTokens(context.Context, *AcquirePermitsRequest) (*PermitGrant, error)
+	// RecallTokens makes a shard give up the permits of a function that it is not using.
+	RecallTokens(context.Context, *RecallPermitsRequest) (*PermitHolding, error)
 	// DeclareTokens commits a holding that no grant covers, on the shard that owns the cap. It returns when no shard
 	// can use an earlier grant for another invocation.
-	DeclareTokens(context.Context, *AcquireTokensRequest) (*Empty, error)
+	DeclareTokens(context.Context, *AcquirePermitsRequest) (*Empty, error)
 	// CheckCall tells the shard of a suspended caller about its call, or that of a queued call about its caller.
 	CheckCall(context.Context, *CheckCallRequest) (*CallStatus, error)
 	// AwaitBacklogProgress keeps the shards' parts of a queue in one order.
@@ -323,13 +325,13 @@ func (UnimplementedLedgerServer) SetFunction(context.Context, *SetFunctionReques
 func (UnimplementedLedgerServer) GetShardStatus(context.Context, *ShardStatusRequest) (*ShardStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetShardStatus not implemented")
 }
-func (UnimplementedLedgerServer) AcquireTokens(context.Context, *AcquireTokensRequest) (*TokenGrant, error) {
+func (UnimplementedLedgerServer) AcquireTokens(context.Context, *AcquirePermitsRequest) (*PermitGrant, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcquireTokens not implemented")
 }
-func (UnimplementedLedgerServer) RecallTokens(context.Context, *RecallTokensRequest) (*TokenHolding, error) {
+func (UnimplementedLedgerServer) RecallTokens(context.Context, *RecallPermitsRequest) (*PermitHolding, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecallTokens not implemented")
 }
-func (UnimplementedLedgerServer) DeclareTokens(context.Context, *AcquireTokensRequest) (*Empty, error) {
+func (UnimplementedLedgerServer) DeclareTokens(context.Context, *AcquirePermitsRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeclareTokens not implemented")
 }
 func (UnimplementedLedgerServer) CheckCall(context.Context, *CheckCallRequest) (*CallStatus, error) {
@@ -543,7 +545,7 @@ func _Ledger_GetShardStatus_Handler(srv interface{}, ctx context.Context, dec fu
 }
 
 func _Ledger_AcquireTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(AcquireTokensRequest)
+	in := new(AcquirePermitsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -555,13 +557,13 @@ func _Ledger_AcquireTokens_Handler(srv interface{}, ctx context.Context, dec fun
 		FullMethod: Ledger_AcquireTokens_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LedgerServer).AcquireTokens(ctx, req.(*AcquireTokensRequest))
+		return srv.(LedgerServer).AcquireTokens(ctx, req.(*AcquirePermitsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Ledger_RecallTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RecallTokensRequest)
+	in := new(RecallPermitsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -573,13 +575,13 @@ func _Ledger_RecallTokens_Handler(srv interface{}, ctx context.Context, dec func
 		FullMethod: Ledger_RecallTokens_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LedgerServer).RecallTokens(ctx, req.(*RecallTokensRequest))
+		return srv.(LedgerServer).RecallTokens(ctx, req.(*RecallPermitsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Ledger_DeclareTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(AcquireTokensRequest)
+	in := new(AcquirePermitsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -591,7 +593,7 @@ func _Ledger_DeclareTokens_Handler(srv interface{}, ctx context.Context, dec fun
 		FullMethod: Ledger_DeclareTokens_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LedgerServer).DeclareTokens(ctx, req.(*AcquireTokensRequest))
+		return srv.(LedgerServer).DeclareTokens(ctx, req.(*AcquirePermitsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -28,9 +28,9 @@ type RecordState int32
 const (
 	// Only in a stored record that no command of cluster version 6 or later has written.
 	RecordState_RECORD_STATE_UNSPECIFIED RecordState = 0
-	// The invocation has a slot, and a token if its function has a cap.
+	// The invocation has a slot, and a permit if its function has a cap.
 	RecordState_RECORD_STATE_ASSIGNED RecordState = 1
-	// It keeps that token while it waits for a slot.
+	// It keeps that permit while it waits for a slot.
 	RecordState_RECORD_STATE_UNPLACED RecordState = 2
 	// It has neither, and is in its function's queue from its due time on.
 	RecordState_RECORD_STATE_QUEUED RecordState = 3
@@ -87,7 +87,7 @@ func (RecordState) EnumDescriptor() ([]byte, []int) {
 	return file_ledger_state_proto_rawDescGZIP(), []int{0}
 }
 
-// LedgerSlot is a reservation on a host.
+// LedgerSlot is the part of a Credit that a record keeps.
 type LedgerSlot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -167,7 +167,7 @@ type LedgerRecord struct {
 	// Since cluster version 2.
 	TraceId string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
 	// Stands for RECORD_STATE_QUEUED in a record without a state.
-	NeedsToken bool `protobuf:"varint,13,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"`
+	NeedsPermit bool `protobuf:"varint,13,opt,name=needs_permit,json=needsPermit,proto3" json:"needs_permit,omitempty"`
 	// Lambda's invocation type Event: a run whose handler fails may be retried.
 	IsAsync bool `protobuf:"varint,20,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
 	// The retries so far, which attempt includes, and the wall time at which the last one is due.
@@ -314,9 +314,9 @@ func (x *LedgerRecord) GetTraceId() string {
 	return ""
 }
 
-func (x *LedgerRecord) GetNeedsToken() bool {
+func (x *LedgerRecord) GetNeedsPermit() bool {
 	if x != nil {
-		return x.NeedsToken
+		return x.NeedsPermit
 	}
 	return false
 }
@@ -557,28 +557,28 @@ func (x *LedgerMetadata) GetMaxExpiredRootPeriod() int64 {
 	return 0
 }
 
-// LedgerTokenAccount holds every shard's tokens of one function.
-type LedgerTokenAccount struct {
+// LedgerPermitAccount holds every shard's permits of one function.
+type LedgerPermitAccount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holdings      []*TokenHolding        `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	Holdings      []*PermitHolding       `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LedgerTokenAccount) Reset() {
-	*x = LedgerTokenAccount{}
+func (x *LedgerPermitAccount) Reset() {
+	*x = LedgerPermitAccount{}
 	mi := &file_ledger_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LedgerTokenAccount) String() string {
+func (x *LedgerPermitAccount) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LedgerTokenAccount) ProtoMessage() {}
+func (*LedgerPermitAccount) ProtoMessage() {}
 
-func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
+func (x *LedgerPermitAccount) ProtoReflect() protoreflect.Message {
 	mi := &file_ledger_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -590,12 +590,12 @@ func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LedgerTokenAccount.ProtoReflect.Descriptor instead.
-func (*LedgerTokenAccount) Descriptor() ([]byte, []int) {
+// Deprecated: Use LedgerPermitAccount.ProtoReflect.Descriptor instead.
+func (*LedgerPermitAccount) Descriptor() ([]byte, []int) {
 	return file_ledger_state_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *LedgerTokenAccount) GetHoldings() []*TokenHolding {
+func (x *LedgerPermitAccount) GetHoldings() []*PermitHolding {
 	if x != nil {
 		return x.Holdings
 	}
@@ -613,7 +613,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_Move_
 	//	*LedgerCommand_Complete_
 	//	*LedgerCommand_SetFunction
-	//	*LedgerCommand_GrantTokens_
+	//	*LedgerCommand_GrantPermits_
 	//	*LedgerCommand_AdvanceTime_
 	//	*LedgerCommand_SplitResult_
 	//	*LedgerCommand_Retry_
@@ -708,10 +708,10 @@ func (x *LedgerCommand) GetSetFunction() *SetFunctionRequest {
 	return nil
 }
 
-func (x *LedgerCommand) GetGrantTokens() *LedgerCommand_GrantTokens {
+func (x *LedgerCommand) GetGrantPermits() *LedgerCommand_GrantPermits {
 	if x != nil {
-		if x, ok := x.Kind.(*LedgerCommand_GrantTokens_); ok {
-			return x.GrantTokens
+		if x, ok := x.Kind.(*LedgerCommand_GrantPermits_); ok {
+			return x.GrantPermits
 		}
 	}
 	return nil
@@ -818,8 +818,8 @@ type LedgerCommand_SetFunction struct {
 	SetFunction *SetFunctionRequest `protobuf:"bytes,4,opt,name=set_function,json=setFunction,proto3,oneof"`
 }
 
-type LedgerCommand_GrantTokens_ struct {
-	GrantTokens *LedgerCommand_GrantTokens `protobuf:"bytes,5,opt,name=grant_tokens,json=grantTokens,proto3,oneof"`
+type LedgerCommand_GrantPermits_ struct {
+	GrantPermits *LedgerCommand_GrantPermits `protobuf:"bytes,5,opt,name=grant_permits,json=grantPermits,proto3,oneof"`
 }
 
 type LedgerCommand_AdvanceTime_ struct {
@@ -868,7 +868,7 @@ func (*LedgerCommand_Complete_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_SetFunction) isLedgerCommand_Kind() {}
 
-func (*LedgerCommand_GrantTokens_) isLedgerCommand_Kind() {}
+func (*LedgerCommand_GrantPermits_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_AdvanceTime_) isLedgerCommand_Kind() {}
 
@@ -1055,7 +1055,7 @@ type LedgerCommand_Move struct {
 	// Whether the superseded assignment may have run.
 	Rerun         bool  `protobuf:"varint,3,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	StartedUnixNs int64 `protobuf:"varint,4,opt,name=started_unix_ns,json=startedUnixNs,proto3" json:"started_unix_ns,omitempty"`
-	// Set for a rerun whose handler has failed: the invocation gives up its token, and runs again at this time.
+	// Set for a rerun whose handler has failed: the invocation gives up its permit, and runs again at this time.
 	RetryUnixNs int64 `protobuf:"varint,5,opt,name=retry_unix_ns,json=retryUnixNs,proto3" json:"retry_unix_ns,omitempty"`
 	// Replaces those of the record if retry_unix_ns is set. Since cluster version 4.
 	CallIds []string `protobuf:"bytes,6,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
@@ -1361,28 +1361,28 @@ func (x *LedgerCommand_SplitResult) GetInvocationId() string {
 	return ""
 }
 
-type LedgerCommand_GrantTokens struct {
+type LedgerCommand_GrantPermits struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       *AcquireTokensRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Recalled      []*TokenHolding        `protobuf:"bytes,2,rep,name=recalled,proto3" json:"recalled,omitempty"`
+	Request       *AcquirePermitsRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Recalled      []*PermitHolding       `protobuf:"bytes,2,rep,name=recalled,proto3" json:"recalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LedgerCommand_GrantTokens) Reset() {
-	*x = LedgerCommand_GrantTokens{}
+func (x *LedgerCommand_GrantPermits) Reset() {
+	*x = LedgerCommand_GrantPermits{}
 	mi := &file_ledger_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LedgerCommand_GrantTokens) String() string {
+func (x *LedgerCommand_GrantPermits) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LedgerCommand_GrantTokens) ProtoMessage() {}
+func (*LedgerCommand_GrantPermits) ProtoMessage() {}
 
-func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
+func (x *LedgerCommand_GrantPermits) ProtoReflect() protoreflect.Message {
 	mi := &file_ledger_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1394,19 +1394,19 @@ func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LedgerCommand_GrantTokens.ProtoReflect.Descriptor instead.
-func (*LedgerCommand_GrantTokens) Descriptor() ([]byte, []int) {
+// Deprecated: Use LedgerCommand_GrantPermits.ProtoReflect.Descriptor instead.
+func (*LedgerCommand_GrantPermits) Descriptor() ([]byte, []int) {
 	return file_ledger_state_proto_rawDescGZIP(), []int{5, 5}
 }
 
-func (x *LedgerCommand_GrantTokens) GetRequest() *AcquireTokensRequest {
+func (x *LedgerCommand_GrantPermits) GetRequest() *AcquirePermitsRequest {
 	if x != nil {
 		return x.Request
 	}
 	return nil
 }
 
-func (x *LedgerCommand_GrantTokens) GetRecalled() []*TokenHolding {
+func (x *LedgerCommand_GrantPermits) GetRecalled() []*PermitHolding {
 	if x != nil {
 		return x.Recalled
 	}
@@ -1696,7 +1696,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xa6\t\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xa8\t\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -1714,9 +1714,8 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x04slot\x18\n" +
 	" \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x121\n" +
 	"\x15first_started_unix_ns\x18\v \x01(\x03R\x12firstStartedUnixNs\x12\x19\n" +
-	"\btrace_id\x18\f \x01(\tR\atraceId\x12\x1f\n" +
-	"\vneeds_token\x18\r \x01(\bR\n" +
-	"needsToken\x12\x19\n" +
+	"\btrace_id\x18\f \x01(\tR\atraceId\x12!\n" +
+	"\fneeds_permit\x18\r \x01(\bR\vneedsPermit\x12\x19\n" +
 	"\bis_async\x18\x14 \x01(\bR\aisAsync\x12\x1f\n" +
 	"\vretry_count\x18\x15 \x01(\rR\n" +
 	"retryCount\x12\"\n" +
@@ -1751,16 +1750,16 @@ const file_ledger_state_proto_rawDesc = "" +
 	"hasResults\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12&\n" +
-	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"H\n" +
-	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xfc\x14\n" +
+	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"J\n" +
+	"\x13LedgerPermitAccount\x123\n" +
+	"\bholdings\x18\x01 \x03(\v2\x17.burst.v1.PermitHoldingR\bholdings\"\x82\x15\n" +
 	"\rLedgerCommand\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
 	"\x04move\x18\x02 \x01(\v2\x1c.burst.v1.LedgerCommand.MoveH\x00R\x04move\x12>\n" +
 	"\bcomplete\x18\x03 \x01(\v2 .burst.v1.LedgerCommand.CompleteH\x00R\bcomplete\x12A\n" +
-	"\fset_function\x18\x04 \x01(\v2\x1c.burst.v1.SetFunctionRequestH\x00R\vsetFunction\x12H\n" +
-	"\fgrant_tokens\x18\x05 \x01(\v2#.burst.v1.LedgerCommand.GrantTokensH\x00R\vgrantTokens\x12H\n" +
+	"\fset_function\x18\x04 \x01(\v2\x1c.burst.v1.SetFunctionRequestH\x00R\vsetFunction\x12K\n" +
+	"\rgrant_permits\x18\x05 \x01(\v2$.burst.v1.LedgerCommand.GrantPermitsH\x00R\fgrantPermits\x12H\n" +
 	"\fadvance_time\x18\x06 \x01(\v2#.burst.v1.LedgerCommand.AdvanceTimeH\x00R\vadvanceTime\x12H\n" +
 	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x125\n" +
 	"\x05retry\x18\f \x01(\v2\x1d.burst.v1.LedgerCommand.RetryH\x00R\x05retry\x12D\n" +
@@ -1802,10 +1801,10 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x0fstarted_unix_ns\x18\x03 \x01(\x03R\rstartedUnixNs\x1aN\n" +
 	"\vSplitResult\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
-	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x1a{\n" +
-	"\vGrantTokens\x128\n" +
-	"\arequest\x18\x01 \x01(\v2\x1e.burst.v1.AcquireTokensRequestR\arequest\x122\n" +
-	"\brecalled\x18\x02 \x03(\v2\x16.burst.v1.TokenHoldingR\brecalled\x1ao\n" +
+	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x1a~\n" +
+	"\fGrantPermits\x129\n" +
+	"\arequest\x18\x01 \x01(\v2\x1f.burst.v1.AcquirePermitsRequestR\arequest\x123\n" +
+	"\brecalled\x18\x02 \x03(\v2\x17.burst.v1.PermitHoldingR\brecalled\x1ao\n" +
 	"\vAdvanceTime\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x12!\n" +
@@ -1857,7 +1856,7 @@ var file_ledger_state_proto_goTypes = []any{
 	(*LedgerRecord)(nil),                // 2: burst.v1.LedgerRecord
 	(*LedgerResult)(nil),                // 3: burst.v1.LedgerResult
 	(*LedgerMetadata)(nil),              // 4: burst.v1.LedgerMetadata
-	(*LedgerTokenAccount)(nil),          // 5: burst.v1.LedgerTokenAccount
+	(*LedgerPermitAccount)(nil),         // 5: burst.v1.LedgerPermitAccount
 	(*LedgerCommand)(nil),               // 6: burst.v1.LedgerCommand
 	(*LedgerMetadata_Bucket)(nil),       // 7: burst.v1.LedgerMetadata.Bucket
 	(*LedgerCommand_Accept)(nil),        // 8: burst.v1.LedgerCommand.Accept
@@ -1865,7 +1864,7 @@ var file_ledger_state_proto_goTypes = []any{
 	(*LedgerCommand_Complete)(nil),      // 10: burst.v1.LedgerCommand.Complete
 	(*LedgerCommand_Retry)(nil),         // 11: burst.v1.LedgerCommand.Retry
 	(*LedgerCommand_SplitResult)(nil),   // 12: burst.v1.LedgerCommand.SplitResult
-	(*LedgerCommand_GrantTokens)(nil),   // 13: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_GrantPermits)(nil),  // 13: burst.v1.LedgerCommand.GrantPermits
 	(*LedgerCommand_AdvanceTime)(nil),   // 14: burst.v1.LedgerCommand.AdvanceTime
 	(*LedgerCommand_Enqueue)(nil),       // 15: burst.v1.LedgerCommand.Enqueue
 	(*LedgerCommand_Promote)(nil),       // 16: burst.v1.LedgerCommand.Promote
@@ -1876,7 +1875,7 @@ var file_ledger_state_proto_goTypes = []any{
 	(*BacklogPosition)(nil),             // 21: burst.v1.BacklogPosition
 	(*PayloadReference)(nil),            // 22: burst.v1.PayloadReference
 	(*InvocationState)(nil),             // 23: burst.v1.InvocationState
-	(*TokenHolding)(nil),                // 24: burst.v1.TokenHolding
+	(*PermitHolding)(nil),               // 24: burst.v1.PermitHolding
 	(*SetFunctionRequest)(nil),          // 25: burst.v1.SetFunctionRequest
 	(*MarkReplayedRequest)(nil),         // 26: burst.v1.MarkReplayedRequest
 	(*AppendJournalRequest)(nil),        // 27: burst.v1.AppendJournalRequest
@@ -1884,7 +1883,7 @@ var file_ledger_state_proto_goTypes = []any{
 	(CallerKind)(0),                     // 29: burst.v1.CallerKind
 	(*RunID)(nil),                       // 30: burst.v1.RunID
 	(*Result)(nil),                      // 31: burst.v1.Result
-	(*AcquireTokensRequest)(nil),        // 32: burst.v1.AcquireTokensRequest
+	(*AcquirePermitsRequest)(nil),       // 32: burst.v1.AcquirePermitsRequest
 }
 var file_ledger_state_proto_depIdxs = []int32{
 	18, // 0: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
@@ -1896,12 +1895,12 @@ var file_ledger_state_proto_depIdxs = []int32{
 	22, // 6: burst.v1.LedgerRecord.event_payload:type_name -> burst.v1.PayloadReference
 	23, // 7: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
 	7,  // 8: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	24, // 9: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	24, // 9: burst.v1.LedgerPermitAccount.holdings:type_name -> burst.v1.PermitHolding
 	8,  // 10: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
 	9,  // 11: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
 	10, // 12: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
 	25, // 13: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	13, // 14: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	13, // 14: burst.v1.LedgerCommand.grant_permits:type_name -> burst.v1.LedgerCommand.GrantPermits
 	14, // 15: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
 	12, // 16: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
 	11, // 17: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
@@ -1920,8 +1919,8 @@ var file_ledger_state_proto_depIdxs = []int32{
 	31, // 30: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
 	22, // 31: burst.v1.LedgerCommand.Complete.body_payload:type_name -> burst.v1.PayloadReference
 	30, // 32: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
-	32, // 33: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	24, // 34: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	32, // 33: burst.v1.LedgerCommand.GrantPermits.request:type_name -> burst.v1.AcquirePermitsRequest
+	24, // 34: burst.v1.LedgerCommand.GrantPermits.recalled:type_name -> burst.v1.PermitHolding
 	2,  // 35: burst.v1.LedgerCommand.Enqueue.record:type_name -> burst.v1.LedgerRecord
 	29, // 36: burst.v1.LedgerCommand.Enqueue.caller_kind:type_name -> burst.v1.CallerKind
 	30, // 37: burst.v1.LedgerCommand.Promote.run:type_name -> burst.v1.RunID
@@ -1950,7 +1949,7 @@ func file_ledger_state_proto_init() {
 		(*LedgerCommand_Move_)(nil),
 		(*LedgerCommand_Complete_)(nil),
 		(*LedgerCommand_SetFunction)(nil),
-		(*LedgerCommand_GrantTokens_)(nil),
+		(*LedgerCommand_GrantPermits_)(nil),
 		(*LedgerCommand_AdvanceTime_)(nil),
 		(*LedgerCommand_SplitResult_)(nil),
 		(*LedgerCommand_Retry_)(nil),

@@ -24,8 +24,8 @@ const (
 type RegisterRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	// Random. A repeated request with the same token returns the same epoch while that epoch lasts.
-	Token uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	// Random. A repeated request with the same nonce returns the same epoch while that epoch lasts.
+	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Unique to one run of a process whose exit will be reported.
 	InstanceId    string `protobuf:"bytes,3,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -69,9 +69,9 @@ func (x *RegisterRequest) GetMember() *Member {
 	return nil
 }
 
-func (x *RegisterRequest) GetToken() uint64 {
+func (x *RegisterRequest) GetNonce() uint64 {
 	if x != nil {
-		return x.Token
+		return x.Nonce
 	}
 	return 0
 }
@@ -512,7 +512,7 @@ const file_membership_proto_rawDesc = "" +
 	"\x10membership.proto\x12\bburst.v1\x1a\fcommon.proto\"r\n" +
 	"\x0fRegisterRequest\x12(\n" +
 	"\x06member\x18\x01 \x01(\v2\x10.burst.v1.MemberR\x06member\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x1f\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1f\n" +
 	"\vinstance_id\x18\x03 \x01(\tR\n" +
 	"instanceId\"$\n" +
 	"\fLeaveRequest\x12\x14\n" +

@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/burst-runtime/burst/internal/store/kv"
+import "github.com/burst-runtime/burst/internal/kv"
 
 // NewPayloadReference returns the message that names payload.
 func NewPayloadReference(payload kv.Payload) *PayloadReference {

@@ -587,8 +587,11 @@ type CompleteRequest struct {
 	// Set with platform_error if the host has held this report until an outage of the origin ended, or until its drain began.
 	// Also set if the run timed out on pages while chunks arrived. The run does not count against the limit of attempts.
 	HasWaitedForOrigin bool `protobuf:"varint,22,opt,name=has_waited_for_origin,json=hasWaitedForOrigin,proto3" json:"has_waited_for_origin,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set with platform_error if the handler has failed, and lost time may be the cause. The host bounds these reruns, so they do
+	// not count against the limit of attempts. A store of an earlier release counts them.
+	IsProvisional bool `protobuf:"varint,62,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompleteRequest) Reset() {
@@ -698,6 +701,13 @@ func (x *CompleteRequest) GetHasWaitedForOrigin() bool {
 	return false
 }
 
+func (x *CompleteRequest) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
+}
+
 var File_runs_proto protoreflect.FileDescriptor
 
 const file_runs_proto_rawDesc = "" +
@@ -754,7 +764,7 @@ const file_runs_proto_rawDesc = "" +
 	"\x0fReleaseResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.burst.v1.ReleaseStatusR\x06status\x12&\n" +
 	"\x0fstarted_unix_ns\x18\x02 \x01(\x03R\rstartedUnixNs\x12\x17\n" +
-	"\acall_id\x18\x03 \x01(\x04R\x06callId\"\xb9\x03\n" +
+	"\acall_id\x18\x03 \x01(\x04R\x06callId\"\xe0\x03\n" +
 	"\x0fCompleteRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x1d\n" +
 	"\n" +
@@ -767,7 +777,8 @@ const file_runs_proto_rawDesc = "" +
 	"\x0ereservation_id\x18\x14 \x01(\x06R\rreservationId\x12:\n" +
 	"\rawaited_calls\x18< \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x12\x19\n" +
 	"\bis_final\x18= \x01(\bR\aisFinal\x121\n" +
-	"\x15has_waited_for_origin\x18\x16 \x01(\bR\x12hasWaitedForOrigin*\xc8\x01\n" +
+	"\x15has_waited_for_origin\x18\x16 \x01(\bR\x12hasWaitedForOrigin\x12%\n" +
+	"\x0eis_provisional\x18> \x01(\bR\risProvisional*\xc8\x01\n" +
 	"\rReleaseStatus\x12\x1e\n" +
 	"\x1aRELEASE_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16RELEASE_STATUS_RUNNING\x10\x01\x12\x1b\n" +

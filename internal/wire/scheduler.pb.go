@@ -273,8 +273,8 @@ func (x *PlaceRequest) GetBacklogPosition() *BacklogPosition {
 	return nil
 }
 
-// Placement is a credit: the right to start one invocation on one host.
-type Placement struct {
+// Credit is the right to start one invocation on one host.
+type Credit struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Address   string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	HostEpoch uint64                 `protobuf:"varint,3,opt,name=host_epoch,json=hostEpoch,proto3" json:"host_epoch,omitempty"`
@@ -289,20 +289,20 @@ type Placement struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Placement) Reset() {
-	*x = Placement{}
+func (x *Credit) Reset() {
+	*x = Credit{}
 	mi := &file_scheduler_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Placement) String() string {
+func (x *Credit) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Placement) ProtoMessage() {}
+func (*Credit) ProtoMessage() {}
 
-func (x *Placement) ProtoReflect() protoreflect.Message {
+func (x *Credit) ProtoReflect() protoreflect.Message {
 	mi := &file_scheduler_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -314,47 +314,47 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Placement.ProtoReflect.Descriptor instead.
-func (*Placement) Descriptor() ([]byte, []int) {
+// Deprecated: Use Credit.ProtoReflect.Descriptor instead.
+func (*Credit) Descriptor() ([]byte, []int) {
 	return file_scheduler_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Placement) GetAddress() string {
+func (x *Credit) GetAddress() string {
 	if x != nil {
 		return x.Address
 	}
 	return ""
 }
 
-func (x *Placement) GetHostEpoch() uint64 {
+func (x *Credit) GetHostEpoch() uint64 {
 	if x != nil {
 		return x.HostEpoch
 	}
 	return 0
 }
 
-func (x *Placement) GetCell() string {
+func (x *Credit) GetCell() string {
 	if x != nil {
 		return x.Cell
 	}
 	return ""
 }
 
-func (x *Placement) GetScheduler() string {
+func (x *Credit) GetScheduler() string {
 	if x != nil {
 		return x.Scheduler
 	}
 	return ""
 }
 
-func (x *Placement) GetReservationId() uint64 {
+func (x *Credit) GetReservationId() uint64 {
 	if x != nil {
 		return x.ReservationId
 	}
 	return 0
 }
 
-func (x *Placement) GetRestores() bool {
+func (x *Credit) GetRestores() bool {
 	if x != nil {
 		return x.Restores
 	}
@@ -364,9 +364,9 @@ func (x *Placement) GetRestores() bool {
 type PlaceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset on a refusal.
-	Placement     *Placement `protobuf:"bytes,1,opt,name=placement,proto3" json:"placement,omitempty"`
-	RetryAfterMs  uint32     `protobuf:"varint,2,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	RefusalReason string     `protobuf:"bytes,3,opt,name=refusal_reason,json=refusalReason,proto3" json:"refusal_reason,omitempty"`
+	Credit        *Credit `protobuf:"bytes,1,opt,name=credit,proto3" json:"credit,omitempty"`
+	RetryAfterMs  uint32  `protobuf:"varint,2,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RefusalReason string  `protobuf:"bytes,3,opt,name=refusal_reason,json=refusalReason,proto3" json:"refusal_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,9 +401,9 @@ func (*PlaceResponse) Descriptor() ([]byte, []int) {
 	return file_scheduler_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *PlaceResponse) GetPlacement() *Placement {
+func (x *PlaceResponse) GetCredit() *Credit {
 	if x != nil {
-		return x.Placement
+		return x.Credit
 	}
 	return nil
 }
@@ -570,7 +570,7 @@ func (x *CreditRequest) GetBacklogPosition() *BacklogPosition {
 type CreditGrant struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Credits   []*Placement           `protobuf:"bytes,2,rep,name=credits,proto3" json:"credits,omitempty"`
+	Credits   []*Credit              `protobuf:"bytes,2,rep,name=credits,proto3" json:"credits,omitempty"`
 	// Set if there are fewer than needed_count.
 	RefusalReason string `protobuf:"bytes,3,opt,name=refusal_reason,json=refusalReason,proto3" json:"refusal_reason,omitempty"`
 	RetryAfterMs  uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
@@ -621,7 +621,7 @@ func (x *CreditGrant) GetRequestId() uint64 {
 	return 0
 }
 
-func (x *CreditGrant) GetCredits() []*Placement {
+func (x *CreditGrant) GetCredits() []*Credit {
 	if x != nil {
 		return x.Credits
 	}
@@ -1942,17 +1942,17 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x12excluded_addresses\x18\x06 \x03(\tR\x11excludedAddresses\x12\x1d\n" +
 	"\n" +
 	"call_depth\x18\a \x01(\rR\tcallDepth\x12D\n" +
-	"\x10backlog_position\x18< \x01(\v2\x19.burst.v1.BacklogPositionR\x0fbacklogPosition\"\xb9\x01\n" +
-	"\tPlacement\x12\x18\n" +
+	"\x10backlog_position\x18< \x01(\v2\x19.burst.v1.BacklogPositionR\x0fbacklogPosition\"\xb6\x01\n" +
+	"\x06Credit\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x03 \x01(\x04R\thostEpoch\x12\x12\n" +
 	"\x04cell\x18\x04 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tscheduler\x18\x05 \x01(\tR\tscheduler\x12%\n" +
 	"\x0ereservation_id\x18\x06 \x01(\x06R\rreservationId\x12\x1a\n" +
-	"\brestores\x18\a \x01(\bR\brestores\"\x8f\x01\n" +
-	"\rPlaceResponse\x121\n" +
-	"\tplacement\x18\x01 \x01(\v2\x13.burst.v1.PlacementR\tplacement\x12$\n" +
+	"\brestores\x18\a \x01(\bR\brestores\"\x86\x01\n" +
+	"\rPlaceResponse\x12(\n" +
+	"\x06credit\x18\x01 \x01(\v2\x10.burst.v1.CreditR\x06credit\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12%\n" +
 	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\"\xa3\x04\n" +
 	"\rCreditRequest\x12\x0e\n" +
@@ -1971,11 +1971,11 @@ const file_scheduler_proto_rawDesc = "" +
 	" \x01(\rR\tcallDepth\x12.\n" +
 	"\x13other_sandbox_count\x18\x1e \x01(\rR\x11otherSandboxCount\x128\n" +
 	"\frestore_role\x18\x1f \x01(\x0e2\x15.burst.v1.RestoreRoleR\vrestoreRole\x12D\n" +
-	"\x10backlog_position\x18< \x01(\v2\x19.burst.v1.BacklogPositionR\x0fbacklogPosition\"\x9d\x02\n" +
+	"\x10backlog_position\x18< \x01(\v2\x19.burst.v1.BacklogPositionR\x0fbacklogPosition\"\x9a\x02\n" +
 	"\vCreditGrant\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
-	"\acredits\x18\x02 \x03(\v2\x13.burst.v1.PlacementR\acredits\x12%\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12*\n" +
+	"\acredits\x18\x02 \x03(\v2\x10.burst.v1.CreditR\acredits\x12%\n" +
 	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1b\n" +
 	"\tis_queued\x18\x05 \x01(\bR\bisQueued\x12/\n" +
@@ -2133,7 +2133,7 @@ var file_scheduler_proto_goTypes = []any{
 	(RestoreRole)(0),            // 1: burst.v1.RestoreRole
 	(Warmth)(0),                 // 2: burst.v1.Warmth
 	(*PlaceRequest)(nil),        // 3: burst.v1.PlaceRequest
-	(*Placement)(nil),           // 4: burst.v1.Placement
+	(*Credit)(nil),              // 4: burst.v1.Credit
 	(*PlaceResponse)(nil),       // 5: burst.v1.PlaceResponse
 	(*CreditRequest)(nil),       // 6: burst.v1.CreditRequest
 	(*CreditGrant)(nil),         // 7: burst.v1.CreditGrant
@@ -2170,12 +2170,12 @@ var file_scheduler_proto_goTypes = []any{
 var file_scheduler_proto_depIdxs = []int32{
 	28, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
 	29, // 1: burst.v1.PlaceRequest.backlog_position:type_name -> burst.v1.BacklogPosition
-	4,  // 2: burst.v1.PlaceResponse.placement:type_name -> burst.v1.Placement
+	4,  // 2: burst.v1.PlaceResponse.credit:type_name -> burst.v1.Credit
 	28, // 3: burst.v1.CreditRequest.version:type_name -> burst.v1.Version
 	0,  // 4: burst.v1.CreditRequest.priority:type_name -> burst.v1.Priority
 	1,  // 5: burst.v1.CreditRequest.restore_role:type_name -> burst.v1.RestoreRole
 	29, // 6: burst.v1.CreditRequest.backlog_position:type_name -> burst.v1.BacklogPosition
-	4,  // 7: burst.v1.CreditGrant.credits:type_name -> burst.v1.Placement
+	4,  // 7: burst.v1.CreditGrant.credits:type_name -> burst.v1.Credit
 	6,  // 8: burst.v1.PlacerMessage.requests:type_name -> burst.v1.CreditRequest
 	8,  // 9: burst.v1.PlacerMessage.returns:type_name -> burst.v1.CreditReturn
 	7,  // 10: burst.v1.PlacerUpdate.grants:type_name -> burst.v1.CreditGrant

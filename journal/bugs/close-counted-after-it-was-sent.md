@@ -6,3 +6,6 @@ arrived with the FIN in the sandbox's socket and the count unchanged. Go's `net/
 
 `TestConnectionsThatClosedWhileACopyDidNotRunAreNotReused` failed once in CI, and in 10 of 360 runs with six copies of it on four cores. With both
 also counted beforehand, it failed in 0 of 240. `TestEndOfAConnectionIsCountedBeforeItIsSent` pins the order.
+
+A second reader (a model) found a narrower window, for bytes too, and did not reproduce it. The relay must be descheduled between its first count and the send for a whole freeze,
+and again between the send and its second count until the next thaw. A count of sends in progress would close it.

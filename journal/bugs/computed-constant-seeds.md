@@ -59,7 +59,7 @@ So are one that has passed through a method or a closure, and the derived seeds 
 **No rule on values can work for a stored or a derived seed.** Any number can be the result of a constant computation or of a draw, and the generator's memory is the same in both cases.
 Only a trace of the data flow through all code, or [a second initialization](initialization-ran-twice.md), tells them apart.
 
-The README's advice to write a literal holds only for one that [counts as constant](../../docs/randomness.md#constant-seeds): `self.v = 3904355908` in a finished constructor was renewed.
+The README's advice to write a literal holds only for one that [counts as constant](../../docs/randomness.md): `self.v = 3904355908` in a finished constructor was renewed.
 
 **No fix is possible for a seed from a server** (`TestCopiesKeepAConstantSeedFromAServer`). Take one server that always answers 918273645, and one that draws each answer and has drawn that number.
 The deploy sees the same code, bytes and memory with both, and its copies must agree for the first and differ for the second. Only a second request tells them apart, which

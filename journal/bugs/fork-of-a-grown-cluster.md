@@ -45,6 +45,14 @@ their earlier checks. `TestStatusNamesAStoreListThatPermitsAFork` went with its 
 
 **A call that overtook the announcement.** That test once got an answer from the rolled-back store. A router kept the route to a store whose stream had ended, and judged the
 store only by its next announcement. A waiting call and the new stream shared the connection that was being established, so the call could arrive first. A route now takes
-no new call until its store has announced itself again (`TestStoreWhoseStreamHasEndedGetsNoCallBeforeItsAnnouncement`). By reading, one window remains: if the machine
-goes silent without closing its connections and its image serves within 7 s, a gateway's stream of announcements has not ended yet, while its stream of calls reconnects.
-Closing that needs the number of known stores in the handshake.
+no new call until its store has announced itself again (`TestStoreWhoseStreamHasEndedGetsNoCallBeforeItsAnnouncement`).
+
+**A call on the route of a silent machine.** If the machine goes silent without closing its connections and its image serves within 7 s, a gateway's stream of announcements has not ended yet,
+while its other connections are opened again. `TestImageFromBeforeGrowthAnswersNoCallOnARouteOfItsSuccessor` reproduced that with a proxy that passes on no close: the image answered a read of an
+invocation, in the route's term, and a gRPC call on the bulk connection. The cause is that the evidence came on one connection and the call went on another. Each call to a leader now says whether its sender knows
+several stores, and a store that lists only itself refuses those that do. Earlier releases ignore the field and the metadata, so the protocol's version is unchanged; an image of such a release still has the window.
+
+| Also considered | Why not |
+| --- | --- |
+| Refuse such a node in the TLS handshake | A joining store and a router must reach a sole store, to report why they do not use it, and to stop it. |
+| Withdraw the announcement at each new connection to its address | Bulk and chunk connections open at any time, and each would interrupt the calls. |

@@ -11,7 +11,7 @@ physical ones, so the runs are comparable only roughly.
 | a4953e8 | 90.5, 94.5, 48.9 | 78, 54, 11 | 45, 28, 299 |
 
 The gain comes from [the gateway's window](../gateway-window.md). No run lost an invocation or gave a wrong answer. The generator's own
-p99 lag was 270 to 1,700 ms in the later runs. [Performance](../../docs/performance.md#on-one-machine) has later runs, whose processors waited under 2 s.
+p99 lag was 270 to 1,700 ms in the later runs. [The figures](../earlier-figures.md#on-one-machine) have later runs, whose processors waited under 2 s.
 
 ## Where the rest is
 

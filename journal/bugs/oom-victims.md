@@ -15,3 +15,12 @@ furthest above its share. No sample has to come before the surge.
 **Tests.** `TestLargestFunctionGivesUpTheSharesThatExceedTheCapacity` and `TestMemoryShareLowersTheOOMScore`. **Cost.** One write to
 `/proc` in each start, and two in each run that needs a thousandth of the host's memory. The surging function's own runs are still
 killed and run again.
+
+## The first run took the others' shares
+
+After ebdd70f1 the case failed again, in 6 of 16 runs: one run of the other function was killed, always its last. A function's first run is admitted with its whole limit, which now includes
+512 MB of `/tmp`, and the excess was given up in proportion. By arithmetic, a later run of 150 MB kept about 60. The kernel's scores at a kill were not captured.
+
+The runs now get equal parts of their function's limit (`TestRunThatBeganUnmeasuredTakesNoShareFromLaterRuns`). Side by side, 3 of 8 runs failed before and 0 of 8 after.
+Of 15 other runs with the change, 4 failed in another way, at a load average of 140 to 165 with four such clusters on 11 cores: hosts at their memory limit lost their leases, so all runs were repeated.
+In two of the three whose logs were read, one run of the other function was also killed. That is not explained.

@@ -99,6 +99,7 @@ func listAnswerValues(t *testing.T, p process) map[string]string {
 func TestGoSandboxesDrawAsFreshProcessesDo(t *testing.T) {
 	checkNativePrograms(t, golang, []nativeProgram{
 		{handler: "unused_seeds"},
+		{handler: "stack_limit_seeds"},
 		{handler: "equal_seeds"},
 		{handler: "derived_seed"},
 		{handler: "false_pcgs"},

@@ -108,6 +108,7 @@ func TestRubySandboxesDrawAsFreshProcessesDo(t *testing.T) {
 		{handler: "thread_generators", cause: draw},
 		{handler: "ractor_generator", cause: draw},
 		{handler: "drawing_ractor", cause: draw},
+		{handler: "waiting_ractor"},
 		{handler: "drawing_thread", cause: clockSeed},
 		{handler: "many_duplicated_generators", cause: clockSeed},
 		{handler: "many_equal_seeds", cause: clockSeed},

@@ -36,7 +36,7 @@ func newUpdatedSuite(t *testing.T, runtime string) *suite {
 		require.NoError(t, err)
 		headers = append(headers, header)
 	}
-	require.NoError(t, bundle.WriteSource(t.Context(), &repacked, bundle.NewRootSource(headers, &contents)))
+	require.NoError(t, bundle.WriteSource(t.Context(), &repacked, bundle.NewRootSource(bundle.Batch{Headers: headers, Contents: &contents})))
 	root := filepath.Join(t.TempDir(), "root")
 	require.NoError(t, bundle.Extract(t.Context(), &repacked, root))
 	return &suite{runtime: runtime, getRoot: func() (string, error) { return root, nil }}

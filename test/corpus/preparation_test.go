@@ -4,6 +4,7 @@ package corpus
 
 import (
 	"net/http"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -102,4 +103,27 @@ exports.handler = async () => {
 		f.withServer(func(http.ResponseWriter, *http.Request) {})
 		require.Regexp(t, "self.signed certificate", f.deployAs(barrier.Full).restore().call("0"))
 	}
+}
+
+func TestPreparationThatTimesOutDuringAFetchLeavesNoResourceTiming(t *testing.T) {
+	t.Parallel()
+	// The preparation's timer expires when the server has answered the third fetch, whose body is then unread.
+	const script = `
+const { fetch, setTimeout } = globalThis;
+let expireTimer, fetchCount = 0;
+globalThis.setTimeout = (callback, delayMs, ...rest) => delayMs === 10_000 && !expireTimer ? void (expireTimer = callback) : setTimeout(callback, delayMs, ...rest);
+globalThis.fetch = async (...args) => {
+  const response = await fetch(...args);
+  if (++fetchCount === 3) expireTimer();
+  return response;
+};
+const preparation = require(process.argv[1]);
+preparation.watchForTracing();
+preparation.loadFetch();
+preparation.prepareLibraries(true);
+process.on("exit", () => console.log(JSON.stringify([fetchCount, performance.getEntriesByType("resource").length])));`
+	f := node.newInlineFunction(t, ".js", "")
+	output, err := exec.CommandContext(t.Context(), "node", "-e", script, filepath.Join(f.directory, bundle.RootDirectory, "var/runtime/preparation.js")).Output()
+	require.NoError(t, err)
+	require.JSONEq(t, "[3, 0]", string(output))
 }

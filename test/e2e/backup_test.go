@@ -18,6 +18,7 @@ import (
 	"github.com/burst-runtime/burst/internal/localcluster"
 	"github.com/burst-runtime/burst/internal/node"
 	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/store/restore"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/transport/pki"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
@@ -81,8 +82,8 @@ func TestFunctionThatExistsOnlyDuringABackupStaysDeleted(t *testing.T) {
 	require.NoError(t, c.Down())
 	for _, store := range stores {
 		require.NoError(t, c.Wipe(t.Context(), store.Name))
-		target := backup.Target{Name: store.Name, DataDirectory: c.DataDirectory(store.Name), Stores: stores}
-		_, err := backup.Restore(newContext(t), target, bytes.NewReader(output.content.Bytes()))
+		target := restore.Target{Name: store.Name, DataDirectory: c.DataDirectory(store.Name), Stores: stores}
+		_, err := restore.FillStore(newContext(t), target, bytes.NewReader(output.content.Bytes()))
 		require.NoError(t, err)
 	}
 	_, err := localcluster.Up(newContext(t), localcluster.Options{Directory: c.Directory(), Binary: binaryPath})

@@ -84,7 +84,7 @@ func TestOnsaleMergesPartsFromRemoteGenerators(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Hosts: 3, Slots: 50})
 	directory := t.TempDir()
 	newCommand := func(format string, values ...any) *exec.Cmd {
-		const profile = "bench onsale --seed 1 --starts 60 --duration 4s --running 4 --state-mb 4 --versions 5 --large-versions 1 --tail-rate 4 "
+		const profile = "bench onsale --seed 1 --starts 60 --duration 4s --running 4 --state-mb 4 --versions 8 --large-versions 1 --tail-rate 4 --deploy-at 0.1 "
 		command := cluster.newCommand(t, strings.Fields(profile+fmt.Sprintf(format, values...))...)
 		command.Dir = directory
 		return command

@@ -39,8 +39,8 @@ const (
 var (
 	// binaryPath is the burst executable that TestMain built.
 	binaryPath string
-	// clusterTokens bounds how many clusters run at once.
-	clusterTokens = make(chan struct{}, max(1, runtime.NumCPU()/coresPerCluster))
+	// clusterSlots bounds how many clusters run at once.
+	clusterSlots = make(chan struct{}, max(1, runtime.NumCPU()/coresPerCluster))
 )
 
 func TestMain(m *testing.M) {
@@ -70,8 +70,8 @@ type testCluster struct {
 func reserveCluster(t *testing.T, delay time.Duration) {
 	t.Parallel()
 	time.Sleep(delay)
-	clusterTokens <- struct{}{}
-	t.Cleanup(func() { <-clusterTokens })
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
 }
 
 // startCluster marks the test as parallel and starts a cluster that stops when the test ends.
@@ -179,9 +179,8 @@ func runCommand(t *testing.T, command *exec.Cmd) string {
 	return string(output)
 }
 
-// undecidedReason matches the refusals of a gateway that got no decision from the shard, as during a transfer of its leadership,
-// and those of a shard that a slow commit has kept from getting a cap's token.
-var undecidedReason = regexp.MustCompile(`the shard's (leader is unknown|leader did not decide|store has more requests)|has not reached a store yet|did not count .* in time`)
+// undecidedReason matches the refusals of a gateway that got no decision from the shard, as during a transfer of its leadership.
+var undecidedReason = regexp.MustCompile(`the shard's (leader is unknown|leader did not decide|store has more requests)|has not reached a store yet`)
 
 // sendRequest makes an HTTP/1.1 request to the first gateway with the administrator's token, unless
 // header has another. It repeats the request after a 503 (500 in the Lambda API), which a busy machine can cause at any time, and after

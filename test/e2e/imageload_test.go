@@ -25,17 +25,22 @@ func TestLoadOfAnImageAndAZip(t *testing.T) {
 			deployment.Runtime, deployment.Handler, deployment.NoReuse = api.RuntimePython, "app.handler", true
 			require.NoError(t, cluster.DropCaches(t.Context()))
 			cluster.deploy(t, deployment)
-			latencies, overheads, opening := make([]time.Duration, stepTime/startInterval), make([]time.Duration, stepTime/startInterval), time.Now()
-			runConcurrently(len(latencies), len(latencies), func(index int) {
-				time.Sleep(time.Until(opening.Add(time.Duration(index) * startInterval)))
-				sentAt := time.Now()
-				if result, err := cluster.client.Invoke(t.Context(), client.Request{Function: deployment.Function, Event: []byte("{}")}); assert.NoError(t, err) {
-					assert.Empty(t, result.FunctionError)
-					latencies[index], overheads[index] = result.StartLatency, time.Since(sentAt)-holdTime
-				}
-			})
-			t.Logf("%s: start latency %s; overhead %s", deployment.Function, formatPercentiles(latencies), formatPercentiles(overheads))
+			cluster.logSurge(t, deployment.Function, "first surge")
+			cluster.logSurge(t, deployment.Function, "second surge")
 			require.NoError(t, cluster.client.DeleteFunction(t.Context(), deployment.Function))
 		}
 	}
+}
+
+func (c *testCluster) logSurge(t *testing.T, function, label string) {
+	latencies, overheads, opening := make([]time.Duration, stepTime/startInterval), make([]time.Duration, stepTime/startInterval), time.Now()
+	runConcurrently(len(latencies), len(latencies), func(index int) {
+		time.Sleep(time.Until(opening.Add(time.Duration(index) * startInterval)))
+		sentAt := time.Now()
+		if result, err := c.client.Invoke(t.Context(), client.Request{Function: function, Event: []byte("{}")}); assert.NoError(t, err) {
+			assert.Empty(t, result.FunctionError)
+			latencies[index], overheads[index] = result.StartLatency, time.Since(sentAt)-holdTime
+		}
+	})
+	t.Logf("%s, %s: start latency %s; overhead %s", function, label, formatPercentiles(latencies), formatPercentiles(overheads))
 }

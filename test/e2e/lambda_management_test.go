@@ -162,3 +162,18 @@ func TestLambdaManagementAPI(t *testing.T) {
 		}
 	})
 }
+
+func TestBootstrapThatNeedsAProgramOutsideItsRuntimeGetsTheRemedy(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 1, Stores: 1, CombineRoles: true})
+	_, err := c.client.AddRuntime(newContext(t), "provided.al2023", client.RuntimeSource{})
+	require.NoError(t, err)
+	for _, shell := range []string{"sh", "bash"} {
+		script := "#!/bin/" + shell + "\nset -eu\nEVENT=$(curl -sS \"http://$AWS_LAMBDA_RUNTIME_API/2018-06-01/runtime/invocation/next\")\n"
+		content, err := os.ReadFile(newZipDeployment(t, "", "", map[string]string{"bootstrap": script}, nil).Path)
+		require.NoError(t, err)
+		_, err = c.newManagementClient(c.ClientConfig().Token, http.DefaultClient).CreateFunction(t.Context(), &lambda.CreateFunctionInput{
+			FunctionName: &shell, Role: aws.String("ignored"), Runtime: "provided.al2023", Code: &types.FunctionCode{ZipFile: content},
+		})
+		require.ErrorContains(t, err, `the runtime has no program "curl": put it in the package`, shell)
+	}
+}

@@ -127,6 +127,10 @@ func TestDownNodesAreListedUntilTheyReturnOrAreForgotten(t *testing.T) {
 	c.waitFullyReplicated(t)
 	waitForAbsent(api.StateDegraded, "host-2")
 
+	for name, expected := range map[string]int{"stor-0": http.StatusNotFound, "store-0": http.StatusNoContent, "host-0": http.StatusNoContent, "host-2": http.StatusNoContent} {
+		response, body := c.sendRequest(t, http.MethodPost, "/v1/nodes/"+name+"/disk-lost", nil, "")
+		require.Equal(t, expected, response.StatusCode, "%s: %s", name, body)
+	}
 	requireFailure("host-0 is running", "forget", "host-0")
 	requireFailure("burst drain store-0", "forget", "store-0")
 	requireFailure(`is named "host-9"`, "forget", "host-9")

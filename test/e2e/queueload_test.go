@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"regexp"
@@ -58,6 +59,20 @@ func formatPercentiles(durations []time.Duration) string {
 	return fmt.Sprintf("p50 %v, p99 %v of %d", durations[len(durations)/2].Round(100*time.Microsecond), durations[len(durations)*99/100].Round(100*time.Microsecond), len(durations))
 }
 
+func (c *testCluster) readNodeMetric(t *testing.T, name, series string) float64 {
+	node, err := c.GetNode(name)
+	require.NoError(t, err)
+	response, err := http.Get(node.MetricsURL)
+	require.NoError(t, err)
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(t, errors.Join(err, response.Body.Close()))
+	match := regexp.MustCompile(`\n` + regexp.QuoteMeta(series) + ` (\S+)`).FindSubmatch(metrics)
+	require.NotNil(t, match, "%s has no series %s", name, series)
+	value, err := strconv.ParseFloat(string(match[1]), 64)
+	require.NoError(t, err)
+	return value
+}
+
 func (c *testCluster) logStoreMemory(t *testing.T, stage string) {
 	var sizes, heapSizes []int
 	for _, name := range c.NodeNames(api.RoleStore) {
@@ -67,12 +82,7 @@ func (c *testCluster) logStoreMemory(t *testing.T, stage string) {
 		require.NoError(t, err)
 		kilobytes, err := strconv.Atoi(string(regexp.MustCompile(`RssAnon:\s+(\d+)`).FindSubmatch(status)[1]))
 		require.NoError(t, err)
-		response, err := http.Get(node.MetricsURL)
-		require.NoError(t, err)
-		metrics, err := io.ReadAll(response.Body)
-		require.NoError(t, errors.Join(err, response.Body.Close()))
-		heapBytes, err := strconv.ParseFloat(string(regexp.MustCompile(`\ngo_memstats_next_gc_bytes (\S+)`).FindSubmatch(metrics)[1]), 64)
-		require.NoError(t, err)
+		heapBytes := c.readNodeMetric(t, name, "go_memstats_next_gc_bytes")
 		sizes, heapSizes = append(sizes, kilobytes>>10), append(heapSizes, int(heapBytes)>>20)
 	}
 	t.Logf("stores' MiB %s: anonymous %v, Go's heap goal %v", stage, sizes, heapSizes)
@@ -108,37 +118,93 @@ func TestLoadOfEnqueueing(t *testing.T) {
 	}
 }
 
+// sumStoreMetric returns the sum of one series over the stores.
+func (c *testCluster) sumStoreMetric(t *testing.T, series string) (total float64) {
+	for _, name := range c.NodeNames(api.RoleStore) {
+		total += c.readNodeMetric(t, name, series)
+	}
+	return total
+}
+
+// latencySample is the synchronous requests of one condition. The phases end at the acceptance, the handler's entry and the answer.
+type latencySample struct {
+	totals, accepts, starts, answers []time.Duration
+	restoreCount                     int
+	// storeMetrics holds the increase of each of sampledSeries.
+	storeMetrics [len(sampledSeries)]float64
+	duration     time.Duration
+}
+
+var sampledSeries = [...]string{
+	`burst_ledger_stage_seconds_count{stage="commit_other"}`, "burst_raft_sync_duration_seconds_count", "burst_raft_sync_duration_seconds_sum",
+}
+
+// measure adds the requests of measuredTime, which arrive at random times with a mean interval.
+func (s *latencySample) measure(t *testing.T, cluster *testCluster, request client.Request, interval, measuredTime time.Duration) {
+	const warmupTime = time.Second
+	var requests sync.WaitGroup
+	var mutex sync.Mutex
+	addMetrics := func(sign float64) {
+		for index, series := range sampledSeries {
+			s.storeMetrics[index] += sign * cluster.sumStoreMetric(t, series)
+		}
+	}
+	startTime, random := time.Now(), rand.New(rand.NewPCG(1, uint64(len(s.totals))))
+	addMetrics(-1)
+	for offset := time.Duration(0); offset < warmupTime+measuredTime; offset += time.Duration(random.ExpFloat64() * float64(interval)) {
+		time.Sleep(time.Until(startTime.Add(offset)))
+		isMeasured := offset >= warmupTime
+		requests.Go(func() {
+			sentAt := time.Now()
+			result, err := cluster.client.Invoke(t.Context(), request)
+			if total := time.Since(sentAt); assert.NoError(t, err) && isMeasured {
+				mutex.Lock()
+				defer mutex.Unlock()
+				s.totals, s.accepts = append(s.totals, total), append(s.accepts, result.AcceptLatency)
+				s.starts, s.answers = append(s.starts, result.StartLatency-result.AcceptLatency), append(s.answers, total-result.StartLatency)
+				if result.Start == api.StartRestore {
+					s.restoreCount++
+				}
+			}
+		})
+	}
+	requests.Wait()
+	addMetrics(1)
+	s.duration += time.Since(startTime)
+}
+
+func (s *latencySample) String() string {
+	format := func(durations []time.Duration) string {
+		slices.Sort(durations)
+		return fmt.Sprintf("%.1f/%.1f", durations[len(durations)/2].Seconds()*1e3, durations[len(durations)*99/100].Seconds()*1e3)
+	}
+	return fmt.Sprintf("%s ms (accept %s, start %s, answer %s), %d restores, %.0f events/s, %.0f syncs/s of %.2f ms",
+		format(s.totals), format(s.accepts), format(s.starts), format(s.answers), s.restoreCount,
+		s.storeMetrics[0]/s.duration.Seconds(), s.storeMetrics[1]/s.duration.Seconds(), 1e3*s.storeMetrics[2]/s.storeMetrics[1])
+}
+
+// It logs p50/p99 of a synchronous function while the queue of another is paused and while it drains, alternately.
 func TestLoadBesideABacklog(t *testing.T) {
 	cluster, ctx := startLoadCluster(t, localcluster.Options{Hosts: 2, Slots: 25}), t.Context()
 	const source = "import time\ndef handler(event, context): time.sleep(%v)"
-	cluster.deployPython(t, "shop", "import time\ndef handler(event, context): time.sleep(event)")
+	cluster.deployPython(t, "shop", fmt.Sprintf(source, "event"))
 	cluster.deployPython(t, "mail", fmt.Sprintf(source, 0))
 	require.NoError(t, cluster.client.SetPaused(ctx, "mail", true))
 	cluster.sendEvents(t, "mail", *loadEventCount)
-	// measureShop also returns the events per second.
-	measureShop := func(isPaused bool, shopSeconds string, interval time.Duration) (string, uint64) {
-		const warmupTime, measuredTime = 2 * time.Second, 5 * time.Second
-		require.NoError(t, cluster.client.SetPaused(ctx, "mail", isPaused))
-		durations, startTime, warmupCount := make([]time.Duration, (warmupTime+measuredTime)/interval), time.Now(), int(warmupTime/interval)
-		var before api.Status
-		runConcurrently(len(durations), 32, func(index int) {
-			if time.Sleep(time.Until(startTime.Add(time.Duration(index) * interval))); index == warmupCount-1 {
-				before, _ = cluster.client.GetStatus(ctx)
-			}
-			sentAt := time.Now()
-			_, err := cluster.client.Invoke(ctx, client.Request{Function: "shop", Event: []byte(shopSeconds)})
-			durations[index] = time.Since(sentAt)
-			assert.NoError(t, err)
-		})
-		after, _ := cluster.client.GetStatus(ctx)
-		return formatPercentiles(durations[warmupCount:]), (before.QueuedCount - after.QueuedCount) / uint64(measuredTime.Seconds())
-	}
-	for _, mailSeconds := range []float64{0.2, 0.05, 0} {
-		cluster.deployPython(t, "mail", fmt.Sprintf(source, mailSeconds))
-		for shopSeconds, interval := range map[string]time.Duration{"0": 5 * time.Millisecond, "0.02": 10 * time.Millisecond} {
-			alone, _ := measureShop(true, shopSeconds, interval)
-			beside, rate := measureShop(false, shopSeconds, interval)
-			t.Logf("shop of %s s alone: %s; beside %d events/s of %v s: %s", shopSeconds, alone, rate, mailSeconds, beside)
+	for _, mailTime := range []time.Duration{200 * time.Millisecond, 50 * time.Millisecond, 0} {
+		for _, shopTime := range []time.Duration{0, 20 * time.Millisecond} {
+			t.Run(fmt.Sprintf("mail=%v,shop=%v", mailTime, shopTime), func(t *testing.T) {
+				cluster.deployPython(t, "mail", fmt.Sprintf(source, mailTime.Seconds()))
+				request, interval := client.Request{Function: "shop", Event: fmt.Append(nil, shopTime.Seconds())}, 5*time.Millisecond+shopTime/4
+				var alone, beside latencySample
+				for range 2 {
+					for _, sample := range []*latencySample{&beside, &alone} {
+						require.NoError(t, cluster.client.SetPaused(ctx, "mail", sample == &alone))
+						sample.measure(t, cluster, request, interval, 4*time.Second)
+					}
+				}
+				t.Logf("alone: %v\nbeside: %v", &alone, &beside)
+			})
 		}
 	}
 }
@@ -196,6 +262,7 @@ func TestLoadOfQueuedEvents(t *testing.T) {
 		if queuedCounts = append(queuedCounts, status.QueuedCount/1000); second%30 == 29 || isDrained {
 			t.Logf("thousands queued in each second: %v", queuedCounts)
 			queuedCounts = nil
+			cluster.logStoreMemory(t, "then")
 		}
 		time.Sleep(time.Second)
 	}

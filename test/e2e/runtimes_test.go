@@ -23,9 +23,9 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
-	"github.com/burst-runtime/burst/internal/backup"
 	"github.com/burst-runtime/burst/internal/localcluster"
 	images "github.com/burst-runtime/burst/internal/ociimage/ociimagetest"
+	"github.com/burst-runtime/burst/internal/store/restore"
 )
 
 const freshCopyCount = 50
@@ -138,7 +138,7 @@ func TestRuntimesLiveInTheCluster(t *testing.T) {
 		require.NoError(t, err)
 		_, _, stores := c.connectAsNode(t)
 		require.NoError(t, errors.Join(c.Down(), c.Wipe(t.Context(), stores[0].Name)))
-		_, err = backup.Restore(newContext(t), backup.Target{Name: stores[0].Name, DataDirectory: c.DataDirectory(stores[0].Name), Stores: stores}, &saved)
+		_, err = restore.FillStore(newContext(t), restore.Target{Name: stores[0].Name, DataDirectory: c.DataDirectory(stores[0].Name), Stores: stores}, &saved)
 		require.NoError(t, err)
 		_, err = localcluster.Up(newContext(t), localcluster.Options{Directory: c.Directory(), Binary: binaryPath})
 		require.NoError(t, err)

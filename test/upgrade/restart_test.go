@@ -48,7 +48,7 @@ func (c *testCluster) verifyUpgrade(t *testing.T, first *build, upgradeFlag, see
 	for round := 0; verified.Err() == nil || round == failedRound; {
 		index, callTime := round%len(releasedExamples), time.Since(startTime)
 		commandLine := []*build{current, thirdRelease, current, lastRelease}[round%4]
-		if !c.isUpgraded(t) && first != previousVersion {
+		if !c.isUpgraded(t) && first != previousVersion && first != firstOfVersion7 {
 			commandLine = first
 		}
 		d, err := c.tryDeploy(t, commandLine, releasedExamples[index].Name, releasedExamples[index], uint64(round)+2, "--no-reuse")

@@ -45,6 +45,8 @@ type releasedState struct {
 	versions          map[string][]api.Version
 	results           []savedResult
 	log               []byte
+	// queue is nil for a release without queues.
+	queue *pausedQueue
 }
 
 // unfinishedEvent holds its sandbox until after the backup and the cluster's stop.
@@ -89,13 +91,19 @@ func (c *testCluster) writeReleasedState(t *testing.T, released *build) released
 	state.log = released.run(t, c.environment, "logs", "outcome", "id-0")
 	require.Contains(t, string(state.log), "value")
 
+	if released == firstOfVersion7 {
+		state.queue = c.writePausedQueue(t, released)
+	}
 	for _, function := range decodeJSON[[]api.Version](t, released.run(t, c.environment, "functions", "--json")) {
 		versions, err := c.client.ListVersions(newContext(t), function.Function)
 		require.NoError(t, err)
 		for index := range versions {
-			versions[index].SnapshotMode = api.SnapshotFull // no release reports it, or has another
+			if released == firstOfVersion7 {
+				break
+			}
+			versions[index].SnapshotMode = api.SnapshotFull // no earlier release reports it, or has another
 			if versions[index].Version == function.Version {
-				versions[index].Percent = 100 // no release reports it, or has a canary
+				versions[index].Percent = 100 // no earlier release reports it, or has a canary
 			}
 		}
 		state.versions[function.Function] = versions
@@ -144,6 +152,9 @@ func (c *testCluster) checkReleasedState(t *testing.T, released *build, state re
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
+	if state.queue != nil {
+		c.checkPausedQueue(t, state.queue)
+	}
 
 	for index, example := range releasedExamples {
 		d := state.current[index]
@@ -164,7 +175,7 @@ func (c *testCluster) checkReleasedState(t *testing.T, released *build, state re
 }
 
 func TestReleasedDirectoryAndBackupOpenIntact(t *testing.T) {
-	runForReleases(t, checkDirectoryAndBackup, firstRelease, secondRelease, thirdRelease, lastRelease)
+	runForReleases(t, checkDirectoryAndBackup, firstRelease, secondRelease, thirdRelease, lastRelease, firstOfVersion7)
 }
 
 func checkDirectoryAndBackup(t *testing.T, released *build) {

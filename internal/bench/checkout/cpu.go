@@ -10,6 +10,7 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/host/threadstate"
 	"github.com/burst-runtime/burst/internal/localcluster"
+	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 const (
@@ -18,11 +19,33 @@ const (
 	// roleExited is for the sandboxes that ended, and roleSandbox precedes the process name of the others.
 	roleExited, roleSandbox = "exited sandboxes", "host's children: "
 
+	roleAllSandboxes = "host's children"
+
 	clockTick = 10 * time.Millisecond
 )
 
 // cpuTimes holds the CPU time of each role.
 type cpuTimes map[string]time.Duration
+
+func (t cpuTimes) subtract(earlier cpuTimes) cpuTimes {
+	for role, cpuTime := range earlier {
+		t[role] -= cpuTime
+	}
+	return t
+}
+
+// addNodeWait adds the time that the threads of a node and of the processes below it have waited for a CPU.
+func (t cpuTimes) addNodeWait(node localcluster.Node) {
+	if !node.IsRunning() {
+		return
+	}
+	threadIDs, _ := procfile.ListNumbers(procfile.Path(node.PID, "task"))
+	ownWait := threadstate.Read(threadIDs).QueueTime
+	t[strings.Join(node.Roles, "+")] += ownWait
+	if node.HasRole(api.RoleHost) {
+		t[roleAllSandboxes] += threadstate.ReadProcessTree(node.PID).QueueTime - ownWait
+	}
+}
 
 func (t cpuTimes) addServers(processes processSet) {
 	t[roleGenerator] += threadstate.ReadCPUTime(os.Getpid())

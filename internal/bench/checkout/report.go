@@ -39,11 +39,15 @@ type Result struct {
 	Uninterrupted Traffic `json:"uninterrupted"`
 	// Seconds divides the step and the recovery by the orders' send times.
 	Seconds []Traffic `json:"seconds"`
+	// Intervals divides the step's first seconds more finely, and has the rest of the step last.
+	Intervals []Interval `json:"intervals"`
 	// Goodput is the number of the step's orders per second that were completed within goodputLimit of overhead.
 	Goodput float64 `json:"goodput"`
 	// CPUMsByRole is the CPU time of the step for each completed order. CPUMs is its sum, without Redis, the generator and the provider.
 	CPUMsByRole map[string]float64 `json:"cpu_ms_by_role"`
 	CPUMs       float64            `json:"cpu_ms"`
+	// CPUWaitMsByRole is the time for which threads waited for a CPU, for each completed order. The floor has none.
+	CPUWaitMsByRole map[string]float64 `json:"cpu_wait_ms_by_role,omitempty"`
 	// FirstRunCount is the number of invocations of the whole trial that had a fresh sandbox.
 	FirstRunCount int `json:"first_runs"`
 
@@ -80,7 +84,7 @@ func summarizeTrial(t *trial, holders map[int]string, usage stepUsage) *Result {
 	summarizePhase := func(p phase) Traffic { return summarizeTraffic(t, func(o *order) bool { return o.phase == p }) }
 	result := &Result{
 		LeadIn: summarizePhase(phaseLeadIn), Step: summarizePhase(phaseStep), Recovery: summarizePhase(phaseRecovery), Bystander: summarizePhase(phaseBystander),
-		CPUMsByRole: map[string]float64{},
+		CPUMsByRole: map[string]float64{}, CPUWaitMsByRole: map[string]float64{}, Intervals: summarizeIntervals(t, usage.utilizations),
 	}
 	result.Uninterrupted = summarizeTraffic(t, func(o *order) bool {
 		return t.killedAt > 0 && o.phase == phaseStep && (o.sendAt > t.killedAt || o.sendAt+o.latency < t.killedAt)
@@ -107,6 +111,9 @@ func summarizeTrial(t *trial, holders map[int]string, usage stepUsage) *Result {
 		if role != roleRedis && role != roleGenerator {
 			result.CPUMs += result.CPUMsByRole[role]
 		}
+	}
+	for role, wait := range usage.cpuWait {
+		result.CPUWaitMsByRole[role] = report.ToMilliseconds(wait / time.Duration(max(1, completedCount)))
 	}
 	return result
 }
@@ -200,6 +207,9 @@ func (r *Result) writeText(w io.Writer, title string) {
 	fmt.Fprintln(w, "  p50/p99 in ms\tsent\tfirst try\trefused\tunknown\toverhead\tstart\thold\tpayment\tticket\trefusal\tp99.9 decision\tp99 send lag")
 	r.LeadIn.writeRow(w, "lead-in")
 	r.Step.writeRow(w, "step")
+	for _, interval := range r.Intervals {
+		interval.writeRow(w)
+	}
 	r.Uninterrupted.writeRow(w, "uninterrupted")
 	r.Recovery.writeRow(w, "recovery")
 	r.Bystander.writeRow(w, "bystander")
@@ -207,9 +217,18 @@ func (r *Result) writeText(w io.Writer, title string) {
 	for _, second := range r.Seconds {
 		fmt.Fprintf(w, " %d (%.0f/%.0f)", second.CompletedCount, second.Overhead.P50, second.Overhead.P99)
 	}
-	fmt.Fprint(w, "\n  CPU per order in ms:")
-	for _, role := range slices.Sorted(maps.Keys(r.CPUMsByRole)) {
-		fmt.Fprintf(w, " %s %.2f;", role, r.CPUMsByRole[role])
+	fmt.Fprintln(w)
+	writeTimesByRole(w, "CPU per order", r.CPUMsByRole)
+	writeTimesByRole(w, "wait for a CPU per order", r.CPUWaitMsByRole)
+}
+
+func writeTimesByRole(w io.Writer, title string, msByRole map[string]float64) {
+	if len(msByRole) == 0 {
+		return
+	}
+	fmt.Fprintf(w, "  %s in ms:", title)
+	for _, role := range slices.Sorted(maps.Keys(msByRole)) {
+		fmt.Fprintf(w, " %s %.2f;", role, msByRole[role])
 	}
 	fmt.Fprintln(w)
 }

@@ -20,6 +20,8 @@ import (
 
 const (
 	pollInterval = 10 * time.Millisecond
+	// cpuWaitLead keeps the reads of every thread's files out of the step.
+	cpuWaitLead = 200 * time.Millisecond
 	// maxIdleConnectionCount keeps every connection of the generator open.
 	maxIdleConnectionCount = 1 << 16
 )
@@ -135,6 +137,9 @@ func runTrial(ctx context.Context, options Options, warmup time.Duration, startA
 type stepUsage struct {
 	cpu      cpuTimes
 	duration time.Duration
+	// cpuWait is the time for which the threads of each role were runnable without a CPU.
+	cpuWait      cpuTimes
+	utilizations []float64
 }
 
 func (t *trial) sendOrders(ctx context.Context) (usage stepUsage, err error) {
@@ -145,7 +150,13 @@ func (t *trial) sendOrders(ctx context.Context) (usage stepUsage, err error) {
 		}
 	}
 	var observer errgroup.Group
+	observer.Go(func() error {
+		usage.utilizations = t.measureUtilizations(ctx)
+		return nil
+	})
 	observer.Go(func() (err error) {
+		probe.Sleep(ctx, time.Until(t.generator.stepStart.Add(-cpuWaitLead)))
+		waitBefore := t.readCPUWait()
 		probe.Sleep(ctx, time.Until(t.generator.stepStart))
 		before := t.readCPU()
 		if fraction := t.Settings.CrashFraction; fraction > 0 && probe.Sleep(ctx, time.Until(t.generator.stepStart.Add(time.Duration(fraction*float64(t.Settings.Duration))))) {
@@ -153,10 +164,8 @@ func (t *trial) sendOrders(ctx context.Context) (usage stepUsage, err error) {
 		}
 		stepOrders.Wait()
 		t.waitForTickets(ctx, func(o *order) bool { return o.phase == phaseStep })
-		usage = stepUsage{t.readCPU(), time.Since(t.generator.stepStart)}
-		for role, cpuTime := range before {
-			usage.cpu[role] -= cpuTime
-		}
+		usage.cpu, usage.duration = t.readCPU().subtract(before), time.Since(t.generator.stepStart)
+		usage.cpuWait = t.readCPUWait().subtract(waitBefore)
 		return err
 	})
 	for _, o := range t.orders {
@@ -197,6 +206,17 @@ func (t *trial) readCPU() cpuTimes {
 	if t.Cluster != nil {
 		for _, node := range t.Cluster.ListNodes() {
 			times.addNode(node)
+		}
+	}
+	return times
+}
+
+// readCPUWait lacks the threads that have exited.
+func (t *trial) readCPUWait() cpuTimes {
+	times := cpuTimes{}
+	if t.Cluster != nil {
+		for _, node := range t.Cluster.ListNodes() {
+			times.addNodeWait(node)
 		}
 	}
 	return times

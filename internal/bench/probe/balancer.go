@@ -10,6 +10,9 @@ import (
 
 const healthCheckInterval, healthCheckTimeout = 50 * time.Millisecond, 250 * time.Millisecond
 
+// failedGatewayTimeout ends a request to a gateway that has failed already, which may be the one that never answers.
+const failedGatewayTimeout = time.Second
+
 // gatewayHealth is shared by the connections to one gateway.
 type gatewayHealth struct {
 	// period is nil until the first health check, and ends with one that fails.
@@ -22,7 +25,7 @@ func (h *gatewayHealth) hasFailed() bool {
 }
 
 // BalanceByHealth makes the pool act as a load balancer until ctx ends, which also ends the open requests. A gateway that fails one check of /healthz loses its open
-// requests, which end as after a transport error, and gets no new ones until it passes one. While all fail, all are used.
+// requests, which end as after a transport error, and gets no new ones until it passes one. While all fail, all are used, for failedGatewayTimeout each.
 func (p *Pool) BalanceByHealth(ctx context.Context) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
@@ -60,8 +63,12 @@ func (p *Pool) selectConnection(ctx context.Context, route int) (connection, con
 		}
 	}
 	period := selected.health.period.Load()
-	if period == nil || (*period).Err() != nil {
+	if period == nil {
 		return selected, ctx, func() {}
+	}
+	if (*period).Err() != nil {
+		ctx, cancel := context.WithTimeout(ctx, failedGatewayTimeout)
+		return selected, ctx, cancel
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	stopWatching := context.AfterFunc(*period, cancel)

@@ -62,3 +62,26 @@ func TestBalancerMovesTheRequestsOfASilentGatewayToTheOthers(t *testing.T) {
 	isSilent.Store(false)
 	waitForCounts(evenCounts)
 }
+
+func TestRequestToASilentGatewayEndsWhileAllHaveFailed(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			<-r.Context().Done()
+		}
+	}))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	defer server.Close()
+	pool, err := Open(t.Context(), []string{server.URL}, "token", 1)
+	require.NoError(t, err)
+	defer pool.Close()
+	period, end := context.WithCancel(t.Context())
+	end()
+	pool.connections[0].health.period.Store(&period)
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.Zero(t, pool.Submit(ctx, 0, Request{Function: "f", ID: "id"}).Status)
+	require.NoError(t, ctx.Err())
+}

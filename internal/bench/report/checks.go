@@ -89,6 +89,9 @@ func (r *Report) checkPromises() []Check {
 	if r.Deploy != nil {
 		checks = append(checks, checkAtMost(KindSafety, "3: starts on a replaced version", r.StaleCount, 0))
 	}
+	if r.Release != nil {
+		checks = append(checks, r.checkRelease()...)
+	}
 	checks = append(checks, checkBelow(KindSafety, "4: origin reads / stored size", r.OriginRatio, OriginRatioLimit))
 	switch r.Settings.Profile {
 	case ProfileBurst, ProfileSilent, ProfileFresh, ProfileCold, ProfileOnsale, ProfileMixed:
@@ -130,6 +133,10 @@ func (r *Report) checkGoals() []Check {
 		goals = []Check{
 			checkStart(50), checkAtMost(KindGoal, "long-tail p99 start (ms)", r.Traffic[ClassTail].Start.P99, 150), checkOverhead(150), firstTry, concurrency,
 			checkBelow(KindGoal, "sent (% of a copy for each start)", 100*divide(r.Usage.SentBytes, 1e6*float64(r.Settings.StateMB*r.Settings.StartCount)), 5),
+		}
+		if r.Deploy != nil {
+			marginMs := min(r.Deploy.AcknowledgedMs, ToMilliseconds(r.Settings.Duration)-r.Deploy.AcknowledgedMs)
+			goals = append(goals, checkAtLeast(KindGoal, "deploy acknowledged within the load, by (ms)", marginMs, 0))
 		}
 	case ProfileNational:
 		return r.checkNationalGoals()

@@ -14,7 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-const formatVersion = 4
+const formatVersion = 5
 
 // Class separates the traffic that a profile reports on.
 type Class string
@@ -71,6 +71,8 @@ type Sample struct {
 
 	// Lag ends when the generator wrote the first try.
 	Lag time.Duration
+	// Submitted ends when it wrote the try that was accepted, and Accepted after that try's decision.
+	Submitted, Accepted time.Duration
 	// Start ends when a handler first received the event.
 	Start time.Duration
 	// ReportedStart is Start according to Burst-Start-Latency-Ms.
@@ -112,6 +114,10 @@ type Settings struct {
 	RetryCount       int           `json:"retries,omitempty"`
 	DeployCount      int           `json:"deploys,omitempty"`
 	JoiningHostCount int           `json:"joining_hosts,omitempty"`
+	// HasRelease stages a version of the first function, and then makes it a canary, promotes it and rolls it back under load.
+	HasRelease bool `json:"release,omitempty"`
+	// DeployFraction is the part of Duration after which the first deploy under load begins. It is negative for the lead-in.
+	DeployFraction float64 `json:"deploy_fraction,omitempty"`
 	// Functions names the examples that the measured load calls. In the overload and compute profiles,
 	// the first gets that load and the last is the second function.
 	Functions []string `json:"functions"`
@@ -188,16 +194,29 @@ type Usage struct {
 	PeakResidentBytes map[string]float64 `json:"peak_resident_bytes"`
 }
 
+// Stage summarizes one histogram of the nodes' stages. A percentile is the upper bound of its bucket, or the highest finite bound.
+type Stage struct {
+	Name              string  `json:"name"`
+	Count             int     `json:"count"`
+	MeanMs            float64 `json:"mean_ms"`
+	P50BoundMs        float64 `json:"p50_bound_ms"`
+	P99BoundMs        float64 `json:"p99_bound_ms"`
+	SlowestNode       string  `json:"slowest_node"`
+	SlowestNodeMeanMs float64 `json:"slowest_node_mean_ms"`
+}
+
 // Observations is what the first part of a run learns about the cluster as a whole.
 type Observations struct {
-	Crash  *Crash  `json:"crash,omitempty"`
-	Deploy *Deploy `json:"deploy,omitempty"`
-	Join   *Join   `json:"join,omitempty"`
+	Crash   *Crash   `json:"crash,omitempty"`
+	Deploy  *Deploy  `json:"deploy,omitempty"`
+	Release *Release `json:"release,omitempty"`
+	Join    *Join    `json:"join,omitempty"`
 	// ReplacedAtMs gives, for each version that a deploy under load has replaced, the time of that deploy's acknowledgement.
 	ReplacedAtMs map[string]float64 `json:"-"`
 	// DeployTime covers every deploy under load.
 	DeployTime Distribution `json:"deploy_time"`
 	Usage      Usage        `json:"usage"`
+	Stages     []Stage      `json:"stages"`
 	// Probe is the time of a TCP handshake between the generator and a host during the measured load.
 	Probe    Distribution `json:"tcp_probe"`
 	Versions []VersionUse `json:"-"`

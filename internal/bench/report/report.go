@@ -22,6 +22,9 @@ type Report struct {
 	Traffic map[Class]Traffic `json:"traffic"`
 	// Examples divides the measured load by the functions' code.
 	Examples map[string]Traffic `json:"examples"`
+	// Breakdowns has the measured load, and the tail if there is one.
+	Breakdowns map[Class]Breakdown `json:"breakdowns"`
+	Milestones []Milestone         `json:"milestones"`
 	// Origin lists the versions with the highest ratio of origin reads to size, highest first.
 	Origin           []VersionUse `json:"origin"`
 	OriginRatio      float64      `json:"origin_ratio"`
@@ -54,7 +57,7 @@ func Build(recordings ...Recording) (*Report, error) {
 	if err := sortParts(recordings); err != nil {
 		return nil, err
 	}
-	r := &Report{Settings: recordings[0].Settings, Observations: recordings[0].Observations, Traffic: map[Class]Traffic{}, Examples: map[string]Traffic{}}
+	r := &Report{Settings: recordings[0].Settings, Observations: recordings[0].Observations, Traffic: map[Class]Traffic{}, Examples: map[string]Traffic{}, Breakdowns: map[Class]Breakdown{}}
 	var all []*Sample
 	byClass := map[Class][]*Sample{}
 	for _, recording := range recordings {
@@ -69,6 +72,9 @@ func Build(recordings ...Recording) (*Report, error) {
 	}
 	for class, samples := range byClass {
 		r.Traffic[class] = summarizeTraffic(samples)
+		if class == ClassMain || class == ClassTail {
+			r.Breakdowns[class] = buildBreakdown(samples)
+		}
 	}
 	r.addAllTraffic(all)
 	r.addMainTraffic(byClass[ClassMain])
@@ -98,6 +104,9 @@ func (r *Report) addAllTraffic(samples []*Sample) {
 	for _, generator := range r.Generators[1:] {
 		clockErrorMs = max(clockErrorMs, generator.ClockErrorMs+r.Generators[0].ClockErrorMs)
 	}
+	if r.Release != nil {
+		r.addRelease(samples, clockErrorMs)
+	}
 	for _, sample := range samples {
 		if replacedAtMs, isReplaced := r.ReplacedAtMs[sample.Version]; isReplaced && ToMilliseconds(sample.Scheduled) > replacedAtMs+clockErrorMs {
 			r.StaleCount++
@@ -117,7 +126,7 @@ func (r *Report) getReplicationAllowance(sample *Sample) time.Duration {
 }
 
 func (r *Report) addMainTraffic(samples []*Sample) {
-	r.Series = buildSeries(samples)
+	r.Series, r.Milestones = buildSeries(samples), buildMilestones(samples)
 	elapsed, byExample := r.Settings.Duration, map[string][]*Sample{}
 	for _, sample := range samples {
 		elapsed = max(elapsed, sample.Scheduled+sample.Start)

@@ -51,7 +51,7 @@ func TestBuildMergesParts(t *testing.T) {
 	require.NoError(t, report.GetViolation(false), "a missed goal is no violation")
 
 	var text, plot strings.Builder
-	require.NoError(t, report.WriteText(&text))
+	require.NoError(t, report.WriteText(&text, false))
 	require.Regexp(t, `missed +goal: p99 start \(ms\) +99 +<= 50`, text.String())
 	require.NoError(t, report.WriteJSON(io.Discard))
 	require.NoError(t, report.WriteSVG(&plot))

@@ -17,10 +17,14 @@ const lagWarningMs = 10
 
 var classOrder = []Class{ClassMain, ClassBackground, ClassTail, ClassBystander, ClassRecovery}
 
-// WriteText prints the report for a terminal.
-func (r *Report) WriteText(w io.Writer) error {
+// WriteText prints the report for a terminal. With hasBreakdown, it includes Breakdowns, Milestones and Stages.
+func (r *Report) WriteText(w io.Writer, hasBreakdown bool) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	for _, writeSection := range []func(io.Writer){r.writeSetup, r.writeCounts, r.writeLatencies, r.writeExamples, r.writeCost, r.writeChecks} {
+	sections := []func(io.Writer){r.writeSetup, r.writeCounts, r.writeLatencies, r.writeExamples, r.writeCost, r.writeChecks}
+	if hasBreakdown {
+		sections = slices.Insert(sections, len(sections)-1, r.writeBreakdowns, r.writeMilestones, r.writeStages)
+	}
+	for _, writeSection := range sections {
 		writeSection(table)
 		fmt.Fprintln(table)
 	}
@@ -47,6 +51,9 @@ func (r *Report) writeSetup(w io.Writer) {
 		fmt.Fprintln(w)
 	}
 	r.writeJoin(w)
+	if r.Release != nil {
+		r.writeRelease(w)
+	}
 	if r.Deploy != nil {
 		fmt.Fprintf(w, "Deploy\tbegan at %.0f ms, acknowledged at %.0f ms\n", r.Deploy.BeganMs, r.Deploy.AcknowledgedMs)
 	}
@@ -127,6 +134,13 @@ func (r *Report) writeCost(w io.Writer) {
 	}
 	if r.DeliveryMs > 0 {
 		fmt.Fprintf(w, "Delivery\t%d MB on every host after %.0f ms; one link needs %.0f ms\n", r.Settings.WorkingSetMB, r.DeliveryMs, r.DeliveryBoundMs)
+	}
+}
+
+func (r *Report) writeStages(w io.Writer) {
+	fmt.Fprintln(w, "Stage in the nodes (ms)\tcount\tmean\tp50 bucket\tp99 bucket\thighest mean")
+	for _, s := range r.Stages {
+		fmt.Fprintf(w, "%s\t%d\t%.1f\t%s\t%s\t%.1f on %s\n", s.Name, s.Count, s.MeanMs, formatNumber(s.P50BoundMs), formatNumber(s.P99BoundMs), s.SlowestNodeMeanMs, s.SlowestNode)
 	}
 }
 

@@ -27,6 +27,7 @@ type Function struct {
 	WarmupEvent *Event
 	NoPreseed   bool
 	NoReuse     bool
+	NoPromote   bool
 	// MaxConcurrency is zero for no cap.
 	MaxConcurrency int
 	// WitnessAddress, if set, is told of every run's start and end.
@@ -84,7 +85,8 @@ func (d *Deployer) Deploy(ctx context.Context, function Function) (api.Version, 
 			NoReuse:        function.NoReuse,
 			MaxConcurrency: uint32(function.MaxConcurrency),
 		},
-		Env: function.Example.BuildEnvironment(function.Seed, function.StateMB),
+		NoPromote: function.NoPromote,
+		Env:       function.Example.BuildEnvironment(function.Seed, function.StateMB),
 	}
 	if function.WarmupEvent != nil {
 		spec.WarmupEvents = [][]byte{EncodeEvent(*function.WarmupEvent, 0)}

@@ -35,10 +35,10 @@ const (
 	// readShareDivisor reserves a third of the space outside the filled log for ClassRead.
 	readShareDivisor = 3
 
-	// A chunk's tag holds its credit, the number of further passes through its log that reads have paid for,
+	// A chunk's tag holds its pass count, the number of further passes through its log that reads have paid for,
 	// and above that the last generation in which it was pinned.
-	creditBits = 2
-	maxCredit  = 1<<creditBits - 1
+	passCountBits = 2
+	maxPassCount  = 1<<passCountBits - 1
 )
 
 // Class is the reason for which a chunk is cached, and selects the log that it enters.
@@ -156,7 +156,7 @@ func (c *Cache) GetInto(buffer []byte, hash chunk.Hash) (stored []byte, found bo
 		}
 		for _, log := range c.logs {
 			if stored, found := c.read(buffer, log, hash); found {
-				log.UpdateTag(hash, addCredit)
+				log.UpdateTag(hash, addPass)
 				return stored, true
 			}
 		}
@@ -171,7 +171,7 @@ func (c *Cache) StartRead(hash chunk.Hash) {
 	}
 }
 
-func addCredit(tag uint32) uint32 { return min(tag+1, tag|maxCredit) }
+func addPass(tag uint32) uint32 { return min(tag+1, tag|maxPassCount) }
 
 func (c *Cache) read(buffer []byte, log *chunklog.Log, hash chunk.Hash) ([]byte, bool) {
 	stored, err := log.ReadInto(buffer, hash)

@@ -25,7 +25,7 @@ type segmentName struct {
 	id    uint64
 }
 
-func getGeneration(tag uint32) uint32 { return tag >> creditBits }
+func getGeneration(tag uint32) uint32 { return tag >> passCountBits }
 
 // GetPinCapacityBytes returns the limit on the size of the pinned chunks.
 func (c *Cache) GetPinCapacityBytes() int64 { return c.config.CapacityBytes / 4 * 3 }
@@ -40,7 +40,7 @@ func (c *Cache) Pin(hashes []chunk.Hash) (missing []chunk.Hash, err error) {
 		if wasPinned = getGeneration(tag) == c.pins.generation; c.pins.byteCount >= c.GetPinCapacityBytes() {
 			return tag
 		}
-		return c.pins.generation<<creditBits | tag&maxCredit
+		return c.pins.generation<<passCountBits | tag&maxPassCount
 	}
 	for _, hash := range hashes {
 		recordBytes, found := c.updateTag(hash, addPin)

@@ -74,7 +74,7 @@ func (q *writeQueue) get(hash chunk.Hash) ([]byte, bool) {
 	if queued == nil {
 		return nil, false
 	}
-	queued.Tag = addCredit(queued.Tag)
+	queued.Tag = addPass(queued.Tag)
 	return queued.Stored, true
 }
 

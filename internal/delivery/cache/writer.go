@@ -115,7 +115,7 @@ func (c *Cache) selectVictim() (victim segmentName, found bool) {
 	return victim, len(segments) > 0
 }
 
-// evictSegment deletes one segment, and queues its chunks that are pinned or have credit. It requires diskMu.
+// evictSegment deletes one segment, and queues its chunks that are pinned or have a pass left. It requires diskMu.
 func (c *Cache) evictSegment(isDiskFull bool) error {
 	victim, found := c.selectVictim()
 	keptGeneration := c.pins.oldestGeneration
@@ -135,11 +135,11 @@ func (c *Cache) evictSegment(isDiskFull bool) error {
 		switch {
 		case generation >= keptGeneration:
 			destination = ClassFilled
-		// Installing a version gives all of its chunks credit, which says nothing about their future.
+		// Installing a version gives all of its chunks a pass, which says nothing about their future.
 		case generation > 0, victim.class == ClassFilled:
 			c.metrics.evictedChunks.Inc()
 			continue
-		case record.Tag&maxCredit > 0:
+		case record.Tag&maxPassCount > 0:
 			record.Tag--
 		default:
 			c.metrics.evictedChunks.Inc()

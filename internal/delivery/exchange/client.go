@@ -29,6 +29,8 @@ type ClientConfig struct {
 	MinProbeTimeout time.Duration
 	// Congestion is shared by all clients of a node.
 	Congestion *Congestion
+	// IsIdle, if set, reports that the node has no work that fills could delay. It is called for each message of a fill.
+	IsIdle func() bool
 	// HashFailures counts replies that did not match their hash.
 	HashFailures prometheus.Counter
 }

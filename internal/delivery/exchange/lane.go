@@ -11,9 +11,9 @@ const maxInlineCount = 512
 
 type openQuery struct {
 	Query
-	// A bulk query is released by the window, under a lease, before it is sent.
+	// A bulk query is released by the window, under a reservation, before it is sent.
 	isReleased, isSent bool
-	lease              *receiveLease
+	reservation        *receiveReservation
 }
 
 // lane is the reader's side of the fault connection or the bulk connection to a server. Client.mu guards it.
@@ -67,8 +67,8 @@ func (l *lane) removeLocked(hash chunk.Hash) *openQuery {
 	if query.isReleased {
 		l.releasedCount--
 	}
-	if query.lease != nil {
-		query.lease.openCount--
+	if query.reservation != nil {
+		query.reservation.openCount--
 	}
 	return query
 }

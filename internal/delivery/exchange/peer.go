@@ -230,11 +230,12 @@ func (p *Peer) verifyReplies(replies []*wire.ChunkReply) error {
 
 func (p *Peer) handleMessage(from *lane, message *wire.ChunkReplies, roundTrip transport.RoundTrip) {
 	now, other := time.Now(), &p.bulk
+	isUrgent := !message.Fill || p.client.config.IsIdle != nil && p.client.config.IsIdle()
 	p.client.mu.Lock()
 	p.observeReplyLocked(now, !from.isBulk && len(message.Replies) == 0)
 	if from.isBulk {
 		other = &p.fault
-		p.client.window.observeReplies(now, message.Replies, roundTrip)
+		p.client.window.observeReplies(now, message.Replies, isUrgent, roundTrip)
 	}
 	if message.NeedsAcknowledgement {
 		from.getOutboxLocked()

@@ -26,9 +26,9 @@ type receiveWindow struct {
 	window
 	meanChunkBytes float64
 	// flows take turns, and so do the servers of a flow.
-	flows  []*flow
-	leases []*receiveLease // oldest first
-	timer  *time.Timer
+	flows        []*flow
+	reservations []*receiveReservation // oldest first
+	timer        *time.Timer
 }
 
 // flow holds queued requests that are sent in order.
@@ -44,8 +44,8 @@ type flowKey struct {
 	isFill bool
 }
 
-// receiveLease is the share of the window of one batch.
-type receiveLease struct {
+// receiveReservation is the share of the window of one batch.
+type receiveReservation struct {
 	startTime time.Time
 	flowKey
 	openCount int
@@ -66,17 +66,17 @@ func (w *receiveWindow) enqueue(peer *Peer, query *openQuery) {
 }
 
 // releaseBatches passes queued requests to their connections while there is room. It returns how long
-// until an expiring lease may make more, or zero if no request is left.
+// until an expiring reservation may make more, or zero if no request is left.
 func (w *receiveWindow) releaseBatches(now time.Time) time.Duration {
-	leaseDuration := w.getLeaseDuration()
-	w.leases = slices.DeleteFunc(w.leases, func(lease *receiveLease) bool {
-		return lease.openCount == 0 || now.Sub(lease.startTime) >= leaseDuration
+	reservationDuration := w.getReservationDuration()
+	w.reservations = slices.DeleteFunc(w.reservations, func(reservation *receiveReservation) bool {
+		return reservation.openCount == 0 || now.Sub(reservation.startTime) >= reservationDuration
 	})
 	for len(w.flows) > 0 {
 		index := slices.IndexFunc(w.flows, func(queued *flow) bool { return w.hasRoom(queued.flowKey) })
 		if index < 0 {
 			w.round.isLimiting = true
-			return w.leases[0].startTime.Add(leaseDuration).Sub(now)
+			return w.reservations[0].startTime.Add(reservationDuration).Sub(now)
 		}
 		next := w.flows[index]
 		w.releaseBatch(next, now)
@@ -91,9 +91,9 @@ func (w *receiveWindow) estimateChunkBytes() int { return max(int(w.meanChunkByt
 
 func (w *receiveWindow) hasRoom(key flowKey) bool {
 	openCount := 0
-	for _, lease := range w.leases {
-		if lease.level <= key.level && (key.isFill || !lease.isFill) {
-			openCount += lease.openCount
+	for _, reservation := range w.reservations {
+		if reservation.level <= key.level && (key.isFill || !reservation.isFill) {
+			openCount += reservation.openCount
 		}
 	}
 	return openCount*w.estimateChunkBytes() < w.limitBytes
@@ -101,7 +101,7 @@ func (w *receiveWindow) hasRoom(key flowKey) bool {
 
 func (w *receiveWindow) releaseBatch(from *flow, now time.Time) {
 	peer := from.peers[0]
-	queue, lease := from.queues[peer], &receiveLease{startTime: now, flowKey: from.flowKey}
+	queue, reservation := from.queues[peer], &receiveReservation{startTime: now, flowKey: from.flowKey}
 	batchBytes := w.getBatchBytes()
 	if from.isFill {
 		batchBytes = w.getFillBatchBytes()
@@ -113,13 +113,13 @@ func (w *receiveWindow) releaseBatch(from *flow, now time.Time) {
 	}
 	for _, query := range queue[:count] {
 		if peer.bulk.queries[query.Hash] == query {
-			query.lease = lease
-			lease.openCount++
+			query.reservation = reservation
+			reservation.openCount++
 			peer.bulk.releaseLocked(query)
 		}
 	}
-	if lease.openCount > 0 && peer.loadHealth() == Healthy {
-		w.leases = append(w.leases, lease)
+	if reservation.openCount > 0 && peer.loadHealth() == Healthy {
+		w.reservations = append(w.reservations, reservation)
 	}
 	if from.peers = from.peers[1:]; count < len(queue) {
 		from.peers, from.queues[peer] = append(from.peers, peer), queue[count:]
@@ -128,7 +128,7 @@ func (w *receiveWindow) releaseBatch(from *flow, now time.Time) {
 	}
 }
 
-func (w *receiveWindow) observeReplies(now time.Time, replies []*wire.ChunkReply, sample transport.RoundTrip) {
+func (w *receiveWindow) observeReplies(now time.Time, replies []*wire.ChunkReply, isUrgent bool, sample transport.RoundTrip) {
 	byteCount := 0
 	for _, reply := range replies {
 		if len(reply.Stored) > 0 {
@@ -137,6 +137,7 @@ func (w *receiveWindow) observeReplies(now time.Time, replies []*wire.ChunkReply
 		}
 	}
 	if byteCount > 0 {
+		w.round.isUrgent = w.round.isUrgent || isUrgent
 		w.observeDelivery(now, byteCount, sample)
 	}
 }

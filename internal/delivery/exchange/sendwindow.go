@@ -9,6 +9,10 @@ import (
 	"github.com/burst-runtime/burst/internal/transport"
 )
 
+// With more than maxFewWaiterCount readers waiting, the window is at least bytesPerWaiter for each further one. The queues on their own
+// links can shrink it to one message, and each slow reader in turn would then stop all others. See journal/cold-searches.md.
+const maxFewWaiterCount, bytesPerWaiter = 16, 16 << 10
+
 // sendWindow admits a server's bulk messages, as fast as its link carries them. They go in order of
 // arrival, except that those with only fill replies go last.
 //
@@ -18,29 +22,30 @@ import (
 type sendWindow struct {
 	mu sync.Mutex
 	window
-	leases  []*sendLease // oldest first
-	waiters []sendWaiter
-	timer   *time.Timer
+	reservations []*sendReservation // oldest first
+	waiters      []sendWaiter
+	timer        *time.Timer
 	// unmarkedBytes were sent after the last message that asked for an acknowledgement.
 	unmarkedBytes int
 }
 
-// sendLease is the share of the window of one message.
-type sendLease struct {
+// sendReservation is the share of the window of one message.
+type sendReservation struct {
 	startTime time.Time
 	sendTime  time.Time // zero while the message is being loaded
 	byteCount int
+	isUrgent  bool
 }
 
 type sendWaiter struct {
 	// isUrgent may become true during the wait.
 	isUrgent *atomic.Bool
-	granted  chan *sendLease
+	granted  chan *sendReservation
 }
 
-// acquire waits for room, and returns a lease of the size that the message should have.
-func (w *sendWindow) acquire(isUrgent *atomic.Bool) *sendLease {
-	granted := make(chan *sendLease, 1)
+// acquire waits for room, and returns a reservation of the size that the message should have.
+func (w *sendWindow) acquire(isUrgent *atomic.Bool) *sendReservation {
+	granted := make(chan *sendReservation, 1)
 	w.mu.Lock()
 	w.waiters = append(w.waiters, sendWaiter{isUrgent, granted})
 	w.admitLocked(time.Now())
@@ -49,13 +54,13 @@ func (w *sendWindow) acquire(isUrgent *atomic.Bool) *sendLease {
 }
 
 // commit records a message that is about to be sent, and reports whether it needs an acknowledgement.
-func (w *sendWindow) commit(lease *sendLease, byteCount int) bool {
+func (w *sendWindow) commit(reservation *sendReservation, byteCount int, isUrgent bool) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	lease.sendTime, lease.byteCount = time.Now(), byteCount
+	reservation.sendTime, reservation.byteCount, reservation.isUrgent = time.Now(), byteCount, isUrgent
 	w.unmarkedBytes += byteCount
-	usedBytes, _ := w.sumLeasesLocked(lease.sendTime)
-	w.admitLocked(lease.sendTime)
+	usedBytes, _ := w.sumReservationsLocked(reservation.sendTime)
+	w.admitLocked(reservation.sendTime)
 	// While half of the window is free, the readers' next requests are acknowledgements enough.
 	if usedBytes < w.limitBytes/2 {
 		return false
@@ -73,10 +78,10 @@ func (w *sendWindow) acknowledge(sample transport.RoundTrip) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	byteCount := 0
-	w.leases = slices.DeleteFunc(w.leases, func(lease *sendLease) bool {
-		isAcknowledged := !lease.sendTime.IsZero() && !lease.sendTime.After(sample.SendTime)
+	w.reservations = slices.DeleteFunc(w.reservations, func(reservation *sendReservation) bool {
+		isAcknowledged := !reservation.sendTime.IsZero() && !reservation.sendTime.After(sample.SendTime)
 		if isAcknowledged {
-			byteCount += lease.byteCount
+			byteCount, w.round.isUrgent = byteCount+reservation.byteCount, w.round.isUrgent || reservation.isUrgent
 		}
 		return isAcknowledged
 	})
@@ -87,41 +92,42 @@ func (w *sendWindow) acknowledge(sample transport.RoundTrip) {
 	}
 }
 
-// sumLeasesLocked returns the bytes of the leases that have not expired, and when the first of them expires.
-// An expired lease is kept, because a late acknowledgement measures a long queue.
-func (w *sendWindow) sumLeasesLocked(now time.Time) (usedBytes int, expiryTime time.Time) {
-	w.leases = slices.DeleteFunc(w.leases, func(lease *sendLease) bool { return now.Sub(lease.startTime) >= maxSilence })
-	leaseDuration := w.getLeaseDuration()
-	expiryTime = now.Add(leaseDuration)
-	for _, lease := range slices.Backward(w.leases) {
-		if now.Sub(lease.startTime) >= leaseDuration {
+// sumReservationsLocked returns the bytes of the reservations that have not expired, and when the first of them expires.
+// An expired reservation is kept, because a late acknowledgement measures a long queue.
+func (w *sendWindow) sumReservationsLocked(now time.Time) (usedBytes int, expiryTime time.Time) {
+	w.reservations = slices.DeleteFunc(w.reservations, func(reservation *sendReservation) bool { return now.Sub(reservation.startTime) >= maxSilence })
+	reservationDuration := w.getReservationDuration()
+	expiryTime = now.Add(reservationDuration)
+	for _, reservation := range slices.Backward(w.reservations) {
+		if now.Sub(reservation.startTime) >= reservationDuration {
 			break
 		}
-		usedBytes, expiryTime = usedBytes+lease.byteCount, lease.startTime.Add(leaseDuration)
+		usedBytes, expiryTime = usedBytes+reservation.byteCount, reservation.startTime.Add(reservationDuration)
 	}
 	return usedBytes, expiryTime
 }
 
 func (w *sendWindow) admitLocked(now time.Time) {
-	usedBytes, expiryTime := w.sumLeasesLocked(now)
-	for len(w.waiters) > 0 && usedBytes < w.limitBytes {
+	usedBytes, expiryTime := w.sumReservationsLocked(now)
+	limitBytes := max(w.limitBytes, min((len(w.waiters)-maxFewWaiterCount)*bytesPerWaiter, maxWindowBytes))
+	for len(w.waiters) > 0 && usedBytes < limitBytes {
 		index := slices.IndexFunc(w.waiters, func(waiter sendWaiter) bool { return waiter.isUrgent.Load() })
-		share := (w.limitBytes - usedBytes) / len(w.waiters)
-		lease := &sendLease{startTime: now, byteCount: min(max(share, w.getBatchBytes()), maxBatchBytes)}
+		share := (limitBytes - usedBytes) / len(w.waiters)
+		reservation := &sendReservation{startTime: now, byteCount: min(max(share, w.getBatchBytes()), maxBatchBytes)}
 		if index < 0 {
-			index, lease.byteCount = 0, w.getFillBatchBytes()
+			index, reservation.byteCount = 0, w.getFillBatchBytes()
 		}
-		w.leases = append(w.leases, lease)
-		usedBytes += lease.byteCount
-		w.waiters[index].granted <- lease
+		w.reservations = append(w.reservations, reservation)
+		usedBytes += reservation.byteCount
+		w.waiters[index].granted <- reservation
 		w.waiters = slices.Delete(w.waiters, index, index+1)
 	}
 	if len(w.waiters) > 0 {
-		resetTimer(&w.timer, expiryTime.Sub(now), w.expireLeases)
+		resetTimer(&w.timer, expiryTime.Sub(now), w.expireReservations)
 	}
 }
 
-func (w *sendWindow) expireLeases() {
+func (w *sendWindow) expireReservations() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.admitLocked(time.Now())

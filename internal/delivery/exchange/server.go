@@ -47,6 +47,8 @@ type Server struct {
 	HasFastLoads bool
 	// MeasureUtilization, if set, tells the readers of bulk chunks how busy this node is.
 	MeasureUtilization func() float64
+	// IsIdle is as in a ClientConfig.
+	IsIdle func() bool
 
 	window sendWindow
 }
@@ -126,11 +128,12 @@ func (s *Server) loadMessage(from *serverConn, buffer []byte) *wire.ChunkReplies
 		message.Replies = from.loadReplies(buffer, chunk.Size)
 	}
 	if from.isBulk {
-		lease := s.window.acquire(&from.isUrgent)
+		reservation := s.window.acquire(&from.isUrgent)
+		isUrgent := from.isUrgent.Load() || s.IsIdle != nil && s.IsIdle()
 		if s.LoadConcurrency <= 1 {
 			runFillWork(!from.isUrgent.Load() && s.HasFastLoads, func() {
 				message.Fill = !from.isUrgent.Load()
-				message.Replies = from.loadReplies(buffer, lease.byteCount)
+				message.Replies = from.loadReplies(buffer, reservation.byteCount)
 			})
 		}
 		if s.MeasureUtilization != nil {
@@ -139,7 +142,7 @@ func (s *Server) loadMessage(from *serverConn, buffer []byte) *wire.ChunkReplies
 				reply.Utilization = max(reply.Utilization, utilization)
 			}
 		}
-		message.NeedsAcknowledgement = s.window.commit(lease, sumStoredBytes(message.Replies))
+		message.NeedsAcknowledgement = s.window.commit(reservation, sumStoredBytes(message.Replies), isUrgent)
 	}
 	return message
 }

@@ -10,6 +10,8 @@ import (
 const (
 	// targetDelay is the queue that bulk chunks may add to a round trip.
 	targetDelay = 3 * time.Millisecond
+	// The mean delay may reach a multiple of targetDelay.
+	fillMeanFactor, urgentMeanFactor = 2, 12
 
 	initialWindowBytes = 128 << 10
 	minWindowBytes     = 32 << 10
@@ -25,17 +27,17 @@ const (
 	shrinkDuration    = 50 * time.Millisecond
 	// peakRateHalfLife counts only the time in which bulk chunks flow.
 	peakRateHalfLife = 5 * time.Second
-	// Bytes that a dead or slow node leaves unanswered occupy a window for leaseRoundCount round trips,
-	// and at least for minLeaseDuration.
-	leaseRoundCount  = 4
-	minLeaseDuration = 100 * time.Millisecond
+	// Bytes that a dead or slow node leaves unanswered occupy a window for reservationRoundCount round trips,
+	// and at least for minReservationDuration.
+	reservationRoundCount  = 4
+	minReservationDuration = 100 * time.Millisecond
 )
 
 // window limits a node's bulk bytes in flight, in one direction and over all of its peers, so that their
 // queue delay stays near targetDelay. It does no I/O and is not safe for concurrent use.
 //
 // It is adjusted once a round. The least delay of the round, which is the standing queue, may reach
-// targetDelay. The mean, which also reflects bursts and the queues on other nodes' links, may reach twice that.
+// targetDelay. The mean, which also reflects bursts and the queues on other nodes' links, may reach a multiple of that.
 type window struct {
 	limitBytes int
 	// peakRate, in bytes per second, sets a floor: a window that drains in targetDelay at that rate is
@@ -55,6 +57,21 @@ type round struct {
 	base, leastDelay, totalDelay time.Duration
 	// isLimiting is set by the owner when the bytes in flight come near the limit. Only then does it grow.
 	isLimiting bool
+	// isUrgent is set by the owner for a message that is not a fill, and on a node with nothing else that a fill could delay.
+	isUrgent bool
+}
+
+// estimateQueueDelay returns the delay that the window is to keep at targetDelay.
+//
+// Busy virtual machines add jitter that no window causes. A fill yields to that too, but an urgent round would shrink the
+// window to messages of two chunks, whose CPU time adds more jitter. Before it shrinks, it therefore discounts the spread of
+// its samples, which also raises the least of a few. See journal/cold-searches.md.
+func (r *round) estimateQueueDelay() time.Duration {
+	meanDelay := r.totalDelay / time.Duration(max(r.sampleCount, 1))
+	if r.isUrgent {
+		return max(r.leastDelay-(meanDelay-r.leastDelay)/3, min(r.leastDelay, targetDelay), meanDelay/urgentMeanFactor)
+	}
+	return max(r.leastDelay, meanDelay/fillMeanFactor)
 }
 
 func newWindow() window { return window{limitBytes: initialWindowBytes} }
@@ -64,8 +81,8 @@ func (w *window) getBatchBytes() int { return min(w.limitBytes/batchesPerWindow,
 // getFillBatchBytes is larger, because a message costs more CPU time than its bytes, and a fill need not keep the link busy.
 func (w *window) getFillBatchBytes() int { return min(w.limitBytes, maxBatchBytes) }
 
-func (w *window) getLeaseDuration() time.Duration {
-	return max(leaseRoundCount*w.roundTrip, minLeaseDuration)
+func (w *window) getReservationDuration() time.Duration {
+	return max(reservationRoundCount*w.roundTrip, minReservationDuration)
 }
 
 // observeDelivery records that byteCount bytes have arrived. sample may be zero.
@@ -80,12 +97,12 @@ func (w *window) observeDelivery(now time.Time, byteCount int, sample transport.
 		current.totalDelay += sample.QueueDelay
 	}
 	elapsed := now.Sub(current.startTime)
-	roundTrip := current.base + max(current.leastDelay, current.totalDelay/time.Duration(max(2*current.sampleCount, 1)))
+	roundTrip := current.base + current.estimateQueueDelay()
 	lacksEvidence := roundTrip > current.base+targetDelay && current.sampleCount < shrinkSampleCount && elapsed < shrinkDuration
 	if elapsed < max(minRoundDuration, roundTrip) || lacksEvidence {
 		return
 	}
-	decay := math.Exp2(-min(elapsed, w.getLeaseDuration()).Seconds() / peakRateHalfLife.Seconds())
+	decay := math.Exp2(-min(elapsed, w.getReservationDuration()).Seconds() / peakRateHalfLife.Seconds())
 	w.peakRate = max(w.peakRate*decay, float64(current.byteCount)/elapsed.Seconds())
 	// The throughput of a full link is the window divided by the round trip, so this factor meets the target.
 	factor := min(max((current.base+targetDelay).Seconds()/roundTrip.Seconds(), 0.5), 2)

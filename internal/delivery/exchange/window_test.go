@@ -11,6 +11,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // simulatedPath is a first-in, first-out link that a window keeps as full as it may.
@@ -21,6 +22,7 @@ type simulatedPath struct {
 	maxProcessorDelay time.Duration
 	// meanJitter is a random delay that no window causes, like that of a tunnel on a busy machine.
 	meanJitter        time.Duration
+	isUrgent          bool
 	random            *rand.Rand
 	now, linkFreeTime time.Time
 	messages          []simulatedMessage
@@ -45,7 +47,7 @@ func (p *simulatedPath) run(w *window, duration time.Duration) (utilization floa
 			p.messages = append(p.messages, simulatedMessage{byteCount, p.linkFreeTime.Add(p.base + jitter), sample})
 			p.usedBytes += byteCount
 		}
-		w.round.isLimiting = true
+		w.round.isLimiting, w.round.isUrgent = true, p.isUrgent
 		next := p.messages[0]
 		if next.arrivalTime.After(p.now) {
 			p.now = next.arrivalTime.Add(time.Duration(p.random.Int64N(int64(p.maxProcessorDelay) + 1)))
@@ -101,16 +103,59 @@ func TestJitterDoesNotCollapseTheWindow(t *testing.T) {
 	})
 }
 
+func TestUrgentChunksKeepTheirRateUnderJitterThatStopsFills(t *testing.T) {
+	const seedCount = 20
+	measureUtilization := func(isUrgent bool) (mean float64) {
+		for seed := range uint64(seedCount) {
+			w, path := newWindow(), simulatedPath{
+				bytesPerSecond: 125e6, base: 2 * time.Millisecond, meanJitter: 10 * time.Millisecond, isUrgent: isUrgent,
+				random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1, 0),
+			}
+			utilization, _ := path.run(&w, 2*time.Second)
+			mean += utilization / seedCount
+		}
+		return mean
+	}
+	require.Greater(t, measureUtilization(true), 0.4)
+	require.Less(t, measureUtilization(false), 0.1)
+}
+
+func TestUrgentChunksFillALinkWithAShortQueue(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		path, w := drawPath(t), newWindow()
+		path.isUrgent = true
+		path.run(&w, time.Second)
+		utilization, meanDelay := path.run(&w, time.Second)
+		require.Greater(t, utilization, 0.95)
+		require.Less(t, meanDelay, 3*targetDelay)
+	})
+}
+
+func TestBothWindowsTellUrgentRoundsFromFills(t *testing.T) {
+	for _, isUrgent := range []bool{false, true} {
+		openRound := window{limitBytes: initialWindowBytes, round: round{startTime: time.Now().Add(time.Hour)}}
+		receiver := receiveWindow{window: openRound}
+		receiver.observeReplies(time.Now(), []*wire.ChunkReply{{Stored: []byte{1}}}, isUrgent, transport.RoundTrip{})
+		require.Equal(t, isUrgent, receiver.round.isUrgent)
+
+		sender := sendWindow{window: openRound}
+		reservation := sender.acquire(new(atomic.Bool))
+		sender.commit(reservation, 1, isUrgent)
+		sender.acknowledge(transport.RoundTrip{SendTime: reservation.sendTime})
+		require.Equal(t, isUrgent, sender.round.isUrgent)
+	}
+}
+
 func TestLaterAcknowledgementReleasesADeadReadersMessage(t *testing.T) {
 	w := sendWindow{window: newWindow()}
-	w.roundTrip = time.Hour // No lease expires.
-	var leases [2]*sendLease
-	for index := range leases {
-		leases[index] = w.acquire(new(atomic.Bool))
-		require.True(t, w.commit(leases[index], initialWindowBytes/2))
+	w.roundTrip = time.Hour // No reservation expires.
+	var reservations [2]*sendReservation
+	for index := range reservations {
+		reservations[index] = w.acquire(new(atomic.Bool))
+		require.True(t, w.commit(reservations[index], initialWindowBytes/2, false))
 	}
-	w.acknowledge(transport.RoundTrip{SendTime: leases[1].sendTime})
-	usedBytes, _ := w.sumLeasesLocked(time.Now())
+	w.acknowledge(transport.RoundTrip{SendTime: reservations[1].sendTime})
+	usedBytes, _ := w.sumReservationsLocked(time.Now())
 	require.Zero(t, usedBytes)
 }
 
@@ -118,10 +163,27 @@ func TestSendWindowOutlivesUnacknowledgedMessages(t *testing.T) {
 	w := sendWindow{window: newWindow()}
 	startTime := time.Now()
 	for range 3 {
-		lease := w.acquire(new(atomic.Bool))
-		w.commit(lease, initialWindowBytes)
+		reservation := w.acquire(new(atomic.Bool))
+		w.commit(reservation, initialWindowBytes, false)
 	}
-	require.GreaterOrEqual(t, time.Since(startTime), 2*minLeaseDuration)
+	require.GreaterOrEqual(t, time.Since(startTime), 2*minReservationDuration)
+}
+
+func TestSlowReadersDoNotStopManyOthers(t *testing.T) {
+	const messageBytes = minWindowBytes / batchesPerWindow
+	for readerCount, expectedBytes := range map[int]int{maxFewWaiterCount: minWindowBytes, 2000: maxWindowBytes} {
+		w, isUrgent := sendWindow{window: window{limitBytes: minWindowBytes, roundTrip: time.Hour}}, new(atomic.Bool)
+		isUrgent.Store(true)
+		granted := make(chan *sendReservation, readerCount)
+		w.mu.Lock()
+		for range readerCount {
+			w.waiters = append(w.waiters, sendWaiter{isUrgent, granted})
+		}
+		w.admitLocked(time.Now()) // No reader acknowledges.
+		w.timer.Stop()
+		w.mu.Unlock()
+		require.Len(t, granted, expectedBytes/messageBytes)
+	}
 }
 
 // queueFlow queues count bulk requests at a peer that never connects.
@@ -153,5 +215,5 @@ func TestReceiveWindowIsSharedByFlowsAndOrdersThemByUrgency(t *testing.T) {
 	otherFill, relay := queueFlow(client, Query{Flow: 2, Level: 2, IsFill: true}, 1000), queueFlow(client, Query{Level: 1, IsFill: true}, 2)
 	workingSet := queueFlow(client, Query{Flow: 3, Level: 2}, 10)
 	require.Equal(t, []int{windowCount, 0, 2, 10}, release(now, fill, otherFill, relay, workingSet))
-	require.Equal(t, []int{windowCount, windowCount}, release(now.Add(minLeaseDuration), fill, otherFill), "fills take turns, a window at a time")
+	require.Equal(t, []int{windowCount, windowCount}, release(now.Add(minReservationDuration), fill, otherFill), "fills take turns, a window at a time")
 }

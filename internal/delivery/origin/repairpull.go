@@ -22,8 +22,8 @@ const (
 	repairLinkShare = 0.5
 	// maxRepairQueueTime bounds the time that a link needs for all requested chunks, if one chunk takes less.
 	maxRepairQueueTime = 5 * time.Millisecond
-	// repairSlotLease is how long a read from a silent store keeps its slot.
-	repairSlotLease = time.Second
+	// repairSlotTimeout is how long a read from a silent store keeps its slot.
+	repairSlotTimeout = time.Second
 )
 
 // repairPacer paces all repair traffic of one store.
@@ -60,7 +60,7 @@ func (p *repairPacer) readReplica(ctx context.Context, store *wire.Store, reques
 	}
 	releaseSlot := sync.OnceFunc(func() { p.readSlots.Release(1) })
 	defer releaseSlot()
-	defer time.AfterFunc(repairSlotLease, releaseSlot).Stop()
+	defer time.AfterFunc(repairSlotTimeout, releaseSlot).Stop()
 	batch, err := newBulkClient(p.endpoint, store).ReadReplicaForRepair(ctx, request)
 	for _, stored := range batch.GetStored() {
 		// This delays the next read. The chunk is of use even if ctx ends first.

@@ -21,8 +21,8 @@ const (
 	// of arrival, so that an overload lengthens the queue and not the calls between stores.
 	maxCoordinatedRetains = 32
 	maxCoordinatedUploads = 16
-	// uploadSlotLease is how long a caller that sends nothing, such as a paused host, keeps its slot.
-	uploadSlotLease = 3 * time.Second
+	// uploadSlotTimeout is how long a caller that sends nothing, such as a paused host, keeps its slot.
+	uploadSlotTimeout = 3 * time.Second
 )
 
 var errNoReplica = status.Error(codes.FailedPrecondition, "this store keeps no replica because its origin is a bucket; give every store the same --origin")
@@ -86,9 +86,9 @@ func (s *server) Upload(stream wire.Origin_UploadServer) error {
 	if err := stream.SendHeader(nil); err != nil {
 		return err
 	}
-	lease := time.AfterFunc(uploadSlotLease, releaseSlot)
+	slotTimer := time.AfterFunc(uploadSlotTimeout, releaseSlot)
 	batch, err := stream.Recv()
-	lease.Stop()
+	slotTimer.Stop()
 	if err != nil {
 		return err
 	}

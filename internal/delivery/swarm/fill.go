@@ -25,6 +25,8 @@ const (
 	idleDelay = time.Second
 	// fillRoundCount chunks are grouped by owner at a time, which makes one large message for each host of a cell.
 	fillRoundCount = 2048
+	// Storing ahead waits for the slowest owner after every maxUnpinnedCount chunks, to pin them.
+	maxUnpinnedCount = 4 * fillRoundCount
 	// A larger share is divided evenly into batches of at least fillBatchCount.
 	fillBatchCount = 40
 	// estimatedChunkBytes is charged to the pacer until a chunk has arrived.
@@ -89,10 +91,14 @@ func (s *fillSet) getMaxRate(priority Priority, now time.Time) float64 {
 
 func (s *fillSet) observeFault() { s.faultTimeNs.Store(time.Now().UnixNano()) }
 
-// measureUtilization is zero unless the host has work that a fill could delay: its own handlers, or the faults of other
-// hosts. Otherwise other programs on its machine could stop its fills for good.
+// isIdle reports that the host has no work that a fill could delay: neither its own handlers, nor the faults of other hosts.
+func (s *fillSet) isIdle() bool {
+	return s.config.HasRunningSandbox != nil && !s.config.HasRunningSandbox() && time.Since(time.Unix(0, s.faultTimeNs.Load())) > paceInterval
+}
+
+// measureUtilization is zero on an idle host, whose fills other programs on its machine could otherwise stop for good.
 func (s *fillSet) measureUtilization() float64 {
-	if s.config.MeasureUtilization == nil || !s.config.HasRunningSandbox() && time.Since(time.Unix(0, s.faultTimeNs.Load())) > paceInterval {
+	if s.config.MeasureUtilization == nil || s.isIdle() {
 		return 0
 	}
 	return s.config.MeasureUtilization()
@@ -193,7 +199,7 @@ func (n *Node) StoreUrgently(ctx context.Context, version chunk.Hash, hashes []c
 func (n *Node) storeVersion(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, priority Priority, holderAddress string) error {
 	// A round is not pinned until it has arrived, so it must fit beside the pinned chunks.
 	unpinnedBytes := n.cache.GetCapacityBytes() - n.cache.GetPinCapacityBytes()
-	for round := range slices.Chunk(hashes, int(min(unpinnedBytes/chunk.Size+1, fillRoundCount))) {
+	for round := range slices.Chunk(hashes, int(min(unpinnedBytes/chunk.Size+1, maxUnpinnedCount))) {
 		// Listing and pinning a chunk costs about as much as receiving its hash.
 		n.fills.getPacer(priority).charge(len(round) * chunk.HashSize)
 		n.fills.waitForTurn(ctx, priority)

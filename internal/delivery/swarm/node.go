@@ -99,7 +99,7 @@ func New(config Config) (*Node, error) {
 	}
 	n.fetcher.arrivalTimes, _ = lru.New[chunk.Hash, time.Time](maxArrivalTimeCount)
 	n.fetcher.topology.Store(&topology{})
-	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Listener: n.fetcher, Congestion: &n.fetcher.congestion, HashFailures: hashFailures}
+	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Listener: n.fetcher, Congestion: &n.fetcher.congestion, HashFailures: hashFailures, IsIdle: n.fills.isIdle}
 	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.HostService, minHostProbeTimeout
 	n.fetcher.hosts = exchange.NewClient(clientConfig)
 	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.StoreService, minStoreProbeTimeout
@@ -109,7 +109,7 @@ func New(config Config) (*Node, error) {
 	n.updateTopology()
 
 	service := &server{fetcher: n.fetcher, fills: n.fills}
-	service.exchange = exchange.Server{Handle: service.handleRequests, HasFastLoads: true, MeasureUtilization: n.fills.measureUtilization}
+	service.exchange = exchange.Server{Handle: service.handleRequests, HasFastLoads: true, MeasureUtilization: n.fills.measureUtilization, IsIdle: n.fills.isIdle}
 	service.exchange.Register(config.Endpoint, exchange.HostService)
 	wire.RegisterHostCacheServer(config.Endpoint, cacheServer{node: n})
 	return n, nil

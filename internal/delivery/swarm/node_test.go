@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/delivery/cache"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
 	"github.com/burst-runtime/burst/internal/delivery/chunklog"
@@ -134,6 +135,32 @@ func TestCorruptCacheIsDetectedAndRefetched(t *testing.T) {
 	require.Less(t, f.getOriginRatio(deployed), originBound)
 }
 
+// The owner's cache takes the bytes for verified, as it would after a fault of its memory, so they reach the link.
+func TestCorruptTransferFromAnOwnerCostsOnlyTime(t *testing.T) {
+	f := startFleet(t, fleetConfig{hostCount: 4})
+	deployed := f.deploy(1, 256, 4<<10)
+	faultyHost := f.findTopRoot(deployed.id)
+	corruptCount := 0
+	for index, hash := range deployed.Hashes {
+		if faultyHost.isOwner(hash) && index%2 == 0 {
+			corrupt := slices.Clone(deployed.Stored[index])
+			corrupt[len(corrupt)/2] ^= 1
+			faultyHost.cache.Put(hash, corrupt, cache.ClassOwned)
+			corruptCount++
+		}
+	}
+	others := f.listHostsExcept(faultyHost)
+	f.runReads(others, deployed, fillCache)
+	f.runReads(others, deployed, subscribeAndFault)
+	var failureCount int64
+	for _, host := range others {
+		failureCount += f.getMetric(host, hashFailuresMetric)
+	}
+	t.Logf("%d hash failures for %d corrupt chunks", failureCount, corruptCount)
+	require.Positive(t, failureCount)
+	require.Less(t, f.getOriginRatio(deployed), originBound)
+}
+
 // The origin and the first holders are slow, and every host misses at once (field fault 7).
 func TestHerdingStaysWithinOriginBound(t *testing.T) {
 	f := startFleet(t, fleetConfig{hostCount: 32, cellSize: 16, linkBitsPerSecond: 20e6})
@@ -168,6 +195,22 @@ func TestDyingPeerInMidTransfer(t *testing.T) {
 			require.Less(t, f.getOriginRatio(deployed), originBound)
 		})
 	}
+}
+
+func TestAwaitedFillOutlivesAnOwnerThatIsKilledInMidTransfer(t *testing.T) {
+	f := startFleet(t, fleetConfig{hostCount: 4, linkBitsPerSecond: 50e6})
+	deployed := f.deploy(1, 512, 8<<10)
+	failedHost := f.findTopRoot(deployed.id)
+	others := f.listHostsExcept(failedHost)
+	wait := f.startReads(others, deployed, fillCache)
+	f.waitUntil(func() bool { return f.getMetric(failedHost, servedBytesMetric) > 0 })
+	failedHost.stop()
+	wait()
+	for _, host := range others {
+		require.True(t, hasAllChunks(host, deployed.Hashes), host.member.Name)
+	}
+	f.runReads(others, deployed, subscribeAll)
+	require.Less(t, f.getOriginRatio(deployed), originBound)
 }
 
 // A root drops all packets before any connection to it opens (field fault 8).

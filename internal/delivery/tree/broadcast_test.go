@@ -79,7 +79,7 @@ func buildFleetTrees(hostCount, readerInterval int, shape Shape, megabytes, chun
 
 // getBoundRatio returns the simulated time as a multiple of the
 // lower bound. Each uplink and downlink carries one chunk at a time at 1 Gbit/s, and each hop adds 1 ms.
-// Processors and bulk credit are not modelled.
+// Processors and bulk windows are not modelled.
 func (f fleetTrees) getBoundRatio() float64 {
 	chunkCount, chunkMs := len(f.children), float64(f.chunkBytes)*8/1e6
 	stepCount := float64(chunkCount) + math.Ceil(math.Log2(float64(len(f.children[0])))) - 1

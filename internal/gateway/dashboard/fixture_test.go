@@ -13,10 +13,10 @@ import (
 	"testing"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/auth"
+	"github.com/burst-runtime/burst/internal/frontend/auth"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 	"github.com/burst-runtime/burst/internal/gateway/dashboard"
 	"github.com/burst-runtime/burst/internal/gateway/dashboard/browsertest"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
+	"github.com/burst-runtime/burst/internal/activity"
 )
 
 // buildCluster returns a healthy cluster. Its nodes are count stores, then as many gateways, schedulers and hosts.

@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"github.com/burst-runtime/burst/internal/gateway/admission"
-	"github.com/burst-runtime/burst/internal/gateway/httplimit"
+	"github.com/burst-runtime/burst/internal/frontend/admission"
+	"github.com/burst-runtime/burst/internal/frontend/httplimit"
 )
 
 // maxRefusalDelay lets a refusal share its system call and its packet with other responses.
@@ -42,17 +42,17 @@ func (s *service) serveHTTP1(response http.ResponseWriter, r *http.Request) {
 	conn.EndHeader()
 	var ticket *admission.Ticket
 	var refusal *Refusal
-	// The lease comes first, because the shedder may make the request wait.
-	lease := s.limiter.Admit(s.shedder.GetAccount(r.RequestURI, r.Header.Get), conn, headerBytes)
-	defer lease.Release()
-	if lease == nil {
+	// The reservation comes first, because the shedder may make the request wait.
+	reservation := s.limiter.Admit(s.shedder.GetAccount(r.RequestURI, r.Header.Get), conn, headerBytes)
+	defer reservation.Release()
+	if reservation == nil {
 		refusal = s.shedder.RefuseForMemory(r.Method, r.RequestURI, r.Header.Get)
 	} else if ticket, refusal = s.shedder.Admit(r.Method, r.RequestURI, r.Header.Get, false); refusal == nil {
 		defer ticket.Release()
-		lease.Serve(s.handler, w, r.WithContext(admission.WithTicket(r.Context(), ticket)))
+		reservation.Serve(s.handler, w, r.WithContext(admission.WithTicket(r.Context(), ticket)))
 		return
 	}
-	if lease == nil { // The connection would hold the header while its body is discarded.
+	if reservation == nil { // The connection would hold the header while its body is discarded.
 		w.Header().Set("Connection", "close")
 	}
 	for index := 0; index < len(refusal.NamesAndValues); index += 2 {
@@ -65,19 +65,19 @@ func (s *service) serveHTTP1(response http.ResponseWriter, r *http.Request) {
 // startStreamLocked starts the request's handler, or refuses it. It releases mu while the shedder decides.
 func (c *connection) startStreamLocked(request *http2.MetaHeadersFrame) {
 	c.mu.Unlock()
-	ticket, lease, refusal := c.admitStream(request)
+	ticket, reservation, refusal := c.admitStream(request)
 	c.mu.Lock()
 	if refusal != nil {
 		c.writeRefusalLocked(request, *refusal)
 		return
 	}
 	s := c.newStream(request, ticket)
-	s.lease, c.streams[s.id] = lease, s
+	s.reservation, c.streams[s.id] = reservation, s
 	go s.serve(request.Fields, request.Truncated)
 }
 
 // admitStream asks the shedder first, so that its refusals stay cheap.
-func (c *connection) admitStream(request *http2.MetaHeadersFrame) (*admission.Ticket, *httplimit.Lease, *Refusal) {
+func (c *connection) admitStream(request *http2.MetaHeadersFrame) (*admission.Ticket, *httplimit.Reservation, *Refusal) {
 	method, path := request.PseudoValue("method"), request.PseudoValue("path")
 	getRequestHeader := func(name string) string { return getHeader(request, name) }
 	ticket, refusal := c.shedder.Admit(method, path, getRequestHeader, true)
@@ -88,12 +88,12 @@ func (c *connection) admitStream(request *http2.MetaHeadersFrame) (*admission.Ti
 	for _, field := range request.Fields {
 		headerBytes += httplimit.GetFieldBytes(field.Name, field.Value)
 	}
-	lease := c.limiter.Admit(c.shedder.GetAccount(path, getRequestHeader), c.counted, headerBytes)
-	if lease == nil {
+	reservation := c.limiter.Admit(c.shedder.GetAccount(path, getRequestHeader), c.counted, headerBytes)
+	if reservation == nil {
 		ticket.Release()
 		return nil, nil, c.shedder.RefuseForMemory(method, path, getRequestHeader)
 	}
-	return ticket, lease, nil
+	return ticket, reservation, nil
 }
 
 // writeRefusalLocked needs no stream. Without a window for the body, it sends the headers alone.

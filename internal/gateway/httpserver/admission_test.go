@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/gateway/admission"
-	"github.com/burst-runtime/burst/internal/gateway/httplimit"
+	"github.com/burst-runtime/burst/internal/frontend/admission"
+	"github.com/burst-runtime/burst/internal/frontend/httplimit"
 )
 
 // testShedder refuses the requests for /shed, and gives those for /ticket a ticket.

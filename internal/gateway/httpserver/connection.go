@@ -15,7 +15,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"github.com/burst-runtime/burst/internal/gateway/httplimit"
+	"github.com/burst-runtime/burst/internal/frontend/httplimit"
 )
 
 const (

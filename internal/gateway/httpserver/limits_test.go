@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 
-	"github.com/burst-runtime/burst/internal/gateway/httplimit"
+	"github.com/burst-runtime/burst/internal/frontend/httplimit"
 )
 
 var smallLimits = httplimit.Limits{RequestBytes: 4 << 20, BufferBytes: 4 << 20, StalledBytes: 1 << 20, ConnectionCount: 64}

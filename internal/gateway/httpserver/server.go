@@ -21,7 +21,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/burst-runtime/burst/internal/clock"
-	"github.com/burst-runtime/burst/internal/gateway/httplimit"
+	"github.com/burst-runtime/burst/internal/frontend/httplimit"
 )
 
 // prefaceHead is the part of a client's preface that net/http reads as a request.

@@ -21,8 +21,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/burst-runtime/burst/internal/gateway/admission"
-	"github.com/burst-runtime/burst/internal/gateway/httplimit"
+	"github.com/burst-runtime/burst/internal/frontend/admission"
+	"github.com/burst-runtime/burst/internal/frontend/httplimit"
 )
 
 const maxStreamCount = 16

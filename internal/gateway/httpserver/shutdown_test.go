@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/gateway/httplimit"
+	"github.com/burst-runtime/burst/internal/frontend/httplimit"
 )
 
 func TestShutdownAnswersOpenRequestsOfBothProtocols(t *testing.T) {

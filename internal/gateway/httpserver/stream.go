@@ -14,8 +14,8 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"github.com/burst-runtime/burst/internal/gateway/admission"
-	"github.com/burst-runtime/burst/internal/gateway/httplimit"
+	"github.com/burst-runtime/burst/internal/frontend/admission"
+	"github.com/burst-runtime/burst/internal/frontend/httplimit"
 )
 
 // expectedHeaderCount covers the response to an invocation.
@@ -23,11 +23,11 @@ const expectedHeaderCount = 14
 
 // stream is one request. It is the request's body, and its handler's http.ResponseWriter.
 type stream struct {
-	conn   *connection
-	id     uint32
-	ctx    context.Context
-	cancel context.CancelFunc
-	lease  *httplimit.Lease
+	conn        *connection
+	id          uint32
+	ctx         context.Context
+	cancel      context.CancelFunc
+	reservation *httplimit.Reservation
 	// declaredBytes is the request's Content-Length, or -1.
 	declaredBytes int64
 	hasBody       bool
@@ -83,7 +83,7 @@ func (s *stream) serve(fields []hpack.HeaderField, isTruncated bool) {
 		return
 	} else {
 		s.isHeadMethod = request.Method == http.MethodHead
-		s.lease.Serve(s.conn.handler, s, request)
+		s.reservation.Serve(s.conn.handler, s, request)
 		s.WriteHeader(http.StatusOK)
 	}
 	failure = http2.ErrCodeNo
@@ -102,7 +102,7 @@ func growStack(index int) byte {
 func (s *stream) finish(failure http2.ErrCode) {
 	c := s.conn
 	admission.GetTicket(s.ctx).Release()
-	s.lease.Release()
+	s.reservation.Release()
 	s.cancel()
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -26,11 +26,11 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/host/barrier"
-	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/rootfs"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
+	"github.com/burst-runtime/burst/internal/machine/cpufeature"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -173,6 +173,7 @@ func (b *build) run(ctx context.Context, root rootfs.Request) (*wire.BuildRespon
 		return b.trySnapshot(ctx, info, causes)
 	})
 	if err != nil {
+		explainMissingProgram(err)
 		return nil, err
 	}
 	b.Logger.Info("version built", "function", b.spec.Function, "version", chunk.Hash(b.version.Manifest), "mode", b.snapshot.Mode,
@@ -189,7 +190,7 @@ func (b *build) assembleRoot(ctx context.Context, root rootfs.Request) error {
 	if err := os.Mkdir(b.directory, 0o755); err != nil {
 		return err
 	}
-	return root.Assemble(ctx, filepath.Join(b.directory, sandbox.RootDirectory))
+	return root.Assemble(ctx, filepath.Join(b.directory, bundle.RootDirectory))
 }
 
 func (b *build) newSandboxSpec() sandbox.Spec {

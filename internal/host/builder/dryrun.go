@@ -24,7 +24,7 @@ const (
 	// settleInterval without a fault shows that a copy has finished resuming.
 	settleInterval = 50 * time.Millisecond
 
-	bootstrapPath  = sandbox.RootDirectory + bundle.TaskRoot + "/bootstrap"
+	bootstrapPath  = bundle.RootDirectory + bundle.TaskRoot + "/bootstrap"
 	goClientModule = "github.com/aws/aws-lambda-go"
 	// The Go client answers malformedClientContext with an error, without calling the handler.
 	malformedClientContext = `{"custom":{"dry":"run"}`

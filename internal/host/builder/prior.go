@@ -16,7 +16,6 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/host/barrier"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
-	"github.com/burst-runtime/burst/internal/host/sandbox"
 )
 
 // The weights of a version's chunks; journal/residency.md compares them with traces.
@@ -82,7 +81,7 @@ func newUsePrior(directory string, process *checkpoint.Process) *usePrior {
 
 func (p *usePrior) estimateWeight(filePath string, data []byte) uint8 {
 	relativePath := strings.TrimPrefix(filePath, p.directory+"/")
-	sandboxPath, isInRoot := strings.CutPrefix(relativePath, sandbox.RootDirectory+"/")
+	sandboxPath, isInRoot := strings.CutPrefix(relativePath, bundle.RootDirectory+"/")
 	sandboxPath = path.Join("/", sandboxPath)
 	switch weight, isUsed := p.fileWeights[sandboxPath]; {
 	case !isInRoot && strings.HasSuffix(relativePath, checkpoint.DataFileSuffix):

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/clock"
-	"github.com/burst-runtime/burst/internal/gateway/invoker"
-	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
+	"github.com/burst-runtime/burst/internal/frontend/invoker"
+	"github.com/burst-runtime/burst/internal/frontend/lambdaapi"
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -48,8 +48,9 @@ func (c *caller) waitForAnswer(ctx context.Context, w http.ResponseWriter, reque
 			state, err = c.decodeAnswer(ctx, request.Function, id, current.Answer)
 		} else {
 			callContext := c.buildCallContext(request, &current)
-			state, err = c.submitTry(ctx, w, request, id, callContext)
-			isForeign = err == nil && c.isForeignTry(request, callContext, id, state)
+			if state, err = c.submitTry(ctx, w, request, id, callContext); err == nil {
+				isForeign, err = c.isForeignTry(ctx, request, callContext, id, state)
+			}
 		}
 		if err == nil {
 			err = c.withholdAnswer(ctx, call)

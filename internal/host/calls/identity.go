@@ -7,8 +7,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/burst-runtime/burst/internal/gateway/invoker"
-	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
+	"github.com/burst-runtime/burst/internal/frontend/invoker"
+	"github.com/burst-runtime/burst/internal/frontend/lambdaapi"
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -104,18 +104,17 @@ func (c *caller) buildCallContext(request *lambdaapi.NestedCall, call *journal.C
 
 // isForeignTry reports whether the invocation with id and state cannot answer the call that was submitted with callContext. It then
 // belongs to an earlier use of an expired ID, or is the failure of an earlier round or of an operator's replay.
-func (c *caller) isForeignTry(request *lambdaapi.NestedCall, callContext *wire.CallContext, id string, state *wire.InvocationState) bool {
-	switch {
+func (c *caller) isForeignTry(ctx context.Context, request *lambdaapi.NestedCall, callContext *wire.CallContext, id string, state *wire.InvocationState) (bool, error) {
+	switch _, tryIndex := invoker.ParseRepeatID(id); {
 	case request.Name != "" || lambdaapi.IsRejection(state):
-		return false
+		return false, nil
 	case state.CallNonce != callContext.Nonce:
-		return true
+		return true, nil
 	case request.IsAsync || state.Result.FunctionError == "": // An asynchronous call has retries of its own.
-		return false
-	case state.CallerRound == 0: // A replay has no round, and neither has a first try from before cluster version 5.
-		_, tryIndex := invoker.ParseRepeatID(id)
-		return tryIndex > 0 || !c.isLegacyIDOfThisRound(id)
+		return false, nil
+	case state.CallerRound == 0 && tryIndex == 0: // Only a first try from before cluster version 5, and a replay, have no round.
+		return c.isLegacyFailureOutdated(ctx, request, id)
 	default:
-		return state.CallerRound != callContext.CallerRound
+		return state.CallerRound != callContext.CallerRound, nil
 	}
 }

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/burst-runtime/burst/internal/host/procfile"
+	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 // Pool hands out groups. It is safe for concurrent use. A nil Pool hands out nil groups.

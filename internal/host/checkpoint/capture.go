@@ -15,7 +15,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
-	"github.com/burst-runtime/burst/internal/host/procfile"
+	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 // coarseClockLag bounds how far the coarse clocks trail the precise ones.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
-	"github.com/burst-runtime/burst/internal/host/procfile"
+	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 // control is an attribute that prctl reads and sets.

@@ -10,7 +10,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
-	"github.com/burst-runtime/burst/internal/host/cpufeature"
+	"github.com/burst-runtime/burst/internal/machine/cpufeature"
 )
 
 // entropyInstructions are hidden from a build, so that libraries draw through a system call.

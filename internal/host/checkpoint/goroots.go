@@ -12,7 +12,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
-	"github.com/burst-runtime/burst/internal/host/procfile"
+	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 // A Go program parses the system's certificate authorities at its first TLS handshake, which would be in every copy. So a

@@ -25,8 +25,9 @@ const (
 	maxThreadLocalWords   = 4096 // bounds the distance of g below the thread pointer
 )
 
-// prepareGoRuntime makes each copy of a Go program reseed the runtime's generators.
+// prepareGoRuntime makes each copy of a Go program reseed the runtime's generators, and poll less.
 func (c *capture) prepareGoRuntime() error {
+	c.slowGoMonitor()
 	generators, err := c.findGlobalGenerator()
 	if err != nil {
 		return err

@@ -6,7 +6,7 @@ import (
 	"io"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
-	"github.com/burst-runtime/burst/internal/host/procfile"
+	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 func (c *capture) procPath(elements ...string) string {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/burst-runtime/burst/internal/host/cpufeature"
+	"github.com/burst-runtime/burst/internal/machine/cpufeature"
 )
 
 // The XSAVE area has a fixed legacy region and header. The offsets of the other

@@ -37,6 +37,9 @@ type Meter struct {
 	// readCPUTime and maxSleepTime are those of SkipSamplesDuringSleep.
 	readCPUTime  func() time.Duration
 	maxSleepTime time.Duration
+	// readTimes is that of OmitStatesAtTheEnds, and hasEnded is set by RecordEnd.
+	readTimes    func() threadstate.Times
+	hasEnded     bool
 	nextSampleAt time.Time
 	sampleCount  int
 	previous     sample
@@ -80,6 +83,28 @@ func (m *Meter) SkipSamplesDuringSleep(maxSleepTime time.Duration, readCPUTime f
 	m.readCPUTime, m.maxSleepTime = readCPUTime, maxSleepTime
 }
 
+// OmitStatesAtTheEnds must precede Start. The threads' states are two thirds of a sample's cost, and most runs have only a first
+// and a last sample. No interval follows the last, and the first counts as runnable, which the second corrects.
+func (m *Meter) OmitStatesAtTheEnds(readTimes func() threadstate.Times) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.readTimes = readTimes
+}
+
+// RecordEnd says that the handler has its result, so that none of its waits is in progress.
+func (m *Meter) RecordEnd() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hasEnded = true
+}
+
+func (m *Meter) readThreadsLocked() threadstate.Sample {
+	if m.readTimes != nil && (m.hasEnded || m.previous.takenAt.IsZero()) {
+		return threadstate.Sample{IsRunnable: !m.hasEnded, Times: m.readTimes()}
+	}
+	return m.readThreads()
+}
+
 // GetTotal takes a sample, and returns the wait since the first one. It never decreases.
 func (m *Meter) GetTotal() time.Duration {
 	m.mutex.Lock()
@@ -90,7 +115,7 @@ func (m *Meter) GetTotal() time.Duration {
 			cpuTime = m.readCPUTime()
 		}
 		if m.previous.IsRunnable || cpuTime != m.previous.cpuTime || time.Since(m.previous.takenAt) >= m.maxSleepTime {
-			m.addSampleLocked(sample{m.readThreads(), time.Now(), m.getOtherStall(), cpuTime})
+			m.addSampleLocked(sample{m.readThreadsLocked(), time.Now(), m.getOtherStall(), cpuTime})
 		}
 		m.nextSampleAt = time.Now().Add(minSampleInterval)
 	}
@@ -138,7 +163,7 @@ func (p *period) addInterval(start, end sample) {
 	// The stall of a call is reported late, so it may belong to earlier intervals.
 	p.timeWithoutCPU += interval - (end.RunTime - start.RunTime) - min(max(0, end.otherStall-start.otherStall), interval)
 	p.queueTime += end.QueueTime - start.QueueTime
-	if start.IsRunnable && end.Times == start.Times {
+	if start.IsRunnable && end.IsRunnable && end.Times == start.Times {
 		p.unreportedQueueTime += interval
 	} else {
 		p.unreportedQueueTime = 0

@@ -146,3 +146,27 @@ func TestSleepIsRarelySampledAndHidesNoWait(t *testing.T) {
 		require.Equal(t, 149*time.Millisecond, meter.GetTotal())
 	})
 }
+
+func TestFirstAndLastSampleReadNoStatesAndHideNoWait(t *testing.T) {
+	for name, test := range map[string]struct {
+		isStarved    bool
+		expectedWait time.Duration
+	}{"sleeps": {false, 0}, "gets no CPU": {true, 100 * time.Millisecond}} {
+		synctest.Test(t, func(t *testing.T) {
+			threads, stateCount := threadstate.Sample{IsRunnable: test.isStarved, Times: threadstate.Times{RunTime: time.Second}}, 0
+			var meter cpuwait.Meter
+			meter.SkipSamplesDuringSleep(300*time.Millisecond, func() time.Duration { return threads.RunTime })
+			meter.OmitStatesAtTheEnds(func() threadstate.Times { return threads.Times })
+			meter.Start(0, func() threadstate.Sample { stateCount++; return threads }, func() time.Duration { return 0 })
+			require.Zero(t, meter.GetTotal(), name)
+			time.Sleep(100 * time.Millisecond)
+			require.Equal(t, test.expectedWait, meter.GetTotal(), name)
+
+			time.Sleep(50 * time.Millisecond)
+			threads.Add(threadstate.Times{RunTime: time.Millisecond, QueueTime: test.expectedWait + 40*time.Millisecond})
+			meter.RecordEnd()
+			require.Equal(t, test.expectedWait+40*time.Millisecond, meter.GetTotal(), name)
+			require.Equal(t, 1, stateCount, name)
+		})
+	}
+}

@@ -53,11 +53,16 @@ func (v *Volume) LinkEntries() (directory string, _ error) {
 
 // Extract replaces the links of LinkEntries to the regular files ids by their contents, each once it is complete. It skips
 // those that are extracted already, and stops at an error of checkProgress, which it calls every few megabytes.
-// isAwaited is that of Fill. Calls must not overlap each other or Close.
-func (v *Volume) Extract(ctx context.Context, ids []manifest.NodeID, isAwaited bool, checkProgress func() error) error {
+// It copies filledRanges from the page cache instead of decompressing them again. isAwaited is that of Fill. Calls must not
+// overlap each other or Close.
+func (v *Volume) Extract(ctx context.Context, ids []manifest.NodeID, filledRanges []manifest.Range, isAwaited bool, checkProgress func() error) error {
+	job := installJob{isAwaited: isAwaited, isFilled: make(map[manifest.Page]bool, len(filledRanges)), checkProgress: checkProgress}
+	for _, filled := range filledRanges {
+		job.isFilled[filled.Start] = true
+	}
 	for _, id := range ids {
 		if !v.IsExtracted(id) {
-			if err := v.extractFile(ctx, id, isAwaited, checkProgress); err != nil {
+			if err := v.extractFile(ctx, id, job); err != nil {
 				return fmt.Errorf("extract %s: %w", v.manifest.GetPath(id), err)
 			}
 		}
@@ -65,23 +70,24 @@ func (v *Volume) Extract(ctx context.Context, ids []manifest.NodeID, isAwaited b
 	return nil
 }
 
-func (v *Volume) extractFile(ctx context.Context, id manifest.NodeID, isAwaited bool, checkProgress func() error) error {
+func (v *Volume) extractFile(ctx context.Context, id manifest.NodeID, job installJob) error {
 	node := v.manifest.Node(id)
 	file, err := os.CreateTemp(v.getLinkDirectory(), "")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
+	defer file.Close()
 	// The final size makes the first write to each huge page allocate all of it.
-	if err := errors.Join(file.Truncate(node.Size), file.Chmod(0o444), file.Close()); err != nil {
+	if err := errors.Join(file.Truncate(node.Size), file.Chmod(0o444)); err != nil {
 		return err
 	}
 	// Holes are written too. A read of one would allocate its page, and charge that to the reader.
-	var ranges []manifest.Range
 	for page := (manifest.Page{Node: id}); page.Offset() < node.Size; page = v.advanceRange(page, 1) {
-		ranges = append(ranges, v.manifest.FindRange(page))
+		job.ranges = append(job.ranges, v.manifest.FindRange(page))
 	}
-	if err := v.runInstaller(ctx, installJob{ranges: ranges, isAwaited: isAwaited, outputPath: file.Name(), checkProgress: checkProgress}); err != nil {
+	job.output = file
+	if err := v.runInstaller(ctx, job); err != nil {
 		return err
 	}
 	if err := os.Rename(file.Name(), filepath.Join(v.getLinkDirectory(), node.Name)); err != nil {

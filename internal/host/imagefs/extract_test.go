@@ -6,6 +6,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -13,6 +15,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/delivery/manifest/manifesttest"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 )
 
@@ -35,7 +38,7 @@ func TestLinkBecomesAFileOnlyOnceItIsExtractedWhole(t *testing.T) {
 	require.NoError(t, err)
 	pages := f.ListPages(t, "memory")
 	extract := func(progressErr error) error {
-		return volume.Extract(t.Context(), []manifest.NodeID{pages[0].Node}, true, func() error { return progressErr })
+		return volume.Extract(t.Context(), []manifest.NodeID{pages[0].Node}, nil, true, func() error { return progressErr })
 	}
 	const listEntries = "find . -mindepth 1 -printf '%f %y\n' | sort | xargs"
 	require.ErrorIs(t, extract(nil), errLost)
@@ -58,4 +61,55 @@ func TestLinkBecomesAFileOnlyOnceItIsExtractedWhole(t *testing.T) {
 
 	volume.Close()
 	require.NoDirExists(t, directory)
+}
+
+func TestExtractionCopiesFilledRangesInsteadOfFetchingThem(t *testing.T) {
+	f := newFixture(t, 0)
+	var subscribedCount atomic.Int64
+	volume := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(sourceFunc(func(ctx context.Context, hash chunk.Hash) ([]byte, error) {
+		subscribedCount.Add(1)
+		return f.Store.Get(ctx, hash)
+	}))})
+	directory, err := volume.LinkEntries()
+	require.NoError(t, err)
+	require.NoError(t, volume.Manifest().LoadTable(t.Context()))
+	pages := f.ListPages(t, "memory")
+	var filled, evicted, others []manifest.Range
+	for index, page := range pages {
+		// The runs cross a hole, and the last range ends within a page.
+		switch current, rangeIndex := f.FindRange(page), index/f.PagesPerChunk(); {
+		case current.Start != page:
+		case rangeIndex%37 < 2:
+			others = append(others, current)
+		case rangeIndex%37 == 9:
+			evicted = append(evicted, current)
+		default:
+			filled = append(filled, current)
+		}
+	}
+	require.NoError(t, volume.Fill(t.Context(), filled, true))
+
+	subscribedCount.Store(0)
+	require.NoError(t, volume.Extract(t.Context(), []manifest.NodeID{pages[0].Node}, slices.Concat(filled, evicted), true, func() error { return nil }))
+	require.LessOrEqual(t, int(subscribedCount.Load()), len(others)+len(f.TableChunks))
+	require.True(t, volume.IsExtracted(pages[0].Node))
+	contents, err := os.ReadFile(filepath.Join(directory, "memory"))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(f.memory, contents))
+}
+
+func TestExtractionThatStopsAfterSomeBatchesReturnsTheCause(t *testing.T) {
+	f := newFixture(t, 0)
+	f.Snapshot = manifesttest.BuildWithChunkSize(t, f.directory, manifest.PageSize)
+	volume := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f)})
+	_, err := volume.LinkEntries()
+	require.NoError(t, err)
+	errRefused, batchCount := errors.New("no memory"), 0
+	err = volume.Extract(t.Context(), []manifest.NodeID{f.ListPages(t, "memory", 0)[0].Node}, nil, true, func() error {
+		if batchCount++; batchCount > 4 {
+			return errRefused
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, errRefused)
 }

@@ -47,7 +47,7 @@ type Config struct {
 // FileSystem is one mount. Concurrent use is safe.
 type FileSystem struct {
 	directory                                          string
-	fetchTimeout                                       time.Duration
+	fetchTimeout, remoteFaultTime                      time.Duration
 	logger                                             *slog.Logger
 	metrics                                            *metrics
 	notifier                                           *notifier
@@ -75,12 +75,13 @@ func Mount(config Config) (*FileSystem, error) {
 		return nil, err
 	}
 	f := &FileSystem{
-		directory:      directory,
-		fetchTimeout:   cmp.Or(config.FetchTimeout, defaultFetchTimeout),
-		logger:         cmp.Or(config.Logger, slog.Default()),
-		metrics:        newMetrics(config.Metrics),
-		readaheadSlots: semaphore.NewWeighted(maxReadaheadWindows),
-		installerSlots: semaphore.NewWeighted(maxInstallerCount), idleInstallerSlots: semaphore.NewWeighted(maxInstallerCount),
+		directory:       directory,
+		fetchTimeout:    cmp.Or(config.FetchTimeout, defaultFetchTimeout),
+		remoteFaultTime: defaultRemoteFaultTime,
+		logger:          cmp.Or(config.Logger, slog.Default()),
+		metrics:         newMetrics(config.Metrics),
+		readaheadSlots:  semaphore.NewWeighted(maxReadaheadWindows),
+		installerSlots:  semaphore.NewWeighted(maxInstallerCount), idleInstallerSlots: semaphore.NewWeighted(maxInstallerCount),
 		volumesByID:   map[uint32]*Volume{},
 		volumesByName: map[string]*Volume{},
 	}

@@ -36,8 +36,10 @@ func (v *Volume) Fill(ctx context.Context, ranges []manifest.Range, isAwaited bo
 type installJob struct {
 	ranges    []manifest.Range
 	isAwaited bool
-	// outputPath, if set, is a file that receives the ranges instead of the page cache.
-	outputPath string
+	// output, if set, receives the ranges, which are consecutive, instead of the page cache.
+	output *os.File
+	// isFilled has the start of each range that output gets from the page cache.
+	isFilled map[manifest.Page]bool
 	// checkProgress is called before each batch.
 	checkProgress func() error
 }
@@ -58,14 +60,18 @@ func (v *Volume) runInstaller(ctx context.Context, job installJob) error {
 	// The installer gets its parent-death signal when the thread that started it exits.
 	return osthread.RunDisposable(func() error {
 		var messages bytes.Buffer
-		command, input, err := v.fileSystem.startInstaller(ctx, name, &messages)
+		command, input, err := v.fileSystem.startInstaller(ctx, name, job.output, &messages)
 		if err != nil {
 			return fmt.Errorf("start page installer: %w", err)
 		}
 		defer v.fileSystem.prefetchers.add(command.Process.Pid)()
 		// On this locked thread, every wake-up would cost a thread switch.
 		sent := make(chan error, 1)
-		go func() { sent <- cmp.Or(v.sendRanges(ctx, input, job), input.Close()) }()
+		go func() {
+			// Without the flush, an error would leave the installer a part of a request, and it would fail too.
+			writer := bufio.NewWriterSize(input, pipeBufferBytes/2)
+			sent <- cmp.Or(v.sendRanges(ctx, writer, job), writer.Flush(), input.Close())
+		}()
 		if !job.isAwaited {
 			defer v.fileSystem.installerClock.track(command.Process.Pid)()
 		}
@@ -76,7 +82,7 @@ func (v *Volume) runInstaller(ctx context.Context, job installJob) error {
 	})
 }
 
-func (f *FileSystem) startInstaller(ctx context.Context, name string, messages io.Writer) (*exec.Cmd, *os.File, error) {
+func (f *FileSystem) startInstaller(ctx context.Context, name string, output *os.File, messages io.Writer) (*exec.Cmd, *os.File, error) {
 	descriptor, err := cloneDevice(f.device)
 	if err != nil {
 		return nil, nil, err
@@ -92,7 +98,7 @@ func (f *FileSystem) startInstaller(ctx context.Context, name string, messages i
 	command := exec.CommandContext(ctx, "/proc/self/exe")
 	// With one processor, the runtime would hand it off during every long system call.
 	command.Args, command.Env = []string{name}, []string{"GOMAXPROCS=2"}
-	command.Stdin, command.Stderr, command.ExtraFiles = reader, messages, []*os.File{device}
+	command.Stdin, command.Stderr, command.ExtraFiles = reader, messages, []*os.File{device, output}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
 		writer.Close()
@@ -101,30 +107,20 @@ func (f *FileSystem) startInstaller(ctx context.Context, name string, messages i
 	return command, writer, nil
 }
 
-func (v *Volume) sendRanges(ctx context.Context, input io.Writer, job installJob) error {
-	writer := bufio.NewWriterSize(input, pipeBufferBytes/2)
+func (v *Volume) sendRanges(ctx context.Context, writer *bufio.Writer, job installJob) error {
 	var previous manifest.NodeID
 	for batch := range slices.Chunk(job.ranges, rangesPerBatch) {
 		if err := job.checkProgress(); err != nil {
 			return err
 		}
-		// The batch is complete before it is written, so that a slow installer holds no request window.
-		storedChunks := make(map[manifest.Page][]byte, len(batch))
-		if err := v.fetchRanges(ctx, batch, func(start manifest.Page, stored []byte) { storedChunks[start] = stored }); err != nil {
+		requests, err := v.listRequests(ctx, batch, job)
+		if err != nil {
 			return err
 		}
 		pageCount := 0
-		for _, current := range batch {
-			start := current.Start
-			request := installRequest{
-				inode: v.getInode(start.Node), fileSize: v.manifest.Node(start.Node).Size, offset: start.Offset(),
-				length: v.clipLength(start, v.manifest.ChunkSize()), stored: storedChunks[start],
-			}
-			if job.outputPath != "" {
-				request.inode = noInode
-			}
-			if start.Node != previous {
-				request.path, previous = cmp.Or(job.outputPath, v.getFilePath(start.Node)), start.Node
+		for _, request := range requests {
+			if id := manifest.NodeID(request.inode); id != previous {
+				request.path, previous = v.getFilePath(id), id
 			}
 			if err := request.writeTo(writer); err != nil {
 				return err
@@ -133,5 +129,34 @@ func (v *Volume) sendRanges(ctx context.Context, input io.Writer, job installJob
 		}
 		v.fileSystem.metrics.fillPages.Add(float64(pageCount))
 	}
-	return writer.Flush()
+	return nil
+}
+
+// listRequests fetches the whole batch before any of it is written, so that a slow installer holds no request window.
+func (v *Volume) listRequests(ctx context.Context, batch []manifest.Range, job installJob) ([]installRequest, error) {
+	fetched := slices.DeleteFunc(slices.Clone(batch), func(current manifest.Range) bool { return job.isFilled[current.Start] })
+	storedChunks := make(map[manifest.Page][]byte, len(fetched))
+	if err := v.fetchRanges(ctx, fetched, func(start manifest.Page, stored []byte) { storedChunks[start] = stored }); err != nil {
+		return nil, err
+	}
+	requests := make([]installRequest, 0, len(batch))
+	for _, current := range batch {
+		start := current.Start
+		stored, isFetched := storedChunks[start]
+		request := installRequest{
+			operation: operationCopy, inode: v.getInode(start.Node), fileSize: v.manifest.Node(start.Node).Size, offset: start.Offset(),
+			length: v.clipLength(start, v.manifest.ChunkSize()), stored: stored,
+		}
+		switch lastIndex := len(requests) - 1; {
+		case job.output == nil:
+			request.operation = operationStore
+		case isFetched:
+			request.operation = operationWrite
+		case lastIndex >= 0 && requests[lastIndex].operation == operationCopy:
+			requests[lastIndex].length += request.length
+			continue
+		}
+		requests = append(requests, request)
+	}
+	return requests, nil
 }

@@ -149,21 +149,43 @@ type ownUserProcess struct{}
 func (ownUserProcess) HostUserID() uint32   { return uint32(os.Getuid()) }
 func (ownUserProcess) ListThreadIDs() []int { return nil }
 
+// readBackwardsInOneInvocation takes the first page and the count. A descending read causes no readahead.
+func readBackwardsInOneInvocation(t *testing.T, volume *imagefs.Volume, arguments string) {
+	const readBackwards = `python3 -c "import os, sys; f = os.open('memory', 0); [os.pread(f, 1, 4096 * (int(sys.argv[1]) - i)) for i in range(int(sys.argv[2]))]" `
+	defer volume.StartStallMeter(ownUserProcess{}).Stop()
+	runShell(t, volume.Directory(), readBackwards+arguments)
+}
+
 func TestOnlyTheFaultsOfOneInvocationAskForAFill(t *testing.T) {
 	f := newFixture(t, 0)
+	f.fileSystem.IgnoreFaultDurations()
 	f.Snapshot = manifesttest.BuildWithChunkSize(t, f.directory, manifest.PageSize)
 	var requestCount atomic.Int64
 	volume := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f), OnFillNeeded: func() { requestCount.Add(1) }})
-	// The arguments are the first page and the count. A descending read causes no readahead.
-	const readBackwards = `python3 -c "import os, sys; f = os.open('memory', 0); [os.pread(f, 1, 4096 * (int(sys.argv[1]) - i)) for i in range(int(sys.argv[2]))]" `
-	invoke := func(arguments string) {
-		defer volume.StartStallMeter(ownUserProcess{}).Stop()
-		runShell(t, volume.Directory(), readBackwards+arguments)
-	}
 	for _, arguments := range []string{"1900 200", "1700 200", "1500 200", "1300 200", "1100 200"} {
-		invoke(arguments)
+		readBackwardsInOneInvocation(t, volume, arguments)
 	}
 	require.Zero(t, requestCount.Load())
-	invoke("900 300")
+	readBackwardsInOneInvocation(t, volume, "900 300")
+	require.EqualValues(t, 1, requestCount.Load())
+}
+
+func TestSlowRemoteFaultsAskForAFillSooner(t *testing.T) {
+	f := newFixture(t, 0)
+	f.Snapshot = manifesttest.BuildWithChunkSize(t, f.directory, manifest.PageSize)
+	var requestCount, delayMs atomic.Int64
+	volume := f.openVolume(imagefs.VolumeConfig{
+		Subscribe: subscribeTo(f), OnFillNeeded: func() { requestCount.Add(1) },
+		Source: sourceFunc(func(ctx context.Context, hash chunk.Hash) ([]byte, error) {
+			time.Sleep(time.Duration(delayMs.Load()) * time.Millisecond)
+			return f.Get(ctx, hash)
+		}),
+	})
+	// Counted in full, the first invocation's delays would amount to 300 faults.
+	delayMs.Store(300)
+	readBackwardsInOneInvocation(t, volume, "1900 4")
+	require.Zero(t, requestCount.Load())
+	delayMs.Store(16)
+	readBackwardsInOneInvocation(t, volume, "1700 70")
 	require.EqualValues(t, 1, requestCount.Load())
 }

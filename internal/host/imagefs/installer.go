@@ -2,6 +2,7 @@ package imagefs
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,10 +23,19 @@ import (
 const (
 	installerName     = "burst-page-installer"
 	idleInstallerName = "burst-idle-page-installer"
-	// installerDevice is the first descriptor after standard error.
-	installerDevice = notifyDevice(3)
-	// noInode marks a request whose path is an ordinary file to write to. All such requests of an installer have one path.
-	noInode = 0
+	// installerDevice is the first descriptor after standard error, and installerOutput the next.
+	installerDevice, installerOutput = notifyDevice(3), 4
+)
+
+// installOperation is what an installer does with a request.
+type installOperation uint64
+
+const (
+	// operationStore decompresses the chunk into the page cache, and operationWrite into the output file.
+	operationStore installOperation = iota
+	operationWrite
+	// operationCopy has no chunk, and may cover several ranges. It reads them through the mount into the output file.
+	operationCopy
 )
 
 // init turns the program into an installer. It runs on the main thread.
@@ -50,8 +60,9 @@ func init() {
 	os.Exit(0)
 }
 
-// installRequest is one range. An empty path names the file of the previous request.
+// installRequest is for one range of the file at path, on the mount. An empty path names the file of the previous request.
 type installRequest struct {
+	operation        installOperation
 	path             string
 	inode            uint64
 	fileSize, offset int64
@@ -60,11 +71,11 @@ type installRequest struct {
 }
 
 // installHeader precedes a request's path and chunk.
-type installHeader [6]uint64
+type installHeader [7]uint64
 
 func (r *installRequest) writeTo(writer *bufio.Writer) error {
 	header := writer.AvailableBuffer()
-	for _, field := range (installHeader{r.inode, uint64(r.fileSize), uint64(r.offset), uint64(r.length), uint64(len(r.path)), uint64(len(r.stored))}) {
+	for _, field := range (installHeader{r.inode, uint64(r.fileSize), uint64(r.offset), uint64(r.length), uint64(r.operation), uint64(len(r.path)), uint64(len(r.stored))}) {
 		header = binary.LittleEndian.AppendUint64(header, field)
 	}
 	_, _ = writer.Write(append(header, r.path...)) // the next write repeats an error
@@ -86,33 +97,38 @@ func (r *installRequest) readFrom(reader io.Reader) error {
 	for index := range header {
 		header[index] = binary.LittleEndian.Uint64(r.stored[8*index:])
 	}
-	r.inode, r.fileSize, r.offset, r.length = header[0], int64(header[1]), int64(header[2]), int(header[3])
-	if err := readBytes(header[4]); err != nil {
+	r.inode, r.fileSize, r.offset, r.length, r.operation = header[0], int64(header[1]), int64(header[2]), int(header[3]), installOperation(header[4])
+	if err := readBytes(header[5]); err != nil {
 		return err
 	}
 	if len(r.stored) > 0 {
 		r.path = string(r.stored)
 	}
-	return readBytes(header[5])
+	return readBytes(header[6])
 }
 
 // serveInstallRequests returns io.EOF after the last request.
 func serveInstallRequests(reader io.Reader, isIdle bool) error {
 	var request installRequest
 	var file mappedFile
-	var output *os.File
+	output := os.NewFile(installerOutput, "output")
 	buffer, allStates := acquireBuffer(), make([]byte, chunk.Size/manifest.PageSize)
 	for {
 		if err := request.readFrom(reader); err != nil {
 			return err
 		}
 		var err error
-		if request.inode == noInode {
-			output, err = request.writeRange(*buffer, output)
-		} else if err = file.open(request.path, request.fileSize); err == nil {
-			states := allStates[:countPages(request.length)]
-			file.getPageStates(request.offset, states)
-			err = request.storeMissingPages(*buffer, states)
+		switch request.operation {
+		case operationStore:
+			if err = file.open(request.path, request.fileSize); err == nil {
+				states := allStates[:countPages(request.length)]
+				file.getPageStates(request.offset, states)
+				err = request.storeMissingPages(*buffer, states)
+			}
+		case operationWrite:
+			err = request.writeRange(*buffer, output)
+		case operationCopy:
+			err = request.copyRanges(output)
 		}
 		if err != nil {
 			return fmt.Errorf("store %s at offset %d: %w", request.path, request.offset, err)
@@ -124,18 +140,31 @@ func serveInstallRequests(reader io.Reader, isIdle bool) error {
 	}
 }
 
-// writeRange opens the request's file if output is nil, and returns it.
-func (r *installRequest) writeRange(buffer []byte, output *os.File) (_ *os.File, err error) {
-	if output == nil {
-		if output, err = os.OpenFile(r.path, os.O_WRONLY, 0); err != nil {
-			return nil, err
-		}
-	}
+func (r *installRequest) writeRange(buffer []byte, output *os.File) error {
 	data, err := decodeRange(buffer, r.stored, r.length)
 	if err == nil {
 		_, err = output.WriteAt(data, r.offset)
 	}
-	return output, err
+	return err
+}
+
+// copyRanges also works for a page that the kernel has evicted, which the server then reads again.
+func (r *installRequest) copyRanges(output *os.File) error {
+	input, err := unix.Open(r.path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("open", err)
+	}
+	defer unix.Close(input)
+	if _, err := output.Seek(r.offset, io.SeekStart); err != nil {
+		return err
+	}
+	for offset, end := r.offset, r.offset+int64(r.length); offset < end; {
+		byteCount, err := unix.Sendfile(installerOutput, input, &offset, int(end-offset))
+		if byteCount <= 0 && !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("sendfile", cmp.Or(err, io.ErrUnexpectedEOF))
+		}
+	}
+	return nil
 }
 
 // storeMissingPages leaves cached pages alone, because preemption during a store would keep a page that

@@ -11,9 +11,11 @@ import (
 // serveFault answers a read by the kernel.
 func (v *Volume) serveFault(threadID int, userID uint32, id manifest.NodeID, buffer []byte, offset int64) (int, error) {
 	start := time.Now()
-	v.chargeFault(userID, manifest.Page{Node: id, Index: uint32(offset / manifest.PageSize)})
+	cost := v.getFaultCost(manifest.Page{Node: id, Index: uint32(offset / manifest.PageSize)})
 	byteCount, err := v.readFile(id, buffer, offset, true)
-	v.fileSystem.metrics.faultSeconds.Observe(time.Since(start).Seconds())
+	duration := time.Since(start)
+	v.fileSystem.metrics.faultSeconds.Observe(duration.Seconds())
+	v.chargeFault(userID, cost, duration)
 	if err != nil {
 		v.fileSystem.metrics.readErrors.Inc()
 		v.config.OnReadError(threadID, err)

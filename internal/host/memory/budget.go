@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/scheduling/policy"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

@@ -173,3 +173,20 @@ func TestLargestFunctionGivesUpTheSharesThatExceedTheCapacity(t *testing.T) {
 		require.Equal(t, []any{1.0, 0.0}, []any{large.share.Load(), small.share.Load()})
 	})
 }
+
+func TestRunThatBeganUnmeasuredTakesNoShareFromLaterRuns(t *testing.T) {
+	runWithBudget(t, func(t *testing.T, f *fixture) {
+		beginRun := func(function string, peakMB int64) *fakeSandbox {
+			sandbox := &fakeSandbox{peakMB: peakMB}
+			account := f.Open(&wire.Version{Function: function, Config: &wire.FunctionConfig{MemoryMb: capacityMB}}, sandbox)
+			require.NoError(t, account.BeginRun(f.ctx))
+			sandbox.deliveredAt.Store(new(time.Now()))
+			account.MarkDelivered()
+			time.Sleep(time.Duration(peakMB)*time.Millisecond + time.Second)
+			return sandbox
+		}
+		first, second := beginRun("payment", capacityMB/8), beginRun("payment", capacityMB/8)
+		beginRun("report", 1)
+		require.Equal(t, []any{0.25, 0.125}, []any{first.share.Load(), second.share.Load()})
+	})
+}

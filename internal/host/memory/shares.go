@@ -28,7 +28,12 @@ func (a *Account) getShareLocked(functionLimit int64) float64 {
 	if a.admittedBytes == 0 || functionLimit <= 0 {
 		return 0
 	}
-	return float64(a.admittedBytes) * min(1, float64(functionLimit)/float64(a.function.admittedBytes)) / float64(a.budget.capacityBytes)
+	shareBytes := a.admittedBytes
+	if a.function.admittedBytes > functionLimit {
+		// The parts are equal, because a run that began unmeasured was admitted with far more than it uses.
+		shareBytes = min(shareBytes, functionLimit/int64(a.function.runningCount))
+	}
+	return float64(shareBytes) / float64(a.budget.capacityBytes)
 }
 
 // updateShares gives every sandbox its current share, which is zero for an idle one.

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/clock"
-	"github.com/burst-runtime/burst/internal/host/procfile"
+	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 const (
@@ -30,21 +30,27 @@ const (
 	// See RunForControlRoles.
 	minControlCount                    = 3
 	controlStartDelay, controlInterval = 5 * time.Second, 100 * time.Millisecond
+	// The monitor's slack bounds how late the runtime takes a processor from a blocked system call. That stops the whole
+	// process only if it has one. See journal/checkout-wake-ups.md.
+	ShortMonitorSlack, LongMonitorSlack = 200 * time.Microsecond, time.Millisecond
 )
 
 // Controller sets GOMAXPROCS. It is safe for concurrent use, and a nil Controller does nothing.
 type Controller struct {
 	minProcessors, maxProcessors int
+	setsMonitorSlack             bool
 
 	mutex      sync.Mutex
 	boostCount int
 	measuredAt time.Time
 	cpuTime    time.Duration
+	// monitorSlack is the last one that the controller has set.
+	monitorSlack time.Duration
 }
 
-// New returns a controller that never exceeds the present GOMAXPROCS, or minBoostCount if that is more.
+// New returns a controller that never exceeds the present GOMAXPROCS, or minBoostCount if that is more. It sets the monitor's slack too.
 func New() *Controller {
-	return &Controller{maxProcessors: max(runtime.GOMAXPROCS(0), minBoostCount), measuredAt: time.Now(), cpuTime: getCPUTime()}
+	return &Controller{maxProcessors: max(runtime.GOMAXPROCS(0), minBoostCount), setsMonitorSlack: true, measuredAt: time.Now(), cpuTime: getCPUTime()}
 }
 
 // RunForControlRoles sizes a process without a host until ctx ends. It has no Boost, so it keeps minControlCount processors, which
@@ -66,7 +72,7 @@ func (c *Controller) Boost() (end func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.boostCount++
-	runtime.GOMAXPROCS(c.maxProcessors)
+	c.setProcessorsLocked(c.maxProcessors)
 	return func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -85,7 +91,19 @@ func (c *Controller) Adjust() {
 	busyCores := float64(cpuTime-c.cpuTime) / float64(now.Sub(c.measuredAt)+1)
 	c.measuredAt, c.cpuTime = now, cpuTime
 	if c.boostCount == 0 {
-		runtime.GOMAXPROCS(max(c.minProcessors, chooseProcessorCount(runtime.GOMAXPROCS(0), c.maxProcessors, busyCores)))
+		c.setProcessorsLocked(max(c.minProcessors, chooseProcessorCount(runtime.GOMAXPROCS(0), c.maxProcessors, busyCores)))
+	}
+}
+
+func (c *Controller) setProcessorsLocked(count int) {
+	runtime.GOMAXPROCS(count)
+	slack := LongMonitorSlack
+	if count == 1 {
+		slack = ShortMonitorSlack
+	}
+	if c.setsMonitorSlack && slack != c.monitorSlack {
+		c.monitorSlack = slack
+		SlowMonitorThread(slack)
 	}
 }
 

@@ -2,10 +2,13 @@ package parallelism
 
 import (
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 func TestChooseProcessorCount(t *testing.T) {
@@ -18,6 +21,16 @@ func TestChooseProcessorCount(t *testing.T) {
 	}
 }
 
+func readMonitorSlack(t *testing.T) time.Duration {
+	threadIDs, err := procfile.ListNumbers("/proc/self/task")
+	require.NoError(t, err)
+	text, err := procfile.Read(procfile.Path(threadIDs[1], "timerslack_ns"))
+	require.NoError(t, err)
+	slack, err := time.ParseDuration(strings.TrimSpace(text) + "ns")
+	require.NoError(t, err)
+	return slack
+}
+
 func TestBoostOutlastsAdjust(t *testing.T) {
 	initialCount := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(initialCount)
@@ -27,8 +40,10 @@ func TestBoostOutlastsAdjust(t *testing.T) {
 		return runtime.GOMAXPROCS(0) == 1
 	}
 	require.Eventually(t, isShrunk, 30*time.Second, 10*time.Millisecond)
+	require.EqualValues(t, ShortMonitorSlack, readMonitorSlack(t))
 	end := controller.Boost()
 	controller.Adjust()
+	require.EqualValues(t, LongMonitorSlack, readMonitorSlack(t))
 	require.Equal(t, max(initialCount, minBoostCount), runtime.GOMAXPROCS(0))
 	end()
 	require.Eventually(t, isShrunk, 30*time.Second, 10*time.Millisecond)

@@ -10,7 +10,7 @@ import (
 const (
 	// MaxPageLoss bounds the extension of a timeout, so that a run on a host that pages this slowly moves to another.
 	MaxPageLoss = time.Minute
-	// maxBlockedTime frees the slot and the token of a caller, which its callee may need.
+	// maxBlockedTime frees the slot and the permit of a caller, which its callee may need.
 	maxBlockedTime = time.Minute
 	// MinFaultLoss applies to pauses and abandoned calls, which a healthy cluster does not have. minRoutineLoss applies to the
 	// other waits, which every cold start and every busy host has.
@@ -20,8 +20,8 @@ const (
 	minLossAfterWrite = 250 * time.Millisecond
 	// A handler can watch its deadline, which no loss moves. One deadlineLossDivisor-th of its timeout is enough to fail it.
 	deadlineLossDivisor = 10
-	// finalAttempt is below the limit of attempts, so that a host that keeps losing time does not turn a function's own
-	// error into Platform.AttemptsExhausted.
+	// finalAttempt bounds provisional failures. It is below the limit of attempts, so that a host that keeps losing time does
+	// not turn a function's own timeout into Platform.AttemptsExhausted.
 	finalAttempt = 5
 )
 
@@ -52,7 +52,7 @@ type Failure struct {
 	Timeout     time.Duration
 	// IsTimeout is set if the run's clock has reached Timeout, and IsExit if the process has ended.
 	IsTimeout, IsExit bool
-	// Attempt is the number of runs that count against the limit of attempts.
+	// Attempt is the number of runs that count against the limit of attempts, or that have failed provisionally.
 	Attempt uint32
 	// AfterLastWrite is nil unless the run has written to the network, and made no call since.
 	AfterLastWrite *Interval

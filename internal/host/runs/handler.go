@@ -26,8 +26,10 @@ type handlerResult struct {
 	// hasSandboxFailed is set if a fault ended the run before the handler had a result, for example a signal.
 	hasSandboxFailed bool
 	// isFinal is wire.CompleteRequest.IsFinal.
-	isFinal   bool
-	pageStall time.Duration
+	isFinal bool
+	// isProvisional is wire.CompleteRequest.IsProvisional.
+	isProvisional bool
+	pageStall     time.Duration
 }
 
 func (r handlerResult) getFailure() string { return cmp.Or(r.FunctionError, r.httpError) }
@@ -121,6 +123,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		}
 	}
 	if failure.IsProvisional() {
+		result.isProvisional = !isTimeout // Only the limit of attempts bounds the reruns of a timeout.
 		err = fmt.Errorf("the function failed with %s after it had waited %s", result.getFailure(), failure)
 	}
 	return result, err

@@ -76,7 +76,9 @@ func TestErrorAfterLostTimeIsSavedOnlyFromTheFifthAttempt(t *testing.T) {
 	for name, run := range runsThatLostTime {
 		for _, run.functionError = range []string{"PaymentFailed", runtimeapi.ErrorTypeExit} {
 			for _, run.attempt = range []uint32{1, 4, 5, 6} {
-				require.Equal(t, run.attempt >= 5, run.isSaved(t), "%s: %+v", name, run)
+				outcome := run.getOutcome(t)
+				require.Equal(t, run.attempt >= 5, outcome.Result != nil, "%s: %+v", name, run)
+				require.Equal(t, run.attempt < 5, outcome.IsProvisional, "%s: %+v", name, run)
 			}
 		}
 	}

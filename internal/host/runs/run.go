@@ -97,7 +97,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 			t.config.Logger.Warn("run failed", "function", request.Run.Function, "invocation", request.Run.InvocationId, "error", err)
 		}
 		outcome.PlatformError = strings.ToValidUTF8(err.Error(), "\uFFFD")
-		outcome.HasWaitedForOrigin = t.delayRerun(ctx, r, request, result, err)
+		outcome.HasWaitedForOrigin, outcome.IsProvisional = t.delayRerun(ctx, r, request, result, err), result.isProvisional
 		// Each rerun would use an attempt to wait for the same callee. The loss of a sandbox is no evidence of that.
 		if caller != nil && !result.hasSandboxFailed {
 			outcome.AwaitedCalls = caller.ListUnansweredCalls()

@@ -13,14 +13,11 @@ import (
 
 	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/host/barrier"
-	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/network"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
+	"github.com/burst-runtime/burst/internal/machine/cpufeature"
 )
-
-// RootDirectory is the root file system's name in a snapshot directory.
-const RootDirectory = "root"
 
 // DefaultInitTimeout applies when Spec.InitTimeout is zero.
 const DefaultInitTimeout = 2 * time.Minute
@@ -72,7 +69,7 @@ func (m *Manager) Boot(ctx context.Context, directory string, spec Spec) (*Sandb
 
 // prepareBoot returns a sandbox, and the function that starts it, which must be called.
 func (m *Manager) prepareBoot(ctx context.Context, directory string, spec Spec, processID int) (s *Sandbox, start func(), err error) {
-	root, err := filepath.Abs(filepath.Join(directory, RootDirectory))
+	root, err := filepath.Abs(filepath.Join(directory, bundle.RootDirectory))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
@@ -44,7 +45,7 @@ func getCPUCount(memoryMB int) int {
 
 // hasCPUFiles is false for a snapshot whose function has seen the host's CPUs.
 func hasCPUFiles(snapshot fs.FS) bool {
-	_, err := fs.Stat(snapshot, RootDirectory+launcher.CPUInfoPath)
+	_, err := fs.Stat(snapshot, bundle.RootDirectory+launcher.CPUInfoPath)
 	return err == nil
 }
 

@@ -19,6 +19,7 @@ func (s *Sandbox) addCPUWait(meter *cpuwait.Meter, timeout time.Duration, stallT
 	}
 	if s.image != nil {
 		meter.SkipSamplesDuringSleep(min(runtimeapi.GetSampleInterval(timeout), maxUnsampledSleep), s.readCPUTime)
+		meter.OmitStatesAtTheEnds(s.supervisor.ReadTimes)
 	}
 	meter.Start(runtimeapi.GetFirstSampleDelay(timeout), s.readThreads, stallTime)
 	return func() time.Duration { return meter.GetExtension(timeout) + stallTime() }

@@ -29,7 +29,7 @@ func (c command) newEntry() *launcher.Entry {
 }
 
 func saveCommand(directory string, spec Spec) error {
-	saved, _, err := prepareRoot(filepath.Join(directory, RootDirectory), spec)
+	saved, _, err := prepareRoot(filepath.Join(directory, bundle.RootDirectory), spec)
 	if err != nil {
 		return err
 	}

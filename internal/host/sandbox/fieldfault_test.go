@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
-	"github.com/burst-runtime/burst/internal/host/cpufeature"
+	"github.com/burst-runtime/burst/internal/machine/cpufeature"
 )
 
 func TestCopiesNeverRepeatRandomValues(t *testing.T) {

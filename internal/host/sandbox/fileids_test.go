@@ -138,7 +138,7 @@ func TestExecWrapperStartsTheInterpreter(t *testing.T) {
 	require.ErrorContains(t, err, bundle.TaskRoot+"/wrapper")
 
 	script := "#!/bin/sh\nexport PAYMENT_MODE=live\nexec \"$@\"\n"
-	require.NoError(t, os.WriteFile(filepath.Join(directory, RootDirectory, bundle.TaskRoot, "wrapper"), []byte(script), 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, bundle.RootDirectory, bundle.TaskRoot, "wrapper"), []byte(script), 0o755))
 	_, err = sharedManager.Snapshot(t.Context(), directory, spec)
 	require.NoError(t, err)
 	require.Equal(t, "live", invoke[string](t, restore(t, openImage(t, sharedManager, directory)), `return os.environ["PAYMENT_MODE"]`))

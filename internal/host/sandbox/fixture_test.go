@@ -91,7 +91,7 @@ func (f runtimeFixture) newDirectory(t testing.TB) string {
 	root, err := f.getRoot()
 	require.NoError(t, err)
 	directory := t.TempDir()
-	output, err := exec.Command("cp", "-al", root, filepath.Join(directory, RootDirectory)).CombinedOutput()
+	output, err := exec.Command("cp", "-al", root, filepath.Join(directory, bundle.RootDirectory)).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return directory
 }

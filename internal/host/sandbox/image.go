@@ -12,12 +12,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
-	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/network"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 	"github.com/burst-runtime/burst/internal/host/threadstate"
+	"github.com/burst-runtime/burst/internal/machine/cpufeature"
 )
 
 // metadata is what a snapshot records beside the state of its process.
@@ -128,7 +129,7 @@ func (m *Manager) openImage(directory string, files fs.FS, edit func(*checkpoint
 	if checkpoint.HasLargeFiles(process.TemporaryFiles) {
 		largeFileDirectory = filepath.Join(directory, checkpoint.LargeFileDirectory)
 	}
-	image.mountsEntry = launcher.NewMountsEntry(filepath.Join(directory, RootDirectory), largeFileDirectory)
+	image.mountsEntry = launcher.NewMountsEntry(filepath.Join(directory, bundle.RootDirectory), largeFileDirectory)
 	image.mountsLock = make(chan struct{}, 1)
 	for _, mapping := range process.Mappings {
 		if mapping.Protection&unix.PROT_WRITE != 0 {

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
-	"github.com/burst-runtime/burst/internal/host/cpufeature"
+	"github.com/burst-runtime/burst/internal/machine/cpufeature"
 )
 
 // guardedBlock has 2 MiB of data and, where the kernel has them, guard pages at indexes 1 and 300.

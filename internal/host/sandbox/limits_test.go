@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 )
 
@@ -99,7 +100,7 @@ func TestSnapshotWithoutCPUFilesSeesTheHostsCPUs(t *testing.T) {
 	t.Parallel()
 	directory := python.snapshot(t)
 	for _, name := range []string{launcher.CPUInfoPath, launcher.StatPath, "sys"} {
-		require.NoError(t, os.RemoveAll(filepath.Join(directory, RootDirectory, name)))
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, bundle.RootDirectory, name)))
 	}
 	s := restore(t, openImage(t, sharedManager, directory))
 	assert.Equal(t, runtime.NumCPU(), invoke[int](t, s, "return len(os.sched_getaffinity(0))"))

@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
-	"github.com/burst-runtime/burst/internal/host/procfile"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 	"github.com/burst-runtime/burst/internal/host/sandbox/seccomp"
+	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 // Runtimes size their heaps and caches from the machine's memory, which they read with sysinfo or from

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/burst-runtime/burst/internal/host/procfile"
+	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 // The kernel charges inotify instances to the owner of a user namespace too. Reaching that limit would harm the machine.

@@ -236,6 +236,9 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 	cpuWait := cmp.Or(invocation.CPUWait, new(cpuwait.Meter))
 	invocation.StallTime = s.addCPUWait(cpuWait, invocation.Timeout, invocation.StallTime)
 	result, err := s.session.Invoke(ctx, invocation)
+	if err == nil && result.Reusable && result.BecameIdle == nil {
+		cpuWait.RecordEnd()
+	}
 	switch {
 	case err != nil:
 	case s.refreshOOMCause() == cgroup.OuterLimit:

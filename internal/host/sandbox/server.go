@@ -15,9 +15,9 @@ import (
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/httpadapter"
-	"github.com/burst-runtime/burst/internal/host/procfile"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/threadstate"
+	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 // This file runs a function that is an HTTP server. The adapter's first poll stands for the process's own.

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/cgroup"
-	"github.com/burst-runtime/burst/internal/host/procfile"
 	"github.com/burst-runtime/burst/internal/host/sandbox/seccomp"
+	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 // What a handler makes of a signal from outside its sandbox is not its result. The supervisor sees the

@@ -17,9 +17,9 @@ import (
 	"github.com/burst-runtime/burst/internal/host/barrier"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
-	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
+	"github.com/burst-runtime/burst/internal/machine/cpufeature"
 )
 
 const (
@@ -170,7 +170,7 @@ func (m *Manager) saveInitialization(ctx context.Context, directory string, spec
 func removeSnapshotFiles(directory string) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		if entry.Name() != RootDirectory {
+		if entry.Name() != bundle.RootDirectory {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
 		}
 	}

@@ -1,6 +1,6 @@
 package slots
 
-import "github.com/burst-runtime/burst/internal/scheduler/placement"
+import "github.com/burst-runtime/burst/internal/scheduling/placement"
 
 // isCapped reports whether a scheduler keeps the sandboxes of the group's function within its max concurrency.
 func (g *group) isCapped() bool { return g.version.GetConfig().GetMaxConcurrency() > 0 }

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/host/slots"
+	"github.com/burst-runtime/burst/internal/knownfailure"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // runWithShortCPU starts with one sandbox of versionA in its first run, which takes coldTime.
@@ -148,4 +150,17 @@ func TestExchangedSandboxStaysWarm(t *testing.T) {
 		require.False(t, isUsed(replay))
 		require.True(t, isUsed(f.claimRestored(3, versionA)))
 	})
+}
+
+// Only a start queue lets the scheduler refuse the arrivals behind it. See journal/cpu-overload.md.
+func TestSurgeOfAFunctionWithoutAFinishedRunIsReportedWhileTheCPUsAreShort(t *testing.T) {
+	var queues []*wire.StartQueue
+	runWithShortCPU(t, 0, func(f *fixture, _ *slots.Claim[*fakeSandbox], _ *atomic.Bool) {
+		for id := range uint64(9) {
+			require.NotNil(t, f.Claim(id+2, versionA))
+		}
+		synctest.Wait()
+		queues = f.ListStartQueues()
+	})
+	knownfailure.Expect(t, "a function without a finished run starts late under overload", func(t require.TestingT) { require.NotEmpty(t, queues) })
 }

@@ -35,10 +35,10 @@ const (
 	// maxUnusedCount bounds the open versions that have no sandbox.
 	maxUnusedCount = 32
 	unusedTimeout  = 2 * time.Minute
-	// Each start, up to maxCreditedStarts, postpones a version's eviction by startCredit, so that
+	// Each start, up to maxCountedStarts, postpones a version's eviction by retentionPerStart, so that
 	// one-off versions displace each other first.
-	startCredit       = 10 * time.Second
-	maxCreditedStarts = 60
+	retentionPerStart = 10 * time.Second
+	maxCountedStarts  = 60
 )
 
 var errClosed = errors.New("version was closed")
@@ -207,7 +207,7 @@ func (c *Cache) EvictUnused(now time.Time) {
 	c.mutex.Lock()
 	unused := c.listUnusedLocked()
 	evictedCount := max(0, len(unused)-maxUnusedCount)
-	for evictedCount < len(unused) && now.Sub(unused[evictedCount].getCreditedTime()) > unusedTimeout {
+	for evictedCount < len(unused) && now.Sub(unused[evictedCount].getWeightedUseTime()) > unusedTimeout {
 		evictedCount++
 	}
 	c.mutex.Unlock()
@@ -224,7 +224,7 @@ func (c *Cache) listUnusedLocked() (unused []*entry) {
 			unused = append(unused, e)
 		}
 	}
-	slices.SortFunc(unused, func(a, b *entry) int { return a.getCreditedTime().Compare(b.getCreditedTime()) })
+	slices.SortFunc(unused, func(a, b *entry) int { return a.getWeightedUseTime().Compare(b.getWeightedUseTime()) })
 	return unused
 }
 

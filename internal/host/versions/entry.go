@@ -62,8 +62,8 @@ func newEntry(cache *Cache, version *wire.Version) *entry {
 	return e
 }
 
-func (e *entry) getCreditedTime() time.Time {
-	return e.lastUsedAt.Add(time.Duration(min(e.startCount, maxCreditedStarts)) * startCredit)
+func (e *entry) getWeightedUseTime() time.Time {
+	return e.lastUsedAt.Add(time.Duration(min(e.startCount, maxCountedStarts)) * retentionPerStart)
 }
 
 // waitFor waits until stage is closed. The caller holds a reference.

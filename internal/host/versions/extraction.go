@@ -128,8 +128,8 @@ func (e *entry) isExtracted() bool {
 }
 
 // extractDataFiles must follow claimExtraction.
-func (e *entry) extractDataFiles(ctx context.Context, isAwaited bool) error {
-	return e.volume.Extract(ctx, e.dataFiles, isAwaited, func() error {
+func (e *entry) extractDataFiles(ctx context.Context, filledRanges []manifest.Range, isAwaited bool) error {
+	return e.volume.Extract(ctx, e.dataFiles, filledRanges, isAwaited, func() error {
 		if e.cache.config.MeasureMachineRoom() < 0 {
 			return errNoMemory
 		}

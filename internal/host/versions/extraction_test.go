@@ -114,17 +114,22 @@ func (f *extractionFixture) listExtractedFiles() (paths []string) {
 	return paths
 }
 
-// waitExtracted runs the host's maintenance until exactly the expected versions are extracted.
+// waitExtracted runs the host's maintenance until exactly the expected versions are extracted, before and after one pass. A pass
+// during which a file is completed takes its memory for free, because this fixture counts a file only from then on.
 func (f *extractionFixture) waitExtracted(expected ...testVersion) {
 	f.Helper()
-	f.waitUntil(func() bool {
-		f.EvictUnused(time.Now())
+	areExtracted := func() bool {
 		for _, version := range expected {
 			if e := f.getEntry(version); e == nil || !isClosed(e.installed) || !e.isExtracted() {
 				return false
 			}
 		}
 		return len(f.listExtractedFiles()) == len(expected)
+	}
+	f.waitUntil(func() bool {
+		wereExtracted := areExtracted()
+		f.EvictUnused(time.Now())
+		return wereExtracted && areExtracted()
 	})
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/scheduler/placement"
+	"github.com/burst-runtime/burst/internal/scheduling/placement"
 )
 
 // A cache without room must not keep the cluster from being fully replicated for ever.

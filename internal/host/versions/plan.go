@@ -11,7 +11,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/cache"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
-	"github.com/burst-runtime/burst/internal/scheduler/placement"
+	"github.com/burst-runtime/burst/internal/scheduling/placement"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

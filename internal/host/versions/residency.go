@@ -197,14 +197,14 @@ func (e *entry) fillCaches(ctx context.Context, ranking manifest.Ranking, priori
 // sandbox, which an extraction cannot help, the page cache gets all ranges, and gets them first.
 func (e *entry) install(ctx context.Context, ranges []manifest.Range, isAwaited bool) error {
 	defer e.releaseUnwrittenClaim()
-	extract := func() error {
+	extract := func(filledRanges []manifest.Range) error {
 		if e.hasNoExtractionRoom = !e.isExtracted() && !e.cache.claimExtraction(e); e.hasNoExtractionRoom {
 			return nil
 		}
-		return e.extractDataFiles(ctx, isAwaited)
+		return e.extractDataFiles(ctx, filledRanges, isAwaited)
 	}
 	if !isAwaited && e.sandboxCount.Load() == 0 {
-		if err := extract(); err != nil {
+		if err := extract(nil); err != nil {
 			return err
 		}
 	}
@@ -212,10 +212,11 @@ func (e *entry) install(ctx context.Context, ranges []manifest.Range, isAwaited 
 		ranges = e.removeDataRanges(ranges)
 	}
 	chunkSize := int64(e.volume.Manifest().ChunkSize())
-	if err := e.volume.Fill(ctx, ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize], isAwaited); err != nil {
+	ranges = ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize]
+	if err := e.volume.Fill(ctx, ranges, isAwaited); err != nil {
 		return err
 	}
-	return extract()
+	return extract(ranges)
 }
 
 // storeSmallState brings the state of a small version to the disk cache, so that even the first invocation in

@@ -4,7 +4,6 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// callTimeout bounds the try on one path. It exceeds a failover of the catalog.
+// callTimeout bounds a forwarded call. It exceeds a failover of the catalog.
 const callTimeout = time.Second
 
 // Config is a node's view of the cluster.
@@ -43,22 +42,4 @@ func (s server) ListOutdated(ctx context.Context, request *wire.OutdatedRequest)
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return router.CallMethod(ctx, s.router, router.CatalogGroup, wire.NewVersionAgeClient, wire.VersionAgeClient.ListOutdated, request)
-}
-
-// ListOutdated asks the catalog's leader: directly, and then through each scheduler of the host's cell.
-func ListOutdated(ctx context.Context, config Config, request *wire.OutdatedRequest) (*wire.OutdatedResponse, error) {
-	response, directErr := server{router: config.Router}.ListOutdated(ctx, request)
-	if directErr == nil {
-		return response, nil
-	}
-	errs, view := []error{directErr}, config.Members.View()
-	for _, scheduler := range view.ListRelays(view.MemberByEpoch(request.HostEpoch).GetCell(), config.Endpoint.Address()) {
-		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-		response, err := wire.NewRunRelayClient(config.Endpoint.Conn(scheduler.Address, transport.ClassControl)).ListOutdated(callCtx, request)
-		if cancel(); err == nil {
-			return response, nil
-		}
-		errs = append(errs, err)
-	}
-	return nil, errors.Join(errs...)
 }

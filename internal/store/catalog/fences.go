@@ -4,10 +4,31 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/burst-runtime/burst/internal/fence"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+// expireHosts ends the epochs of overdue hosts, unless this leader is cut off from the shards or has just been: the hosts may
+// then be running on the shards' extensions, and get a whole lease to reach it again. Calls must not overlap.
+func (l *leader) expireHosts(overdue []*wire.Member, probeFailedAt *time.Time) error {
+	timeout := l.config.LeaseDuration / 2
+	ctx, cancel := context.WithTimeout(l.termCtx, timeout)
+	defer cancel()
+	if err := fence.Probe(ctx, l.config.Router); err != nil {
+		*probeFailedAt = time.Now()
+		return err
+	}
+	// A partition can have healed as late as one timeout after the last failure.
+	if time.Since(*probeFailedAt) < timeout+l.config.LeaseDuration {
+		return nil
+	}
+	if expired := l.leases.takeExpired(overdue, time.Now()); len(expired) > 0 {
+		return l.endHostEpochs(expired)
+	}
+	return nil
+}
 
 // endHostEpochs ends the epochs of hosts that may be alive, once no shard's extension can keep them running.
 func (l *leader) endHostEpochs(hosts []*wire.Member) error {

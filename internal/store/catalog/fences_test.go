@@ -27,3 +27,18 @@ func TestSilentHostsEpochEndsOnlyAfterTheShardsHaveFencedIt(t *testing.T) {
 	require.Contains(t, verdict.FencedEpochs, host.epoch)
 	require.NotContains(t, verdict.FencedEpochs, gateway.epoch+1)
 }
+
+func TestHostKeepsItsEpochWhileTheCatalogReachesNeitherItNorTheShards(t *testing.T) {
+	f := startFixture(t, time.Second)
+	host, gateway := f.startHost("a"), f.startMember("b", &wire.Member{Role: wire.Role_ROLE_GATEWAY})
+	f.ledger.update(func() { f.ledger.isFenceDown = true })
+	host.endpoint.SetIsolated(true)
+	f.waitUntil(func() bool { return !host.lease.State().Valid })
+	// The end of this later lease shows that the host's is overdue.
+	gateway.endpoint.SetIsolated(true)
+	f.waitUntil(func() bool { return f.members.View().IsEpochEnded(gateway.epoch) })
+
+	host.endpoint.SetIsolated(false)
+	f.waitUntil(func() bool { return host.lease.State().Valid || host.lease.State().Epoch != host.epoch })
+	require.Equal(t, host.epoch, host.lease.State().Epoch)
+}

@@ -14,9 +14,9 @@ import (
 
 	"github.com/burst-runtime/burst/internal/fence"
 	"github.com/burst-runtime/burst/internal/fence/fencetest"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
-	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/transport"

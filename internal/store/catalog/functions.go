@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/host/cpufeature"
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
+	"github.com/burst-runtime/burst/internal/machine/cpufeature"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -40,7 +40,7 @@ func (s *state) beginDeploy(store kv.ReadWriter, request *wire.BeginDeployReques
 }
 
 func (s *state) renewIntent(store kv.ReadWriter, id uint64, unixMs int64) outcome {
-	if s.intents.rows[id].GetFunction() != BackupIntentName {
+	if s.intents.rows[id].GetFunction() != wire.BackupIntentName {
 		return outcome{err: newEndedIntentError(id)}
 	}
 	intent := s.intents.copyRow(id)

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
-	"github.com/burst-runtime/burst/internal/host/cpufeature"
+	"github.com/burst-runtime/burst/internal/machine/cpufeature"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -172,7 +172,7 @@ func TestPrewarmIsStoredOnlyForALaterTime(t *testing.T) {
 func TestBackupIntentKeepsDeletedVersions(t *testing.T) {
 	f := startFixture(t, longLease)
 	f.waitUntil(func() bool { return mustCall(f, wire.CatalogClient.BeginChange, &wire.Change{}).Id != 0 })
-	intent := mustCall(f, wire.CatalogClient.BeginDeploy, &wire.BeginDeployRequest{Function: BackupIntentName})
+	intent := mustCall(f, wire.CatalogClient.BeginDeploy, &wire.BeginDeployRequest{Function: wire.BackupIntentName})
 	f.deploy(1)
 	mustCall(f, wire.CatalogClient.DeleteFunction, &wire.VersionKey{Function: functionName})
 	mustCall(f, wire.CatalogClient.RenewIntent, intent)

@@ -175,16 +175,32 @@ func (t *leaseTable) takeExpired(members []*wire.Member, now time.Time) (expired
 	if now.Before(t.congestedUntil) {
 		cutoff = now.Add(-congestedExtraLeases * t.duration)
 	}
-	for _, member := range members {
-		deadline, found := t.deadlines[member.Epoch]
-		if !found {
-			t.deadlines[member.Epoch] = t.getDeadline(now)
-		} else if cutoff.After(deadline) && now.After(t.graceUntil) {
-			t.expired[member.Epoch] = struct{}{}
-			expired = append(expired, member)
-		}
+	if expired = t.listOverdueLocked(members, now, cutoff); !now.After(t.graceUntil) {
+		return nil
+	}
+	for _, member := range expired {
+		t.expired[member.Epoch] = struct{}{}
 	}
 	return expired
+}
+
+// listOverdue returns the members whose deadline has passed. They can still be renewed.
+func (t *leaseTable) listOverdue(members []*wire.Member, now time.Time) []*wire.Member {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.listOverdueLocked(members, now, now)
+}
+
+// listOverdueLocked gives a whole lease to each member that has no deadline yet.
+func (t *leaseTable) listOverdueLocked(members []*wire.Member, now, cutoff time.Time) (overdue []*wire.Member) {
+	for _, member := range members {
+		if deadline, found := t.deadlines[member.Epoch]; !found {
+			t.deadlines[member.Epoch] = t.getDeadline(now)
+		} else if cutoff.After(deadline) {
+			overdue = append(overdue, member)
+		}
+	}
+	return overdue
 }
 
 // forgetEnded drops the epochs that are no longer live.
@@ -209,8 +225,10 @@ func (l *leader) expireLeases() {
 	// The checks go on while the shards are awaited, or they would look like a stall of this leader.
 	var fencing errgroup.Group
 	fencing.SetLimit(1)
-	defer fencing.Wait() //nolint:errcheck // A later check or leader repeats what has failed.
-	changed, members := l.state.membersChanged.getChannel(), l.state.listMembers()
+	defer fencing.Wait()        //nolint:errcheck // A later check or leader repeats what has failed.
+	var probeFailedAt time.Time // only the task of fencing uses it
+	changed := l.state.membersChanged.getChannel()
+	hosts, others := splitHosts(l.state.listMembers())
 	for {
 		select {
 		case <-ticker.C:
@@ -219,23 +237,29 @@ func (l *leader) expireLeases() {
 		}
 		select {
 		case <-changed:
-			changed, members = l.state.membersChanged.getChannel(), l.state.listMembers()
+			changed = l.state.membersChanged.getChannel()
+			hosts, others = splitHosts(l.state.listMembers())
 			l.leases.forgetEnded(l.state.isEpochLive)
 		default:
 		}
-		var hosts, others []*wire.Member
-		for _, member := range l.leases.takeExpired(members, time.Now()) {
-			if member.Role == wire.Role_ROLE_HOST {
-				hosts = append(hosts, member)
-			} else {
-				others = append(others, member)
-			}
+		now := time.Now()
+		expired := l.leases.takeExpired(others, now)
+		if overdue := l.leases.listOverdue(hosts, now); len(overdue) > 0 {
+			fencing.TryGo(func() error { return l.expireHosts(overdue, &probeFailedAt) })
 		}
-		if len(hosts) > 0 {
-			fencing.TryGo(func() error { return l.endHostEpochs(hosts) })
-		}
-		_ = l.endEpochs(others, "lease_expired") // The next check repeats it.
+		_ = l.endEpochs(expired, "lease_expired") // The next check repeats it.
 	}
+}
+
+func splitHosts(members []*wire.Member) (hosts, others []*wire.Member) {
+	for _, member := range members {
+		if member.Role == wire.Role_ROLE_HOST {
+			hosts = append(hosts, member)
+		} else {
+			others = append(others, member)
+		}
+	}
+	return hosts, others
 }
 
 // endEpochsIfRefusing ends the epochs of the gateway and scheduler at address if its port refuses

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -22,7 +22,7 @@ func (s *state) register(store kv.ReadWriter, command *wire.CatalogCommand_Regis
 	member := request.Member
 	if holder := s.findNameHolderLocked(member); holder != nil {
 		switch {
-		case holder.Token == request.Token:
+		case holder.Nonce == request.Nonce:
 			return outcome{member: holder.Member}
 		case isExclusive:
 			return outcome{err: newNameInUseError(holder.Member)}

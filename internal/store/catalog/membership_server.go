@@ -37,7 +37,7 @@ func (s server) Register(ctx context.Context, request *wire.RegisterRequest) (*w
 		return nil, err
 	}
 	// Apply checks this again. Checking it here keeps a duplicate's retries out of the log.
-	if holder := s.state.findNameHolder(member); holder != nil && holder.Token != request.Token {
+	if holder := s.state.findNameHolder(member); holder != nil && holder.Nonce != request.Nonce {
 		l.leases.recordContender(holder.Member.Epoch, member, time.Now())
 		return nil, cmp.Or(l.group.ConfirmLeader(ctx), newNameInUseError(holder.Member))
 	}

@@ -10,11 +10,7 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// BackupIntentName takes the place of the function in a backup's intent. While one is open, every retired
-// version stays a root, and so the catalog also keeps the record of every deleted function.
-const BackupIntentName = "(backup)"
-
-func isBackupIntent(intent *wire.CatalogIntent) bool { return intent.Function == BackupIntentName }
+func isBackupIntent(intent *wire.CatalogIntent) bool { return intent.Function == wire.BackupIntentName }
 
 // ListRoots also removes the expired intents and the retired versions that it leaves out.
 func (s server) ListRoots(ctx context.Context, _ *wire.Empty) (*wire.Roots, error) {

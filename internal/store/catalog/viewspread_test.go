@@ -20,7 +20,7 @@ func TestViewChangeIsNotSentToAllHostsAtOnce(t *testing.T) {
 	const hostCount, watcherCount = 1000, 30
 	f := startFixture(t, longLease)
 	register := func(index int) error {
-		request := &wire.RegisterRequest{Token: 1, Member: &wire.Member{Name: fmt.Sprint("host-", index), Address: f.endpoint.Address(), Role: wire.Role_ROLE_HOST}}
+		request := &wire.RegisterRequest{Nonce: 1, Member: &wire.Member{Name: fmt.Sprint("host-", index), Address: f.endpoint.Address(), Role: wire.Role_ROLE_HOST}}
 		_, err := router.CallMethod(t.Context(), f.router, router.CatalogGroup, wire.NewMembershipClient, wire.MembershipClient.Register, request)
 		return err
 	}

@@ -7,10 +7,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/change"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/router"
-	"github.com/burst-runtime/burst/internal/store/change"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
-	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -43,7 +43,9 @@ func (l *leader) ListBacklogItems(partition ledger.Partition, after ledger.Backl
 	}()
 }
 
-func (l *leader) ReserveEventStart() time.Duration { return l.service.pacer.reserveStart(l.Now()) }
+func (l *leader) ReserveEventStart(isLate bool) time.Duration {
+	return l.service.pacer.reserveStart(isLate, l.Now())
+}
 
 func (l *leader) AwaitBacklogProgress(request *wire.BacklogProgressRequest, done func(*wire.BacklogProgress)) {
 	go func() {

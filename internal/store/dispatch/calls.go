@@ -6,8 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
-	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -85,6 +85,10 @@ func (s *Service) serveGateway(stream *transport.Stream) {
 func (s *Service) postCalls(gateway *gatewayStream, batch *wire.LedgerCalls) {
 	calls, arrivalTime := make([]*call, 0, len(batch.Calls)), gateway.stream.GetArrivalTime()
 	for _, message := range batch.Calls {
+		if message.HasSeveralStores && s.config.Endpoint.IsSoleStore() {
+			gateway.stream.Send(&wire.LedgerReplies{Replies: []*wire.LedgerReply{{CallId: message.Id, State: stateNotLeader}}})
+			continue
+		}
 		if message.AppendJournal != nil {
 			s.postAppend(gateway, message)
 			continue
@@ -166,9 +170,7 @@ func (s *Service) startCall(c *call, queueDelayUs uint32) {
 		c.sendState(stateShed)
 	default:
 		submit.DecisionTimeoutUs -= min(queueDelayUs, timeoutUs)
-		if !submit.IsQueued && submit.CallDepth == 0 {
-			s.pacer.lastForegroundTime = s.loop.now
-		}
+		s.pacer.recordSubmit(!submit.IsQueued && submit.CallDepth == 0, s.loop.now)
 		c.leader.coordinator.Submit(submit, &c.Caller)
 		submit.Event = nil // The call outlives the event's part of the budget.
 	}

@@ -190,10 +190,10 @@ func (f *fixture) Place(_ *wire.PlaceRequest, done func(*wire.PlaceResponse)) {
 		done(&wire.PlaceResponse{RetryAfterMs: 70, RefusalReason: "full"})
 		return
 	}
-	done(&wire.PlaceResponse{Placement: &wire.Placement{Address: f.members.View().Hosts()[0].Address, HostEpoch: f.epoch.Load(), ReservationId: f.lastID.Add(1)}})
+	done(&wire.PlaceResponse{Credit: &wire.Credit{Address: f.members.View().Hosts()[0].Address, HostEpoch: f.epoch.Load(), ReservationId: f.lastID.Add(1)}})
 }
 
-func (*fixture) Cancel(*wire.Placement) {}
+func (*fixture) Cancel(*wire.Credit) {}
 
 func callLedger[Request, Response any](
 	f *fixture, shard uint32, method func(wire.LedgerClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
@@ -357,7 +357,7 @@ func TestNewLeaderAcknowledgesAnOutcomeThatHasCommitted(t *testing.T) {
 	}
 }
 
-func TestOneTokenMovesBetweenShardsAndSurvivesItsOwner(t *testing.T) {
+func TestOnePermitMovesBetweenShardsAndSurvivesItsOwner(t *testing.T) {
 	f := startFixture(t, 0, 1)
 	require.Equal(t, statusAccepted, f.submit("first", nil, false).Status)
 	f.cluster.Kill(f.cluster.Leader(f.router.ShardFor(testFunction, "")))

@@ -7,9 +7,9 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/dispatch/bytebudget"
-	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -82,33 +82,33 @@ func (l *leader) Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse
 			l.service.stages.place.Observe(l.Now().Sub(startTime).Seconds())
 			if l.isCurrent() {
 				done(response)
-			} else if placement := response.GetPlacement(); placement != nil {
-				l.CancelReservation(placement)
+			} else if credit := response.GetCredit(); credit != nil {
+				l.CancelReservation(credit)
 			}
 		})
 	})
 }
 
-func (l *leader) CancelReservation(placement *wire.Placement) {
-	l.service.config.Placer.Cancel(placement)
+func (l *leader) CancelReservation(credit *wire.Credit) {
+	l.service.config.Placer.Cancel(credit)
 }
 
-// A pool of tokens has one call in flight, however many invocations wait, so these calls have a goroutine each.
+// A pool of permits has one call in flight, however many invocations wait, so these calls have a goroutine each.
 
-func (l *leader) AcquireTokens(request *wire.AcquireTokensRequest, done func(*wire.TokenGrant)) {
+func (l *leader) AcquirePermits(request *wire.AcquirePermitsRequest, done func(*wire.PermitGrant)) {
 	go func() {
 		startTime := time.Now()
-		var grant *wire.TokenGrant
+		var grant *wire.PermitGrant
 		if l.service.config.Router.WaitReady(l.ctx) == nil {
 			request.OwnerShard = l.service.config.Router.ShardFor(request.Function, "")
 			grant = callShard(l, request.OwnerShard, acquireTimeout, wire.LedgerClient.AcquireTokens, request)
 		}
-		l.service.stages.acquireTokens.Observe(time.Since(startTime).Seconds())
+		l.service.stages.acquirePermits.Observe(time.Since(startTime).Seconds())
 		l.post(func() { done(grant) })
 	}()
 }
 
-func (l *leader) RecallTokens(request *wire.RecallTokensRequest, done func(*wire.TokenHolding)) {
+func (l *leader) RecallPermits(request *wire.RecallPermitsRequest, done func(*wire.PermitHolding)) {
 	go func() {
 		statement := callShard(l, request.Shard, recallTimeout, wire.LedgerClient.RecallTokens, request)
 		l.post(func() { done(statement) })

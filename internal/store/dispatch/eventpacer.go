@@ -1,11 +1,18 @@
 package dispatch
 
-import "time"
+import (
+	"time"
 
-// Short events can drain a backlog as fast as a store's processors allow, and every synchronous request would then queue behind
-// their commits. While there are such requests, events therefore take only the time up to targetUtilization.
-// journal/durable-queue.md has the figures.
+	"github.com/burst-runtime/burst/internal/scheduling/decay"
+)
+
+// Short events can drain a backlog as fast as a store's processors allow. Every synchronous request would then wait for their commits, and
+// for the batching that their rate turns on. While there are such requests, a store therefore starts events only catchUpRate faster than
+// it gets submits, and only up to targetUtilization. journal/durable-queue.md has the figures.
 const (
+	// catchUpRate is in starts per second. With their two commands each, it keeps a quiet store's rounds unbatched.
+	catchUpRate       = 100
+	submitRateWindow  = time.Second
 	targetUtilization = 0.5
 	// foregroundWindow is how long after a synchronous request events are paced.
 	foregroundWindow = 5 * time.Second
@@ -20,6 +27,9 @@ const (
 type eventPacer struct {
 	getUtilization     func() float64
 	lastForegroundTime time.Time
+	submits            decay.Sum
+	// hasLateEvent is set if an event that risks expiry has been reserved since adjustedAt. catchUpRate does not apply then.
+	hasLateEvent bool
 
 	rate float64
 	// startCount counts the reservations since adjustedAt. nextStart follows the last of them.
@@ -27,8 +37,16 @@ type eventPacer struct {
 	adjustedAt, nextStart time.Time
 }
 
+// recordSubmit counts queued submits too, so a steady flow of events builds no backlog.
+func (p *eventPacer) recordSubmit(isForeground bool, now time.Time) {
+	if p.submits.Add(1, submitRateWindow, now); isForeground {
+		p.lastForegroundTime = now
+	}
+}
+
 // reserveStart returns how long after now the caller may start one event.
-func (p *eventPacer) reserveStart(now time.Time) time.Duration {
+func (p *eventPacer) reserveStart(isLate bool, now time.Time) time.Duration {
+	p.hasLateEvent = p.hasLateEvent || isLate
 	isPacing := now.Sub(p.lastForegroundTime) < foregroundWindow
 	if elapsed := now.Sub(p.adjustedAt); elapsed >= pacingInterval {
 		factor := rateIncrease
@@ -40,7 +58,10 @@ func (p *eventPacer) reserveStart(now time.Time) time.Duration {
 		if isPacing {
 			usedRate = min(p.rate, 2*usedRate)
 		}
-		p.rate, p.startCount, p.adjustedAt = max(minEventRate, factor*usedRate), 0, now
+		if p.rate = max(minEventRate, factor*usedRate); !p.hasLateEvent {
+			p.rate = min(p.rate, catchUpRate+p.submits.GetRate(submitRateWindow, now))
+		}
+		p.startCount, p.adjustedAt, p.hasLateEvent = 0, now, false
 	}
 	if p.startCount++; !isPacing {
 		return 0

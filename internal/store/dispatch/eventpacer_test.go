@@ -20,12 +20,39 @@ func TestEventsTakeOnlyTheProcessorTimeThatSynchronousRequestsLeave(t *testing.T
 			}
 			startTime, count := now, 0
 			for ; now.Sub(startTime) < pacingInterval; count++ {
-				now = now.Add(max(pacer.reserveStart(now), time.Second/maxRate))
+				now = now.Add(max(pacer.reserveStart(true, now), time.Second/maxRate))
 			}
 			if rate = float64(count) / now.Sub(startTime).Seconds(); interval >= 100 {
 				total += rate
 			}
 		}
 		require.InEpsilon(t, phase.expectedRate, total/100, 0.2, "%+v", phase)
+	}
+}
+
+func TestBacklogDrainsLittleFasterThanSubmitsArrive(t *testing.T) {
+	const maxRate = 10_000
+	now, pacer := time.Unix(1e9, 0), &eventPacer{getUtilization: func() float64 { return 0 }}
+	for _, phase := range []struct {
+		foregroundRate, queuedRate, expectedRate float64
+		isLate                                   bool
+	}{
+		{0, 0, maxRate, false}, {10, 0, catchUpRate + 10, false}, {10, 1000, catchUpRate + 1010, false}, {3000, 0, catchUpRate + 3000, false},
+		{10, 0, maxRate, true}, {10, 0, catchUpRate + 10, false}, {0, 1000, maxRate, false},
+	} {
+		const warmupTime, measuredTime = 10 * time.Second, 10 * time.Second
+		startTime, startCount, foregroundCount, queuedCount := now, 0, 0.0, 0.0
+		for elapsed := time.Duration(0); elapsed < warmupTime+measuredTime; elapsed = now.Sub(startTime) {
+			for ; foregroundCount < phase.foregroundRate*elapsed.Seconds(); foregroundCount++ {
+				pacer.recordSubmit(true, now)
+			}
+			for ; queuedCount < phase.queuedRate*elapsed.Seconds(); queuedCount++ {
+				pacer.recordSubmit(false, now)
+			}
+			if now = now.Add(max(pacer.reserveStart(phase.isLate, now), time.Second/maxRate)); elapsed >= warmupTime {
+				startCount++
+			}
+		}
+		require.InEpsilon(t, phase.expectedRate, float64(startCount)/measuredTime.Seconds(), 0.05, "%+v", phase)
 	}
 }

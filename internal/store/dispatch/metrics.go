@@ -12,7 +12,7 @@ import (
 
 // stageMetrics times the steps of an invocation.
 type stageMetrics struct {
-	queue, acquireTokens, place, commitAccept, commitResult, commitOther, confirm prometheus.Observer
+	queue, acquirePermits, place, commitAccept, commitResult, commitOther, confirm prometheus.Observer
 }
 
 func newStageMetrics(registerer prometheus.Registerer) *stageMetrics {
@@ -22,13 +22,13 @@ func newStageMetrics(registerer prometheus.Registerer) *stageMetrics {
 		Buckets: coordinator.LatencyBuckets,
 	}, []string{"stage"})
 	return &stageMetrics{
-		queue:         stages.WithLabelValues("queue"),
-		acquireTokens: stages.WithLabelValues("acquire_tokens"),
-		place:         stages.WithLabelValues("place"),
-		commitAccept:  stages.WithLabelValues("commit_accept"),
-		commitResult:  stages.WithLabelValues("commit_result"),
-		commitOther:   stages.WithLabelValues("commit_other"),
-		confirm:       stages.WithLabelValues("confirm_leader"),
+		queue:          stages.WithLabelValues("queue"),
+		acquirePermits: stages.WithLabelValues("acquire_permits"),
+		place:          stages.WithLabelValues("place"),
+		commitAccept:   stages.WithLabelValues("commit_accept"),
+		commitResult:   stages.WithLabelValues("commit_result"),
+		commitOther:    stages.WithLabelValues("commit_other"),
+		confirm:        stages.WithLabelValues("confirm_leader"),
 	}
 }
 

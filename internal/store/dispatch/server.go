@@ -78,20 +78,20 @@ func (s *server) GetActivity(context.Context, *wire.Empty) (*wire.ActivityReport
 	return s.service.activity.ReportRecent(), nil
 }
 
-func (s *server) AcquireTokens(ctx context.Context, request *wire.AcquireTokensRequest) (*wire.TokenGrant, error) {
+func (s *server) AcquireTokens(ctx context.Context, request *wire.AcquirePermitsRequest) (*wire.PermitGrant, error) {
 	l, err := s.service.getLeader(request.OwnerShard)
 	if err != nil {
 		return nil, err
 	}
-	return askLeader(ctx, l, func(reply func(*wire.TokenGrant)) { l.coordinator.GrantTokens(request, reply) })
+	return askLeader(ctx, l, func(reply func(*wire.PermitGrant)) { l.coordinator.GrantPermits(request, reply) })
 }
 
-func (s *server) RecallTokens(ctx context.Context, request *wire.RecallTokensRequest) (*wire.TokenHolding, error) {
+func (s *server) RecallTokens(ctx context.Context, request *wire.RecallPermitsRequest) (*wire.PermitHolding, error) {
 	l, err := s.service.getLeader(request.Shard)
 	if err != nil {
 		return nil, err
 	}
-	return askLeader(ctx, l, func(reply func(*wire.TokenHolding)) { reply(l.coordinator.RecallTokens(request)) })
+	return askLeader(ctx, l, func(reply func(*wire.PermitHolding)) { reply(l.coordinator.RecallPermits(request)) })
 }
 
 func (s *server) CheckCall(ctx context.Context, request *wire.CheckCallRequest) (*wire.CallStatus, error) {

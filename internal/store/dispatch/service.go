@@ -24,12 +24,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/burst-runtime/burst/internal/activity"
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/fence"
-	"github.com/burst-runtime/burst/internal/host/cpuload"
+	"github.com/burst-runtime/burst/internal/machine/cpuload"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
-	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
 	"github.com/burst-runtime/burst/internal/store/dispatch/bytebudget"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/ledger"
@@ -46,13 +46,13 @@ const (
 )
 
 // gatewayStreamOptions has room for a small result for each of thousands of waiting calls.
-var gatewayStreamOptions = transport.StreamOptions{MaxPendingBytes: 256 << 20, IsLossless: true, FlushInterval: transport.BatchInterval, MaxDeferral: time.Second}
+var gatewayStreamOptions = transport.StreamOptions{MaxPendingBytes: 256 << 20, IsLossless: true, FlushInterval: transport.BatchInterval, MaxDeferral: time.Second, HasShortRetransmissions: true}
 
 // Placer reserves slots. No method blocks.
 type Placer interface {
 	// Place calls done once, before it returns or on any goroutine, with nil if no scheduler answered.
 	Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse))
-	Cancel(placement *wire.Placement)
+	Cancel(credit *wire.Credit)
 }
 
 // Config configures a Service. Zero values of the fields after Placer select the defaults.

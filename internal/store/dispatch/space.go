@@ -31,7 +31,7 @@ const (
 	// 1/anonymousShareDivisor of the available space, so that they cannot use it up by failing together.
 	anonymousShareDivisor = 2
 	// A public URL stops when a function that it can reach holds urlShareFactor times the available space. Its requests in
-	// flight cannot bring that above maxURLShareFactor, which leaves the rest of the share to callers with a token.
+	// flight cannot bring that above maxURLShareFactor, which leaves the rest of the share to callers with a permit.
 	urlShareFactor, maxURLShareFactor = 8, 12
 	// reportedShareFactor leaves room for the expected results, of which a store knows only a part.
 	reportedShareFactor = urlShareFactor / 2

@@ -82,7 +82,7 @@ func TestCallsCannotTakeTheSpaceOfOtherFunctions(t *testing.T) {
 	}
 }
 
-func TestPublicURLStopsBeforeCallersWithAToken(t *testing.T) {
+func TestPublicURLStopsBeforeCallersWithAPermit(t *testing.T) {
 	l := &leader{shard: &shard{service: &Service{}, ledger: ledger.New()}}
 	version := &wire.Version{Function: "shop", Config: &wire.FunctionConfig{AllowInvoke: []string{"invoice"}, Url: &wire.FunctionURL{IsPublic: true}}}
 	l.ledger.Apply(ledgertest.State{}, &wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: &wire.SetFunctionRequest{Version: version}}})

@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -94,11 +94,11 @@ func (l *Ledger) listBacklogSummaries(state kv.Reader, request *wire.ListInvocat
 	for _, partition := range l.ListPartitions(request.Function) {
 		scanPartition(state, partition, BacklogItem{}, func(item BacklogItem, arrivalUnixNs int64) bool {
 			summary := &wire.InvocationSummary{InvocationId: item.InvocationID, ArrivalUnixNs: arrivalUnixNs, IsUnfinished: true}
-			if arrivalUnixNs >= request.SinceUnixNs && (request.After == nil || CompareSummaries(request.After, summary) < 0) {
+			if arrivalUnixNs >= request.SinceUnixNs && (request.After == nil || wire.CompareSummaries(request.After, summary) < 0) {
 				summaries = append(summaries, summary)
 			}
 			if len(summaries) > 2*int(request.Limit) {
-				slices.SortFunc(summaries, CompareSummaries)
+				slices.SortFunc(summaries, wire.CompareSummaries)
 				summaries = summaries[:request.Limit]
 			}
 			return true
@@ -223,7 +223,7 @@ func (l *Ledger) applyEnqueue(state kv.ReadWriter, enqueue *wire.LedgerCommand_E
 	return Outcome{Record: record}
 }
 
-// applyPromote leaves the record in the backlog if it is cancelled, paused or without a version, or if the leader took no token for the present cap.
+// applyPromote leaves the record in the backlog if it is cancelled, paused or without a version, or if the leader took no permit for the present cap.
 func (l *Ledger) applyPromote(state kv.ReadWriter, promote *wire.LedgerCommand_Promote) Outcome {
 	key := GetRunKey(promote.Run)
 	current := l.findInvocation(state, key)

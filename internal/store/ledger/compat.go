@@ -34,14 +34,14 @@ func convertRetry(retry *wire.LedgerCommand_Retry) *wire.LedgerCommand_Move {
 
 func getState(record *wire.LedgerRecord) wire.RecordState {
 	if record.State == wire.RecordState_RECORD_STATE_UNSPECIFIED {
-		return selectState(record, record.NeedsToken)
+		return selectState(record, record.NeedsPermit)
 	}
 	return record.State
 }
 
-// setNeedsToken is how a Move without a version changes the state.
-func setNeedsToken(record *wire.LedgerRecord, move *wire.LedgerCommand_Move) {
-	record.NeedsToken = record.NeedsToken && move.Slot == nil || move.RetryUnixNs != 0
+// setNeedsPermit is how a Move without a version changes the state.
+func setNeedsPermit(record *wire.LedgerRecord, move *wire.LedgerCommand_Move) {
+	record.NeedsPermit = record.NeedsPermit && move.Slot == nil || move.RetryUnixNs != 0
 }
 
 // convertRecord gives a record, which may be nil, a state and settings that fit into a message. The stored one is unchanged.

@@ -3,7 +3,7 @@ package ledger
 import (
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

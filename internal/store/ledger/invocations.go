@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -20,8 +20,8 @@ func (l *Ledger) ListRecords() []*wire.LedgerRecord {
 	return records
 }
 
-// HoldsToken reports whether a record counts against its function's cap.
-func HoldsToken(record *wire.LedgerRecord) bool {
+// HoldsPermit reports whether a record counts against its function's cap.
+func HoldsPermit(record *wire.LedgerRecord) bool {
 	state := getState(record)
 	return state == wire.RecordState_RECORD_STATE_ASSIGNED || state == wire.RecordState_RECORD_STATE_UNPLACED
 }
@@ -54,7 +54,7 @@ func (l *Ledger) findInvocation(state kv.Getter, key Key) Outcome {
 }
 
 // applyAccept records nothing if the function is unknown, does not serve the caller or is paused for an arrival, or if a deploy
-// has set a cap for which the leader took no token.
+// has set a cap for which the leader took no permit.
 func (l *Ledger) applyAccept(state kv.ReadWriter, commandVersion uint32, accept *wire.LedgerCommand_Accept) Outcome {
 	record := accept.Record
 	key := GetRecordKey(record)
@@ -114,12 +114,12 @@ func (l *Ledger) applyMove(state kv.ReadWriter, commandVersion uint32, move *wir
 	record.Slot, record.AwaitedCalls = move.Slot, move.AwaitedCalls
 	record.IsAttemptRefundable = len(move.AwaitedCalls) > 0 && move.Rerun && !move.IsAttemptExempt
 	if commandVersion == 0 {
-		setNeedsToken(record, move)
+		setNeedsPermit(record, move)
 	} else if l.IsPaused(key.Function) {
 		record.Slot = nil
 		record.State = selectState(record, true)
 	} else {
-		record.State = selectState(record, move.RetryUnixNs != 0 || !HoldsToken(current.Record))
+		record.State = selectState(record, move.RetryUnixNs != 0 || !HoldsPermit(current.Record))
 	}
 	record.FirstStartedUnixNs = cmp.Or(record.FirstStartedUnixNs, move.StartedUnixNs)
 	if move.Rerun {

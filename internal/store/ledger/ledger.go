@@ -1,5 +1,5 @@
 // Package ledger is the replicated state machine of one shard: its function table, its unfinished
-// invocations, its results and the concurrency tokens that it owns.
+// invocations, its results and the concurrency permits that it owns.
 //
 // Apply is deterministic and reaches storage only through its argument. It guarantees that:
 //
@@ -8,7 +8,7 @@
 //   - no record of a paused function gets a slot;
 //   - only the current assignment can move or complete an invocation, or append to its journal;
 //   - a result is kept for at least the retention time;
-//   - no grant takes the tokens of a function above its cap.
+//   - no grant takes the permits of a function above its cap.
 //
 // Returned messages are shared and must not be modified.
 package ledger
@@ -17,7 +17,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/settinglimits"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -45,7 +45,7 @@ type Outcome struct {
 	Result *wire.LedgerResult
 	// IsNewResult is set if this command saved Result.
 	IsNewResult bool
-	// GrantedCount answers GrantTokens.
+	// GrantedCount answers GrantPermits.
 	GrantedCount uint32
 	// IsAppended answers AppendJournal.
 	IsAppended bool
@@ -66,7 +66,7 @@ type Ledger struct {
 	mu        sync.RWMutex
 	functions map[string]*wire.SetFunctionRequest
 	records   map[Key]*wire.LedgerRecord
-	accounts  map[string]*wire.LedgerTokenAccount
+	accounts  map[string]*wire.LedgerPermitAccount
 	usages    map[usageKey]int64
 	backlogs  map[string]*wire.BacklogAccount
 	metadata  *wire.LedgerMetadata
@@ -78,7 +78,7 @@ func New() *Ledger {
 	return &Ledger{
 		functions: map[string]*wire.SetFunctionRequest{},
 		records:   map[Key]*wire.LedgerRecord{},
-		accounts:  map[string]*wire.LedgerTokenAccount{},
+		accounts:  map[string]*wire.LedgerPermitAccount{},
 		usages:    map[usageKey]int64{},
 		backlogs:  map[string]*wire.BacklogAccount{},
 		metadata:  &wire.LedgerMetadata{FormatVersion: formatVersion, Buckets: []*wire.LedgerMetadata_Bucket{{}}},
@@ -111,7 +111,7 @@ func (l *Ledger) readTables(state kv.Reader) error {
 	if err != nil {
 		return err
 	}
-	err = scanTable(state, tableAccounts, func(name string, account *wire.LedgerTokenAccount) { l.accounts[name] = account })
+	err = scanTable(state, tableAccounts, func(name string, account *wire.LedgerPermitAccount) { l.accounts[name] = account })
 	if err != nil {
 		return err
 	}
@@ -149,8 +149,8 @@ func (l *Ledger) applyCommand(state kv.ReadWriter, command *wire.LedgerCommand) 
 		return l.applyPromote(state, kind.Promote)
 	case *wire.LedgerCommand_CancelBacklog_:
 		return l.applyCancelBacklog(state, kind.CancelBacklog)
-	case *wire.LedgerCommand_GrantTokens_:
-		return Outcome{GrantedCount: l.applyGrantTokens(state, kind.GrantTokens)}
+	case *wire.LedgerCommand_GrantPermits_:
+		return Outcome{GrantedCount: l.applyGrantPermits(state, kind.GrantPermits)}
 	case *wire.LedgerCommand_AppendJournal:
 		return Outcome{IsAppended: l.applyAppendJournal(state, kind.AppendJournal)}
 	case *wire.LedgerCommand_SetFunction:

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -181,12 +181,12 @@ func TestGrantsNeverExceedCap(t *testing.T) {
 		var usableCounts [4]uint32
 		var latestSequences [4]uint64
 		for index := range rapid.IntRange(1, 50).Draw(t, "request count") {
-			holding := &wire.TokenHolding{Shard: rapid.Uint32Range(0, 3).Draw(t, "shard"), Term: 1, Sequence: rapid.Uint64Range(1, 50).Draw(t, "sequence")}
-			request := &wire.AcquireTokensRequest{
+			holding := &wire.PermitHolding{Shard: rapid.Uint32Range(0, 3).Draw(t, "shard"), Term: 1, Sequence: rapid.Uint64Range(1, 50).Draw(t, "sequence")}
+			request := &wire.AcquirePermitsRequest{
 				Function: "f", MaxConcurrency: maxConcurrency, Holding: holding, NeededCount: rapid.Uint32Range(0, 120).Draw(t, "needed"),
 			}
-			grant := &wire.LedgerCommand_GrantTokens{Request: request}
-			grantedCount := owner.Apply(state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_GrantTokens_{GrantTokens: grant}}).GrantedCount
+			grant := &wire.LedgerCommand_GrantPermits{Request: request}
+			grantedCount := owner.Apply(state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_GrantPermits_{GrantPermits: grant}}).GrantedCount
 			if holding.Sequence > latestSequences[holding.Shard] {
 				latestSequences[holding.Shard], usableCounts[holding.Shard] = holding.Sequence, grantedCount
 			} else {

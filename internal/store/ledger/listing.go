@@ -6,14 +6,14 @@ import (
 	"math"
 	"slices"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // The listing index is in each result's bucket, so it expires with the result. Its key continues with two
 // partMarker bytes, which start no part's key, the function with its length, whether the result is a
 // failure, the inverted arrival time and the invocation ID. Its value is a wire.InvocationSummary without
-// the fields that are in the key. Key order is thus the order of CompareSummaries.
+// the fields that are in the key. Key order is thus the order of wire.CompareSummaries.
 const arrivalKeyBytes = 8
 
 func encodeListingPrefix(bucketID uint64, function string, isFailure bool) []byte {
@@ -34,12 +34,7 @@ func (w *bucketWriter) addToListing(record *wire.LedgerRecord, result *wire.Resu
 	w.set(key, encodeMessage(&wire.InvocationSummary{Manifest: record.Version.GetManifest(), FunctionError: errorType}))
 }
 
-// CompareSummaries orders by arrival, newest first, and then by ID.
-func CompareSummaries(a, b *wire.InvocationSummary) int {
-	return cmp.Or(cmp.Compare(b.ArrivalUnixNs, a.ArrivalUnixNs), cmp.Compare(a.InvocationId, b.InvocationId))
-}
-
-// ListInvocations returns the first request.Limit matches in the order of CompareSummaries. It reads the
+// ListInvocations returns the first request.Limit matches in the order of wire.CompareSummaries. It reads the
 // function's unfinished records, and at most request.Limit successes and as many failures from each bucket.
 func (l *Ledger) ListInvocations(state kv.Reader, request *wire.ListInvocationsRequest) ([]*wire.InvocationSummary, error) {
 	// The records are read first, so an invocation that finishes meanwhile is found twice, and never missed.
@@ -61,8 +56,8 @@ func (l *Ledger) ListInvocations(state kv.Reader, request *wire.ListInvocationsR
 		}
 	}
 	summaries = slices.Concat(summaries, unfinished, queued)
-	slices.SortStableFunc(summaries, CompareSummaries)
-	summaries = slices.CompactFunc(summaries, func(a, b *wire.InvocationSummary) bool { return CompareSummaries(a, b) == 0 })
+	slices.SortStableFunc(summaries, wire.CompareSummaries)
+	summaries = slices.CompactFunc(summaries, func(a, b *wire.InvocationSummary) bool { return wire.CompareSummaries(a, b) == 0 })
 	return summaries[:min(len(summaries), int(request.Limit))], nil
 }
 
@@ -76,7 +71,7 @@ func listUnfinished(state kv.Reader, request *wire.ListInvocationsRequest) (summ
 		summary := &wire.InvocationSummary{
 			InvocationId: record.InvocationId, ArrivalUnixNs: record.ArrivalUnixNs, Manifest: record.Version.GetManifest(), IsUnfinished: true,
 		}
-		if record.ArrivalUnixNs >= request.SinceUnixNs && (request.After == nil || CompareSummaries(request.After, summary) < 0) {
+		if record.ArrivalUnixNs >= request.SinceUnixNs && (request.After == nil || wire.CompareSummaries(request.After, summary) < 0) {
 			summaries = append(summaries, summary)
 		}
 		return true

@@ -70,7 +70,7 @@ func TestPagesListEveryMatchOnceInOrder(t *testing.T) {
 			}
 			request.After = page[len(page)-1]
 		}
-		slices.SortFunc(expected, ledger.CompareSummaries)
+		slices.SortFunc(expected, wire.CompareSummaries)
 		require.Equal(t, fmt.Sprint(expected), fmt.Sprint(actual))
 	})
 }

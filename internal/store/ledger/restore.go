@@ -1,15 +1,15 @@
 package ledger
 
 import (
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // AmendRestored changes a shard restored from a backup.
 //
 // The shards of a backup were copied at different times, so their unfinished invocations together can
-// exceed a concurrency cap, and the token accounts match none of them. The accounts are therefore emptied,
-// and each capped invocation has to acquire a token before it gets a slot again.
+// exceed a concurrency cap, and the permit accounts match none of them. The accounts are therefore emptied,
+// and each capped invocation has to acquire a permit before it gets a slot again.
 //
 // A function loses its URL unless keepsURL is true for it. The catalog's copy would arrive only after
 // the shard has begun to serve.
@@ -22,7 +22,7 @@ func AmendRestored(restored kv.Reader, state kv.ReadWriter, keepsURL func(functi
 		state.Delete(encodeFunctionKey(tableAccounts, function))
 	}
 	for key, record := range l.records {
-		if !HoldsToken(record) || l.GetCap(record) == 0 && record.Version.GetConfig().GetMaxConcurrency() == 0 {
+		if !HoldsPermit(record) || l.GetCap(record) == 0 && record.Version.GetConfig().GetMaxConcurrency() == 0 {
 			continue
 		}
 		if record.Slot != nil {

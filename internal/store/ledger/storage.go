@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 )
 
 // formatVersion identifies the key layout below and the meaning of the stored messages.
@@ -18,7 +18,7 @@ const (
 	tableMetadata  byte = 'm' // (nothing) -> LedgerMetadata
 	tableFence     byte = 'c' // (nothing) -> Fence
 	tableFunctions byte = 'f' // function -> SetFunctionRequest
-	tableAccounts  byte = 't' // function -> LedgerTokenAccount
+	tableAccounts  byte = 't' // function -> LedgerPermitAccount
 	tableRecords   byte = 'u' // invocation -> LedgerRecord
 	tableEvents    byte = 'e' // invocation -> event
 	tableJournals  byte = 'j' // invocation, index in 32 bits -> JournalEntry

@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"sync"
@@ -17,7 +18,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 )
 
 const (
@@ -25,6 +26,13 @@ const (
 	PartBytes     = 64 << 10
 	checksumBytes = 8
 )
+
+var errChecksum = errors.New("checksum mismatch")
+
+// IsLost reports whether a read has found the file missing, truncated or damaged, which no later read can change.
+func IsLost(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, errChecksum)
+}
 
 // Store is the directory of one replica's payloads. It is safe for concurrent use.
 type Store struct {
@@ -172,7 +180,7 @@ func (s *Store) readFile(payload kv.Payload, firstIndex, endIndex int, visit fun
 			return fmt.Errorf("read part %d of %s: %w", index, s.getPath(payload), err)
 		}
 		if actual, expected := hashPart(payload, index, part), binary.BigEndian.Uint64(checksums); actual != expected {
-			return fmt.Errorf("part %d of %s has checksum %016x, expected %016x", index, s.getPath(payload), actual, expected)
+			return fmt.Errorf("%w: part %d of %s has %016x, expected %016x", errChecksum, index, s.getPath(payload), actual, expected)
 		}
 		if err := visit(part); err != nil {
 			return err

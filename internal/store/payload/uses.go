@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"sync"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 )
 
 // uses is what keeps a file from a collector that has found no reference to it. Store.mutex guards it.

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/burst-runtime/burst/internal/membership"
-	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/scheduling/policy"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -101,6 +101,6 @@ func (p *Placer) Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse
 }
 
 // Cancel returns a credit that will not be released.
-func (p *Placer) Cancel(credit *wire.Placement) {
+func (p *Placer) Cancel(credit *wire.Credit) {
 	p.update(func(time.Time) { p.fleet.ReturnCredit(credit) })
 }

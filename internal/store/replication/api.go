@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -82,6 +82,8 @@ type Config struct {
 	// was rolled back can then lose acknowledged writes. Turn it on for one start, when this store has
 	// crashed while another is lost for good. See journal/store-recovery.md.
 	TrustDisk bool
+	// Abort ends the process when a read finds a damaged block or a compaction gets EIO, and does not return. The default is to panic.
+	Abort func(error)
 	// FileSystem is the operating system's by default.
 	FileSystem vfs.FS
 	// DropFrame injects message loss in tests: a frame from one run of the store senderName is dropped if it returns true.

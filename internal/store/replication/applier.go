@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -49,6 +49,8 @@ type applier struct {
 	records atomic.Pointer[recordCache]
 	// savedIndex is the index of the state in the database, from which a start applies the log again.
 	savedIndex atomic.Uint64
+	// changedKeys is that of records.
+	changedKeys map[uint64]bool
 }
 
 func newApplier(db *database, groupID uint32, machine StateMachine) *applier {
@@ -120,6 +122,7 @@ func (a *applier) applyJobs(jobs []applyJob) (isSaveDue bool, err error) {
 		a.records.Store(records)
 		a.startIndexing(records)
 	}
+	records.changedKeys = a.changedKeys
 	state := &wire.AppliedState{Index: previous.Index, Term: previous.Term, Replicas: previous.Replicas, Generation: previous.Generation, SourceStoreId: previous.SourceStoreId}
 	state.TermStarts = previous.TermStarts
 	for _, job := range jobs {
@@ -143,6 +146,21 @@ func (a *applier) applyJobs(jobs []applyJob) (isSaveDue bool, err error) {
 	a.state.Store(state)
 	a.samples.Store(&samples)
 	return isSaveDue || records.dirtyByteCount > maxDirtyBytes, nil
+}
+
+// trackChanges collects the keys of the records that commands change, until stop returns their hashes. One caller at a time may use it.
+func (a *applier) trackChanges() (stop func() map[uint64]bool) {
+	setKeys := func(keys map[uint64]bool) {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.changedKeys = keys
+	}
+	keys := map[uint64]bool{}
+	setKeys(keys)
+	return func() map[uint64]bool {
+		setKeys(nil)
+		return keys
+	}
 }
 
 // save brings the state in the database up to the applied index. Any goroutine may call it.

@@ -221,8 +221,11 @@ func (r *replica) startComparison(rival *peer) {
 // isContainedAt reports whether the replica at source has every record of that of a.
 //
 // The two states are at different indexes, this one at the lower. A record that the other lacks may have been
-// changed in between, so it counts only if it is still here once this replica has reached the other's index.
+// changed in between, so it counts only if no command has changed it, and its bucket is still here, once this replica has
+// reached the other's index. Its value then proves nothing, because that may have changed back.
 func (e *engine) isContainedAt(a *applier, source *wire.Store) (bool, error) {
+	stopTracking := a.trackChanges()
+	defer stopTracking()
 	view, earlier := a.openSavedState()
 	defer view.Close()
 	other, err := e.fetchState(a.groupID, source, earlier.Index)
@@ -235,6 +238,7 @@ func (e *engine) isContainedAt(a *applier, source *wire.Store) (bool, error) {
 			return false, fmt.Errorf("this replica has not reached index %d", other.Index)
 		}
 	}
+	changedKeys := stopTracking()
 	laterView, later := a.openSavedState()
 	defer laterView.Close()
 	if later.Generation != earlier.Generation {
@@ -246,7 +250,7 @@ func (e *engine) isContainedAt(a *applier, source *wire.Store) (bool, error) {
 	}
 	isContained, otherRecords, laterRecords := true, newRecordReader(e.db, a.groupID, other), newRecordReader(laterView, a.groupID, later)
 	newRecordReader(view, a.groupID, earlier).Scan(nil, nil, func(key, value []byte) bool {
-		isContained = hasRecord(otherRecords, key, value) || !hasRecord(laterRecords, key, value)
+		isContained = hasRecord(otherRecords, key, value) || changedKeys[hashKey(key)] || !hasRecord(laterRecords, key, value)
 		return isContained && e.ctx.Err() == nil
 	})
 	return isContained, e.ctx.Err()

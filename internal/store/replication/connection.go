@@ -142,7 +142,7 @@ func (s *peerService) dial(ctx context.Context, e *engine, p *peer, address stri
 	for {
 		conn, err := endpoint.DialFramesOfAnyCluster(ctx, address, peerStreamService)
 		if err == nil {
-			endpoint.RunStream(e.ctx, conn, transport.StreamOptions{}, func(stream *transport.Stream) {
+			endpoint.RunStream(e.ctx, conn, peerStreamOptions, func(stream *transport.Stream) {
 				stream.Send(&wire.PeerFrame{Hello: e.makeHello(p.name)})
 				s.serveStream(stream, true)
 			})

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/storeadmin"
 )
 
 // hookedBuffer calls beforeWrite for each write.
@@ -53,7 +53,7 @@ func TestBackupHasAllShardsAtOneInstant(t *testing.T) {
 		}
 	})
 	backup := &hookedBuffer{beforeWrite: func() { <-roundEnds }}
-	err := replication.Backup(t.Context(), c.routes, backup)
+	err := storeadmin.Backup(t.Context(), c.routes, backup)
 	cancel()
 	writing.Wait()
 	require.NoError(t, err)
@@ -80,7 +80,7 @@ func TestBackupStartsAgainAfterALeaderDies(t *testing.T) {
 	c.writeAll(1, incompressible)
 	_, leaderIndex := c.waitForGroup(uint32(c.routes.ShardCount()))
 	backup := &hookedBuffer{beforeWrite: sync.OnceFunc(func() { c.Kill(leaderIndex) })}
-	require.NoError(t, replication.Backup(t.Context(), c.routes, backup))
+	require.NoError(t, storeadmin.Backup(t.Context(), c.routes, backup))
 
 	c.Restart(leaderIndex)
 	c.restartAll(func(index int) { c.restoreDisk(index, backup.Bytes()) })

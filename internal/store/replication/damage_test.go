@@ -17,7 +17,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/wire"

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,8 @@ const (
 	defaultMaxVerifiedAtStartBytes = 64 << 20
 
 	memTableBytes = 32 << 20
+	// verificationCacheBytes is small because a verification reads each block once.
+	verificationCacheBytes = 16 << 20
 	// maxMemTableCount is high because a write stall would hold up every commit. A burst is absorbed and compacted afterwards.
 	maxMemTableCount = 16
 	// level0CompactionThreshold is high because every flush spans all groups, so each compaction out of level 0 rewrites the whole
@@ -72,14 +75,25 @@ func openDatabase(ctx context.Context, config Config) (*database, error) {
 	db.hasUnverifiedRecords.Store(contents.isPartial)
 	db.tables = &tablePacingFS{FS: &spaceWaitingFS{FS: config.FileSystem, ctx: ctx, logger: config.Logger}, ctx: ctx}
 	db.maxMemTableCount = countMemTables(config)
-	options := makePebbleOptions(db.tables, config.Logger)
+	if err := config.FileSystem.Remove(config.FileSystem.PathJoin(path, readErrorMarkerName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	options := makePebbleOptions(readErrorMarkingFS{db.tables, db}, config.Logger)
 	options.MemTableStopWritesThreshold = db.maxMemTableCount
+	abort := func(err error) {
+		if config.Abort != nil {
+			config.Abort(err)
+		}
+		panic(err)
+	}
 	options.EventListener = &pebble.EventListener{
-		DataCorruption: func(info pebble.DataCorruptionInfo) { panic(db.markCorrupt(errors.New(info.String()))) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			abort(db.markCorrupt(fmt.Errorf("%s: %w", info.Path, info.Details)))
+		},
 		// Pebble would repeat the compaction for ever. The next start finds out whether the error lasts.
 		BackgroundError: func(err error) {
 			if config.Logger.Error("background error in the store database", "error", err); errors.Is(err, syscall.EIO) {
-				mustSucceed(err)
+				abort(fmt.Errorf("store database failed: %w", err))
 			}
 		},
 	}
@@ -116,7 +130,11 @@ func flushLog(path string, options *pebble.Options) error {
 
 // markCorrupt makes the next start discard the database, and returns the error with which to stop.
 func (d *database) markCorrupt(cause error) error {
-	marker, err := d.fileSystem.Create(d.fileSystem.PathJoin(d.path, corruptionMarkerName), vfs.WriteCategoryUnspecified)
+	return errors.Join(fmt.Errorf("store database is damaged; restart this store to rebuild it: %w", cause), d.createMarker(corruptionMarkerName))
+}
+
+func (d *database) createMarker(name string) error {
+	marker, err := d.fileSystem.Create(d.fileSystem.PathJoin(d.path, name), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = marker.Close()
 	}
@@ -124,7 +142,7 @@ func (d *database) markCorrupt(cause error) error {
 	if directory, openErr := d.fileSystem.OpenDir(d.path); openErr == nil {
 		err = errors.Join(err, directory.Sync(), directory.Close())
 	}
-	return errors.Join(fmt.Errorf("store database is damaged; restart this store to rebuild it: %w", cause), err)
+	return err
 }
 
 func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {

@@ -10,10 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/router"
-	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/storeadmin"
 )
 
 // growToThree adds two stores to a sole one, as the manual says.
@@ -188,9 +189,9 @@ func TestDamagedDatabasesOfAQuorumAreKept(t *testing.T) {
 	}
 	endpoint, routes := c.NewClient("operator")
 	require.Eventually(t, func() bool {
-		return replication.AcceptLoss(t.Context(), endpoint, routes, []uint32{router.DirectoryGroup, router.CatalogGroup}) == nil
+		return storeadmin.AcceptLoss(t.Context(), endpoint, routes, []uint32{router.DirectoryGroup, router.CatalogGroup}) == nil
 	}, testTimeout, 10*time.Millisecond)
-	require.Eventually(t, func() bool { return replication.AcceptLoss(t.Context(), endpoint, routes, []uint32{1, 2}) == nil }, testTimeout, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return storeadmin.AcceptLoss(t.Context(), endpoint, routes, []uint32{1, 2}) == nil }, testTimeout, 10*time.Millisecond)
 	c.WaitFullyReplicated()
 	require.Never(t, func() bool { return !c.hasDamagedDatabase(0) || !c.hasDamagedDatabase(1) }, unavailableTime, 10*time.Millisecond)
 }

@@ -19,14 +19,6 @@ import (
 // A store's active version is that of the directory which its engine has adopted. The directory precedes every later message on a
 // link, and its format tag every later write, so a disk holds nothing of a version above its tag.
 
-// FinalizeUpgrade raises the cluster's version to the highest that any node supports, and returns it. It fails unless every store is
-// live and supports that version, as do the other nodes, whose versions are in memberVersions by name. A repeat changes nothing.
-func FinalizeUpgrade(ctx context.Context, routes *router.Router, memberVersions map[string]uint32) (uint32, error) {
-	response, err := router.CallMethod(ctx, routes, router.DirectoryGroup, wire.NewStoreAdminClient, wire.StoreAdminClient.FinalizeUpgrade,
-		&wire.FinalizeUpgradeRequest{MemberVersions: memberVersions})
-	return response.GetClusterVersion(), err
-}
-
 func (s *adminService) FinalizeUpgrade(ctx context.Context, request *wire.FinalizeUpgradeRequest) (*wire.FinalizeUpgradeResponse, error) {
 	response := &wire.FinalizeUpgradeResponse{}
 	_, err := s.changeDirectory(ctx, func(e *engine) (proposal *Proposal, err error) {

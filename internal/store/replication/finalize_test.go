@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/clusterversion"
-	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/storeadmin"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -39,7 +39,7 @@ func TestStoresRollBackUntilTheUpgradeIsFinalized(t *testing.T) {
 		require.EventuallyWithT(t, func(collect *assert.CollectT) {
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
-			version, err := replication.FinalizeUpgrade(ctx, routes, map[string]uint32{"gateway": memberVersion})
+			version, err := storeadmin.FinalizeUpgrade(ctx, routes, map[string]uint32{"gateway": memberVersion})
 			if expectedError != "" {
 				require.ErrorContains(collect, err, expectedError)
 			} else {

@@ -3,10 +3,11 @@ package replication
 import (
 	"context"
 	"slices"
-	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/router"
-	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -17,23 +18,11 @@ import (
 // minRedundantVoterCount is the smallest number of voters whose quorums have three members.
 const minRedundantVoterCount = 4
 
-// GiveUpStore tells the stores that answer within acceptanceTimeout that the disk of the named one is lost. It has no effect on one that hears that store.
-func GiveUpStore(ctx context.Context, endpoint *transport.Endpoint, stores []*wire.Store, name string) {
-	ctx, cancel := context.WithTimeout(ctx, acceptanceTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for _, store := range stores {
-		if store.Name != name {
-			calls.Go(func() { // If too few are told, the drain that follows fails.
-				_, _ = wire.NewStoreAdminClient(endpoint.Conn(store.Address, transport.ClassControl)).GiveUpStore(ctx, &wire.Store{Name: name})
-			})
-		}
-	}
-}
-
 func (s *adminService) GiveUpStore(_ context.Context, store *wire.Store) (*wire.Empty, error) {
 	return &wire.Empty{}, s.node.callEngine(func(e *engine) error {
+		if findEntry(e.directory, getStoreID(store.Name)) == nil {
+			return status.Errorf(codes.NotFound, "no store is named %q", store.Name)
+		}
 		e.giveUpStore(store.Name)
 		return nil
 	})
@@ -60,7 +49,7 @@ func (r *replica) canSkipGivenUp(silentID uint64) bool {
 	hasSmallQuorum := func(replicas *wire.ReplicaSet) bool {
 		return slices.Contains(replicas.Voters, silentID) && len(replicas.Voters) < minRedundantVoterCount
 	}
-	return r.engine.peers[silentID].isGivenUp && isControlGroup(r.groupID) && lostCount < 2 &&
+	return r.engine.peers[silentID].isGivenUp && router.IsControlGroup(r.groupID) && lostCount < 2 &&
 		!slices.ContainsFunc(append(r.listReportedPendingReplicas(), r.recovery.newestReplicas), hasSmallQuorum)
 }
 

@@ -18,10 +18,14 @@ func listsStore(config Config, name string) bool {
 	return slices.ContainsFunc(config.Stores, func(store *wire.Store) bool { return store.Name == name })
 }
 
+func listsOnlyItself(config Config) bool {
+	return len(config.Stores) == 1 && listsStore(config, config.Endpoint.Name())
+}
+
 // checkStoreList returns an error if config lists only this store although directory has others.
 func checkStoreList(config Config, directory *wire.StoreDirectory) error {
 	name := config.Endpoint.Name()
-	if others := formatOtherStores(name, directory.Entries); others != "" && len(config.Stores) == 1 && listsStore(config, name) {
+	if others := formatOtherStores(name, directory.Entries); others != "" && listsOnlyItself(config) {
 		return fmt.Errorf("the --stores of %s lists no other store of its cluster, so with an old or empty disk it could start a second cluster; "+
 			"keep its data directory, and start it with --stores %[1]s=%s,%s", name, config.Stores[0].Address, others)
 	}

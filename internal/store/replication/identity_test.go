@@ -10,9 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/storeadmin"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -39,7 +40,7 @@ func (c *testCluster) waitForClusterID(index int) uint64 {
 
 func (c *testCluster) takeBackup() []byte {
 	var backup bytes.Buffer
-	require.NoError(c.t, replication.Backup(c.t.Context(), c.routes, &backup))
+	require.NoError(c.t, storeadmin.Backup(c.t.Context(), c.routes, &backup))
 	return backup.Bytes()
 }
 

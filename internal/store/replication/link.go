@@ -19,9 +19,12 @@ const (
 	maxLargeAppendCount = 4096
 )
 
+var peerStreamOptions = transport.StreamOptions{HasShortRetransmissions: true}
+
 // frameSender is the sending side of a transport.Stream.
 type frameSender interface {
 	Send(proto.Message) bool
+	CountSegments() (sentCount, lostCount uint32)
 	Close()
 }
 
@@ -42,6 +45,8 @@ type peerLink struct {
 	large       *mailbox[largeAppend]
 	// fragments belongs to the goroutine that receives.
 	fragments []byte
+	// losses belongs to the event loop.
+	losses lossMeter
 
 	mutex   sync.Mutex
 	pending wire.PeerFrame

@@ -3,7 +3,6 @@ package replication
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -17,7 +16,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/router"
-	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -32,37 +30,6 @@ const (
 	// foundingCommandsTimeout bounds one call of Config.ListFoundingCommands.
 	foundingCommandsTimeout = 10 * time.Second
 )
-
-// AcceptLoss lets each of the groups continue from the replicas that it has left. A shard that has none starts again without
-// its records. A repeat succeeds.
-func AcceptLoss(ctx context.Context, endpoint *transport.Endpoint, routes *router.Router, groupIDs []uint32) error {
-	for {
-		// The directory's leader may need the acceptance of a replica that has not finished its poll yet.
-		err := tryAcceptLoss(ctx, endpoint, routes, groupIDs)
-		if !errors.Is(err, context.DeadlineExceeded) && status.Code(err) != codes.DeadlineExceeded {
-			return err
-		} else if ctx.Err() != nil {
-			return fmt.Errorf("a shard starts again only while the store directory has a leader; run the command that burst status names: %w", err)
-		}
-	}
-}
-
-func tryAcceptLoss(ctx context.Context, endpoint *transport.Endpoint, routes *router.Router, groupIDs []uint32) error {
-	shards := subtract(groupIDs, acceptQuorumLoss(ctx, endpoint, routes.Stores(), groupIDs))
-	if len(shards) == 0 {
-		return nil
-	}
-	for _, groupID := range shards {
-		if isControlGroup(groupID) {
-			return status.Errorf(codes.FailedPrecondition, "%s does not wait for the acceptance of a loss; see burst status", describeGroups([]uint32{groupID}))
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, acceptanceTimeout)
-	defer cancel()
-	request := &wire.AcceptLossRequest{Shards: shards}
-	_, err := router.CallMethod(ctx, routes, router.DirectoryGroup, wire.NewStoreAdminClient, wire.StoreAdminClient.AcceptLoss, request)
-	return err
-}
 
 func (s *adminService) AcceptLoss(ctx context.Context, request *wire.AcceptLossRequest) (*wire.Empty, error) {
 	return s.changeDirectory(ctx, func(e *engine) (*Proposal, error) { return e.submitAcceptedLoss(request.Shards) })
@@ -93,29 +60,6 @@ func (e *engine) isFoundingPending(groupID uint32) bool {
 	return slices.ContainsFunc(e.directory.Entries, func(entry *wire.StoreEntry) bool {
 		return slices.Contains(e.getReport(getStoreID(entry.Name)).GetFoundingGroups(), groupID)
 	})
-}
-
-func isControlGroup(groupID uint32) bool {
-	return groupID == router.CatalogGroup || groupID == router.DirectoryGroup
-}
-
-// describeGroups names groupIDs in a sentence.
-func describeGroups(groupIDs []uint32) string {
-	var subjects, shards []string
-	for _, groupID := range groupIDs {
-		switch groupID {
-		case router.CatalogGroup:
-			subjects = append(subjects, "the catalog")
-		case router.DirectoryGroup:
-			subjects = append(subjects, "the store directory")
-		default:
-			shards = append(shards, fmt.Sprint(groupID))
-		}
-	}
-	if len(shards) > 0 {
-		subjects = append(subjects, "shards "+strings.Join(shards, ", "))
-	}
-	return strings.Join(subjects, " and ")
 }
 
 // formatAcceptLossCommand returns the command that accepts the loss of groupIDs.
@@ -153,14 +97,14 @@ func (e *engine) describeLostGroups() (problems []string) {
 		}
 	}
 	remedy := lossRemedy
-	if slices.ContainsFunc(groupIDs, isControlGroup) {
+	if slices.ContainsFunc(groupIDs, router.IsControlGroup) {
 		remedy += ". To accept the loss, stop every node, empty the data directories of all stores, and start them once with --bootstrap force"
 	} else if controlIDs, isKnown := e.listLostControlQuorums(); isKnown {
 		remedy += fmt.Sprintf(". Or run `%s`: their invocations and results are then unknown, and a retry of one runs again", formatAcceptLossCommand(slices.Concat(controlIDs, groupIDs)))
 	} else {
 		remedy += ". The command that accepts the loss follows here once the catalog and the store directory have a leader, or have reported their own loss"
 	}
-	switch subject := describeGroups(groupIDs); {
+	switch subject := router.DescribeGroups(groupIDs); {
 	case subject == "":
 		return nil
 	case len(silentNames) > 0:

@@ -5,12 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
-	"google.golang.org/grpc"
-
-	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -22,8 +18,6 @@ const (
 	// LossTermStep divides the first term after an accepted loss of a quorum. Routers and hosts ignore a term below one that
 	// they have seen, and the remaining replicas may not know the last one. No history has that many elections.
 	LossTermStep = 1 << 28
-	// acceptanceTimeout bounds the wait for each store's answer to AcceptQuorumLoss.
-	acceptanceTimeout = 2 * time.Second
 )
 
 // hasLostData reports whether the replica may lack entries that it acknowledged before its disk was emptied.
@@ -91,7 +85,7 @@ func (e *engine) describeLostQuorums() []string {
 	slices.Sort(names)
 	return []string{fmt.Sprintf("most replicas of %s are lost, and those on %s may lack acknowledged writes. %s. "+
 		"Or run `%s` to continue from them: an invocation that they lack is then unknown, and a retry of it runs again",
-		describeGroups(groupIDs), strings.Join(slices.Compact(names), ", "), lossRemedy, formatAcceptLossCommand(groupIDs))}
+		router.DescribeGroups(groupIDs), strings.Join(slices.Compact(names), ", "), lossRemedy, formatAcceptLossCommand(groupIDs))}
 }
 
 // acceptQuorumLoss returns those of groupIDs in which this store's replica has awaited the acceptance, has got it and still has a survivor
@@ -114,22 +108,4 @@ func (s *adminService) AcceptQuorumLoss(_ context.Context, request *wire.GroupLi
 		return nil, err
 	}
 	return accepted, nil
-}
-
-// acceptQuorumLoss asks every store, because the directory may have no leader. It returns the groups that any has accepted.
-// The status goes on naming a group that needs the acceptance of a store that has not answered.
-func acceptQuorumLoss(ctx context.Context, endpoint *transport.Endpoint, stores []*wire.Store, groupIDs []uint32) []uint32 {
-	ctx, cancel := context.WithTimeout(ctx, acceptanceTimeout)
-	defer cancel()
-	acceptedIDs := make([][]uint32, len(stores))
-	var calls sync.WaitGroup
-	for index, store := range stores {
-		calls.Go(func() {
-			client := wire.NewStoreAdminClient(endpoint.Conn(store.Address, transport.ClassControl))
-			accepted, _ := client.AcceptQuorumLoss(ctx, &wire.GroupList{Groups: groupIDs}, grpc.WaitForReady(true))
-			acceptedIDs[index] = accepted.GetGroups()
-		})
-	}
-	calls.Wait()
-	return slices.Concat(acceptedIDs...)
 }

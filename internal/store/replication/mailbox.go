@@ -56,7 +56,7 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
 	}
 }
 
-// notify leaves a token in a channel of capacity one.
+// notify leaves a signal in a channel of capacity one.
 func notify(signal chan<- struct{}) {
 	select {
 	case signal <- struct{}{}:

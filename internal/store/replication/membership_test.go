@@ -12,9 +12,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/storeadmin"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -126,7 +127,7 @@ func TestClusterRestartsFromBackup(t *testing.T) {
 	c.writeAll(1, large)
 	c.writeAll(2, savedValue)
 	var backup bytes.Buffer
-	require.NoError(t, replication.Backup(t.Context(), c.routes, &backup))
+	require.NoError(t, storeadmin.Backup(t.Context(), c.routes, &backup))
 	c.writeAll(2, []byte("after the backup"))
 
 	restore := func(index int, disk vfs.FS, data []byte) error {

@@ -21,7 +21,7 @@ import (
 const (
 	maxShardCount = 1024
 	// minDefaultShardCount lets three stores grow to 4, 6 or 12 with equal shares of the leaders. More shards slow the functions that have a
-	// small cap, whose tokens move between them; see journal/slow-stores.md.
+	// small cap, whose permits move between them; see journal/slow-stores.md.
 	minDefaultShardCount = 12
 )
 
@@ -54,10 +54,13 @@ func New(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: config, metrics: newMetrics(config.Metrics), announcer: newAnnouncer(), founderID: drawID()}
+	if listsOnlyItself(config) {
+		config.Endpoint.MarkSoleStore()
+	}
 	wire.RegisterStoreRoutingServer(config.Endpoint, n.announcer)
 	n.peers = &peerService{node: n, mismatchLog: rate.Sometimes{Interval: 10 * time.Second}}
 	wire.RegisterStorePeerServer(config.Endpoint, n.peers)
-	config.Endpoint.RegisterStream(peerStreamService, transport.StreamOptions{}, func(stream *transport.Stream) { n.peers.serveStream(stream, false) })
+	config.Endpoint.RegisterStream(peerStreamService, peerStreamOptions, func(stream *transport.Stream) { n.peers.serveStream(stream, false) })
 	wire.RegisterShardExportServer(config.Endpoint, &exportService{node: n})
 	wire.RegisterStorePayloadsServer(config.Endpoint, &payloadService{node: n})
 	wire.RegisterStoreAdminServer(config.Endpoint, &adminService{node: n})

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/burst-runtime/burst/internal/clock"
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/payload"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -139,7 +139,7 @@ func describeLostPayloads(name string, report *wire.StoreReport) []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("files of large events or results on store %s are missing or damaged, and it copies them from the other replicas. "+
-		"If this lasts, start any store that is down. If none is, no replica has them: restore a backup, or wait until they expire", name)}
+		"If this lasts, start any store that is down. If none is, no replica has them: backups omit them until they expire", name)}
 }
 
 // scrubPayloads verifies every file after the start and then once in each ScrubInterval, until the store stops.

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/burst-runtime/burst/internal/clock"
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/payload"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -281,17 +281,32 @@ func (r *replica) openExportedState() (view *pebble.Snapshot, state *wire.Applie
 	return view, state, release
 }
 
-// exportValue returns the value with which a record leaves the store. That of a payload's key is the payload.
+// exportValue returns the value with which a record leaves the store. That of a payload's key is the payload, or is empty if every
+// replica has lost that. While one does not answer, the export fails: the copy could replace the replica that has the last intact file.
 func (r *replica) exportValue(key, value []byte) ([]byte, error) {
-	if named, isPayload := kv.ParsePayloadKey(key); isPayload {
-		return r.readPayload(r.engine.ctx, named, 0, payload.CountParts(named))
+	named, isPayload := kv.ParsePayloadKey(key)
+	if !isPayload {
+		return value, nil
 	}
-	return value, nil
+	data, err := r.readPayload(r.engine.ctx, named, 0, payload.CountParts(named))
+	if payload.IsLost(err) && errors.Is(err, errNoOtherCopy) && r.hasRecord(key) {
+		r.logger.Error("exporting a state without a payload that every replica has lost", "payload", named, "error", err)
+		return nil, nil
+	}
+	return data, err
+}
+
+// hasRecord reads the current state. If that has released a payload, the others may have deleted it, and a later export is whole.
+func (r *replica) hasRecord(key []byte) bool {
+	view, state := r.applier.openSavedState()
+	defer view.Close()
+	_, exists := newRecordReader(view, r.groupID, state).Get(key)
+	return exists
 }
 
 // importValue is the inverse of exportValue. It syncs a payload.
 func (d *database) importValue(groupID uint32, key, value []byte) ([]byte, error) {
-	if named, isPayload := kv.ParsePayloadKey(key); isPayload {
+	if named, isPayload := kv.ParsePayloadKey(key); isPayload && len(value) > 0 {
 		return nil, d.getPayloadStore(groupID).Ensure(context.Background(), named, func() ([][]byte, error) { return payload.SplitParts(value), nil })
 	}
 	return value, nil

@@ -17,12 +17,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/payload"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/storeadmin"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -278,12 +280,44 @@ func TestDamagedPayloadIsRepairedOrReportedAndNeverReturned(t *testing.T) {
 	c.WaitFullyReplicated()
 }
 
-func TestShardIsBackedUpDespiteAPayloadThatNoReplicaHas(t *testing.T) {
+func TestShardIsCopiedAndBackedUpDespiteAPayloadThatNoReplicaHas(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, replicationtest.Config{StoreCount: 1, ShardCount: 1}, nil)
-	damagePayload(t, c.Disk(0), c.addPayload(payloadKeep))
-	err := replication.Backup(t.Context(), c.routes, io.Discard)
-	knownfailure.Expect(t, "a payload that every replica has lost fails each export of its shard", func(t require.TestingT) { require.NoError(t, err) })
+	c := startCluster(t, replicationtest.Config{ShardCount: 1}, useShortLog)
+	lost, intact := c.addPayload(payloadKeep), c.addPayload(payloadKeepInBucket)
+	c.waitForPayloads([]kv.Payload{lost, intact}, nil)
+	c.restartAll(func(index int) { damagePayload(t, c.Disk(index), lost) })
+	backup := c.takeBackup()
+	c.restartAll(func(index int) {
+		if c.restoreDisk(index, backup); index == 0 {
+			c.Wipe(index)
+		}
+	})
+	c.reconnect()
+	c.waitForPayloads([]kv.Payload{intact}, []kv.Payload{lost})
+	c.WaitForStatus("the loss is reported", func(status *wire.StoreClusterStatus) bool { return reportsProblem(status, "missing or damaged") })
+	group, _ := c.waitForGroup(payloadGroup)
+	_, err := group.ReadPayload(t.Context(), lost)
+	require.Error(t, err)
+	c.changePayload(payloadRelease, lost)
+	c.WaitFullyReplicated()
+}
+
+func TestBackupOmitsNoPayloadThatAStoppedReplicaMayHave(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{ShardCount: 1}, nil)
+	named := c.addPayload(payloadKeep)
+	c.waitForPayloads([]kv.Payload{named}, nil)
+	stopped := (c.Leader(payloadGroup) + 1) % 3
+	c.Kill(stopped)
+	for _, index := range []int{(stopped + 1) % 3, (stopped + 2) % 3} {
+		damagePayload(t, c.Disk(index), named)
+	}
+	require.ErrorContains(t, storeadmin.Backup(t.Context(), c.routes, io.Discard), "none of 1 live replicas")
+	c.Restart(stopped)
+	c.WaitFullyReplicated()
+	backup := c.takeBackup()
+	c.restartAll(func(index int) { c.restoreDisk(index, backup) })
+	c.waitForPayloads([]kv.Payload{named}, nil)
 }
 
 func TestRestoreSyncsThePayloadsOfABackup(t *testing.T) {
@@ -300,4 +334,20 @@ func TestRestoreSyncsThePayloadsOfABackup(t *testing.T) {
 		}
 	})
 	c.waitForPayloads(expected, nil)
+}
+
+// The follower is told to fetch a payload ahead of the append, whose check of the space would come after the write.
+func TestFollowerWithoutRoomWritesNoPayload(t *testing.T) {
+	c, freeBytes := startSizedCluster(t)
+	freeBytes[0].Store(100 << 20)
+	c.WaitForStatus("store 0 leads nothing", func(status *wire.StoreClusterStatus) bool { return status.Stores[0].LeaderCount == 0 })
+	named := c.addPayload(payloadKeep)
+	conn := c.Store(1).Endpoint.Conn(c.Addresses()[0], transport.ClassControl)
+	_, err := wire.NewStorePayloadsClient(conn).SyncPayload(t.Context(), &wire.PayloadRequest{Group: payloadGroup, Payload: wire.NewPayloadReference(named)}, grpc.WaitForReady(true))
+	require.ErrorContains(t, err, "no room for a payload")
+	require.False(t, hasPayload(c.Disk(0), named))
+
+	freeBytes[0].Store(testDiskBytes)
+	c.waitForPayloads([]kv.Payload{named}, nil)
+	c.WaitFullyReplicated()
 }

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/payload"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -22,6 +22,9 @@ import (
 
 // livenessInterval is the period at which a transfer checks that the other store is live.
 const livenessInterval = reportIntervalTicks * tickInterval
+
+// errNoOtherCopy means that every other replica has answered that its file of a payload is missing or damaged.
+var errNoOtherCopy = errors.New("no other replica has an intact copy")
 
 // payloadPeer is a store with which a goroutine other than the event loop exchanges payloads.
 type payloadPeer struct {
@@ -121,8 +124,10 @@ func (r *replica) ensurePayload(ctx context.Context, named kv.Payload, sourceID 
 	}()
 	return r.payloads.files.Ensure(ctx, named, func() ([][]byte, error) {
 		var sources []payloadPeer
+		var possibleHolderIDs []uint64
 		if err := e.call(func() error {
 			sources = e.listPayloadPeers(append([]uint64{sourceID}, listReplicaIDs(r.replicas)...))
+			possibleHolderIDs = subtract(listReplicaIDs(r.replicas), []uint64{e.storeID})
 			return r.reservePayloadSpace(byteCount)
 		}); err != nil {
 			return nil, err
@@ -134,7 +139,12 @@ func (r *replica) ensurePayload(ctx context.Context, named kv.Payload, sourceID 
 			if err == nil {
 				return parts, nil
 			}
-			failures = append(failures, err)
+			if failures = append(failures, err); status.Code(err) == codes.DataLoss {
+				possibleHolderIDs = subtract(possibleHolderIDs, []uint64{source.id})
+			}
+		}
+		if len(possibleHolderIDs) == 0 {
+			failures = append(failures, errNoOtherCopy)
 		}
 		return nil, errors.Join(failures...)
 	})
@@ -223,10 +233,14 @@ func (s *payloadService) ReadPayload(request *wire.PayloadRequest, stream wire.S
 		return err
 	}
 	named := request.Payload.GetPayload()
-	return r.payloads.files.ReadParts(named, 0, payload.CountParts(named), func(part []byte) error {
+	err = r.payloads.files.ReadParts(named, 0, payload.CountParts(named), func(part []byte) error {
 		if err := r.engine.config.Endpoint.WaitToSend(stream.Context(), transport.ClassFault, len(part)); err != nil {
 			return err
 		}
 		return stream.Send(&wire.PayloadPart{Data: part})
 	})
+	if payload.IsLost(err) {
+		return status.Error(codes.DataLoss, err.Error())
+	}
+	return err
 }

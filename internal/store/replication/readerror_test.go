@@ -78,13 +78,57 @@ func TestReadErrorInACompactionStopsTheProcess(t *testing.T) {
 	_ = db.close()
 }
 
-func TestLargeDamagedBlockFailsWithoutASearchForTheBit(t *testing.T) {
-	disk := vfs.NewMem()
-	require.NoError(t, writeTable(t, disk, 2*minCheckedBlockBytes).close())
-	const path = "/data/" + databaseName
-	_, err := verifyDatabase(t.Context(), makeOfflineConfig(disk), path, math.MaxInt64)
-	require.NoError(t, err)
+func TestStartAfterAReadErrorVerifiesALargeDatabaseWhole(t *testing.T) {
+	for name, isLasting := range map[string]bool{"transient": false, "lasting": true} {
+		t.Run(name, func(t *testing.T) {
+			const valueBytes = 50_000
+			var isFailing atomic.Bool
+			// Only the middle of the table fails, which a partial verification does not read.
+			config := makeOfflineConfig(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				isMiddle := operation.Offset > valueBytes/2 && operation.Offset < 3*valueBytes/2
+				if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") && isMiddle && isFailing.Load() {
+					return syscall.EIO
+				}
+				return nil
+			})))
+			config.MaxVerifiedAtStartBytes = 1
+			startStore := func() *database {
+				db, err := openOrReplaceDatabase(t.Context(), config)
+				require.NoError(t, err)
+				return db
+			}
+			db, value := startStore(), make([]byte, valueBytes)
+			_, _ = rand.Read(value) // never fails
+			for _, key := range []string{"x1", "x2", "x3"} {
+				require.NoError(t, db.Set([]byte(key), value, pebble.Sync))
+			}
+			require.NoError(t, db.Flush())
+			require.NoError(t, db.close())
 
+			isFailing.Store(true)
+			db = startStore()
+			require.True(t, db.hasUnverifiedRecords.Load())
+			_, _, err := db.Get([]byte("x2"))
+			require.ErrorIs(t, err, syscall.EIO)
+			require.NoError(t, db.close())
+
+			isFailing.Store(isLasting)
+			db = startStore()
+			require.False(t, db.hasUnverifiedRecords.Load())
+			require.Equal(t, isLasting, hasDamagedDatabase(config))
+			require.NoError(t, db.close())
+			if !isLasting {
+				db = startStore()
+				require.True(t, db.hasUnverifiedRecords.Load(), "only one start after the error verifies the whole database")
+				require.NoError(t, db.close())
+			}
+		})
+	}
+}
+
+// damageTables flips a bit in the middle of each table.
+func damageTables(t *testing.T, disk vfs.FS) {
+	const path = "/data/" + databaseName
 	names, err := disk.List(path)
 	require.NoError(t, err)
 	for _, name := range names {
@@ -98,7 +142,34 @@ func TestLargeDamagedBlockFailsWithoutASearchForTheBit(t *testing.T) {
 			require.NoError(t, file.Close())
 		}
 	}
+}
+
+func TestLargeDamagedBlockFailsWithoutASearchForTheBit(t *testing.T) {
+	disk := vfs.NewMem()
+	require.NoError(t, writeTable(t, disk, 2*minCheckedBlockBytes).close())
+	const path = "/data/" + databaseName
+	_, err := verifyDatabase(t.Context(), makeOfflineConfig(disk), path, math.MaxInt64)
+	require.NoError(t, err)
+
+	damageTables(t, disk)
 	_, err = verifyDatabase(t.Context(), makeOfflineConfig(disk), path, math.MaxInt64)
 	require.True(t, pebble.IsCorruptionError(err), "%v", err)
 	require.ErrorContains(t, err, "bytes at offset", "expected the error of blockCheckingFS")
+}
+
+func TestDamagedBlockAbortsARunningStoreBeforeAnyPanic(t *testing.T) {
+	disk := vfs.NewMem()
+	require.NoError(t, writeTable(t, disk, 10_000).close())
+	config, causes := makeOfflineConfig(disk), make(chan error, 1)
+	config.Abort = func(err error) {
+		causes <- err
+		select {}
+	}
+	db, err := openDatabase(t.Context(), config)
+	require.NoError(t, err)
+	damageTables(t, disk)
+	go readValue(db, testKey)
+	require.Regexp(t, `^store database is damaged; restart this store to rebuild it: .*\.sst: .*checksum mismatch.*$`, (<-causes).Error())
+	_, err = disk.Stat("/data/" + databaseName + "/" + corruptionMarkerName)
+	require.NoError(t, err)
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -22,10 +22,12 @@ import (
 // One goroutine at a time writes and saves. Others may read concurrently, and see each write as it is made.
 type recordCache struct {
 	stored *recordReader
-	// checksum follows the writes. It, dirtyByteCount and the segments of the next save belong to the goroutine that writes.
+	// checksum follows the writes. It, dirtyByteCount, changedKeys and the segments of the next save belong to the goroutine that writes.
 	checksum       checksum
 	segments       indexSegments
 	dirtyByteCount int
+	// changedKeys, unless nil, collects the hashKey of each record that gets another value or is deleted.
+	changedKeys map[uint64]bool
 
 	// mutex guards the fields below. It is never held during a read from the disk.
 	mutex sync.Mutex
@@ -143,6 +145,9 @@ func (c *recordCache) replace(key []byte, next dirtyRecord) {
 	var newHash uint64
 	if !next.isDeleted {
 		newHash = hashRecord(key, next.value)
+	}
+	if c.changedKeys != nil && exists && newHash != oldHash {
+		c.changedKeys[hashKey(key)] = true
 	}
 	if c.checksum.adjust(key, newHash-oldHash); isBucketed {
 		c.segments.add(bucketID, key, newHash-oldHash, !exists && !next.isDeleted)

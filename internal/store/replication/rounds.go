@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/burst-runtime/burst/internal/router"
 )
 
 const (
@@ -99,7 +101,7 @@ func (e *engine) startRoundIfDue() {
 }
 
 func (e *engine) observeCommit(groupID uint32, duration time.Duration) {
-	if e.rounds.observeCommit(duration); !isControlGroup(groupID) {
+	if e.rounds.observeCommit(duration); !router.IsControlGroup(groupID) {
 		e.bulk.slowestCommit = max(e.bulk.slowestCommit, duration)
 	}
 }

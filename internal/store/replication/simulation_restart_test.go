@@ -43,7 +43,7 @@ func TestLostStoreOfFiveDrainsAfterAPowerLoss(t *testing.T) {
 		// A shard that loses two of its three replicas is outside the fault model.
 		index := slices.IndexFunc(survivors, func(store *simulatedStore) bool {
 			return !slices.ContainsFunc(store.engine.orderedReplicas, func(r *replica) bool {
-				return !isControlGroup(r.groupID) && r.isHeld() && lost.engine.replicas[r.groupID].isHeld()
+				return !router.IsControlGroup(r.groupID) && r.isHeld() && lost.engine.replicas[r.groupID].isHeld()
 			})
 		})
 		var oldDisk *vfs.MemFS

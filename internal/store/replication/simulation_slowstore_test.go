@@ -43,3 +43,20 @@ func TestSimulationOfASlowStore(t *testing.T) {
 		require.Empty(s.t, slow.engine.makeStatus().Warnings)
 	})
 }
+
+func TestSimulationOfAStoreWhoseLostPacketsAreRetransmittedInTime(t *testing.T) {
+	runSeeds(t, 3, func(s *simulation, _ uint64) {
+		s.startSettled(replicaCount)
+		s.run(2 * stableTicks)
+		lossy := s.members[slices.IndexFunc(s.members, func(member *simulatedStore) bool { return member.engine == s.findServingEngine(1) })]
+		lossy.lossInterval = 200
+		s.run(slowStoreTicks)
+		require.Same(s.t, lossy.engine, s.findServingEngine(1), "rare losses move no group")
+		lossy.lossInterval = 20
+		s.run(2 * slowStoreTicks)
+		require.Zero(s.t, summarizeReport(lossy.engine.report).LeaderCount)
+		require.Regexp(s.t, lossy.endpoint.Name()+" is much slower.*its links lose", strings.Join(lossy.engine.makeStatus().Warnings, "\n"))
+		lossy.lossInterval = 0
+		s.runUntil("the store leads again", func() bool { return s.findServingEngine(1) == lossy.engine })
+	})
+}

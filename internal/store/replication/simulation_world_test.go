@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -62,6 +63,8 @@ type simulatedStore struct {
 	stalledUntil, applyStalledUntil int
 	// isPaused stops all of the store's work, and its ticks.
 	isPaused bool
+	// lossInterval, unless zero, makes the streams of the store count one lost frame in so many. They still deliver it in time.
+	lossInterval uint32
 
 	// node is nil while the store is down, and engine also during discovery.
 	node      *Node
@@ -84,23 +87,38 @@ type simulatedStream struct {
 	frames           [][]byte
 	isClosed         *bool
 	// isBlocked points to the element of isDialBlocked for the link's connection.
-	isBlocked *bool
+	isBlocked            *bool
+	sentCount, lostCount uint32
 }
 
 func (s *simulatedStream) Send(message proto.Message) bool {
 	s.frames = append(s.frames, mustMarshal(message))
+	s.sentCount++
+	if interval := max(s.sender.lossInterval, s.receiver.lossInterval); interval > 0 && s.sentCount%interval == 0 {
+		s.lostCount++
+	}
 	return !*s.isClosed
+}
+
+func (s *simulatedStream) CountSegments() (sentCount, lostCount uint32) {
+	return s.sentCount, s.lostCount
 }
 
 func (s *simulatedStream) Close() { *s.isClosed = true }
 
-// setMachine stores each command as a key.
+const deletePrefixOfCommand = "delete "
+
+// setMachine stores each command as a key, unless it names a key after deletePrefixOfCommand.
 type setMachine struct{ group **Group }
 
 func (setMachine) Load(kv.Reader) error { return nil }
 
 func (setMachine) Apply(state kv.ReadWriter, command []byte) any {
-	state.Set(command, make([]byte, 50))
+	if key, isDeletion := strings.CutPrefix(string(command), deletePrefixOfCommand); isDeletion {
+		state.Delete([]byte(key))
+	} else {
+		state.Set(command, make([]byte, 50))
+	}
 	return nil
 }
 

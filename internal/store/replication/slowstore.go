@@ -8,7 +8,7 @@ import (
 
 // A commit waits for its leader's disk, processor and links, whereas nobody waits for a slow follower. So a store hands over its
 // groups when its delay is much longer than that of a majority. The delay is the sum of three means: of its writes, of the lateness
-// of its event loop, and of the lateness of its best link. One bad link therefore counts against neither of its stores.
+// of its event loop, and of the lateness or losses of its best link. One bad link therefore counts against neither of its stores.
 //
 // Each is a mean over ticks, and not over writes, so that the worse a store is, the sooner it shows: a stalled disk
 // in about 120 ms, and syncs of 7 ms beside 1.4 ms in two seconds. See journal/slow-stores.md.
@@ -22,7 +22,43 @@ const (
 	timelyAcknowledgementTicks, failedLinkTicks = 2, 25
 	// slowStoreTicks is how long a store is slow before the status names it.
 	slowStoreTicks = 500
+	// lossDelay is Linux's least retransmission timeout. The link itself has a shorter one, but the store's other connections do not.
+	lossDelay = 200 * time.Millisecond
 )
+
+// lossMeter follows the share of a link's segments that are lost.
+type lossMeter struct {
+	// sentCount and lostCount are the link's last totals, and sent and lost the sums of their increments, which decay like the means.
+	sentCount, lostCount uint32
+	sent, lost           float64
+}
+
+// update takes the totals once in reportIntervalTicks.
+func (m *lossMeter) update(sentCount, lostCount uint32) {
+	if sentCount == 0 { // The connection is closed.
+		return
+	}
+	const decay = 1 - float64(reportIntervalTicks)/delayTicks
+	m.sent, m.lost = m.sent*decay+float64(sentCount-m.sentCount), m.lost*decay+float64(int32(lostCount-m.lostCount))
+	m.sentCount, m.lostCount = sentCount, lostCount
+}
+
+// getDelay returns the mean delay that the losses cause. It ignores one loss, which may yet prove spurious,
+// and a new link counts as one that has carried only timely heartbeats.
+func (m *lossMeter) getDelay() time.Duration {
+	return time.Duration(max(m.lost-1, 0) / max(m.sent, delayTicks) * float64(lossDelay))
+}
+
+// measureLinkDelay returns the larger of the two estimates, because a loss that is not repaired quickly also makes a heartbeat late.
+func (p *peer) measureLinkDelay() time.Duration {
+	if p.link == nil {
+		return p.linkDelay
+	}
+	if p.engine.tickCount%reportIntervalTicks == 0 {
+		p.link.losses.update(p.link.stream.CountSegments())
+	}
+	return max(p.linkDelay, p.link.losses.getDelay())
+}
 
 // delayMeter holds the means of a store.
 type delayMeter struct {
@@ -57,7 +93,7 @@ func (e *engine) tickDelays() {
 		}
 		if lagTicks := e.tickCount - int(p.heartbeat.AcknowledgedTick); lagTicks <= failedLinkTicks {
 			e.updateMean(&p.linkDelay, time.Duration(max(lagTicks-timelyAcknowledgementTicks, 0))*tickInterval)
-			if linkDelays = append(linkDelays, p.linkDelay); p.isMuchFaster() {
+			if linkDelays = append(linkDelays, p.measureLinkDelay()); p.isMuchFaster() {
 				fasterCount++
 			}
 		}

@@ -52,7 +52,7 @@ func verifyDatabase(ctx context.Context, config Config, path string, maxTableByt
 		return contents, fmt.Errorf("%w: the data has Pebble format %d, and this binary supports up to %d; upgrade it", errUnknownFormat, format, pebble.FormatNewest)
 	}
 	options := makePebbleOptions(config.FileSystem, config.Logger)
-	options.ReadOnly = true
+	options.ReadOnly, options.CacheSize = true, verificationCacheBytes
 	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}} // The read fails too.
 	options.EnsureDefaults()
 	db, err := pebble.Open(path, options)
@@ -73,7 +73,7 @@ func verifyDatabase(ctx context.Context, config Config, path string, maxTableByt
 	if contents.chainNumber, err = verifyWriteChain(db, config.FileSystem, path); err != nil {
 		return contents, err
 	}
-	if contents.isPartial = db.Metrics().Total().TablesSize > maxTableBytes; !contents.isPartial {
+	if contents.isPartial = db.Metrics().Total().TablesSize > maxTableBytes && !slices.Contains(names, readErrorMarkerName); !contents.isPartial {
 		if err := verifyTables(ctx, db, options, path); err != nil {
 			return contents, err
 		}

@@ -46,6 +46,26 @@ func NewTimedConn(wrapped net.Conn) (*TimedConn, error) {
 	return &TimedConn{conn: onLink, socket: socket}, nil
 }
 
+// SetMinRetransmissionTimeout also makes the kernel delay acknowledgements by less than timeout, which it rounds up to its ticks.
+func (c *TimedConn) SetMinRetransmissionTimeout(timeout time.Duration) error {
+	var optionErr error
+	err := c.socket.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(timeout.Microseconds()))
+	})
+	return errors.Join(err, optionErr)
+}
+
+// CountSegments returns how many segments with data were sent, and how many of them were lost. lostCount falls when a
+// retransmission proves spurious. Both wrap around, and are zero for a closed connection.
+func (c *TimedConn) CountSegments() (sentCount, lostCount uint32) {
+	_ = c.socket.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			sentCount, lostCount = info.Data_segs_out, info.Total_retrans-info.Dsack_dups
+		}
+	})
+	return sentCount, lostCount
+}
+
 // GetArrivalTime returns when the bytes of the last Read had passed the link.
 func (c *TimedConn) GetArrivalTime() time.Time { return c.arrivalTime }
 

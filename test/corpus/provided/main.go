@@ -30,6 +30,7 @@ var programs = map[string]func() handler{
 	"leftover_counts":    newLeftoverCounts,
 	"many_equal_seeds":   newManyEqualSeeds,
 	"derived_seed":       newDerivedSeed,
+	"stack_limit_seeds":  newSeedsAtStackLimit,
 	"unused_seeds":       newUnusedSeeds,
 	"overlapping_seeds":  newOverlappingSeeds,
 	"small_drawn_seed":   newSmallDrawnSeed,

@@ -39,6 +39,23 @@ func newUnusedSeeds() handler {
 	}
 }
 
+// newSeedsAtStackLimit draws a seed at each depth of a new goroutine, so that some draws have to grow its stack.
+func newSeedsAtStackLimit() handler {
+	sources, results := map[int]rand.Source{}, make(chan rand.Source)
+	for depth := range 400 {
+		go func() { results <- createSourceAtDepth(depth) }()
+		sources[depth] = <-results
+	}
+	return func(int) any { return []int64{sources[0].Int63(), sources[len(sources)-1].Int63()} }
+}
+
+func createSourceAtDepth(depth int) rand.Source {
+	if depth > 0 {
+		return createSourceAtDepth(depth - 1)
+	}
+	return rand.NewSource(rand.Int63())
+}
+
 func newVariableSeeds() handler {
 	draw := newUnusedSeeds()
 	initial := draw(0)

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 )
 
 const seedBreakpoint, tlsWriteBreakpoint, seedBytes = 0, 3, 8
@@ -21,7 +23,9 @@ type goObserver struct {
 	pid         int
 	program     *GoProgram
 	breakpoints breakpoints
-	startedAt   time.Time
+	// isAtStackCheck has the second result of findCallBreakpoint for each breakpoint.
+	isAtStackCheck [tracee.BreakpointCount]bool
+	startedAt      time.Time
 
 	draws     []*draw
 	sources   []source
@@ -53,18 +57,25 @@ func newGoObserver(pid int, program *GoProgram) *goObserver {
 		isHarmlessFunction: map[string]bool{}, postgres: postgresReader{map[string]bool{}}, cgo: newLibcObserver(pid, 0),
 	}
 	for index, name := range goFunctions {
-		o.breakpoints[index] = program.FindFunction(name).Address
+		o.setBreakpoint(index, name)
 	}
 	if program.linksDatabaseClient() {
-		o.sessionSites, o.breakpoints[tlsWriteBreakpoint] = map[Protocol]string{}, program.FindFunction("crypto/tls.(*Conn).Write").Address
+		o.sessionSites = map[Protocol]string{}
+		o.setBreakpoint(tlsWriteBreakpoint, "crypto/tls.(*Conn).Write")
 	}
 	return o
+}
+
+func (o *goObserver) setBreakpoint(index int, functionName string) {
+	o.breakpoints[index], o.isAtStackCheck[index] = findCallBreakpoint(tracee.Memory(o.pid), o.program.FindFunction(functionName).Address)
 }
 
 func (o *goObserver) getBreakpoints() breakpoints { return o.breakpoints }
 
 func (o *goObserver) handleHit(memory io.ReaderAt, index int, registers unix.PtraceRegs) {
-	if index == tlsWriteBreakpoint {
+	if o.isAtStackCheck[index] && isCallRestarting(registers) {
+		return
+	} else if index == tlsWriteBreakpoint {
 		o.recordWrite(memory, Span{registers.Rbx, registers.Rcx}, registers)
 	} else if stack := o.program.readStack(memory, registers); index == seedBreakpoint {
 		o.recordSeed(registers.Rax, int64(registers.Rbx), stack)

@@ -40,7 +40,7 @@ func (o *goObserver) recordSeed(address uint64, seed int64, stack goStack) {
 	if len(stack.frames) == 0 {
 		return
 	} else if last := len(o.sources) - 1; last >= 0 && o.sources[last].address == address && o.sources[last].seed == seed {
-		return // the call has started again
+		return // a signal has preempted the call at its first instruction
 	}
 	origin := o.findOrigin(seed, stack.frames[0])
 	o.sources = append(o.sources, source{

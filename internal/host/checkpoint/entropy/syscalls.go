@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
-	"github.com/burst-runtime/burst/internal/host/procfile"
 	"github.com/burst-runtime/burst/internal/host/sandbox/seccomp"
+	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 const (

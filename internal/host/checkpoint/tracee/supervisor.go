@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/burst-runtime/burst/internal/host/procfile"
 	"github.com/burst-runtime/burst/internal/host/threadstate"
+	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 // Values of si_code.

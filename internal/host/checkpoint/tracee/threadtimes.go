@@ -7,15 +7,21 @@ import (
 	"github.com/burst-runtime/burst/internal/host/threadstate"
 )
 
-// ReadThreads samples the traced threads, with the states of threadstate.ReadStates. The times include those of the threads that have exited.
+// ReadThreads samples the traced threads, with the states of threadstate.ReadStates and the times of ReadTimes.
 func (s *Supervisor) ReadThreads() threadstate.Sample {
 	s.mu.Lock()
-	threads, exitedTimes := maps.Clone(s.threads), s.exitedTimes
+	tids := slices.Sorted(maps.Keys(s.threads)) // The oldest threads are the most likely to be runnable.
 	s.mu.Unlock()
-	// The oldest threads are the most likely to be runnable.
-	tids := slices.Sorted(maps.Keys(threads))
-	total := threadstate.ReadStates(tids)
-	total.Times = exitedTimes
+	sample := threadstate.ReadStates(tids)
+	sample.Times = s.ReadTimes()
+	return sample
+}
+
+// ReadTimes returns the times of the traced threads, including those that have exited.
+func (s *Supervisor) ReadTimes() threadstate.Times {
+	s.mu.Lock()
+	threads, total := maps.Clone(s.threads), s.exitedTimes
+	s.mu.Unlock()
 	for tid, thread := range threads {
 		times := threadstate.ReadTimes(tid)
 		if final := thread.finalTimes.Load(); final != nil { // it may have been reaped before the read

@@ -24,7 +24,7 @@ var (
 	causeGateway     = refusalCause{"gateway", "the gateway is overloaded"}
 	causeSpace       = refusalCause{"space", "a store has no room for more results"}
 	causeConcurrency = refusalCause{"max_concurrency", "the function has reached its max concurrency"}
-	causeTokenDelay  = refusalCause{"overload", "the stores did not count the function's unfinished invocations in time"}
+	causePermitQueue = refusalCause{"overload", "more invocations of the function arrive at once than the store can count against its max concurrency"}
 	causeBacklog     = refusalCause{"backlog", "accepted invocations of the function are waiting for slots"}
 	causeQueue       = refusalCause{"queue", "the function's queue is full"}
 	causeCapacity    = refusalCause{"capacity", "no host has a free slot"}
@@ -36,7 +36,7 @@ type admissionStage int
 
 const (
 	stageLookup admissionStage = iota
-	stageToken
+	stagePermit
 	stagePlacement
 	stageEvent
 	stageProposal
@@ -52,7 +52,7 @@ type admission struct {
 	draft *wire.LedgerRecord
 	// version is the function's version at admission. The ledger may choose a later one.
 	version *wire.Version
-	// maxConcurrency is the cap under which the invocation gets its token; zero without a cap.
+	// maxConcurrency is the cap under which the invocation gets its permit; zero without a cap.
 	maxConcurrency uint32
 	// backlogPosition is set if the invocation goes to the backlog.
 	backlogPosition *wire.BacklogPosition
@@ -145,10 +145,7 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 	state.version = c.config.Ledger.SelectVersion(state.draft, state.callerKind)
 	switch shortage, backlogged := c.reserveSpace(inv), c.findLongQueue(inv.key.Function); {
 	case len(inv.callers) == 0:
-		// The gateway has already answered 503. A store that is this far behind only catches up by
-		// starting less.
-		c.metrics.abandonments.Inc()
-		c.removeInvocation(inv)
+		c.abandonInvocation(inv)
 	case state.version == nil:
 		c.announceRefusal(inv, stateUnknownFunction)
 	case shortage != "":
@@ -172,9 +169,15 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 		if state.version.GetConfig().GetMaxConcurrency() == 0 {
 			c.placeArrival(inv)
 		} else {
-			c.requestToken(inv)
+			c.requestPermit(inv)
 		}
 	}
+}
+
+// abandonInvocation drops an admission whose gateway has already answered 503. A store that is this far behind only catches up by starting less.
+func (c *Coordinator) abandonInvocation(inv *invocation) {
+	c.metrics.abandonments.Inc()
+	c.removeInvocation(inv)
 }
 
 // reserveSpace returns why the stores have no room for the result of inv, or "".

@@ -27,14 +27,14 @@ func (c *Coordinator) adoptRecords() {
 		if record.IsAnonymous {
 			c.setAnonymousBytes(inv, int(record.EventBytes))
 		}
-		if ledger.HoldsToken(record) && (c.config.Ledger.GetCap(record) != 0 || record.Version.GetConfig().GetMaxConcurrency() != 0) {
-			c.getQueue(record.Function).takeToken(inv)
+		if ledger.HoldsPermit(record) && (c.config.Ledger.GetCap(record) != 0 || record.Version.GetConfig().GetMaxConcurrency() != 0) {
+			c.getQueue(record.Function).takePermit(inv)
 		}
 		if record.State == wire.RecordState_RECORD_STATE_ASSIGNED {
 			c.setState(inv, stateRunning)
 			placed = append(placed, record)
 		} else {
-			c.startAssignment(inv, record) // It asks for no token during this loop, since a request states how many the shard uses.
+			c.startAssignment(inv, record) // It asks for no permit during this loop, since a request states how many the shard uses.
 		}
 	}
 	c.metrics.adoptions.Add(float64(len(records)))

@@ -7,12 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
-
-// AttemptsExhaustedError is the function error of an invocation whose every attempt failed.
-const AttemptsExhaustedError = "Platform.AttemptsExhausted"
 
 const (
 	// The first immediateMoveCount assignments move without delay. Later moves, and repeated releases,
@@ -40,6 +38,8 @@ type runState struct {
 	// that have cost it two. An address outlasts the epochs of a host that keeps crashing.
 	failedAddresses, excludedAddresses []string
 	lastFailedAttemptTime              time.Time
+	// provisionalAssignments lists those whose handler has failed provisionally in this term. They have used no attempt.
+	provisionalAssignments []uint32
 	// startedUnixNs is the first delivery to a handler that a host has reported.
 	startedUnixNs int64
 	// isStartUnobserved is set from an acceptance in this term until the start latency is recorded.
@@ -100,7 +100,8 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 		CallContext:       record.CallContext,
 		EventHash:         record.EventHash,
 
-		ExemptAttemptCount: record.ExemptAttemptCount,
+		// The host bounds provisional failures by the attempts that are not exempt.
+		ExemptAttemptCount: record.ExemptAttemptCount - min(uint32(len(inv.run.provisionalAssignments)), record.ExemptAttemptCount),
 	}
 	c.env.Release(record.Slot.Address, request, int(record.EventBytes)-len(request.Event), func(response *wire.ReleaseResponse) {
 		if !inv.isInState(stateRunning, record) {
@@ -160,7 +161,7 @@ func (c *Coordinator) CheckEpochs() {
 // handleEpochEnd finds the new slot first, so that the rerun costs one commit.
 func (c *Coordinator) handleEpochEnd(inv *invocation) {
 	if c.hasExhaustedAttempts(inv.record) {
-		c.endInvocation(inv, AttemptsExhaustedError, describeExhaustion(inv.record, "the host stopped"))
+		c.endInvocation(inv, api.ErrorAttemptsExhausted, describeExhaustion(inv.record, "the host stopped"))
 		return
 	}
 	c.noteFailure(inv, "epoch_ended")
@@ -222,11 +223,11 @@ func (c *Coordinator) findSlot(inv *invocation) {
 		switch {
 		case inv.record != record:
 			c.cancelReservation(call)
-		case call.response.GetPlacement() == nil:
+		case call.response.GetCredit() == nil:
 			// The avoided host may be the only one with room.
 			inv.run.avoidEpoch = 0
-			if inv.state == stateStarting && inv.hasToken && len(record.Version.GetConfig().GetAllowInvoke()) > 0 {
-				c.yieldToken(inv) // The callers that fill the slots may wait for a deeper call of this function.
+			if inv.state == stateStarting && inv.hasPermit && len(record.Version.GetConfig().GetAllowInvoke()) > 0 {
+				c.yieldPermit(inv) // The callers that fill the slots may wait for a deeper call of this function.
 			} else {
 				c.enqueueForSlot(inv, call.response != nil)
 			}
@@ -276,9 +277,17 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 		c.noteFailure(inv, "platform_error")
 		command = c.buildMove(inv, nil, true)
 		command.GetMove().IsAttemptExempt = true
+	case request.IsProvisional && len(request.AwaitedCalls) == 0:
+		c.noteFailure(inv, "platform_error")
+		inv.run.recordFailedAttempt(inv.record.Slot.Address, c.env.Now())
+		if !slices.Contains(inv.run.provisionalAssignments, inv.record.Assignment) {
+			inv.run.provisionalAssignments = append(inv.run.provisionalAssignments, inv.record.Assignment)
+		}
+		command = c.buildMove(inv, nil, true)
+		command.GetMove().IsAttemptExempt = true
 	// The last attempt may be suspended too, because a wait returns it.
 	case c.hasExhaustedAttempts(inv.record) && (len(request.AwaitedCalls) == 0 || countLimitedAttempts(inv.record) > c.config.MaxAttempts):
-		command = c.buildFinalError(inv.record, AttemptsExhaustedError, describeExhaustion(inv.record, request.PlatformError))
+		command = c.buildFinalError(inv.record, api.ErrorAttemptsExhausted, describeExhaustion(inv.record, request.PlatformError))
 	default:
 		// The host forgets the run after done, so the failure must commit before a slot is found.
 		c.noteFailure(inv, "platform_error")

@@ -35,8 +35,8 @@ type BacklogEnvironment interface {
 	FindBacklogRecord(key ledger.Key) *wire.LedgerRecord
 	// ListBacklogItems is ledger.ListBacklogItems on a state that is not older than the call.
 	ListBacklogItems(partition ledger.Partition, after ledger.BacklogItem, maxCount int, done func([]ledger.BacklogItem))
-	// ReserveEventStart returns the time after which one more queued event may be selected.
-	ReserveEventStart() time.Duration
+	// ReserveEventStart returns the time after which one more queued event may be selected. isLate is set if that event risks expiry.
+	ReserveEventStart(isLate bool) time.Duration
 	// AwaitBacklogProgress passes nil to done if request.Shard did not answer.
 	AwaitBacklogProgress(request *wire.BacklogProgressRequest, done func(*wire.BacklogProgress))
 	// CancelRun asks a host to end an assignment. The request may be lost.
@@ -95,7 +95,7 @@ func (c *Coordinator) mustWaitInBacklog(inv *invocation) bool {
 // isLackOfCapacity is false for a cause that a record in the backlog would make worse.
 func (cause refusalCause) isLackOfCapacity() bool {
 	switch cause {
-	case causeConcurrency, causeTokenDelay, causeBacklog, causeQueue, causeCapacity, causeScheduler, causePaused:
+	case causeConcurrency, causePermitQueue, causeBacklog, causeQueue, causeCapacity, causeScheduler, causePaused:
 		return true
 	}
 	return false
@@ -105,7 +105,7 @@ func (c *Coordinator) getQuotaBytes(version *wire.Version) int64 {
 	return int64(cmp.Or(version.GetConfig().GetQueueQuotaBytes(), api.DefaultQueueQuotaBytes)) / int64(c.env.GetShardCount())
 }
 
-// admitToBacklog continues an admission without a token and a slot.
+// admitToBacklog continues an admission without a permit and a slot.
 func (c *Coordinator) admitToBacklog(inv *invocation) {
 	state := inv.admission
 	state.backlogPosition = cmp.Or(state.backlogPosition, &wire.BacklogPosition{Class: backlogRequest, DueUnixNs: state.draft.ArrivalUnixNs})

@@ -21,7 +21,10 @@ func (l *simLeader) GetShardCount() int                    { return l.world.conf
 func (l *simLeader) IsOwnKey(key ledger.Key) bool          { return l.world.findShard(key) == l.shard }
 func (*simLeader) CancelRun(*wire.LedgerSlot, *wire.RunID) {} // Every such message is lost.
 
-func (l *simLeader) ReserveEventStart() time.Duration {
+func (l *simLeader) ReserveEventStart(isLate bool) time.Duration {
+	if isLate {
+		l.world.lateStartCount++
+	}
 	if l.world.drawChance(l.world.faults.longDelay) {
 		return l.world.drawDelay(50 * time.Millisecond)
 	}
@@ -97,7 +100,7 @@ func (c *checker) checkBacklogCommit(command *wire.LedgerCommand, outcome ledger
 			w.failf("%v was promoted from %v; paused: %t, cancelled: %t", record, past.record, c.isPaused[key.Function], c.isCancelled[key])
 		}
 		past.record, past.isWaiting, c.promotions = record, false, append(c.promotions, due)
-		c.countToken(past, getCappedFunction(record))
+		c.countPermit(past, getCappedFunction(record))
 	case outcome.IsNewResult && len(outcome.Result.State.Manifest) == 0:
 		past := c.getHistory(ledger.GetRunKey(command.GetComplete().Run))
 		if past.result != nil || len(past.runs) > 0 || !ledger.IsInBacklog(past.record) {
@@ -253,7 +256,7 @@ func TestBacklogStartsInOrderOfDueTimeWithBoundedMemory(t *testing.T) {
 	}
 }
 
-func TestArrivalGetsTheNextTokenAheadOfQueuedEvents(t *testing.T) {
+func TestArrivalGetsTheNextPermitAheadOfQueuedEvents(t *testing.T) {
 	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 4}, 1, 5*time.Millisecond)
 	w.queueShare = 1
 	w.submitEvents(100, smallEvent)

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -125,7 +126,7 @@ func TestSimulationOfCalls(t *testing.T) {
 						errorCounts[functionError]++
 						// Lost runs can use up the attempts. A restore can lack the caller of a queued call, and a failed caller leaves its calls behind.
 						isExcused := seed%2 == 1 && (functionError == simTimerError && past.lostCount >= simFinalAttempt-1 ||
-							functionError == AttemptsExhaustedError && past.lostCount+w.checker.countLostAssignment(past) >= w.config.maxAttempts ||
+							functionError == api.ErrorAttemptsExhausted && past.lostCount+w.checker.countLostAssignment(past) >= w.config.maxAttempts ||
 							functionError == CancelledError && (seed%4 == 3 || w.checker.getCallerHistory(past.record).result.GetState().GetResult().GetFunctionError() != ""))
 						if functionError != "" && functionError != scenario.expectedError && !isExcused {
 							w.failf("%v saved %v", past.record, past.result)

@@ -13,7 +13,7 @@
 //     waits for a leadership confirmation that began after the request arrived.
 //   - An event goes only to the slot in the committed record. The record moves only when that host
 //     has rejected the release, has reported a platform error, or has lost its epoch.
-//   - An invocation that waits for a token, a due time or its calls holds no token and no slot.
+//   - An invocation that waits for a permit, a due time or its calls holds no permit and no slot.
 //
 // A Coordinator is not safe for concurrent use: the environment serializes methods and callbacks.
 package coordinator
@@ -57,15 +57,15 @@ type Environment interface {
 
 	// Place passes nil to done if no scheduler answered.
 	Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse))
-	CancelReservation(placement *wire.Placement)
+	CancelReservation(credit *wire.Credit)
 	// Release first reads storedEventBytes of request.Event from storage, unless that is zero. It
 	// passes nil to done if the host did not answer.
 	Release(address string, request *wire.ReleaseRequest, storedEventBytes int, done func(*wire.ReleaseResponse))
 
-	// AcquireTokens sets request.OwnerShard and calls that shard. It passes nil to done on failure.
-	AcquireTokens(request *wire.AcquireTokensRequest, done func(*wire.TokenGrant))
-	// RecallTokens passes nil to done if the shard did not answer.
-	RecallTokens(request *wire.RecallTokensRequest, done func(*wire.TokenHolding))
+	// AcquirePermits sets request.OwnerShard and calls that shard. It passes nil to done on failure.
+	AcquirePermits(request *wire.AcquirePermitsRequest, done func(*wire.PermitGrant))
+	// RecallPermits passes nil to done if the shard did not answer.
+	RecallPermits(request *wire.RecallPermitsRequest, done func(*wire.PermitHolding))
 	// CheckCall sets request.Shard and calls that shard. It passes nil to done on failure.
 	CheckCall(request *wire.CheckCallRequest, done func(*wire.CallStatus))
 }
@@ -95,9 +95,9 @@ type Coordinator struct {
 	longQueueCount int
 	// maxQueueLength is the constant of that name, which a simulation lowers.
 	maxQueueLength int
-	tokenSequence  uint64
-	// tokenDemands is the state of the caps that this shard owns.
-	tokenDemands map[tokenDemandKey]tokenDemand
+	permitSequence uint64
+	// permitDemands is the state of the caps that this shard owns.
+	permitDemands map[permitDemandKey]permitDemand
 
 	partitions map[ledger.Partition]*partition
 	// headLength is the constant of that name, which a simulation lowers.
@@ -133,9 +133,9 @@ type invocation struct {
 	admission *admission
 	// record is the committed record. It is nil in stateAdmitting and stateRemoved.
 	record *wire.LedgerRecord
-	// rank is set while the invocation is among the waiters of its function's queue, and hasToken after that.
-	rank     *wire.QueueRank
-	hasToken bool
+	// rank is set while the invocation is among the waiters of its function's queue, and hasPermit after that.
+	rank      *wire.QueueRank
+	hasPermit bool
 	// placement is a scheduler call whose answer has not been used yet.
 	placement *placement
 	// isUnplaced is set from an arrival's acceptance without a slot until the first slot.
@@ -158,7 +158,7 @@ func New(config Config) *Coordinator {
 		resultSizes: map[string]resultSizes{},
 
 		maxQueueLength: maxQueueLength,
-		tokenDemands:   map[tokenDemandKey]tokenDemand{},
+		permitDemands:  map[permitDemandKey]permitDemand{},
 		anonymousBytes: map[string]int{},
 		partitions:     map[ledger.Partition]*partition{},
 		headLength:     headLength,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -140,7 +141,7 @@ func TestLastFailedAttemptIsSavedAsPlatformError(t *testing.T) {
 	request := w.submitEvents(1, smallEvent)[0]
 	w.advanceTime(time.Second)
 	result := request.getLastReply().GetResult()
-	require.Equal(t, AttemptsExhaustedError, result.GetFunctionError())
+	require.Equal(t, api.ErrorAttemptsExhausted, result.GetFunctionError())
 	require.Contains(t, string(result.Body), "chunk unavailable")
 	require.Len(t, w.checker.histories[request.key].runs, 3)
 }

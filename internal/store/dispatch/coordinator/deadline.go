@@ -4,12 +4,14 @@ import "time"
 
 const (
 	// maxUnplacedCount bounds the invocations that are accepted before their scheduler has answered.
-	// Only those with a token are accepted within fullFleetInterval of a scheduler's refusal.
+	// Only those with a permit are accepted within fullFleetInterval of a scheduler's refusal.
 	maxUnplacedCount  = 256
 	fullFleetInterval = time.Second
+	// latePermitInterval is the period at which an admission expires again while its permit is late.
+	latePermitInterval = 2 * time.Millisecond
 )
 
-// startAdmissionTimer limits the wait for a token and a slot to half of the decision timeout.
+// startAdmissionTimer limits the wait for a permit and a slot to half of the decision timeout.
 func (c *Coordinator) startAdmissionTimer(inv *invocation) {
 	inv.admission.stopTimer = c.env.StartTimer(inv.admission.decisionTimeout/2, func() { c.expireAdmission(inv) })
 }
@@ -18,18 +20,31 @@ func (c *Coordinator) startAdmissionTimer(inv *invocation) {
 // failed scheduler is no evidence of a full fleet.
 func (c *Coordinator) expireAdmission(inv *invocation) {
 	switch {
-	case inv.isAtStage(stageToken) && inv.isNested:
+	case inv.isAtStage(stagePermit) && inv.isNested:
 		c.acceptInvocation(inv, nil)
-	case inv.isAtStage(stageToken):
-		c.refuseForTokens(inv, c.queues[inv.key.Function], 0)
+	case inv.isAtStage(stagePermit):
+		c.expirePermitWait(inv)
 	case !inv.isAtStage(stagePlacement):
-	case inv.isNested || !inv.admission.isOffer && !c.mayWaitInBacklog(inv) && c.unplacedCount < maxUnplacedCount && (inv.hasToken || !c.wasFleetFull()):
-		// The holder of a token may be waiting for a sandbox of its own function, whatever another was refused.
+	case inv.isNested || !inv.admission.isOffer && !c.mayWaitInBacklog(inv) && c.unplacedCount < maxUnplacedCount && (inv.hasPermit || !c.wasFleetFull()):
+		// The holder of a permit may be waiting for a sandbox of its own function, whatever another was refused.
 		inv.placement.done = nil
 		c.acceptInvocation(inv, nil)
 	default:
 		c.abandonPlacement(inv)
 		c.refuseInvocation(inv, causeScheduler, nil)
+	}
+}
+
+// expirePermitWait refuses an arrival only for a cap that is known to be reached. The owner denies a permit without a commit, so
+// a late answer is most likely a grant. Like a late acceptance, it is awaited for as long as a caller waits.
+func (c *Coordinator) expirePermitWait(inv *invocation) {
+	switch {
+	case c.isCapReached(c.queues[inv.key.Function], 0) || c.mayWaitInBacklog(inv):
+		c.refuseInvocation(inv, causeConcurrency, nil)
+	case len(inv.callers) == 0:
+		c.abandonInvocation(inv)
+	default:
+		inv.admission.stopTimer = c.env.StartTimer(latePermitInterval, func() { c.expireAdmission(inv) })
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 )
 
@@ -99,5 +100,19 @@ func TestShardThatCannotStartEventsDelaysOnlyItsOwn(t *testing.T) {
 			w.advanceTime(time.Minute)
 			require.Len(t, w.checker.promotions, 60, "%s, max concurrency %d", cause, maxConcurrency)
 		}
+	}
+}
+
+func TestEventIsLateAfterATenthOfItsMaxAge(t *testing.T) {
+	t.Parallel()
+	const eventCount, lateAge = 8, api.DefaultMaxQueueAge / 10
+	for pauseTime, expectedCount := range map[time.Duration]int{lateAge - time.Minute: 0, lateAge + time.Minute: eventCount} {
+		w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 2 * eventCount}, 0, 10*time.Millisecond)
+		resumeFunction := queueEventsDuringPause(w, 0, eventCount, time.Millisecond)
+		w.advanceTime(pauseTime)
+		resumeFunction()
+		w.advanceTime(10 * time.Second)
+		require.Len(t, w.checker.promotions, eventCount)
+		require.Equal(t, expectedCount, w.lateStartCount, "after a pause of %s", pauseTime)
 	}
 }

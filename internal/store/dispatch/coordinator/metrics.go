@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -71,7 +72,7 @@ func (m *Metrics) observeCompletion(state *wire.InvocationState) {
 	switch state.GetResult().GetFunctionError() {
 	case "":
 		m.successes.Inc()
-	case AttemptsExhaustedError:
+	case api.ErrorAttemptsExhausted:
 		m.platformErrors.Inc()
 	default:
 		m.functionErrors.Inc()

@@ -4,7 +4,7 @@ import "github.com/burst-runtime/burst/internal/wire"
 
 var stateEventNeeded = &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_EVENT_NEEDED}
 
-// requestEvent answers an offer that has passed admission, and holds its slot and token until the
+// requestEvent answers an offer that has passed admission, and holds its slot and permit until the
 // event arrives or the decision timeout has passed again.
 func (c *Coordinator) requestEvent(inv *invocation, call *placement) {
 	state := inv.admission

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/api"
 )
 
 // The leader changes during the outages, so the count must be in the record. Other failures keep their limit.
@@ -13,12 +15,29 @@ func TestRepeatedOriginOutagesDoNotExhaustTheAttempts(t *testing.T) {
 	for platformErrorShare, expected := range map[float64]struct {
 		functionError string
 		attempt       uint32
-	}{0: {"", outageCount + 1}, 1: {AttemptsExhaustedError, outageCount + maxAttempts}} {
+	}{0: {"", outageCount + 1}, 1: {api.ErrorAttemptsExhausted, outageCount + maxAttempts}} {
 		w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 1, maxAttempts: maxAttempts}, 0, time.Second)
 		w.hosts[0].outageCount, w.faults.platformError = outageCount, platformErrorShare
 		key := w.submitEvents(1, smallEvent)[0].key
 		w.advanceTime(10 * time.Second)
 		w.shards[0].replaceLeader(0)
+		w.advanceTime(10 * time.Minute)
+		read := w.sendRequest(key, nil, false)
+		w.advanceTime(decisionLimit)
+		require.Equal(t, expected.attempt, read.getLastReply().GetResult().GetAttempt())
+		require.Equal(t, expected.functionError, read.getLastReply().Result.FunctionError)
+	}
+}
+
+func TestProvisionalFailuresAreBoundedAndLeaveEveryAttemptToThePlatformsFaults(t *testing.T) {
+	const provisionalCount, maxAttempts = simFinalAttempt - 1, simFinalAttempt + 1
+	for platformErrorShare, expected := range map[float64]struct {
+		functionError string
+		attempt       uint32
+	}{0: {"", provisionalCount + 1}, 1: {api.ErrorAttemptsExhausted, provisionalCount + maxAttempts}} {
+		w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 1, maxAttempts: maxAttempts}, 0, time.Second)
+		w.hosts[0].losesTime, w.faults.platformError = true, platformErrorShare
+		key := w.submitEvents(1, smallEvent)[0].key
 		w.advanceTime(10 * time.Minute)
 		read := w.sendRequest(key, nil, false)
 		w.advanceTime(decisionLimit)

@@ -25,10 +25,10 @@ type placement struct {
 
 // getSlot returns nil for a nil call and for a refusal.
 func (call *placement) getSlot() *wire.LedgerSlot {
-	if call == nil || call.response.GetPlacement() == nil {
+	if call == nil || call.response.GetCredit() == nil {
 		return nil
 	}
-	granted := call.response.Placement
+	granted := call.response.Credit
 	return &wire.LedgerSlot{Address: granted.Address, HostEpoch: granted.HostEpoch, ReservationId: granted.ReservationId}
 }
 
@@ -37,7 +37,7 @@ func (c *Coordinator) startPlacement(inv *invocation, request *wire.PlaceRequest
 	inv.placement = call
 	inv.awaitPlacement(done)
 	c.env.Place(request, func(response *wire.PlaceResponse) {
-		if response != nil && response.Placement == nil && request.BacklogPosition.GetClass() != backlogEvent {
+		if response != nil && response.Credit == nil && request.BacklogPosition.GetClass() != backlogEvent {
 			c.lastFullTime = c.env.Now()
 		}
 		call.isAnswered, call.response = true, response
@@ -71,13 +71,13 @@ func (c *Coordinator) abandonPlacement(inv *invocation) {
 
 func (c *Coordinator) cancelReservation(call *placement) {
 	if call.getSlot() != nil {
-		c.env.CancelReservation(call.response.Placement)
+		c.env.CancelReservation(call.response.Credit)
 	}
 }
 
 // cancelUnusedSlot cancels a proposed reservation that the ledger did not record.
 func (c *Coordinator) cancelUnusedSlot(call *placement, outcome ledger.Outcome) {
-	if call != nil && outcome.Record.GetSlot().GetReservationId() != call.response.GetPlacement().GetReservationId() {
+	if call != nil && outcome.Record.GetSlot().GetReservationId() != call.response.GetCredit().GetReservationId() {
 		c.cancelReservation(call)
 	}
 }

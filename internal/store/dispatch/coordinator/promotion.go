@@ -12,12 +12,12 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// A record stays in the backlog until it has a token and a slot, so waiting costs no commit. The leader selects the first few
+// A record stays in the backlog until it has a permit and a slot, so waiting costs no commit. The leader selects the first few
 // due records of each partition, once they are in order with the other shards (dueorder.go). The owner of the cap and the
 // schedulers serve the selected records of all shards by due time.
 // journal/durable-queue.md has the reasons.
 const (
-	// maxSelectedCount bounds the records of a partition that wait for a token or a slot.
+	// maxSelectedCount bounds the records of a partition that wait for a permit or a slot.
 	maxSelectedCount = 8
 	// maxEndingCount bounds the errors of a partition that are being committed.
 	maxEndingCount = 128
@@ -25,6 +25,8 @@ const (
 	headLength = 256
 	// maxDelayedCount bounds a function's retries, which are in memory. Promotion waits for them beyond it.
 	maxDelayedCount = 1024
+	// An event risks expiry once it has waited for one lateWaitDivisor-th of its limit.
+	lateWaitDivisor = 10
 	// backlogPollInterval is how often a partition with due records looks for expiry and for the end of what blocks it.
 	backlogPollInterval = 100 * time.Millisecond
 	// minPlacementInterval spaces a record's requests to schedulers that refuse at once.
@@ -168,7 +170,7 @@ func (c *Coordinator) startItem(p *partition, item ledger.BacklogItem, nowUnixNs
 	if isOverdue && p.endingCount >= maxEndingCount || !isOverdue && (item.DueUnixNs > nowUnixNs || len(p.selected) >= maxSelectedCount || c.isPromotionBlocked(p.Function)) {
 		return false
 	}
-	if !isOverdue && (!c.isInDueOrder(p, item.DueUnixNs) || p.Class == backlogEvent && !c.takeEventStart(p)) {
+	if !isOverdue && (!c.isInDueOrder(p, item.DueUnixNs) || p.Class == backlogEvent && !c.takeEventStart(p, time.Duration(nowUnixNs-item.DueUnixNs))) {
 		return false
 	}
 	inv := c.findInvocation(ledger.Key{Function: p.Function, InvocationID: item.InvocationID})
@@ -194,9 +196,9 @@ func (c *Coordinator) startItem(p *partition, item ledger.BacklogItem, nowUnixNs
 }
 
 // takeEventStart keeps one reservation for each partition, so the partitions of a store take turns.
-func (c *Coordinator) takeEventStart(p *partition) bool {
+func (c *Coordinator) takeEventStart(p *partition, waitTime time.Duration) bool {
 	if p.reservedStart.IsZero() {
-		p.reservedStart = c.env.Now().Add(c.env.ReserveEventStart())
+		p.reservedStart = c.env.Now().Add(c.env.ReserveEventStart(waitTime > c.getMaxWait(p)/lateWaitDivisor))
 	}
 	if delay := p.reservedStart.Sub(c.env.Now()); delay > 0 {
 		c.wakePartition(p, delay)
@@ -267,7 +269,7 @@ func (c *Coordinator) deselectRecord(inv *invocation) {
 	}
 }
 
-// returnToBacklog gives up the token, which a call may need more.
+// returnToBacklog gives up the permit, which a call may need more.
 func (c *Coordinator) returnToBacklog(inv *invocation) {
 	record := inv.record
 	c.setState(inv, stateInBacklog)
@@ -277,7 +279,7 @@ func (c *Coordinator) returnToBacklog(inv *invocation) {
 	c.addToBacklog(record)
 }
 
-// placeSelected continues a selected record that has its token under maxConcurrency.
+// placeSelected continues a selected record that has its permit under maxConcurrency.
 func (c *Coordinator) placeSelected(inv *invocation, maxConcurrency uint32) {
 	record, p, startTime := inv.record, inv.partition, c.env.Now()
 	version := c.selectVersion(record)

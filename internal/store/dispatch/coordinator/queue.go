@@ -29,10 +29,10 @@ const (
 
 var arrivalRank = &wire.QueueRank{Class: classArrival}
 
-// functionQueue orders a function's calls, retries, resumed callers and arrivals for the tokens of its cap. Without a
+// functionQueue orders a function's calls, retries, resumed callers and arrivals for the permits of its cap. Without a
 // cap they leave it at once.
 type functionQueue struct {
-	tokenPool
+	permitPool
 	function string
 	// uncommitted is used only in the shard that owns the cap.
 	uncommitted uncommittedAccount
@@ -82,15 +82,15 @@ func (c *Coordinator) joinQueue(inv *invocation, rank *wire.QueueRank) {
 	c.serveQueue(queue)
 }
 
-// leaveQueue gives up the position or the token of inv, if it has one.
+// leaveQueue gives up the position or the permit of inv, if it has one.
 func (c *Coordinator) leaveQueue(inv *invocation) {
 	switch {
 	case inv.rank != nil:
 		queue := c.queues[inv.key.Function]
 		inv.rank, queue.waiters = nil, slices.DeleteFunc(queue.waiters, func(other *invocation) bool { return other == inv })
-	case inv.hasToken:
+	case inv.hasPermit:
 		queue := c.queues[inv.key.Function]
-		inv.hasToken = false
+		inv.hasPermit = false
 		queue.usedCount--
 		c.serveQueue(queue)
 	}
@@ -107,18 +107,18 @@ func (c *Coordinator) serveQueue(queue *functionQueue) {
 		inv := queue.waiters[0]
 		inv.rank, queue.waiters = nil, slices.Delete(queue.waiters, 0, 1)
 		if queue.maxConcurrency > 0 {
-			queue.takeToken(inv)
+			queue.takePermit(inv)
 		}
 		if inv.state == stateQueued {
 			c.startQueued(inv)
 		} else if inv.state == stateSelected {
 			c.placeSelected(inv, queue.maxConcurrency)
-		} else if inv.admission.maxConcurrency = queue.maxConcurrency; inv.isAtStage(stageToken) {
+		} else if inv.admission.maxConcurrency = queue.maxConcurrency; inv.isAtStage(stagePermit) {
 			c.placeArrival(inv)
 		}
 	}
 	if (len(queue.waiters) > 0 || queue.hasSentRanks) && queue.acquisition == nil && !queue.isBackingOff {
-		c.acquireTokens(queue)
+		c.acquirePermits(queue)
 	}
 }
 
@@ -145,8 +145,8 @@ func (c *Coordinator) startQueued(inv *invocation) {
 	c.findSlot(inv)
 }
 
-// yieldToken returns an invocation that cannot start to the end of its class, so that others may use its token.
-func (c *Coordinator) yieldToken(inv *invocation) {
+// yieldPermit returns an invocation that cannot start to the end of its class, so that others may use its permit.
+func (c *Coordinator) yieldPermit(inv *invocation) {
 	record := inv.record
 	c.setState(inv, stateQueued)
 	c.leaveQueue(inv)

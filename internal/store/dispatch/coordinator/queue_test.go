@@ -89,7 +89,7 @@ func TestArrivalIsAcceptedAsSoonAsTheQueueIsEmpty(t *testing.T) {
 }
 
 // The scheduler keeps the last slots for deeper calls.
-func TestCappedCallersWithoutSlotsLeaveTheirTokensToADeeperCall(t *testing.T) {
+func TestCappedCallersWithoutSlotsLeaveTheirPermitsToADeeperCall(t *testing.T) {
 	w := newQuietWorld(t, worldConfig{shardCount: 4, hostCount: 1, slotCount: 4}, 0, time.Millisecond)
 	w.deployHandlers(map[string]*simHandler{testFunction: buildCaller(2, listCalls("audit", 1)).limitDepth(0)})
 	w.minPlacedDepth = 2
@@ -128,7 +128,7 @@ func TestCallersAtAStalledCapRunTwiceWhateverTheCallGraph(t *testing.T) {
 	}
 }
 
-// The only token of a recursive function is on a host that has stalled, while the leaders keep changing.
+// The only permit of a recursive function is on a host that has stalled, while the leaders keep changing.
 func TestOutageUsesNoAttemptOfARecursiveFunctionAtItsOwnCap(t *testing.T) {
 	for _, shardCount := range []int{1, 3} {
 		w := newQuietWorld(t, worldConfig{shardCount: shardCount, hostCount: 1, slotCount: 4, maxAttempts: 1}, 0, time.Millisecond)

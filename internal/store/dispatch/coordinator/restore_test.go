@@ -11,7 +11,7 @@ import (
 	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
 )
 
-// The shards of a backup are copied at different times, here each while it holds all of the tokens.
+// The shards of a backup are copied at different times, here each while it holds all of the permits.
 func TestCapHoldsAfterARestore(t *testing.T) {
 	const maxConcurrency = 2
 	for seed := range uint64(20) {
@@ -68,7 +68,7 @@ func (w *world) restoreShard(shard *simShard, state ledgertest.State) {
 		// The restore itself has lost the run that the backup shows.
 		past.lostCount, past.restoreCount = 1, 1
 		if past.isWaiting = record.Slot == nil; !past.isWaiting {
-			w.checker.countToken(past, getCappedFunction(record))
+			w.checker.countPermit(past, getCappedFunction(record))
 		}
 	}
 	shard.replaceLeader(0)

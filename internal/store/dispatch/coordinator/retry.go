@@ -13,7 +13,7 @@ import (
 // Invariants:
 //   - Only the last run's result is saved, and until then the invocation is unfinished for every caller.
 //   - The count and the due time are in the record, so a new leader continues both.
-//   - A waiting invocation holds neither a slot nor a token.
+//   - A waiting invocation holds neither a slot nor a permit.
 //   - A retry uses up none of the attempts that failures of the platform are allowed.
 
 // buildRetry returns nil if the report's result is to be saved. The settings are the function's current ones, so that an

@@ -57,9 +57,9 @@ func (c *checker) checkMove(move *wire.LedgerCommand_Move, record *wire.LedgerRe
 		past.isWaiting = false
 		capped := getCappedFunction(record)
 		if record.Function == "changing" {
-			capped.maxConcurrency = 0 // its token is for whichever cap was current
+			capped.maxConcurrency = 0 // its permit is for whichever cap was current
 		}
-		c.countToken(past, capped)
+		c.countPermit(past, capped)
 	}
 }
 

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -83,7 +84,7 @@ func (c *checker) checkAttemptsOfResult(past *history, result *wire.Result) {
 	if result.Attempt < uint32(len(past.runs)) || result.Attempt > maxAttempts+exemptCount+past.waitCount+past.restoreCount {
 		c.world.failf("%v completed as attempt %d after %d runs and %d waits", past.record, result.Attempt, len(past.runs), past.waitCount)
 	}
-	if result.FunctionError != AttemptsExhaustedError {
+	if result.FunctionError != api.ErrorAttemptsExhausted {
 		return
 	}
 	if lostCount := past.lostCount + c.countLostAssignment(past); lostCount < maxAttempts || result.Attempt < maxAttempts+exemptCount {

@@ -241,13 +241,13 @@ func (c *checker) checkAcceptance(record *wire.LedgerRecord) {
 		c.world.failf("%v was sent after generation %d was deployed", record, request.deployedGeneration)
 	}
 	past.record, past.current = record, record
-	// Only a call may be accepted without a token, and then it has no slot.
+	// Only a call may be accepted without a permit, and then it has no slot.
 	if past.isWaiting = request.isCall && record.Slot == nil; !past.isWaiting {
-		c.countToken(past, getCappedFunction(record))
+		c.countPermit(past, getCappedFunction(record))
 	}
 }
 
-func (c *checker) countToken(past *history, capped cappedFunction) {
+func (c *checker) countPermit(past *history, capped cappedFunction) {
 	past.counted = capped
 	if c.unfinishedCounts[capped]++; capped.maxConcurrency > 0 && c.unfinishedCounts[capped] > capped.maxConcurrency {
 		c.world.failf("%+v has %d unfinished invocations", capped, c.unfinishedCounts[capped])
@@ -312,7 +312,7 @@ func (c *checker) checkQuiescence() {
 		}
 		for _, queue := range final.queues {
 			if queue.usedCount != 0 || len(queue.waiters) != 0 || queue.length != 0 {
-				c.world.failf("shard %d leaked tokens: %+v", shard.id, *queue)
+				c.world.failf("shard %d leaked permits: %+v", shard.id, *queue)
 			}
 		}
 		require.Equal(c.world.t, shard.committed.state, l.state, "seed %d", c.world.config.seed)

@@ -30,6 +30,8 @@ type simHost struct {
 	functionCounts map[string]uint32
 	// outageCount is the number of further runs that fail in an outage of the origin.
 	outageCount uint32
+	// losesTime makes a handler fail provisionally, as long as the release allows that.
+	losesTime bool
 }
 
 func (w *world) newHost() *simHost {
@@ -131,6 +133,10 @@ func (h *simHost) startRun(request *wire.ReleaseRequest) {
 			h.world.checker.getHistory(ledger.GetRunKey(request.Run)).outageCount++
 			run.hasFailed = true
 			report.Result, report.PlatformError, report.HasWaitedForOrigin = nil, "origin unavailable", true
+		} else if h.losesTime && request.Attempt-request.RetryCount-request.ExemptAttemptCount < simFinalAttempt {
+			h.world.checker.getHistory(ledger.GetRunKey(request.Run)).outageCount++
+			run.hasFailed, run.hasPlatformError = true, true
+			report.Result, report.PlatformError, report.IsProvisional = nil, "the function failed after lost time", true
 		} else if h.world.drawChance(h.world.faults.platformError) {
 			run.hasFailed, run.hasPlatformError = true, true
 			report.Result, report.PlatformError = nil, "chunk unavailable"

@@ -270,8 +270,8 @@ func (l *simLeader) findHost(address string) *simHost {
 	return l.world.hosts[index]
 }
 
-func (l *simLeader) CancelReservation(placement *wire.Placement) {
-	l.world.sendMessage(func() { delete(l.findHost(placement.Address).reservations, placement.ReservationId) })
+func (l *simLeader) CancelReservation(credit *wire.Credit) {
+	l.world.sendMessage(func() { delete(l.findHost(credit.Address).reservations, credit.ReservationId) })
 }
 
 func (l *simLeader) Release(address string, request *wire.ReleaseRequest, storedEventBytes int, done func(*wire.ReleaseResponse)) {
@@ -295,18 +295,18 @@ func (l *simLeader) CheckCall(request *wire.CheckCallRequest, done func(*wire.Ca
 	})
 }
 
-func (l *simLeader) AcquireTokens(request *wire.AcquireTokensRequest, done func(*wire.TokenGrant)) {
-	callFromLeader(l, func(reply func(*wire.TokenGrant)) {
+func (l *simLeader) AcquirePermits(request *wire.AcquirePermitsRequest, done func(*wire.PermitGrant)) {
+	callFromLeader(l, func(reply func(*wire.PermitGrant)) {
 		l.world.findShard(ledger.Key{Function: request.Function}).routeRequest(func(owner *simLeader) {
-			owner.coordinator.GrantTokens(request, reply)
+			owner.coordinator.GrantPermits(request, reply)
 		})
 	}, done)
 }
 
-func (l *simLeader) RecallTokens(request *wire.RecallTokensRequest, done func(*wire.TokenHolding)) {
-	callFromLeader(l, func(reply func(*wire.TokenHolding)) {
+func (l *simLeader) RecallPermits(request *wire.RecallPermitsRequest, done func(*wire.PermitHolding)) {
+	callFromLeader(l, func(reply func(*wire.PermitHolding)) {
 		l.world.shards[request.Shard-1].routeRequest(func(holder *simLeader) {
-			reply(holder.coordinator.RecallTokens(request))
+			reply(holder.coordinator.RecallPermits(request))
 		})
 	}, done)
 }

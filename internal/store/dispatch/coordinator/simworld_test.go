@@ -48,6 +48,8 @@ type world struct {
 	// schedulerDelay and commitDelay are added to every placement and every commit.
 	schedulerDelay, commitDelay time.Duration
 	placeCount                  int
+	// lateStartCount counts the reservations for events that risk expiry.
+	lateStartCount int
 	// offerShare is the probability that a submit begins with an offer.
 	offerShare float64
 	// asyncShare is the probability that a submit is asynchronous. Handlers fail only if it is positive.
@@ -184,7 +186,7 @@ func (w *world) placeInvocation(request *wire.PlaceRequest) *wire.PlaceResponse 
 			continue
 		}
 		if w.drawChance(w.faults.stalePlacement) || host.reserveSlot(reservationID) {
-			return &wire.PlaceResponse{Placement: &wire.Placement{Address: fmt.Sprint(index), HostEpoch: host.epoch, ReservationId: reservationID}}
+			return &wire.PlaceResponse{Credit: &wire.Credit{Address: fmt.Sprint(index), HostEpoch: host.epoch, ReservationId: reservationID}}
 		}
 	}
 	return &wire.PlaceResponse{RetryAfterMs: 30, RefusalReason: "the fleet is full"}

@@ -4,8 +4,8 @@ import "github.com/burst-runtime/burst/internal/wire"
 
 // invocationState refines wire.RecordState by what only the leader knows. Double arrows are commits.
 //
-//	admitting ==> running ==> moving ==> running    a failure of the platform; the invocation keeps its token
-//	admitting ==> queued --> starting ==> running   a call that finds no token or no slot
+//	admitting ==> running ==> moving ==> running    a failure of the platform; the invocation keeps its permit
+//	admitting ==> queued --> starting ==> running   a call that finds no permit or no slot
 //	running ==> delayed --> queued                  an asynchronous retry
 //	running ==> suspended --> queued                a failed or blocked run with unanswered calls
 //	admitting ==> inBacklog <--> selected --> promoting ==> running
@@ -18,16 +18,16 @@ const (
 	// stateDelayed waits for the record's due time, and stateSuspended for the answers to its calls.
 	stateDelayed
 	stateSuspended
-	// stateQueued waits for a token.
+	// stateQueued waits for a permit.
 	stateQueued
-	// These three hold a token if the function has a cap. The first two look for a slot.
+	// These three hold a permit if the function has a cap. The first two look for a slot.
 	stateStarting
 	stateMoving
 	stateRunning
 	// stateEnding commits an error that the leader has decided.
 	stateEnding
 	stateRemoved
-	// These three have a record in the backlog. stateSelected waits for a token and a slot, and statePromoting has both.
+	// These three have a record in the backlog. stateSelected waits for a permit and a slot, and statePromoting has both.
 	stateInBacklog
 	stateSelected
 	statePromoting
@@ -38,7 +38,7 @@ func (s invocationState) isInQueueLength() bool {
 	return s == stateSuspended || s == stateQueued || s == stateStarting
 }
 
-func (s invocationState) needsToken() bool {
+func (s invocationState) needsPermit() bool {
 	return s == stateStarting || s == stateMoving || s == stateRunning || s == statePromoting
 }
 

@@ -157,7 +157,7 @@ func (c *Coordinator) confirmCaller(inv *invocation, call *placement, start func
 			c.endInvocation(inv, CancelledError, fmt.Sprintf("the call has not run, because its caller, invocation %s of %s, ended while it was queued",
 				caller.InvocationId, caller.Function))
 		case state == stateStarting:
-			c.yieldToken(inv)
+			c.yieldPermit(inv)
 		default:
 			c.enqueueForSlot(inv, false)
 		}

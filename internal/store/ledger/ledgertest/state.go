@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/kv"
 )
 
 // State is a kv.ReadWriter. It is not safe for concurrent use.

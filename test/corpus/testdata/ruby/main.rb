@@ -53,7 +53,7 @@ PROGRAMS = {
   "drawing_thread" => lambda do
     generator, values = Random.new(read_nanoseconds), []
     Thread.new { loop { values << generator.bytes(100_000).unpack1("q") } }
-    sleep 0.05
+    sleep 0.01 while values.empty?
     lambda do |_step|
       value_count = values.size + 10
       sleep 0.01 while values.size < value_count
@@ -96,13 +96,20 @@ PROGRAMS = {
     ractor = Ractor.new do
       values = []
       thread = Thread.new { loop { values << Random.bytes(100_000).unpack1("q") } }
+      thread.join(0.01) while values.empty?
+      Ractor.yield(:has_drawn)
       Ractor.receive
       value_count = values.size + 10
       thread.join(0.01) while values.size < value_count
       values[value_count - 1]
     end
-    sleep 0.05
+    ractor.take
     ->(_step) { ractor.send(nil).take }
+  end,
+  # A ractor seeds its generator at its first draw, which follows the snapshot here.
+  "waiting_ractor" => lambda do
+    ractor = Ractor.new { Ractor.receive && Thread.new { Random.bytes(100_000).unpack1("q") }.value }
+    ->(step) { ractor.send(step).take }
   end,
   "thread_generators" => lambda do
     generator = Thread.new { rand && Random.new.tap(&:rand) }.value

@@ -1,0 +1,290 @@
+package lambdaapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/frontend/auth"
+	"github.com/burst-runtime/burst/internal/frontend/httplimit"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// This file admits the requests of Lambda's management operations. Each operation is one or more of the gateway's own changes.
+
+const (
+	// maxCodeRequestBytes is Lambda's limit, which fits a zip file of 50 MB in base64.
+	maxCodeRequestBytes  = 70_167_211
+	maxOtherRequestBytes = 256 << 10
+	// maxDecodingCount bounds the requests with code that are in memory, each several times.
+	maxDecodingCount = 2
+)
+
+// Deployer is the gateway's path for changes, which the native API takes too.
+type Deployer interface {
+	// RunChange calls apply as one administrative change. All calls of one token with the same key are tries of one change, unless key is empty.
+	RunChange(w http.ResponseWriter, r *http.Request, grant auth.Grant, key []byte, apply func(context.Context) error) error
+	// EditFunction needs the context of RunChange, and describes a refusal in header.
+	EditFunction(ctx context.Context, header http.Header, edit Edit) (*wire.Version, error)
+	// ReadSettings returns no environment for a version whose release has not recorded it.
+	ReadSettings(ctx context.Context, version *wire.Version) (api.DeploySpec, error)
+	// SpoolBody writes the rest of a request, whose sender may be unknown, to disk.
+	SpoolBody(w http.ResponseWriter, body io.Reader) (Spool, error)
+	// PreseedVersion waits a few seconds at most for the function's hosts to hold version.
+	PreseedVersion(ctx context.Context, version *wire.Version)
+}
+
+// Spool is a temporary file.
+type Spool interface {
+	NewReader() io.Reader
+	Close()
+}
+
+// Edit creates a function, or changes its current version.
+type Edit struct {
+	Function    string
+	RequestHash []byte
+	IsCreation  bool
+	// Generation, unless it is zero, must be that of the current version.
+	Generation uint64
+	// Controls, if set, is an api.UpdateRequest.Config that needs no build. Otherwise Apply changes the settings.
+	Controls map[string]any
+	Apply    func(*api.DeploySpec) error
+	// Zip replaces the package, and PullsImage the image.
+	Zip        Spool
+	PullsImage bool
+}
+
+type manager struct {
+	Config
+	decoding *semaphore.Weighted
+}
+
+// call is one authorized request.
+type call struct {
+	*manager
+	w     http.ResponseWriter
+	r     *http.Request
+	ctx   context.Context
+	grant auth.Grant
+	// function and qualifier are from the path, and empty if that has none.
+	function, qualifier string
+	requestHash         []byte
+	// fields has the members of the body that no step has taken yet.
+	fields fields
+	zip    *zipFile
+	// changeCount numbers the changes of the call, so that each has its own key.
+	changeCount int
+}
+
+func mountManagement(mux *http.ServeMux, config Config) {
+	const function, urlConfig = "/2015-03-31/functions/{name}", "/2021-10-31/functions/{name}/url"
+	m := &manager{Config: config, decoding: semaphore.NewWeighted(maxDecodingCount)}
+	for _, route := range []struct {
+		pattern string
+		status  int
+		handle  func(*call) (any, error)
+	}{
+		{"POST /2015-03-31/functions", http.StatusCreated, (*call).createFunction},
+		{"GET /2015-03-31/functions", http.StatusOK, (*call).listFunctions},
+		{"GET /2015-03-31/functions/{$}", http.StatusOK, (*call).listFunctions},
+		{"GET " + function, http.StatusOK, (*call).getFunction},
+		{"DELETE " + function, http.StatusNoContent, (*call).deleteFunction},
+		{"GET " + function + "/configuration", http.StatusOK, (*call).getConfiguration},
+		{"PUT " + function + "/configuration", http.StatusOK, (*call).updateConfiguration},
+		{"PUT " + function + "/code", http.StatusOK, (*call).updateCode},
+		{"GET /2020-06-30/functions/{name}/code-signing-config", http.StatusOK, (*call).getCodeSigningConfig},
+		{"GET " + function + "/versions", http.StatusOK, (*call).listVersions},
+		{"POST " + function + "/versions", http.StatusCreated, (*call).publishVersion},
+		{"GET " + function + "/aliases", http.StatusOK, (*call).listAliases},
+		{"POST " + function + "/aliases", http.StatusCreated, (*call).createAlias},
+		{"GET " + function + "/aliases/{alias}", http.StatusOK, (*call).getAlias},
+		{"PUT " + function + "/aliases/{alias}", http.StatusOK, (*call).updateAlias},
+		{"DELETE " + function + "/aliases/{alias}", http.StatusNoContent, (*call).deleteAlias},
+		{"POST " + urlConfig, http.StatusCreated, (*call).putURL},
+		{"PUT " + urlConfig, http.StatusOK, (*call).putURL},
+		{"GET " + urlConfig, http.StatusOK, (*call).getURL},
+		{"DELETE " + urlConfig, http.StatusNoContent, (*call).deleteURL},
+		{"POST " + function + "/policy", http.StatusCreated, (*call).addPermission},
+		{"PUT /2017-10-31/functions/{name}/concurrency", http.StatusOK, (*call).putConcurrency},
+		{"GET /2019-09-30/functions/{name}/concurrency", http.StatusOK, (*call).getConcurrency},
+		{"DELETE /2017-10-31/functions/{name}/concurrency", http.StatusNoContent, (*call).deleteConcurrency},
+		{"GET /2017-03-31/tags/{name}", http.StatusOK, (*call).listTags},
+		{"POST /2017-03-31/tags/{name}", http.StatusNoContent, (*call).addTags},
+		{"DELETE /2017-03-31/tags/{name}", http.StatusNoContent, (*call).removeTags},
+	} {
+		hasCode := route.pattern == "POST /2015-03-31/functions" || strings.HasSuffix(route.pattern, "/code")
+		mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) {
+			document, err := m.serve(w, r, hasCode, route.handle)
+			if err != nil {
+				problem.DiscardBody(w, r)
+				writeError(w, classifyManagementError(err))
+				return
+			}
+			w.Header().Set("Content-Type", "application/json")
+			if w.WriteHeader(route.status); route.status != http.StatusNoContent {
+				_ = json.NewEncoder(w).Encode(document) // fails only when the client has gone
+			}
+		})
+	}
+}
+
+// managementKindByStatus differs from kindByStatus, which describes events.
+var managementKindByStatus = map[int]errorKind{
+	http.StatusBadRequest:         kindInvalidParameter,
+	http.StatusUnauthorized:       kindInvalidSignature,
+	http.StatusConflict:           {http.StatusConflict, "ResourceConflictException"},
+	http.StatusPreconditionFailed: {http.StatusPreconditionFailed, "PreconditionFailedException"},
+	http.StatusTooManyRequests:    kindTooManyRequests,
+}
+
+func classifyManagementError(err error) error {
+	document := problem.From(err)
+	if kind, isListed := managementKindByStatus[document.Status]; isListed {
+		return newError(kind, "%s", document.Detail)
+	}
+	return err
+}
+
+func newParameterError(format string, arguments ...any) error {
+	return problem.New(http.StatusBadRequest, format, arguments...)
+}
+
+func (m *manager) serve(w http.ResponseWriter, r *http.Request, hasCode bool, handle func(*call) (any, error)) (_ any, err error) {
+	c := &call{manager: m, w: w, r: r, ctx: r.Context()}
+	if name := r.PathValue("name"); name != "" {
+		if c.function, c.qualifier, err = parseFunction(name, r.URL.Query().Get("Qualifier")); err != nil {
+			return nil, err
+		}
+	}
+	defer func() {
+		if c.zip != nil {
+			c.zip.Close()
+		}
+	}()
+	if err := c.receive(hasCode); err != nil {
+		return nil, err
+	}
+	return handle(c)
+}
+
+// receive reads the body, which a signature covers, and decodes it once the token is known to be valid.
+func (c *call) receive(hasCode bool) error {
+	grant, err := c.Tokens.GetBearerGrant(c.r)
+	var claim *signature
+	if err == nil && !grant.IsValid() {
+		claim, err = parseSignature(c.r, time.Now())
+	}
+	if err != nil {
+		return err
+	}
+	hasher := sha256.New()
+	body, err := c.readBody(hasCode, hasher)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	payloadHash := [sha256.Size]byte(hasher.Sum(nil))
+	if claim != nil {
+		grant, err = claim.findGrant(c.r, &invokeRequest{function: c.function, payloadHash: payloadHash}, c.Tokens)
+	}
+	if err = cmp.Or(err, c.authorize(grant)); err != nil {
+		httplimit.RejectSignature(c.ctx)
+		return err
+	}
+	httplimit.ConfirmSignature(c.ctx)
+	fmt.Fprint(hasher, c.r.Method, c.r.URL.RequestURI())
+	c.grant, c.requestHash = grant, hasher.Sum(nil)
+	if hasCode {
+		if err := c.decoding.Acquire(c.ctx, 1); err != nil {
+			return err
+		}
+		defer c.decoding.Release(1)
+	}
+	if err := json.NewDecoder(body.NewReader()).Decode(&c.fields); err != nil && !errors.Is(err, io.EOF) {
+		return newParameterError("parse the request body as a JSON object: %.300v", err)
+	}
+	if hasCode {
+		return c.extractCode()
+	}
+	return nil
+}
+
+func (c *call) authorize(grant auth.Grant) error {
+	switch {
+	case !grant.IsValid() && c.function == "":
+		return newError(kindInvalidSignature, "the request's signature does not match; the secret access key must be the administrator's token")
+	case !grant.IsValid():
+		return newError(kindInvalidSignature, "the request's signature does not match; the secret access key must be a token that is valid for function %q", c.function)
+	case c.function == "":
+		return grant.Check(auth.Administer, "")
+	}
+	return grant.Check(auth.Deploy, c.function)
+}
+
+type memorySpool []byte
+
+func (s memorySpool) NewReader() io.Reader { return bytes.NewReader(s) }
+func (memorySpool) Close()                 {}
+
+func (c *call) readBody(hasCode bool, hasher io.Writer) (Spool, error) {
+	if hasCode {
+		return c.Deployer.SpoolBody(c.w, io.TeeReader(http.MaxBytesReader(nil, c.r.Body, maxCodeRequestBytes), hasher))
+	}
+	if c.r.ContentLength == 0 {
+		return memorySpool{}, nil
+	}
+	if err := httplimit.Reserve(c.ctx, maxOtherRequestBytes); err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(nil, c.r.Body, maxOtherRequestBytes), hasher))
+	return memorySpool(content), err
+}
+
+// runChange makes the next change of the call. An SDK repeats its invocation ID in each retry, which therefore gets the first try's answer.
+func (c *call) runChange(apply func(context.Context) error) error {
+	var key []byte
+	if c.changeCount++; getSDKInvocationID(c.r.Header) != "" {
+		// The request is part of the key, because callers that were restored from one snapshot can draw the same ID.
+		hash := sha256.Sum256(fmt.Appendf(nil, "%x %d %s", c.requestHash, c.changeCount, getSDKInvocationID(c.r.Header)))
+		key = hash[:16]
+	}
+	return c.Deployer.RunChange(c.w, c.r, c.grant, key, apply)
+}
+
+func (c *call) editFunction(edit Edit) (version *wire.Version, err error) {
+	edit.Function, edit.RequestHash = c.function, c.requestHash
+	err = c.runChange(func(ctx context.Context) (err error) {
+		version, err = c.Deployer.EditFunction(ctx, c.w.Header(), edit)
+		return err
+	})
+	return version, err
+}
+
+func (c *call) changeRouting(change *wire.RoutingChange) error {
+	change.Function = c.function
+	return c.runChange(func(ctx context.Context) error {
+		_, err := c.Catalog.ChangeRouting(ctx, change)
+		return err
+	})
+}
+
+func (c *call) changeLabels(change *wire.LabelChange) error {
+	change.Function = c.function
+	return c.runChange(func(ctx context.Context) error {
+		_, err := c.Catalog.ChangeLabels(ctx, change)
+		return err
+	})
+}

@@ -1,0 +1,231 @@
+package lambdaapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// A published version is a number for a retained one.
+
+// aliasLabelPrefix precedes an alias in the label that has its description.
+const aliasLabelPrefix = "alias/"
+
+// functionState is what the catalog has about one function. It has at least one version.
+type functionState struct {
+	*wire.VersionList
+	routing *wire.FunctionRouting
+}
+
+func loadState(ctx context.Context, catalog wire.CatalogClient, function string) (functionState, error) {
+	list, err := catalog.ListVersions(ctx, &wire.VersionKey{Function: function})
+	return functionState{list, list.GetRoutings()[function]}, err
+}
+
+func (c *call) loadState() (functionState, error) { return loadState(c.ctx, c.Catalog, c.function) }
+
+// getNumber returns the version ID for a version that has not been published.
+func (s functionState) getNumber(manifest []byte) string {
+	for number, published := range s.Labels.GetPublishedManifests() {
+		if bytes.Equal(published, manifest) {
+			return strconv.FormatUint(number, 10)
+		}
+	}
+	return hex.EncodeToString(manifest)
+}
+
+// findVersion resolves an alias, a number or a version ID.
+func (s functionState) findVersion(qualifier string) (*wire.Version, error) {
+	for _, version := range s.Versions {
+		if bytes.Equal(version.Manifest, s.routing.GetAliases()[qualifier]) {
+			return version, nil
+		}
+	}
+	for _, version := range s.Versions {
+		if qualifier == s.getNumber(version.Manifest) || qualifier == hex.EncodeToString(version.Manifest) {
+			return version, nil
+		}
+	}
+	return nil, problem.New(http.StatusNotFound, "Function not found: %.250s", formatARN(s.Versions[0].Function, qualifier))
+}
+
+func isVersionNumber(qualifier string) bool {
+	_, err := strconv.ParseUint(qualifier, 10, 63)
+	return err == nil
+}
+
+// resolveVersionNumber gives an invocation of a published version that version's ID, which the shards know.
+func (h *handler) resolveVersionNumber(ctx context.Context, request *invokeRequest) error {
+	if !isVersionNumber(request.qualifier) {
+		return nil
+	}
+	state, err := loadState(ctx, h.Catalog, request.function)
+	if err != nil {
+		return err
+	}
+	version, err := state.findVersion(request.qualifier)
+	request.qualifier = hex.EncodeToString(version.GetManifest())
+	return err
+}
+
+func (c *call) loadQualifiedVersion() (state functionState, version *wire.Version, number string, err error) {
+	if state, err = c.loadState(); err != nil {
+		return state, nil, "", err
+	} else if c.qualifier == "" {
+		return state, state.Versions[0], api.LatestQualifier, nil
+	}
+	version, err = state.findVersion(c.qualifier)
+	return state, version, state.getNumber(version.GetManifest()), err
+}
+
+func (c *call) describePublished(version *wire.Version) (document, error) {
+	state, err := c.loadState()
+	if err != nil {
+		return nil, err
+	}
+	return c.describeConfiguration(version, state.getNumber(version.Manifest), state.getNumber(version.Manifest))
+}
+
+func (c *call) publishVersion() (any, error) {
+	var revision, codeHash string
+	if err := cmp.Or(c.fields.takeAll(map[string]any{"RevisionId": &revision, "CodeSha256": &codeHash}), c.refuseQualifier()); err != nil {
+		return nil, err
+	}
+	state, err := c.loadState()
+	if err != nil {
+		return nil, err
+	}
+	current, err := c.describeConfiguration(state.Versions[0], "", "")
+	switch {
+	case err != nil:
+		return nil, err
+	case revision != "" && revision != current["RevisionId"]:
+		return nil, problem.New(http.StatusPreconditionFailed, "RevisionId is %s, not %.80q", current["RevisionId"], revision)
+	case codeHash != "" && codeHash != current["CodeSha256"]:
+		return nil, newParameterError("CodeSha256 is %q, not %.80q", current["CodeSha256"], codeHash)
+	}
+	if err := c.changeLabels(&wire.LabelChange{PublishedManifest: state.Versions[0].Manifest}); err != nil {
+		return nil, err
+	}
+	return c.describePublished(state.Versions[0])
+}
+
+func (c *call) listVersions() (any, error) {
+	state, err := c.loadState()
+	if err != nil {
+		return nil, err
+	}
+	latest, err := c.describeConfiguration(state.Versions[0], api.LatestQualifier, api.LatestQualifier)
+	configurations := []document{latest}
+	for _, number := range slices.Sorted(maps.Keys(state.Labels.GetPublishedManifests())) {
+		text := strconv.FormatUint(number, 10)
+		if version, findErr := state.findVersion(text); findErr == nil && err == nil {
+			var configuration document
+			configuration, err = c.describeConfiguration(version, text, text)
+			configurations = append(configurations, configuration)
+		}
+	}
+	return document{"Versions": configurations}, err
+}
+
+func (s functionState) describeAlias(alias string) document {
+	return document{
+		"Name": alias, "AliasArn": formatARN(s.Versions[0].Function, alias), "FunctionVersion": s.getNumber(s.routing.Aliases[alias]),
+		"Description": s.Labels.GetValues()[aliasLabelPrefix+alias],
+	}
+}
+
+func (c *call) listAliases() (any, error) {
+	state, err := c.loadState()
+	aliases := []document{}
+	for _, alias := range slices.Sorted(maps.Keys(state.routing.GetAliases())) {
+		description := state.describeAlias(alias)
+		if number := c.r.URL.Query().Get("FunctionVersion"); number == "" || number == description["FunctionVersion"] {
+			aliases = append(aliases, description)
+		}
+	}
+	return document{"Aliases": aliases}, err
+}
+
+func (c *call) getAlias() (any, error) { return c.loadAlias(c.r.PathValue("alias")) }
+
+func (c *call) loadAlias(alias string) (document, error) {
+	state, err := c.loadState()
+	if err != nil {
+		return nil, err
+	} else if state.routing.GetAliases()[alias] == nil {
+		return nil, problem.New(http.StatusNotFound, "Alias not found: %.250s", formatARN(c.function, alias))
+	}
+	return state.describeAlias(alias), nil
+}
+
+func (c *call) createAlias() (any, error) {
+	var alias string
+	if err := c.fields.take(map[string]any{"Name": &alias}); err != nil {
+		return nil, err
+	}
+	if err := api.ValidateAlias(alias); err != nil || isVersionNumber(alias) {
+		return nil, newParameterError("Name %.80q must be 1 to 63 letters, digits, hyphens or underscores, and no number", alias)
+	}
+	return c.setAlias(alias, true)
+}
+
+func (c *call) updateAlias() (any, error) {
+	if _, err := c.getAlias(); err != nil {
+		return nil, err
+	}
+	return c.setAlias(c.r.PathValue("alias"), false)
+}
+
+func (c *call) setAlias(alias string, isCreation bool) (any, error) {
+	var number string
+	var description *string
+	if err := c.fields.takeAll(map[string]any{"FunctionVersion": &number, "Description": &description}); err != nil {
+		return nil, err
+	} else if number == api.LatestQualifier {
+		return nil, newParameterError("an alias cannot follow %s; publish a version, or invoke the function without a qualifier", number)
+	}
+	state, err := c.loadState()
+	if err != nil {
+		return nil, err
+	}
+	version, err := state.findVersion(cmp.Or(number, alias))
+	if existing := state.routing.GetAliases()[alias]; err != nil {
+		return nil, err
+	} else if isCreation && existing != nil && !bytes.Equal(existing, version.Manifest) { // A retry finds its own alias.
+		return nil, problem.New(http.StatusConflict, "Alias already exists: %s", formatARN(c.function, alias))
+	}
+	c.Deployer.PreseedVersion(c.ctx, version)
+	err = c.changeRouting(newAliasChange(alias, version.Manifest))
+	if err == nil && (description != nil || isCreation) {
+		err = c.changeLabels(&wire.LabelChange{Set: map[string]string{aliasLabelPrefix + alias: *cmp.Or(description, new(""))}})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.loadAlias(alias)
+}
+
+func newAliasChange(alias string, manifest []byte) *wire.RoutingChange {
+	return &wire.RoutingChange{Kind: &wire.RoutingChange_SetAlias_{SetAlias: &wire.RoutingChange_SetAlias{Alias: alias, Manifest: manifest}}}
+}
+
+func (c *call) deleteAlias() (any, error) {
+	alias := c.r.PathValue("alias")
+	if err := api.ValidateAlias(alias); err != nil {
+		return nil, newParameterError("%v", err)
+	}
+	if err := c.changeRouting(newAliasChange(alias, nil)); err != nil {
+		return nil, err
+	}
+	return nil, c.changeLabels(&wire.LabelChange{Removed: []string{aliasLabelPrefix + alias}})
+}

@@ -1,0 +1,89 @@
+package policy
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/scheduling/placement"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// startBacklog models 12 shards, each of which asks for its first 8 invocations, and again after a refusal. The invocations are due
+// one after another, and the result lists their indexes in the order of their credits.
+func (w *world) startBacklog(version *wire.Version, class wire.BacklogClass, count int, runTime time.Duration) *[]int {
+	shards, started := make([][]int, 12), new([]int)
+	for index := range count {
+		shard := w.random.IntN(len(shards))
+		shards[shard] = append(shards[shard], index)
+	}
+	var place func(shard, index int)
+	placeNext := func(shard int) {
+		if len(shards[shard]) > 0 {
+			place(shard, shards[shard][0])
+			shards[shard] = shards[shard][1:]
+		}
+	}
+	place = func(shard, index int) {
+		request := &wire.PlaceRequest{Version: version, BacklogPosition: &wire.BacklogPosition{Class: class, DueUnixNs: int64(index)}}
+		w.fleets[shard%storeCount].Place(request, func(response *wire.PlaceResponse) {
+			credit := response.GetCredit()
+			if credit == nil {
+				w.schedule(0, func() { place(shard, index) })
+				return
+			}
+			*started = append(*started, index)
+			w.schedule(0, func() { placeNext(shard) })
+			w.schedule(commitDelay, func() {
+				w.hosts[credit.HostEpoch-1].release(credit, version, runTime/2+time.Duration(w.random.Int64N(int64(runTime))), func() {})
+			})
+		}, w.now)
+	}
+	for range 8 {
+		for shard := range shards {
+			placeNext(shard)
+		}
+	}
+	return started
+}
+
+func TestWaitingRequestsOfAllShardsStartInOrder(t *testing.T) {
+	w := newWorld(t, 1, 2, 25)
+	started := w.startBacklog(newTestVersion("shop"), wire.BacklogClass_BACKLOG_CLASS_REQUEST, 1000, 200*time.Millisecond)
+	w.advanceTime(6 * time.Second)
+	require.Len(t, *started, 1000)
+	for rank, index := range *started {
+		require.Less(t, slices.Max((*started)[:rank+1])-index, 150, "invocation %d", index)
+	}
+}
+
+func TestQueuedEventsShareTheSlotsAndLeaveRoomForArrivals(t *testing.T) {
+	w := newWorld(t, 1, 2, 25)
+	long, short := newTestVersion("long"), newTestVersion("short")
+	w.startBacklog(long, wire.BacklogClass_BACKLOG_CLASS_EVENT, 5000, 400*time.Millisecond)
+	w.advanceTime(time.Second)
+	require.InDelta(t, 42, w.countRuns(long), 2)
+	w.startBacklog(short, wire.BacklogClass_BACKLOG_CLASS_EVENT, 5000, 100*time.Millisecond)
+	arrivals := w.startLoad(newTestVersion("shop"), 50, 20*time.Millisecond, 3*time.Second)
+	w.advanceTime(3 * time.Second)
+	require.InDelta(t, w.countRuns(long), w.countRuns(short), 6)
+	require.Zero(t, arrivals.refusedCount)
+}
+
+func TestUsableSlotsAreThoseThatArrivalsGet(t *testing.T) {
+	for _, memoryBytes := range []int{1 << 50, 3 << 29} {
+		w, version := newWorld(t, 1, 3, 40), newTestVersion("shop")
+		for _, h := range w.hosts {
+			h.memoryBytes = memoryBytes
+		}
+		w.reportAll()
+		w.advanceTime(time.Second)
+		w.getActiveScheduler().planner.SetFleet([]placement.CellSize{{Name: "cell-0", HostCount: 3, IsActive: true}})
+		cell := w.getActiveScheduler().cells["cell-0"]
+		usableCount := cell.CountUsableSlots(version, w.now)
+		require.Equal(t, usableCount, cell.CountUsableSlots(version, w.now))
+		require.InDelta(t, usableCount, w.submitAll(&wire.PlaceRequest{Version: version}, 200).acceptedCount, 1)
+	}
+}

@@ -1,0 +1,175 @@
+package coordinator
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// maxPermitWaiterCount bounds the position of an arrival in a queue, as does the cap itself.
+	maxPermitWaiterCount = 256
+	// Each consecutive denial adds permitRetryStep to the delay before the next request to the owner.
+	// The first retry is immediate, because a denial may only mean that a permit was in transit.
+	permitRetryStep     = time.Millisecond
+	maxPermitRetryDelay = 8 * time.Millisecond
+	// capVerdictLifetime is how long the owner's last answer explains refusals.
+	capVerdictLifetime = time.Second
+)
+
+// permitPool is this shard's share of one function's concurrency cap. An invocation holds a permit
+// from its admission, or from its turn in the queue, until its result, its retry or its suspension commits.
+//
+// The pool never uses more than the owner has recorded for this shard. The owner lowers that
+// number only on a statement of this shard, and no statement is below usedCount or usableCount. A
+// new leader starts with the inherited records as usedCount and nothing usable, so no clock or
+// lease expiry is involved; its predecessor's idle permits are recalled when another shard needs them.
+// Invocations from before a function's cap exceed that number until the shard has declared them.
+type permitPool struct {
+	// maxConcurrency is the cap under which usableCount was granted.
+	maxConcurrency uint32
+	usableCount    uint32
+	usedCount      uint32
+	// acquisition is the request to the owner that is in flight, or nil. isGrantVoid is set once a later statement
+	// has contradicted it.
+	acquisition  *wire.AcquirePermitsRequest
+	isGrantVoid  bool
+	isBackingOff bool
+	retryDelay   time.Duration
+	// capReachedAt is the time of the owner's last answer if that has found the cap reached, and otherwise zero.
+	capReachedAt time.Time
+	// hasSentRanks is set while the owner may keep permits for the ranks of the last request. The next one replaces them.
+	hasSentRanks bool
+}
+
+func (pool *permitPool) takePermit(inv *invocation) {
+	pool.usedCount++
+	inv.hasPermit = true
+}
+
+// requestPermit continues the admission of inv once it has a permit. It waits until expireAdmission ends that, except that a call
+// behind queued ones is accepted at once.
+func (c *Coordinator) requestPermit(inv *invocation) {
+	queue, state := c.getQueue(inv.key.Function), inv.admission
+	state.stage, state.maxConcurrency = stagePermit, state.version.Config.MaxConcurrency
+	queue.setLimit(state.maxConcurrency)
+	switch precedingCount := queue.countPrecedingWaiters(arrivalRank); {
+	case inv.isNested:
+		if c.joinQueue(inv, c.computeRank(state.draft)); inv.rank != nil && queue.waiters[0].state == stateQueued {
+			c.acceptInvocation(inv, nil)
+		}
+	case precedingCount < int(min(state.maxConcurrency, maxPermitWaiterCount)):
+		c.joinQueue(inv, arrivalRank)
+	case c.isCapReached(queue, precedingCount):
+		c.refuseInvocation(inv, causeConcurrency, nil)
+	default:
+		c.refuseInvocation(inv, causePermitQueue, nil)
+	}
+}
+
+func (pool *permitPool) setLimit(maxConcurrency uint32) {
+	if maxConcurrency != pool.maxConcurrency {
+		pool.maxConcurrency, pool.usableCount = maxConcurrency, 0
+	}
+}
+
+// isCapReached reports whether that is known, counting precedingCount waiters.
+func (c *Coordinator) isCapReached(queue *functionQueue, precedingCount int) bool {
+	return queue.usedCount+uint32(precedingCount) >= queue.maxConcurrency || c.env.Now().Sub(queue.capReachedAt) < capVerdictLifetime
+}
+
+// acquirePermits asks for the arrivals' permits only if nothing waits ahead of them.
+func (c *Coordinator) acquirePermits(queue *functionQueue) {
+	limit, usedCount := queue.maxConcurrency, queue.usedCount
+	var ranks []*wire.QueueRank
+	for _, inv := range queue.waiters[:min(len(queue.waiters), int(limit), maxPermitWaiterCount)] {
+		if inv.rank == arrivalRank {
+			break
+		}
+		ranks = append(ranks, inv.rank)
+	}
+	neededCount := usedCount + uint32(cmp.Or(len(ranks), queue.countPrecedingWaiters(arrivalRank)))
+	queue.usableCount, queue.isGrantVoid = min(queue.usableCount, usedCount), false
+	queue.acquisition = &wire.AcquirePermitsRequest{
+		Function: queue.function, MaxConcurrency: limit, Holding: c.stateHolding(usedCount), NeededCount: neededCount, Ranks: ranks,
+	}
+	c.env.AcquirePermits(queue.acquisition, func(grant *wire.PermitGrant) {
+		grantedCount := grant.GetCount()
+		if queue.acquisition, queue.capReachedAt = nil, (time.Time{}); grant.GetIsCapReached() {
+			queue.capReachedAt = c.env.Now()
+		}
+		if queue.maxConcurrency == limit && !queue.isGrantVoid {
+			queue.usableCount = max(queue.usableCount, grantedCount)
+		}
+		if grantedCount > usedCount {
+			queue.retryDelay = 0
+		}
+		if queue.hasSentRanks = len(ranks) > 0 && grantedCount < neededCount; grantedCount < neededCount {
+			c.delayNextAcquisition(queue)
+		}
+		c.serveQueue(queue)
+	})
+}
+
+func (c *Coordinator) delayNextAcquisition(queue *functionQueue) {
+	queue.isBackingOff = true
+	c.env.StartTimer(queue.retryDelay, func() {
+		queue.isBackingOff = false
+		if len(queue.waiters) == 0 {
+			queue.retryDelay = 0
+		}
+		c.serveQueue(queue)
+	})
+	queue.retryDelay = min(queue.retryDelay+permitRetryStep, maxPermitRetryDelay)
+}
+
+// RecallPermits gives up a function's idle permits and returns the statement of what remains. While a request to the
+// owner is in flight it makes no statement, which would contradict the grant, unless the recall outranks that request.
+func (c *Coordinator) RecallPermits(request *wire.RecallPermitsRequest) *wire.PermitHolding {
+	switch pool := &c.getQueue(request.Function).permitPool; {
+	case request.IncludesUsed && len(pool.acquisition.GetRanks()) == 0:
+		return c.surrenderPermits(pool)
+	case pool.acquisition != nil:
+		return &wire.PermitHolding{Count: pool.usedCount}
+	default:
+		pool.usableCount = min(pool.usableCount, pool.usedCount)
+		return c.stateHolding(pool.usedCount)
+	}
+}
+
+// surrenderPermits makes the next invocation ask the owner.
+func (c *Coordinator) surrenderPermits(pool *permitPool) *wire.PermitHolding {
+	pool.usableCount, pool.isGrantVoid = 0, true
+	return c.stateHolding(pool.usedCount)
+}
+
+// CountUncappedInvocations follows a change of a function. If it has a cap, the invocations that were admitted without
+// one take permits, and the result is the statement that the owner must commit before the change is acknowledged.
+// The result is nil if there are no such invocations.
+func (c *Coordinator) CountUncappedInvocations(function string) *wire.PermitHolding {
+	if c.config.Ledger.GetVersion(function).GetConfig().GetMaxConcurrency() == 0 {
+		return nil
+	}
+	pool, isUndeclared := &c.getQueue(function).permitPool, false
+	for key, inv := range c.invocations {
+		isRunnable := inv.isAtStage(stageProposal) && inv.rank == nil || inv.state.needsPermit()
+		if key.Function != function || !isRunnable {
+			continue
+		}
+		// An earlier leader may have counted the invocation, and then have failed to declare it.
+		isUndeclared = isUndeclared || !inv.hasPermit || inv.record != nil && (inv.record.Assignment > 1 || inv.record.Version.GetConfig().GetMaxConcurrency() == 0)
+		if !inv.hasPermit {
+			pool.takePermit(inv)
+		}
+	}
+	if !isUndeclared {
+		return nil
+	}
+	return c.surrenderPermits(pool)
+}
+
+func (c *Coordinator) stateHolding(count uint32) *wire.PermitHolding {
+	c.permitSequence++
+	return &wire.PermitHolding{Shard: c.config.Shard, Term: c.config.Term, Sequence: c.permitSequence, Count: count}
+}
