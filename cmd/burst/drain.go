@@ -13,7 +13,6 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/clock"
-	"github.com/burst-runtime/burst/internal/clusterversion"
 )
 
 const drainPollInterval = 500 * time.Millisecond
@@ -100,7 +99,7 @@ func waitDrained(ctx context.Context, c *client.Client, name string) error {
 			}
 		}
 		// The catalog then knows whether a gateway that goes down still holds requests.
-		isRecorded = isRecorded || node.Draining && !node.Down && status.ClusterVersion >= clusterversion.V7
+		isRecorded = isRecorded || node.Draining && !node.Down
 		if node.RemainingWork != "" {
 			status.Problems = append(status.Problems, name+" cannot be stopped, because "+node.RemainingWork)
 		}

@@ -24,7 +24,9 @@ const (
 	V6 = 6
 	// V7 records whether a draining gateway has answered its earlier requests.
 	V7 = 7
+	// V8 keeps cancellations in a function's state, commits each management request as one command, and queues every event.
+	V8 = 8
 
 	// Oldest and Latest bound the versions at which this binary can run.
-	Oldest, Latest = V6, V7
+	Oldest, Latest = V7, V8
 )

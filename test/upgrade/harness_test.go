@@ -44,13 +44,13 @@ const checkout = "../.."
 
 var (
 	firstRelease, secondRelease, thirdRelease, lastRelease = newBuild("5f5ce0b"), newBuild("2f3ee6b"), newBuild("21284de"), newBuild("315b97f")
-	// firstOfVersion7 has the formats and the protocol of this checkout, and the first queues, aliases and stored runtimes.
+	// firstOfVersion7 has the first queues, aliases and stored runtimes.
 	firstOfVersion7 = newBuild("ebdd70f1")
 	// lastOfVersion4 was deployed between two releases.
 	lastOfVersion4 = newBuild("8b4118d")
 	current        = newBuild("current")
-	// previousVersion is a commit whose latest cluster version is clusterversion.Oldest. After a release, it is that release.
-	previousVersion = newBuild("e3cbc0b0")
+	// previousVersion is the release whose latest cluster version is clusterversion.Oldest.
+	previousVersion = firstOfVersion7
 	// releasedExamples has one example for each runtime.
 	releasedExamples = []examples.Example{examples.SeatHold, examples.SeatHoldNode, examples.Payment}
 )

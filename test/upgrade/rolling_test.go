@@ -19,12 +19,8 @@ import (
 // After each step the verifier waits for full replication, which needs equal checksums. Without a snapshot, the stores of both
 // builds have computed those from one log.
 func TestUpgradeAndRollbackNodeByNodeUnderLoad(t *testing.T) {
-	runForReleases(t, checkUpgradeAndRollback, previousVersion, firstOfVersion7)
-}
-
-func checkUpgradeAndRollback(t *testing.T, released *build) {
 	t.Parallel()
-	releasedVersion := map[*build]uint32{previousVersion: clusterversion.Oldest, firstOfVersion7: clusterversion.V7}[released]
+	released := previousVersion
 	cluster, err := localcluster.Up(t.Context(), localcluster.Options{Directory: t.TempDir(), Binary: released.getBinary(), Hosts: 2, Slots: 32})
 	require.NoError(t, err)
 	c := adoptCluster(t, cluster)
@@ -34,7 +30,7 @@ func checkUpgradeAndRollback(t *testing.T, released *build) {
 			return err == nil && status.ClusterVersion == expected
 		}, waitTimeout, 50*time.Millisecond)
 	}
-	waitForVersion(releasedVersion)
+	waitForVersion(clusterversion.Oldest)
 	c.verifyUpgrade(t, released, "--upgrade-and-roll-back", "1", 3*len(c.ListNodes())+1)
 	for _, store := range c.NodeNames(api.RoleStore) {
 		log, err := os.ReadFile(c.LogPath(store))
@@ -45,9 +41,6 @@ func checkUpgradeAndRollback(t *testing.T, released *build) {
 
 	// The verifier has finalized the upgrade.
 	waitForVersion(clusterversion.Latest)
-	if releasedVersion == clusterversion.Latest {
-		return
-	}
 	for name, expected := range map[string]string{"store-0": "unsupported format", "scheduler-0": transport.ErrProtocolMismatch.Error()} {
 		require.NoError(t, c.Stop(t.Context(), name))
 		_ = c.RestartWithBinary(t.Context(), name, released.getBinary()) // The store exits.
