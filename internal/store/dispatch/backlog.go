@@ -4,10 +4,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	"github.com/burst-runtime/burst/internal/change"
 	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
@@ -60,21 +56,4 @@ func (s *server) AwaitBacklogProgress(ctx context.Context, request *wire.Backlog
 		return nil, err
 	}
 	return askLeader(ctx, l, func(reply func(*wire.BacklogProgress)) { l.coordinator.AwaitBacklogProgress(request, reply) })
-}
-
-func (l *leader) CancelRun(slot *wire.LedgerSlot, run *wire.RunID) {
-	if link := l.service.hosts[slot.HostEpoch]; link != nil && link.stream != nil {
-		l.service.loop.send(link.stream, &wire.RunCommands{Cancellations: []*wire.ReleaseRequest{{Run: run, ReservationId: slot.ReservationId}}})
-	}
-}
-
-func (s *server) Cancel(ctx context.Context, request *wire.CancelRequest) (*wire.CancelResponse, error) {
-	if request.ChangeId = change.GetID(ctx); request.ChangeId == 0 && request.InvocationId == "" {
-		return nil, status.Errorf(codes.InvalidArgument, "cancel the queue of function %q: the call has no change ID", request.Function)
-	}
-	l, err := s.service.getLeader(request.Shard)
-	if err != nil {
-		return nil, err
-	}
-	return askLeader(ctx, l, func(reply func(*wire.CancelResponse)) { l.coordinator.Cancel(request, reply) })
 }

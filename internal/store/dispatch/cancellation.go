@@ -1,0 +1,28 @@
+package dispatch
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/change"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func (l *leader) CancelRun(slot *wire.LedgerSlot, run *wire.RunID) {
+	if link := l.service.hosts[slot.HostEpoch]; link != nil && link.stream != nil {
+		l.service.loop.send(link.stream, &wire.RunCommands{Cancellations: []*wire.ReleaseRequest{{Run: run, ReservationId: slot.ReservationId}}})
+	}
+}
+
+func (s *server) Cancel(ctx context.Context, request *wire.CancelRequest) (*wire.CancelResponse, error) {
+	if request.ChangeId = change.GetID(ctx); request.ChangeId == 0 && request.InvocationId == "" {
+		return nil, status.Errorf(codes.InvalidArgument, "cancel the queue of function %q: the call has no change ID", request.Function)
+	}
+	l, err := s.service.getLeader(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return askLeader(ctx, l, func(reply func(*wire.CancelResponse)) { l.coordinator.Cancel(request, reply) })
+}
