@@ -143,11 +143,15 @@ type BacklogAccount struct {
 	Partitions []*BacklogAccount_Partition `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// The shard has enqueued all of its due times of the function's schedule up to this one.
 	ScheduleCursorUnixNs int64 `protobuf:"varint,3,opt,name=schedule_cursor_unix_ns,json=scheduleCursorUnixNs,proto3" json:"schedule_cursor_unix_ns,omitempty"`
-	// The change that has last cancelled the backlog, and its cluster time.
+	// The change ID and the cluster time of the last CancelBacklog.
 	CancellationChangeId uint64 `protobuf:"varint,4,opt,name=cancellation_change_id,json=cancellationChangeId,proto3" json:"cancellation_change_id,omitempty"`
 	CancellationUnixNs   int64  `protobuf:"varint,5,opt,name=cancellation_unix_ns,json=cancellationUnixNs,proto3" json:"cancellation_unix_ns,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// What the last Cancellations.waiting_sequence has cancelled. The shard got it together with every
+	// change of the function from first_cancellation_sequence on. Cluster version 8.
+	CancelledCount            int64  `protobuf:"varint,6,opt,name=cancelled_count,json=cancelledCount,proto3" json:"cancelled_count,omitempty"`
+	FirstCancellationSequence uint64 `protobuf:"varint,7,opt,name=first_cancellation_sequence,json=firstCancellationSequence,proto3" json:"first_cancellation_sequence,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *BacklogAccount) Reset() {
@@ -211,6 +215,20 @@ func (x *BacklogAccount) GetCancellationChangeId() uint64 {
 func (x *BacklogAccount) GetCancellationUnixNs() int64 {
 	if x != nil {
 		return x.CancellationUnixNs
+	}
+	return 0
+}
+
+func (x *BacklogAccount) GetCancelledCount() int64 {
+	if x != nil {
+		return x.CancelledCount
+	}
+	return 0
+}
+
+func (x *BacklogAccount) GetFirstCancellationSequence() uint64 {
+	if x != nil {
+		return x.FirstCancellationSequence
 	}
 	return 0
 }
@@ -282,10 +300,13 @@ type CancelRequest struct {
 	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Function string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
 	// Without an ID, the request covers every invocation that has no run, and with includes_running the others too.
+	// From cluster version 8 on, such a request goes to the catalog.
 	InvocationId    string `protobuf:"bytes,3,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
 	IncludesRunning bool   `protobuf:"varint,4,opt,name=includes_running,json=includesRunning,proto3" json:"includes_running,omitempty"`
 	// Set without an ID. A delayed try of a change covers nothing that arrived after its first.
-	ChangeId      uint64 `protobuf:"varint,5,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	ChangeId uint64 `protobuf:"varint,5,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	// If set, the request only asks how many invocations the catalog's change with this sequence has cancelled.
+	Sequence      uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +372,13 @@ func (x *CancelRequest) GetIncludesRunning() bool {
 func (x *CancelRequest) GetChangeId() uint64 {
 	if x != nil {
 		return x.ChangeId
+	}
+	return 0
+}
+
+func (x *CancelRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
 	}
 	return 0
 }
@@ -590,7 +618,7 @@ const file_backlog_proto_rawDesc = "" +
 	"\x0fBacklogPosition\x12,\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x16.burst.v1.BacklogClassR\x05class\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
-	"\vdue_unix_ns\x18\x03 \x01(\x03R\tdueUnixNs\"\x9d\x03\n" +
+	"\vdue_unix_ns\x18\x03 \x01(\x03R\tdueUnixNs\"\x86\x04\n" +
 	"\x0eBacklogAccount\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12B\n" +
 	"\n" +
@@ -598,7 +626,9 @@ const file_backlog_proto_rawDesc = "" +
 	"partitions\x125\n" +
 	"\x17schedule_cursor_unix_ns\x18\x03 \x01(\x03R\x14scheduleCursorUnixNs\x124\n" +
 	"\x16cancellation_change_id\x18\x04 \x01(\x04R\x14cancellationChangeId\x120\n" +
-	"\x14cancellation_unix_ns\x18\x05 \x01(\x03R\x12cancellationUnixNs\x1a\x91\x01\n" +
+	"\x14cancellation_unix_ns\x18\x05 \x01(\x03R\x12cancellationUnixNs\x12'\n" +
+	"\x0fcancelled_count\x18\x06 \x01(\x03R\x0ecancelledCount\x12>\n" +
+	"\x1bfirst_cancellation_sequence\x18\a \x01(\x04R\x19firstCancellationSequence\x1a\x91\x01\n" +
 	"\tPartition\x12,\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x16.burst.v1.BacklogClassR\x05class\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -609,13 +639,14 @@ const file_backlog_proto_rawDesc = "" +
 	"\frecord_count\x18\x01 \x01(\x03R\vrecordCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12/\n" +
-	"\x14earliest_due_unix_ns\x18\x03 \x01(\x03R\x11earliestDueUnixNs\"\xae\x01\n" +
+	"\x14earliest_due_unix_ns\x18\x03 \x01(\x03R\x11earliestDueUnixNs\"\xca\x01\n" +
 	"\rCancelRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12)\n" +
 	"\x10includes_running\x18\x04 \x01(\bR\x0fincludesRunning\x12\x1b\n" +
-	"\tchange_id\x18\x05 \x01(\x04R\bchangeId\"9\n" +
+	"\tchange_id\x18\x05 \x01(\x04R\bchangeId\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\"9\n" +
 	"\x0eCancelResponse\x12'\n" +
 	"\x0fcancelled_count\x18\x01 \x01(\x03R\x0ecancelledCount\"\x98\x01\n" +
 	"\x16BacklogProgressRequest\x12\x14\n" +

@@ -21,6 +21,51 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// FunctionSequences has the FunctionRouting.sequence of each function that exists in a shard.
+type FunctionSequences struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequences     map[string]uint64      `protobuf:"bytes,1,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FunctionSequences) Reset() {
+	*x = FunctionSequences{}
+	mi := &file_catalog_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FunctionSequences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FunctionSequences) ProtoMessage() {}
+
+func (x *FunctionSequences) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FunctionSequences.ProtoReflect.Descriptor instead.
+func (*FunctionSequences) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *FunctionSequences) GetSequences() map[string]uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -41,7 +86,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_catalog_proto_msgTypes[0]
+	mi := &file_catalog_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -53,7 +98,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[0]
+	mi := &file_catalog_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -66,7 +111,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{0}
+	return file_catalog_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Change) GetId() uint64 {
@@ -123,7 +168,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -135,7 +180,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -148,7 +193,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{1}
+	return file_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Refusal) GetCode() uint32 {
@@ -176,7 +221,7 @@ type BeginDeployRequest struct {
 
 func (x *BeginDeployRequest) Reset() {
 	*x = BeginDeployRequest{}
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -188,7 +233,7 @@ func (x *BeginDeployRequest) String() string {
 func (*BeginDeployRequest) ProtoMessage() {}
 
 func (x *BeginDeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -201,7 +246,7 @@ func (x *BeginDeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginDeployRequest.ProtoReflect.Descriptor instead.
 func (*BeginDeployRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BeginDeployRequest) GetFunction() string {
@@ -229,7 +274,7 @@ type DeployIntent struct {
 
 func (x *DeployIntent) Reset() {
 	*x = DeployIntent{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +286,7 @@ func (x *DeployIntent) String() string {
 func (*DeployIntent) ProtoMessage() {}
 
 func (x *DeployIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +299,7 @@ func (x *DeployIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployIntent.ProtoReflect.Descriptor instead.
 func (*DeployIntent) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeployIntent) GetId() uint64 {
@@ -289,7 +334,7 @@ type CommitDeployRequest struct {
 
 func (x *CommitDeployRequest) Reset() {
 	*x = CommitDeployRequest{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +346,7 @@ func (x *CommitDeployRequest) String() string {
 func (*CommitDeployRequest) ProtoMessage() {}
 
 func (x *CommitDeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +359,7 @@ func (x *CommitDeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitDeployRequest.ProtoReflect.Descriptor instead.
 func (*CommitDeployRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommitDeployRequest) GetIntentId() uint64 {
@@ -371,7 +416,7 @@ type VersionKey struct {
 
 func (x *VersionKey) Reset() {
 	*x = VersionKey{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +428,7 @@ func (x *VersionKey) String() string {
 func (*VersionKey) ProtoMessage() {}
 
 func (x *VersionKey) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +441,7 @@ func (x *VersionKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionKey.ProtoReflect.Descriptor instead.
 func (*VersionKey) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VersionKey) GetFunction() string {
@@ -434,7 +479,7 @@ type VersionList struct {
 
 func (x *VersionList) Reset() {
 	*x = VersionList{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +491,7 @@ func (x *VersionList) String() string {
 func (*VersionList) ProtoMessage() {}
 
 func (x *VersionList) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +504,7 @@ func (x *VersionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionList.ProtoReflect.Descriptor instead.
 func (*VersionList) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VersionList) GetVersions() []*Version {
@@ -503,7 +548,7 @@ type FunctionLabels struct {
 
 func (x *FunctionLabels) Reset() {
 	*x = FunctionLabels{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +560,7 @@ func (x *FunctionLabels) String() string {
 func (*FunctionLabels) ProtoMessage() {}
 
 func (x *FunctionLabels) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +573,7 @@ func (x *FunctionLabels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FunctionLabels.ProtoReflect.Descriptor instead.
 func (*FunctionLabels) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FunctionLabels) GetValues() map[string]string {
@@ -565,7 +610,7 @@ type LabelChange struct {
 
 func (x *LabelChange) Reset() {
 	*x = LabelChange{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +622,7 @@ func (x *LabelChange) String() string {
 func (*LabelChange) ProtoMessage() {}
 
 func (x *LabelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +635,7 @@ func (x *LabelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelChange.ProtoReflect.Descriptor instead.
 func (*LabelChange) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LabelChange) GetFunction() string {
@@ -635,7 +680,7 @@ type AddWorkingSetRequest struct {
 
 func (x *AddWorkingSetRequest) Reset() {
 	*x = AddWorkingSetRequest{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +692,7 @@ func (x *AddWorkingSetRequest) String() string {
 func (*AddWorkingSetRequest) ProtoMessage() {}
 
 func (x *AddWorkingSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +705,7 @@ func (x *AddWorkingSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWorkingSetRequest.ProtoReflect.Descriptor instead.
 func (*AddWorkingSetRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddWorkingSetRequest) GetKey() *VersionKey {
@@ -703,7 +748,7 @@ type Roots struct {
 
 func (x *Roots) Reset() {
 	*x = Roots{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +760,7 @@ func (x *Roots) String() string {
 func (*Roots) ProtoMessage() {}
 
 func (x *Roots) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +773,7 @@ func (x *Roots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roots.ProtoReflect.Descriptor instead.
 func (*Roots) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Roots) GetVersions() []*Version {
@@ -757,7 +802,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +814,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +827,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetDrainingRequest) GetName() string {
@@ -821,7 +866,7 @@ type PrewarmRequest struct {
 
 func (x *PrewarmRequest) Reset() {
 	*x = PrewarmRequest{}
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +878,7 @@ func (x *PrewarmRequest) String() string {
 func (*PrewarmRequest) ProtoMessage() {}
 
 func (x *PrewarmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +891,7 @@ func (x *PrewarmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmRequest.ProtoReflect.Descriptor instead.
 func (*PrewarmRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PrewarmRequest) GetFunction() string {
@@ -889,7 +934,7 @@ type PrewarmResponse struct {
 
 func (x *PrewarmResponse) Reset() {
 	*x = PrewarmResponse{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +946,7 @@ func (x *PrewarmResponse) String() string {
 func (*PrewarmResponse) ProtoMessage() {}
 
 func (x *PrewarmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +959,7 @@ func (x *PrewarmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmResponse.ProtoReflect.Descriptor instead.
 func (*PrewarmResponse) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PrewarmResponse) GetScheduled() bool {
@@ -942,7 +987,12 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\rrouting.proto\"\xc7\x01\n" +
+	"\rcatalog.proto\x12\bburst.v1\x1a\rbacklog.proto\x1a\fcommon.proto\x1a\fledger.proto\x1a\rrouting.proto\"\x9b\x01\n" +
+	"\x11FunctionSequences\x12H\n" +
+	"\tsequences\x18\x01 \x03(\v2*.burst.v1.FunctionSequences.SequencesEntryR\tsequences\x1a<\n" +
+	"\x0eSequencesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc7\x01\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\x04R\atokenId\x12\x1d\n" +
@@ -1026,7 +1076,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\tscheduled\x18\x01 \x01(\bR\tscheduled\x12#\n" +
 	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x03 \x01(\rR\thostCount2\xa4\a\n" +
+	"host_count\x18\x03 \x01(\rR\thostCount2\xbe\b\n" +
 	"\aCatalog\x121\n" +
 	"\vBeginChange\x12\x10.burst.v1.Change\x1a\x10.burst.v1.Change\x123\n" +
 	"\fRefuseChange\x12\x11.burst.v1.Refusal\x1a\x10.burst.v1.Change\x12C\n" +
@@ -1036,7 +1086,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\vRenewIntent\x12\x16.burst.v1.DeployIntent\x1a\x0f.burst.v1.Empty\x123\n" +
 	"\bRollback\x12\x14.burst.v1.VersionKey\x1a\x11.burst.v1.Version\x127\n" +
 	"\x0eDeleteFunction\x12\x14.burst.v1.VersionKey\x1a\x0f.burst.v1.Empty\x12;\n" +
-	"\rChangeRouting\x12\x17.burst.v1.RoutingChange\x1a\x11.burst.v1.Version\x125\n" +
+	"\rChangeRouting\x12\x17.burst.v1.RoutingChange\x1a\x11.burst.v1.Version\x12@\n" +
+	"\vCancelQueue\x12\x17.burst.v1.CancelRequest\x1a\x18.burst.v1.CancelResponse\x12V\n" +
+	"\x17ListFunctionDifferences\x12\x1b.burst.v1.FunctionSequences\x1a\x1c.burst.v1.SetFunctionRequest0\x01\x125\n" +
 	"\n" +
 	"GetVersion\x12\x14.burst.v1.VersionKey\x1a\x11.burst.v1.Version\x12;\n" +
 	"\fListVersions\x12\x14.burst.v1.VersionKey\x1a\x15.burst.v1.VersionList\x126\n" +
@@ -1058,82 +1110,92 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_catalog_proto_goTypes = []any{
-	(*Change)(nil),               // 0: burst.v1.Change
-	(*Refusal)(nil),              // 1: burst.v1.Refusal
-	(*BeginDeployRequest)(nil),   // 2: burst.v1.BeginDeployRequest
-	(*DeployIntent)(nil),         // 3: burst.v1.DeployIntent
-	(*CommitDeployRequest)(nil),  // 4: burst.v1.CommitDeployRequest
-	(*VersionKey)(nil),           // 5: burst.v1.VersionKey
-	(*VersionList)(nil),          // 6: burst.v1.VersionList
-	(*FunctionLabels)(nil),       // 7: burst.v1.FunctionLabels
-	(*LabelChange)(nil),          // 8: burst.v1.LabelChange
-	(*AddWorkingSetRequest)(nil), // 9: burst.v1.AddWorkingSetRequest
-	(*Roots)(nil),                // 10: burst.v1.Roots
-	(*SetDrainingRequest)(nil),   // 11: burst.v1.SetDrainingRequest
-	(*PrewarmRequest)(nil),       // 12: burst.v1.PrewarmRequest
-	(*PrewarmResponse)(nil),      // 13: burst.v1.PrewarmResponse
-	nil,                          // 14: burst.v1.VersionList.RoutingsEntry
-	nil,                          // 15: burst.v1.FunctionLabels.ValuesEntry
-	nil,                          // 16: burst.v1.FunctionLabels.PublishedManifestsEntry
-	nil,                          // 17: burst.v1.LabelChange.SetEntry
-	(*Version)(nil),              // 18: burst.v1.Version
-	(*FunctionConfig)(nil),       // 19: burst.v1.FunctionConfig
-	(*FunctionRouting)(nil),      // 20: burst.v1.FunctionRouting
-	(*RoutingChange)(nil),        // 21: burst.v1.RoutingChange
-	(*Empty)(nil),                // 22: burst.v1.Empty
+	(*FunctionSequences)(nil),    // 0: burst.v1.FunctionSequences
+	(*Change)(nil),               // 1: burst.v1.Change
+	(*Refusal)(nil),              // 2: burst.v1.Refusal
+	(*BeginDeployRequest)(nil),   // 3: burst.v1.BeginDeployRequest
+	(*DeployIntent)(nil),         // 4: burst.v1.DeployIntent
+	(*CommitDeployRequest)(nil),  // 5: burst.v1.CommitDeployRequest
+	(*VersionKey)(nil),           // 6: burst.v1.VersionKey
+	(*VersionList)(nil),          // 7: burst.v1.VersionList
+	(*FunctionLabels)(nil),       // 8: burst.v1.FunctionLabels
+	(*LabelChange)(nil),          // 9: burst.v1.LabelChange
+	(*AddWorkingSetRequest)(nil), // 10: burst.v1.AddWorkingSetRequest
+	(*Roots)(nil),                // 11: burst.v1.Roots
+	(*SetDrainingRequest)(nil),   // 12: burst.v1.SetDrainingRequest
+	(*PrewarmRequest)(nil),       // 13: burst.v1.PrewarmRequest
+	(*PrewarmResponse)(nil),      // 14: burst.v1.PrewarmResponse
+	nil,                          // 15: burst.v1.FunctionSequences.SequencesEntry
+	nil,                          // 16: burst.v1.VersionList.RoutingsEntry
+	nil,                          // 17: burst.v1.FunctionLabels.ValuesEntry
+	nil,                          // 18: burst.v1.FunctionLabels.PublishedManifestsEntry
+	nil,                          // 19: burst.v1.LabelChange.SetEntry
+	(*Version)(nil),              // 20: burst.v1.Version
+	(*FunctionConfig)(nil),       // 21: burst.v1.FunctionConfig
+	(*FunctionRouting)(nil),      // 22: burst.v1.FunctionRouting
+	(*RoutingChange)(nil),        // 23: burst.v1.RoutingChange
+	(*CancelRequest)(nil),        // 24: burst.v1.CancelRequest
+	(*Empty)(nil),                // 25: burst.v1.Empty
+	(*CancelResponse)(nil),       // 26: burst.v1.CancelResponse
+	(*SetFunctionRequest)(nil),   // 27: burst.v1.SetFunctionRequest
 }
 var file_catalog_proto_depIdxs = []int32{
-	18, // 0: burst.v1.DeployIntent.deployed_version:type_name -> burst.v1.Version
-	18, // 1: burst.v1.CommitDeployRequest.version:type_name -> burst.v1.Version
-	18, // 2: burst.v1.VersionList.versions:type_name -> burst.v1.Version
-	19, // 3: burst.v1.VersionList.previous_config:type_name -> burst.v1.FunctionConfig
-	7,  // 4: burst.v1.VersionList.labels:type_name -> burst.v1.FunctionLabels
-	14, // 5: burst.v1.VersionList.routings:type_name -> burst.v1.VersionList.RoutingsEntry
-	15, // 6: burst.v1.FunctionLabels.values:type_name -> burst.v1.FunctionLabels.ValuesEntry
-	16, // 7: burst.v1.FunctionLabels.published_manifests:type_name -> burst.v1.FunctionLabels.PublishedManifestsEntry
-	17, // 8: burst.v1.LabelChange.set:type_name -> burst.v1.LabelChange.SetEntry
-	5,  // 9: burst.v1.AddWorkingSetRequest.key:type_name -> burst.v1.VersionKey
-	18, // 10: burst.v1.Roots.versions:type_name -> burst.v1.Version
-	20, // 11: burst.v1.VersionList.RoutingsEntry.value:type_name -> burst.v1.FunctionRouting
-	0,  // 12: burst.v1.Catalog.BeginChange:input_type -> burst.v1.Change
-	1,  // 13: burst.v1.Catalog.RefuseChange:input_type -> burst.v1.Refusal
-	2,  // 14: burst.v1.Catalog.BeginDeploy:input_type -> burst.v1.BeginDeployRequest
-	4,  // 15: burst.v1.Catalog.CommitDeploy:input_type -> burst.v1.CommitDeployRequest
-	3,  // 16: burst.v1.Catalog.AbortDeploy:input_type -> burst.v1.DeployIntent
-	3,  // 17: burst.v1.Catalog.RenewIntent:input_type -> burst.v1.DeployIntent
-	5,  // 18: burst.v1.Catalog.Rollback:input_type -> burst.v1.VersionKey
-	5,  // 19: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
-	21, // 20: burst.v1.Catalog.ChangeRouting:input_type -> burst.v1.RoutingChange
-	5,  // 21: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
-	5,  // 22: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
-	8,  // 23: burst.v1.Catalog.ChangeLabels:input_type -> burst.v1.LabelChange
-	22, // 24: burst.v1.Catalog.ListRuntimes:input_type -> burst.v1.Empty
-	22, // 25: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
-	11, // 26: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
-	12, // 27: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
-	0,  // 28: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
-	0,  // 29: burst.v1.Catalog.RefuseChange:output_type -> burst.v1.Change
-	3,  // 30: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
-	18, // 31: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
-	22, // 32: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
-	22, // 33: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
-	18, // 34: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
-	22, // 35: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
-	18, // 36: burst.v1.Catalog.ChangeRouting:output_type -> burst.v1.Version
-	18, // 37: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
-	6,  // 38: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
-	22, // 39: burst.v1.Catalog.ChangeLabels:output_type -> burst.v1.Empty
-	6,  // 40: burst.v1.Catalog.ListRuntimes:output_type -> burst.v1.VersionList
-	10, // 41: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
-	22, // 42: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
-	13, // 43: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
-	28, // [28:44] is the sub-list for method output_type
-	12, // [12:28] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	15, // 0: burst.v1.FunctionSequences.sequences:type_name -> burst.v1.FunctionSequences.SequencesEntry
+	20, // 1: burst.v1.DeployIntent.deployed_version:type_name -> burst.v1.Version
+	20, // 2: burst.v1.CommitDeployRequest.version:type_name -> burst.v1.Version
+	20, // 3: burst.v1.VersionList.versions:type_name -> burst.v1.Version
+	21, // 4: burst.v1.VersionList.previous_config:type_name -> burst.v1.FunctionConfig
+	8,  // 5: burst.v1.VersionList.labels:type_name -> burst.v1.FunctionLabels
+	16, // 6: burst.v1.VersionList.routings:type_name -> burst.v1.VersionList.RoutingsEntry
+	17, // 7: burst.v1.FunctionLabels.values:type_name -> burst.v1.FunctionLabels.ValuesEntry
+	18, // 8: burst.v1.FunctionLabels.published_manifests:type_name -> burst.v1.FunctionLabels.PublishedManifestsEntry
+	19, // 9: burst.v1.LabelChange.set:type_name -> burst.v1.LabelChange.SetEntry
+	6,  // 10: burst.v1.AddWorkingSetRequest.key:type_name -> burst.v1.VersionKey
+	20, // 11: burst.v1.Roots.versions:type_name -> burst.v1.Version
+	22, // 12: burst.v1.VersionList.RoutingsEntry.value:type_name -> burst.v1.FunctionRouting
+	1,  // 13: burst.v1.Catalog.BeginChange:input_type -> burst.v1.Change
+	2,  // 14: burst.v1.Catalog.RefuseChange:input_type -> burst.v1.Refusal
+	3,  // 15: burst.v1.Catalog.BeginDeploy:input_type -> burst.v1.BeginDeployRequest
+	5,  // 16: burst.v1.Catalog.CommitDeploy:input_type -> burst.v1.CommitDeployRequest
+	4,  // 17: burst.v1.Catalog.AbortDeploy:input_type -> burst.v1.DeployIntent
+	4,  // 18: burst.v1.Catalog.RenewIntent:input_type -> burst.v1.DeployIntent
+	6,  // 19: burst.v1.Catalog.Rollback:input_type -> burst.v1.VersionKey
+	6,  // 20: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
+	23, // 21: burst.v1.Catalog.ChangeRouting:input_type -> burst.v1.RoutingChange
+	24, // 22: burst.v1.Catalog.CancelQueue:input_type -> burst.v1.CancelRequest
+	0,  // 23: burst.v1.Catalog.ListFunctionDifferences:input_type -> burst.v1.FunctionSequences
+	6,  // 24: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
+	6,  // 25: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
+	9,  // 26: burst.v1.Catalog.ChangeLabels:input_type -> burst.v1.LabelChange
+	25, // 27: burst.v1.Catalog.ListRuntimes:input_type -> burst.v1.Empty
+	25, // 28: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
+	12, // 29: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
+	13, // 30: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
+	1,  // 31: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
+	1,  // 32: burst.v1.Catalog.RefuseChange:output_type -> burst.v1.Change
+	4,  // 33: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
+	20, // 34: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
+	25, // 35: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
+	25, // 36: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
+	20, // 37: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
+	25, // 38: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
+	20, // 39: burst.v1.Catalog.ChangeRouting:output_type -> burst.v1.Version
+	26, // 40: burst.v1.Catalog.CancelQueue:output_type -> burst.v1.CancelResponse
+	27, // 41: burst.v1.Catalog.ListFunctionDifferences:output_type -> burst.v1.SetFunctionRequest
+	20, // 42: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
+	7,  // 43: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
+	25, // 44: burst.v1.Catalog.ChangeLabels:output_type -> burst.v1.Empty
+	7,  // 45: burst.v1.Catalog.ListRuntimes:output_type -> burst.v1.VersionList
+	11, // 46: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
+	25, // 47: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
+	14, // 48: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
+	31, // [31:49] is the sub-list for method output_type
+	13, // [13:31] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -1141,7 +1203,9 @@ func file_catalog_proto_init() {
 	if File_catalog_proto != nil {
 		return
 	}
+	file_backlog_proto_init()
 	file_common_proto_init()
+	file_ledger_proto_init()
 	file_routing_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1149,7 +1213,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

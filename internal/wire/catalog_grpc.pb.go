@@ -19,22 +19,24 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Catalog_BeginChange_FullMethodName    = "/burst.v1.Catalog/BeginChange"
-	Catalog_RefuseChange_FullMethodName   = "/burst.v1.Catalog/RefuseChange"
-	Catalog_BeginDeploy_FullMethodName    = "/burst.v1.Catalog/BeginDeploy"
-	Catalog_CommitDeploy_FullMethodName   = "/burst.v1.Catalog/CommitDeploy"
-	Catalog_AbortDeploy_FullMethodName    = "/burst.v1.Catalog/AbortDeploy"
-	Catalog_RenewIntent_FullMethodName    = "/burst.v1.Catalog/RenewIntent"
-	Catalog_Rollback_FullMethodName       = "/burst.v1.Catalog/Rollback"
-	Catalog_DeleteFunction_FullMethodName = "/burst.v1.Catalog/DeleteFunction"
-	Catalog_ChangeRouting_FullMethodName  = "/burst.v1.Catalog/ChangeRouting"
-	Catalog_GetVersion_FullMethodName     = "/burst.v1.Catalog/GetVersion"
-	Catalog_ListVersions_FullMethodName   = "/burst.v1.Catalog/ListVersions"
-	Catalog_ChangeLabels_FullMethodName   = "/burst.v1.Catalog/ChangeLabels"
-	Catalog_ListRuntimes_FullMethodName   = "/burst.v1.Catalog/ListRuntimes"
-	Catalog_ListRoots_FullMethodName      = "/burst.v1.Catalog/ListRoots"
-	Catalog_SetDraining_FullMethodName    = "/burst.v1.Catalog/SetDraining"
-	Catalog_Prewarm_FullMethodName        = "/burst.v1.Catalog/Prewarm"
+	Catalog_BeginChange_FullMethodName             = "/burst.v1.Catalog/BeginChange"
+	Catalog_RefuseChange_FullMethodName            = "/burst.v1.Catalog/RefuseChange"
+	Catalog_BeginDeploy_FullMethodName             = "/burst.v1.Catalog/BeginDeploy"
+	Catalog_CommitDeploy_FullMethodName            = "/burst.v1.Catalog/CommitDeploy"
+	Catalog_AbortDeploy_FullMethodName             = "/burst.v1.Catalog/AbortDeploy"
+	Catalog_RenewIntent_FullMethodName             = "/burst.v1.Catalog/RenewIntent"
+	Catalog_Rollback_FullMethodName                = "/burst.v1.Catalog/Rollback"
+	Catalog_DeleteFunction_FullMethodName          = "/burst.v1.Catalog/DeleteFunction"
+	Catalog_ChangeRouting_FullMethodName           = "/burst.v1.Catalog/ChangeRouting"
+	Catalog_CancelQueue_FullMethodName             = "/burst.v1.Catalog/CancelQueue"
+	Catalog_ListFunctionDifferences_FullMethodName = "/burst.v1.Catalog/ListFunctionDifferences"
+	Catalog_GetVersion_FullMethodName              = "/burst.v1.Catalog/GetVersion"
+	Catalog_ListVersions_FullMethodName            = "/burst.v1.Catalog/ListVersions"
+	Catalog_ChangeLabels_FullMethodName            = "/burst.v1.Catalog/ChangeLabels"
+	Catalog_ListRuntimes_FullMethodName            = "/burst.v1.Catalog/ListRuntimes"
+	Catalog_ListRoots_FullMethodName               = "/burst.v1.Catalog/ListRoots"
+	Catalog_SetDraining_FullMethodName             = "/burst.v1.Catalog/SetDraining"
+	Catalog_Prewarm_FullMethodName                 = "/burst.v1.Catalog/Prewarm"
 )
 
 // CatalogClient is the client API for Catalog service.
@@ -64,6 +66,10 @@ type CatalogClient interface {
 	DeleteFunction(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Empty, error)
 	// ChangeRouting is an administrative change, and returns when every shard has it. The answer is the version that it names, if any.
 	ChangeRouting(ctx context.Context, in *RoutingChange, opts ...grpc.CallOption) (*Version, error)
+	// CancelQueue is an administrative change, and returns when every shard has carried it out. Since cluster version 8.
+	CancelQueue(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*CancelResponse, error)
+	// ListFunctionDifferences sends the entries that make a shard's function table equal to the catalog's.
+	ListFunctionDifferences(ctx context.Context, in *FunctionSequences, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SetFunctionRequest], error)
 	// GetVersion returns a retained version; an empty manifest means the current one.
 	GetVersion(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Version, error)
 	// ListVersions returns a function's retained versions, newest first, or with no function the
@@ -179,6 +185,35 @@ func (c *catalogClient) ChangeRouting(ctx context.Context, in *RoutingChange, op
 	return out, nil
 }
 
+func (c *catalogClient) CancelQueue(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*CancelResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CancelResponse)
+	err := c.cc.Invoke(ctx, Catalog_CancelQueue_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) ListFunctionDifferences(ctx context.Context, in *FunctionSequences, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SetFunctionRequest], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[0], Catalog_ListFunctionDifferences_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[FunctionSequences, SetFunctionRequest]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Catalog_ListFunctionDifferencesClient = grpc.ServerStreamingClient[SetFunctionRequest]
+
 func (c *catalogClient) GetVersion(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Version, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Version)
@@ -276,6 +311,10 @@ type CatalogServer interface {
 	DeleteFunction(context.Context, *VersionKey) (*Empty, error)
 	// ChangeRouting is an administrative change, and returns when every shard has it. The answer is the version that it names, if any.
 	ChangeRouting(context.Context, *RoutingChange) (*Version, error)
+	// CancelQueue is an administrative change, and returns when every shard has carried it out. Since cluster version 8.
+	CancelQueue(context.Context, *CancelRequest) (*CancelResponse, error)
+	// ListFunctionDifferences sends the entries that make a shard's function table equal to the catalog's.
+	ListFunctionDifferences(*FunctionSequences, grpc.ServerStreamingServer[SetFunctionRequest]) error
 	// GetVersion returns a retained version; an empty manifest means the current one.
 	GetVersion(context.Context, *VersionKey) (*Version, error)
 	// ListVersions returns a function's retained versions, newest first, or with no function the
@@ -327,6 +366,12 @@ func (UnimplementedCatalogServer) DeleteFunction(context.Context, *VersionKey) (
 }
 func (UnimplementedCatalogServer) ChangeRouting(context.Context, *RoutingChange) (*Version, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeRouting not implemented")
+}
+func (UnimplementedCatalogServer) CancelQueue(context.Context, *CancelRequest) (*CancelResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CancelQueue not implemented")
+}
+func (UnimplementedCatalogServer) ListFunctionDifferences(*FunctionSequences, grpc.ServerStreamingServer[SetFunctionRequest]) error {
+	return status.Error(codes.Unimplemented, "method ListFunctionDifferences not implemented")
 }
 func (UnimplementedCatalogServer) GetVersion(context.Context, *VersionKey) (*Version, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetVersion not implemented")
@@ -532,6 +577,35 @@ func _Catalog_ChangeRouting_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_CancelQueue_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CancelRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).CancelQueue(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_CancelQueue_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).CancelQueue(ctx, req.(*CancelRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_ListFunctionDifferences_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(FunctionSequences)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(CatalogServer).ListFunctionDifferences(m, &grpc.GenericServerStream[FunctionSequences, SetFunctionRequest]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Catalog_ListFunctionDifferencesServer = grpc.ServerStreamingServer[SetFunctionRequest]
+
 func _Catalog_GetVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(VersionKey)
 	if err := dec(in); err != nil {
@@ -702,6 +776,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Catalog_ChangeRouting_Handler,
 		},
 		{
+			MethodName: "CancelQueue",
+			Handler:    _Catalog_CancelQueue_Handler,
+		},
+		{
 			MethodName: "GetVersion",
 			Handler:    _Catalog_GetVersion_Handler,
 		},
@@ -730,6 +808,12 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Catalog_Prewarm_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ListFunctionDifferences",
+			Handler:       _Catalog_ListFunctionDifferences_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "catalog.proto",
 }

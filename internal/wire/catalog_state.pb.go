@@ -65,6 +65,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_BeginLeave
 	//	*CatalogCommand_ForgetHostsAbsentBefore
 	//	*CatalogCommand_FinishDrain
+	//	*CatalogCommand_CancelQueue_
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -414,6 +415,15 @@ func (x *CatalogCommand) GetFinishDrain() *FinishDrainRequest {
 	return nil
 }
 
+func (x *CatalogCommand) GetCancelQueue() *CatalogCommand_CancelQueue {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_CancelQueue_); ok {
+			return x.CancelQueue
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -558,6 +568,11 @@ type CatalogCommand_FinishDrain struct {
 	FinishDrain *FinishDrainRequest `protobuf:"bytes,102,opt,name=finish_drain,json=finishDrain,proto3,oneof"`
 }
 
+type CatalogCommand_CancelQueue_ struct {
+	// Cluster version 8.
+	CancelQueue *CatalogCommand_CancelQueue `protobuf:"bytes,103,opt,name=cancel_queue,json=cancelQueue,proto3,oneof"`
+}
+
 func (*CatalogCommand_Register_) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_EndEpochs_) isCatalogCommand_Operation() {}
@@ -619,6 +634,8 @@ func (*CatalogCommand_BeginLeave) isCatalogCommand_Operation() {}
 func (*CatalogCommand_ForgetHostsAbsentBefore) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_FinishDrain) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_CancelQueue_) isCatalogCommand_Operation() {}
 
 type CatalogCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -831,6 +848,7 @@ type CatalogFunction struct {
 	IsPaused      bool              `protobuf:"varint,80,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	Canary        *Canary           `protobuf:"bytes,81,opt,name=canary,proto3" json:"canary,omitempty"`
 	Aliases       map[string][]byte `protobuf:"bytes,82,rep,name=aliases,proto3" json:"aliases,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Cancellations *Cancellations    `protobuf:"bytes,83,opt,name=cancellations,proto3" json:"cancellations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -938,6 +956,13 @@ func (x *CatalogFunction) GetCanary() *Canary {
 func (x *CatalogFunction) GetAliases() map[string][]byte {
 	if x != nil {
 		return x.Aliases
+	}
+	return nil
+}
+
+func (x *CatalogFunction) GetCancellations() *Cancellations {
+	if x != nil {
+		return x.Cancellations
 	}
 	return nil
 }
@@ -1353,6 +1378,67 @@ func (x *CatalogCommand_ForgetRetired) GetGenerations() []uint64 {
 	return nil
 }
 
+type CatalogCommand_CancelQueue struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Function        string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	IncludesRunning bool                   `protobuf:"varint,2,opt,name=includes_running,json=includesRunning,proto3" json:"includes_running,omitempty"`
+	// A shard has reported unfinished invocations of the function, which may outlast its deletion.
+	HasInvocations bool `protobuf:"varint,3,opt,name=has_invocations,json=hasInvocations,proto3" json:"has_invocations,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CatalogCommand_CancelQueue) Reset() {
+	*x = CatalogCommand_CancelQueue{}
+	mi := &file_catalog_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogCommand_CancelQueue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogCommand_CancelQueue) ProtoMessage() {}
+
+func (x *CatalogCommand_CancelQueue) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogCommand_CancelQueue.ProtoReflect.Descriptor instead.
+func (*CatalogCommand_CancelQueue) Descriptor() ([]byte, []int) {
+	return file_catalog_state_proto_rawDescGZIP(), []int{0, 4}
+}
+
+func (x *CatalogCommand_CancelQueue) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *CatalogCommand_CancelQueue) GetIncludesRunning() bool {
+	if x != nil {
+		return x.IncludesRunning
+	}
+	return false
+}
+
+func (x *CatalogCommand_CancelQueue) GetHasInvocations() bool {
+	if x != nil {
+		return x.HasInvocations
+	}
+	return false
+}
+
 // DrainStore is set_draining for a node with the store role.
 type CatalogCommand_DrainStore struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1366,7 +1452,7 @@ type CatalogCommand_DrainStore struct {
 
 func (x *CatalogCommand_DrainStore) Reset() {
 	*x = CatalogCommand_DrainStore{}
-	mi := &file_catalog_state_proto_msgTypes[10]
+	mi := &file_catalog_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1464,7 @@ func (x *CatalogCommand_DrainStore) String() string {
 func (*CatalogCommand_DrainStore) ProtoMessage() {}
 
 func (x *CatalogCommand_DrainStore) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_state_proto_msgTypes[10]
+	mi := &file_catalog_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1477,7 @@ func (x *CatalogCommand_DrainStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCommand_DrainStore.ProtoReflect.Descriptor instead.
 func (*CatalogCommand_DrainStore) Descriptor() ([]byte, []int) {
-	return file_catalog_state_proto_rawDescGZIP(), []int{0, 4}
+	return file_catalog_state_proto_rawDescGZIP(), []int{0, 5}
 }
 
 func (x *CatalogCommand_DrainStore) GetRequest() *SetDrainingRequest {
@@ -1419,7 +1505,7 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\rrouting.proto\x1a\ftokens.proto\"\x84\x14\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\rrouting.proto\x1a\ftokens.proto\"\xce\x15\n" +
 	"\x0eCatalogCommand\x12\x18\n" +
 	"\aversion\x18\x13 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
@@ -1460,7 +1546,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\vbegin_leave\x18d \x01(\x04H\x00R\n" +
 	"beginLeave\x12=\n" +
 	"\x1aforget_hosts_absent_before\x18e \x01(\x03H\x00R\x17forgetHostsAbsentBefore\x12A\n" +
-	"\ffinish_drain\x18f \x01(\v2\x1c.burst.v1.FinishDrainRequestH\x00R\vfinishDrain\x1a\x7f\n" +
+	"\ffinish_drain\x18f \x01(\v2\x1c.burst.v1.FinishDrainRequestH\x00R\vfinishDrain\x12I\n" +
+	"\fcancel_queue\x18g \x01(\v2$.burst.v1.CatalogCommand.CancelQueueH\x00R\vcancelQueue\x1a\x7f\n" +
 	"\bRegister\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.burst.v1.RegisterRequestR\arequest\x12\x1b\n" +
 	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x12!\n" +
@@ -1473,7 +1560,11 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x1aM\n" +
 	"\rForgetRetired\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12 \n" +
-	"\vgenerations\x18\x02 \x03(\x04R\vgenerations\x1a\x91\x01\n" +
+	"\vgenerations\x18\x02 \x03(\x04R\vgenerations\x1a}\n" +
+	"\vCancelQueue\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12)\n" +
+	"\x10includes_running\x18\x02 \x01(\bR\x0fincludesRunning\x12'\n" +
+	"\x0fhas_invocations\x18\x03 \x01(\bR\x0ehasInvocations\x1a\x91\x01\n" +
 	"\n" +
 	"DrainStore\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.burst.v1.SetDrainingRequestR\arequest\x12#\n" +
@@ -1496,7 +1587,7 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x123\n" +
 	"\flast_members\x18\x03 \x03(\v2\x10.burst.v1.MemberR\vlastMembers\x12\"\n" +
 	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\x12\"\n" +
-	"\ropen_drain_id\x18\x05 \x01(\x04R\vopenDrainId\"\xe9\x04\n" +
+	"\ropen_drain_id\x18\x05 \x01(\x04R\vopenDrainId\"\xa8\x05\n" +
 	"\x0fCatalogFunction\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12<\n" +
 	"\x10retired_versions\x18\x02 \x03(\v2\x11.burst.v1.VersionR\x0fretiredVersions\x12\x1a\n" +
@@ -1509,7 +1600,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x06labels\x18d \x01(\v2\x18.burst.v1.FunctionLabelsR\x06labels\x12\x1b\n" +
 	"\tis_paused\x18P \x01(\bR\bisPaused\x12(\n" +
 	"\x06canary\x18Q \x01(\v2\x10.burst.v1.CanaryR\x06canary\x12@\n" +
-	"\aaliases\x18R \x03(\v2&.burst.v1.CatalogFunction.AliasesEntryR\aaliases\x1a:\n" +
+	"\aaliases\x18R \x03(\v2&.burst.v1.CatalogFunction.AliasesEntryR\aaliases\x12=\n" +
+	"\rcancellations\x18S \x01(\v2\x17.burst.v1.CancellationsR\rcancellations\x1a:\n" +
 	"\fAliasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x91\x02\n" +
@@ -1543,7 +1635,7 @@ func file_catalog_state_proto_rawDescGZIP() []byte {
 	return file_catalog_state_proto_rawDescData
 }
 
-var file_catalog_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_catalog_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_catalog_state_proto_goTypes = []any{
 	(*CatalogCommand)(nil),                // 0: burst.v1.CatalogCommand
 	(*CatalogCounters)(nil),               // 1: burst.v1.CatalogCounters
@@ -1555,76 +1647,80 @@ var file_catalog_state_proto_goTypes = []any{
 	(*CatalogCommand_EndEpochs)(nil),      // 7: burst.v1.CatalogCommand.EndEpochs
 	(*CatalogCommand_MarkPropagated)(nil), // 8: burst.v1.CatalogCommand.MarkPropagated
 	(*CatalogCommand_ForgetRetired)(nil),  // 9: burst.v1.CatalogCommand.ForgetRetired
-	(*CatalogCommand_DrainStore)(nil),     // 10: burst.v1.CatalogCommand.DrainStore
-	nil,                                   // 11: burst.v1.CatalogFunction.AliasesEntry
-	(*Refusal)(nil),                       // 12: burst.v1.Refusal
-	(*SetDrainingRequest)(nil),            // 13: burst.v1.SetDrainingRequest
-	(*BeginDeployRequest)(nil),            // 14: burst.v1.BeginDeployRequest
-	(*CommitDeployRequest)(nil),           // 15: burst.v1.CommitDeployRequest
-	(*DeployIntent)(nil),                  // 16: burst.v1.DeployIntent
-	(*VersionKey)(nil),                    // 17: burst.v1.VersionKey
-	(*AddWorkingSetRequest)(nil),          // 18: burst.v1.AddWorkingSetRequest
-	(*PrewarmRequest)(nil),                // 19: burst.v1.PrewarmRequest
-	(*Change)(nil),                        // 20: burst.v1.Change
-	(*Token)(nil),                         // 21: burst.v1.Token
-	(*Empty)(nil),                         // 22: burst.v1.Empty
-	(*DemandRecords)(nil),                 // 23: burst.v1.DemandRecords
-	(*LabelChange)(nil),                   // 24: burst.v1.LabelChange
-	(*RoutingChange)(nil),                 // 25: burst.v1.RoutingChange
-	(*FinishDrainRequest)(nil),            // 26: burst.v1.FinishDrainRequest
-	(*Member)(nil),                        // 27: burst.v1.Member
-	(*Version)(nil),                       // 28: burst.v1.Version
-	(*FunctionConfig)(nil),                // 29: burst.v1.FunctionConfig
-	(*DemandHistory)(nil),                 // 30: burst.v1.DemandHistory
-	(*FunctionLabels)(nil),                // 31: burst.v1.FunctionLabels
-	(*Canary)(nil),                        // 32: burst.v1.Canary
-	(*RegisterRequest)(nil),               // 33: burst.v1.RegisterRequest
+	(*CatalogCommand_CancelQueue)(nil),    // 10: burst.v1.CatalogCommand.CancelQueue
+	(*CatalogCommand_DrainStore)(nil),     // 11: burst.v1.CatalogCommand.DrainStore
+	nil,                                   // 12: burst.v1.CatalogFunction.AliasesEntry
+	(*Refusal)(nil),                       // 13: burst.v1.Refusal
+	(*SetDrainingRequest)(nil),            // 14: burst.v1.SetDrainingRequest
+	(*BeginDeployRequest)(nil),            // 15: burst.v1.BeginDeployRequest
+	(*CommitDeployRequest)(nil),           // 16: burst.v1.CommitDeployRequest
+	(*DeployIntent)(nil),                  // 17: burst.v1.DeployIntent
+	(*VersionKey)(nil),                    // 18: burst.v1.VersionKey
+	(*AddWorkingSetRequest)(nil),          // 19: burst.v1.AddWorkingSetRequest
+	(*PrewarmRequest)(nil),                // 20: burst.v1.PrewarmRequest
+	(*Change)(nil),                        // 21: burst.v1.Change
+	(*Token)(nil),                         // 22: burst.v1.Token
+	(*Empty)(nil),                         // 23: burst.v1.Empty
+	(*DemandRecords)(nil),                 // 24: burst.v1.DemandRecords
+	(*LabelChange)(nil),                   // 25: burst.v1.LabelChange
+	(*RoutingChange)(nil),                 // 26: burst.v1.RoutingChange
+	(*FinishDrainRequest)(nil),            // 27: burst.v1.FinishDrainRequest
+	(*Member)(nil),                        // 28: burst.v1.Member
+	(*Version)(nil),                       // 29: burst.v1.Version
+	(*FunctionConfig)(nil),                // 30: burst.v1.FunctionConfig
+	(*DemandHistory)(nil),                 // 31: burst.v1.DemandHistory
+	(*FunctionLabels)(nil),                // 32: burst.v1.FunctionLabels
+	(*Canary)(nil),                        // 33: burst.v1.Canary
+	(*Cancellations)(nil),                 // 34: burst.v1.Cancellations
+	(*RegisterRequest)(nil),               // 35: burst.v1.RegisterRequest
 }
 var file_catalog_state_proto_depIdxs = []int32{
-	12, // 0: burst.v1.CatalogCommand.refusal:type_name -> burst.v1.Refusal
+	13, // 0: burst.v1.CatalogCommand.refusal:type_name -> burst.v1.Refusal
 	6,  // 1: burst.v1.CatalogCommand.register:type_name -> burst.v1.CatalogCommand.Register
 	7,  // 2: burst.v1.CatalogCommand.end_epochs:type_name -> burst.v1.CatalogCommand.EndEpochs
-	13, // 3: burst.v1.CatalogCommand.set_draining:type_name -> burst.v1.SetDrainingRequest
-	14, // 4: burst.v1.CatalogCommand.begin_deploy:type_name -> burst.v1.BeginDeployRequest
-	15, // 5: burst.v1.CatalogCommand.commit_deploy:type_name -> burst.v1.CommitDeployRequest
-	16, // 6: burst.v1.CatalogCommand.delete_intent:type_name -> burst.v1.DeployIntent
-	17, // 7: burst.v1.CatalogCommand.rollback:type_name -> burst.v1.VersionKey
-	17, // 8: burst.v1.CatalogCommand.delete_function:type_name -> burst.v1.VersionKey
-	18, // 9: burst.v1.CatalogCommand.add_working_set:type_name -> burst.v1.AddWorkingSetRequest
+	14, // 3: burst.v1.CatalogCommand.set_draining:type_name -> burst.v1.SetDrainingRequest
+	15, // 4: burst.v1.CatalogCommand.begin_deploy:type_name -> burst.v1.BeginDeployRequest
+	16, // 5: burst.v1.CatalogCommand.commit_deploy:type_name -> burst.v1.CommitDeployRequest
+	17, // 6: burst.v1.CatalogCommand.delete_intent:type_name -> burst.v1.DeployIntent
+	18, // 7: burst.v1.CatalogCommand.rollback:type_name -> burst.v1.VersionKey
+	18, // 8: burst.v1.CatalogCommand.delete_function:type_name -> burst.v1.VersionKey
+	19, // 9: burst.v1.CatalogCommand.add_working_set:type_name -> burst.v1.AddWorkingSetRequest
 	8,  // 10: burst.v1.CatalogCommand.mark_propagated:type_name -> burst.v1.CatalogCommand.MarkPropagated
 	9,  // 11: burst.v1.CatalogCommand.forget_retired:type_name -> burst.v1.CatalogCommand.ForgetRetired
-	19, // 12: burst.v1.CatalogCommand.schedule_prewarm:type_name -> burst.v1.PrewarmRequest
-	19, // 13: burst.v1.CatalogCommand.finish_prewarm:type_name -> burst.v1.PrewarmRequest
-	20, // 14: burst.v1.CatalogCommand.begin_change:type_name -> burst.v1.Change
-	19, // 15: burst.v1.CatalogCommand.start_prewarm:type_name -> burst.v1.PrewarmRequest
-	16, // 16: burst.v1.CatalogCommand.renew_intent:type_name -> burst.v1.DeployIntent
-	21, // 17: burst.v1.CatalogCommand.create_token:type_name -> burst.v1.Token
-	22, // 18: burst.v1.CatalogCommand.refuse_change:type_name -> burst.v1.Empty
-	10, // 19: burst.v1.CatalogCommand.drain_store:type_name -> burst.v1.CatalogCommand.DrainStore
-	23, // 20: burst.v1.CatalogCommand.record_demand:type_name -> burst.v1.DemandRecords
-	20, // 21: burst.v1.CatalogCommand.issue_change:type_name -> burst.v1.Change
-	22, // 22: burst.v1.CatalogCommand.shorten_settings:type_name -> burst.v1.Empty
-	24, // 23: burst.v1.CatalogCommand.change_labels:type_name -> burst.v1.LabelChange
-	25, // 24: burst.v1.CatalogCommand.change_routing:type_name -> burst.v1.RoutingChange
-	26, // 25: burst.v1.CatalogCommand.finish_drain:type_name -> burst.v1.FinishDrainRequest
-	27, // 26: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
-	28, // 27: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
-	28, // 28: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	29, // 29: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
-	30, // 30: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
-	31, // 31: burst.v1.CatalogFunction.labels:type_name -> burst.v1.FunctionLabels
-	32, // 32: burst.v1.CatalogFunction.canary:type_name -> burst.v1.Canary
-	11, // 33: burst.v1.CatalogFunction.aliases:type_name -> burst.v1.CatalogFunction.AliasesEntry
-	28, // 34: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	28, // 35: burst.v1.CatalogIntent.retired_runtimes:type_name -> burst.v1.Version
-	28, // 36: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	33, // 37: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	13, // 38: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	20, // 12: burst.v1.CatalogCommand.schedule_prewarm:type_name -> burst.v1.PrewarmRequest
+	20, // 13: burst.v1.CatalogCommand.finish_prewarm:type_name -> burst.v1.PrewarmRequest
+	21, // 14: burst.v1.CatalogCommand.begin_change:type_name -> burst.v1.Change
+	20, // 15: burst.v1.CatalogCommand.start_prewarm:type_name -> burst.v1.PrewarmRequest
+	17, // 16: burst.v1.CatalogCommand.renew_intent:type_name -> burst.v1.DeployIntent
+	22, // 17: burst.v1.CatalogCommand.create_token:type_name -> burst.v1.Token
+	23, // 18: burst.v1.CatalogCommand.refuse_change:type_name -> burst.v1.Empty
+	11, // 19: burst.v1.CatalogCommand.drain_store:type_name -> burst.v1.CatalogCommand.DrainStore
+	24, // 20: burst.v1.CatalogCommand.record_demand:type_name -> burst.v1.DemandRecords
+	21, // 21: burst.v1.CatalogCommand.issue_change:type_name -> burst.v1.Change
+	23, // 22: burst.v1.CatalogCommand.shorten_settings:type_name -> burst.v1.Empty
+	25, // 23: burst.v1.CatalogCommand.change_labels:type_name -> burst.v1.LabelChange
+	26, // 24: burst.v1.CatalogCommand.change_routing:type_name -> burst.v1.RoutingChange
+	27, // 25: burst.v1.CatalogCommand.finish_drain:type_name -> burst.v1.FinishDrainRequest
+	10, // 26: burst.v1.CatalogCommand.cancel_queue:type_name -> burst.v1.CatalogCommand.CancelQueue
+	28, // 27: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
+	29, // 28: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
+	29, // 29: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
+	30, // 30: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
+	31, // 31: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
+	32, // 32: burst.v1.CatalogFunction.labels:type_name -> burst.v1.FunctionLabels
+	33, // 33: burst.v1.CatalogFunction.canary:type_name -> burst.v1.Canary
+	12, // 34: burst.v1.CatalogFunction.aliases:type_name -> burst.v1.CatalogFunction.AliasesEntry
+	34, // 35: burst.v1.CatalogFunction.cancellations:type_name -> burst.v1.Cancellations
+	29, // 36: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	29, // 37: burst.v1.CatalogIntent.retired_runtimes:type_name -> burst.v1.Version
+	29, // 38: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	35, // 39: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	14, // 40: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }
@@ -1670,6 +1766,7 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_BeginLeave)(nil),
 		(*CatalogCommand_ForgetHostsAbsentBefore)(nil),
 		(*CatalogCommand_FinishDrain)(nil),
+		(*CatalogCommand_CancelQueue_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1677,7 +1774,7 @@ func file_catalog_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_state_proto_rawDesc), len(file_catalog_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

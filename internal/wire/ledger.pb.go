@@ -2829,7 +2829,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1cINVOCATION_STATUS_NOT_LEADER\x10\b\x12 \n" +
 	"\x1cINVOCATION_STATUS_TERM_ENDED\x10\t\x12\x1a\n" +
 	"\x16INVOCATION_STATUS_SHED\x10\n" +
-	"2\xe3\b\n" +
+	"2\xa3\t\n" +
 	"\x06Ledger\x12M\n" +
 	"\x0fListInvocations\x12 .burst.v1.ListInvocationsRequest\x1a\x18.burst.v1.InvocationList\x12G\n" +
 	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12>\n" +
@@ -2839,7 +2839,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x12GetExpiryWatermark\x12\x1c.burst.v1.ShardStatusRequest\x1a\x19.burst.v1.ExpiryWatermark\x12G\n" +
 	"\x0eGetFunctionURL\x12\x1f.burst.v1.GetFunctionURLRequest\x1a\x14.burst.v1.CurrentURL\x128\n" +
 	"\vGetActivity\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.ActivityReport\x12<\n" +
-	"\vSetFunction\x12\x1c.burst.v1.SetFunctionRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
+	"\vSetFunction\x12\x1c.burst.v1.SetFunctionRequest\x1a\x0f.burst.v1.Empty\x12>\n" +
+	"\rSyncFunctions\x12\x1c.burst.v1.ShardStatusRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
 	"\x0eGetShardStatus\x12\x1c.burst.v1.ShardStatusRequest\x1a\x15.burst.v1.ShardStatus\x12G\n" +
 	"\rAcquireTokens\x12\x1f.burst.v1.AcquirePermitsRequest\x1a\x15.burst.v1.PermitGrant\x12G\n" +
 	"\fRecallTokens\x12\x1e.burst.v1.RecallPermitsRequest\x1a\x17.burst.v1.PermitHolding\x12A\n" +
@@ -2956,31 +2957,33 @@ var file_ledger_proto_depIdxs = []int32{
 	7,  // 35: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
 	46, // 36: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
 	21, // 37: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	22, // 38: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	25, // 39: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquirePermitsRequest
-	31, // 40: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallPermitsRequest
-	25, // 41: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquirePermitsRequest
-	47, // 42: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
-	48, // 43: burst.v1.Ledger.AwaitBacklogProgress:input_type -> burst.v1.BacklogProgressRequest
-	49, // 44: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
-	15, // 45: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	12, // 46: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	32, // 47: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	46, // 48: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
-	29, // 49: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
-	30, // 50: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
-	8,  // 51: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	17, // 52: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	46, // 53: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	23, // 54: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	26, // 55: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.PermitGrant
-	24, // 56: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.PermitHolding
-	46, // 57: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
-	50, // 58: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
-	51, // 59: burst.v1.Ledger.AwaitBacklogProgress:output_type -> burst.v1.BacklogProgress
-	52, // 60: burst.v1.Ledger.Cancel:output_type -> burst.v1.CancelResponse
-	45, // [45:61] is the sub-list for method output_type
-	29, // [29:45] is the sub-list for method input_type
+	22, // 38: burst.v1.Ledger.SyncFunctions:input_type -> burst.v1.ShardStatusRequest
+	22, // 39: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	25, // 40: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquirePermitsRequest
+	31, // 41: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallPermitsRequest
+	25, // 42: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquirePermitsRequest
+	47, // 43: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
+	48, // 44: burst.v1.Ledger.AwaitBacklogProgress:input_type -> burst.v1.BacklogProgressRequest
+	49, // 45: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
+	15, // 46: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	12, // 47: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	32, // 48: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	46, // 49: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	29, // 50: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
+	30, // 51: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
+	8,  // 52: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	17, // 53: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	46, // 54: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	46, // 55: burst.v1.Ledger.SyncFunctions:output_type -> burst.v1.Empty
+	23, // 56: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	26, // 57: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.PermitGrant
+	24, // 58: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.PermitHolding
+	46, // 59: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	50, // 60: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
+	51, // 61: burst.v1.Ledger.AwaitBacklogProgress:output_type -> burst.v1.BacklogProgress
+	52, // 62: burst.v1.Ledger.Cancel:output_type -> burst.v1.CancelResponse
+	46, // [46:63] is the sub-list for method output_type
+	29, // [29:46] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
 	29, // [29:29] is the sub-list for extension extendee
 	0,  // [0:29] is the sub-list for field type_name

@@ -28,6 +28,7 @@ const (
 	Ledger_GetFunctionURL_FullMethodName       = "/burst.v1.Ledger/GetFunctionURL"
 	Ledger_GetActivity_FullMethodName          = "/burst.v1.Ledger/GetActivity"
 	Ledger_SetFunction_FullMethodName          = "/burst.v1.Ledger/SetFunction"
+	Ledger_SyncFunctions_FullMethodName        = "/burst.v1.Ledger/SyncFunctions"
 	Ledger_GetShardStatus_FullMethodName       = "/burst.v1.Ledger/GetShardStatus"
 	Ledger_AcquireTokens_FullMethodName        = "/burst.v1.Ledger/AcquireTokens"
 	Ledger_RecallTokens_FullMethodName         = "/burst.v1.Ledger/RecallTokens"
@@ -61,6 +62,8 @@ type LedgerClient interface {
 	// SetFunction commits a function's current version, or its deletion. The highest generation wins;
 	// an equal generation only replaces the working sets.
 	SetFunction(ctx context.Context, in *SetFunctionRequest, opts ...grpc.CallOption) (*Empty, error)
+	// SyncFunctions returns once the shard has made its function table equal to the catalog's.
+	SyncFunctions(ctx context.Context, in *ShardStatusRequest, opts ...grpc.CallOption) (*Empty, error)
 	GetShardStatus(ctx context.Context, in *ShardStatusRequest, opts ...grpc.CallOption) (*ShardStatus, error)
 	// The names of these three methods are part of the protocol. Their "tokens" are permits.
 	// AcquireTokens is served by the shard that owns a function's concurrency cap.
@@ -176,6 +179,16 @@ func (c *ledgerClient) SetFunction(ctx context.Context, in *SetFunctionRequest, 
 	return out, nil
 }
 
+func (c *ledgerClient) SyncFunctions(ctx context.Context, in *ShardStatusRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Ledger_SyncFunctions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) GetShardStatus(ctx context.Context, in *ShardStatusRequest, opts ...grpc.CallOption) (*ShardStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ShardStatus)
@@ -270,6 +283,8 @@ type LedgerServer interface {
 	// SetFunction commits a function's current version, or its deletion. The highest generation wins;
 	// an equal generation only replaces the working sets.
 	SetFunction(context.Context, *SetFunctionRequest) (*Empty, error)
+	// SyncFunctions returns once the shard has made its function table equal to the catalog's.
+	SyncFunctions(context.Context, *ShardStatusRequest) (*Empty, error)
 	GetShardStatus(context.Context, *ShardStatusRequest) (*ShardStatus, error)
 	// The names of these three methods are part of the protocol. Their "tokens" are permits.
 	// AcquireTokens is served by the shard that owns a function's concurrency cap.
@@ -321,6 +336,9 @@ func (UnimplementedLedgerServer) GetActivity(context.Context, *Empty) (*Activity
 }
 func (UnimplementedLedgerServer) SetFunction(context.Context, *SetFunctionRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetFunction not implemented")
+}
+func (UnimplementedLedgerServer) SyncFunctions(context.Context, *ShardStatusRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SyncFunctions not implemented")
 }
 func (UnimplementedLedgerServer) GetShardStatus(context.Context, *ShardStatusRequest) (*ShardStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetShardStatus not implemented")
@@ -526,6 +544,24 @@ func _Ledger_SetFunction_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_SyncFunctions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ShardStatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).SyncFunctions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_SyncFunctions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).SyncFunctions(ctx, req.(*ShardStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_GetShardStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ShardStatusRequest)
 	if err := dec(in); err != nil {
@@ -694,6 +730,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetFunction",
 			Handler:    _Ledger_SetFunction_Handler,
+		},
+		{
+			MethodName: "SyncFunctions",
+			Handler:    _Ledger_SyncFunctions_Handler,
 		},
 		{
 			MethodName: "GetShardStatus",

@@ -495,8 +495,10 @@ type LedgerMetadata struct {
 	ExpiryWatermarkUnixNs int64 `protobuf:"varint,3,opt,name=expiry_watermark_unix_ns,json=expiryWatermarkUnixNs,proto3" json:"expiry_watermark_unix_ns,omitempty"`
 	// The highest max_root_period of the deleted buckets.
 	MaxExpiredRootPeriod int64 `protobuf:"varint,4,opt,name=max_expired_root_period,json=maxExpiredRootPeriod,proto3" json:"max_expired_root_period,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// That of the last MarkFunctionsSynced.
+	SyncedLossTerm uint64 `protobuf:"varint,5,opt,name=synced_loss_term,json=syncedLossTerm,proto3" json:"synced_loss_term,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LedgerMetadata) Reset() {
@@ -553,6 +555,13 @@ func (x *LedgerMetadata) GetExpiryWatermarkUnixNs() int64 {
 func (x *LedgerMetadata) GetMaxExpiredRootPeriod() int64 {
 	if x != nil {
 		return x.MaxExpiredRootPeriod
+	}
+	return 0
+}
+
+func (x *LedgerMetadata) GetSyncedLossTerm() uint64 {
+	if x != nil {
+		return x.SyncedLossTerm
 	}
 	return 0
 }
@@ -623,6 +632,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_Promote_
 	//	*LedgerCommand_CancelBacklog_
 	//	*LedgerCommand_RaiseFence
+	//	*LedgerCommand_MarkFunctionsSynced_
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -798,6 +808,15 @@ func (x *LedgerCommand) GetRaiseFence() *Fence {
 	return nil
 }
 
+func (x *LedgerCommand) GetMarkFunctionsSynced() *LedgerCommand_MarkFunctionsSynced {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_MarkFunctionsSynced_); ok {
+			return x.MarkFunctionsSynced
+		}
+	}
+	return nil
+}
+
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -860,6 +879,11 @@ type LedgerCommand_RaiseFence struct {
 	RaiseFence *Fence `protobuf:"bytes,60,opt,name=raise_fence,json=raiseFence,proto3,oneof"`
 }
 
+type LedgerCommand_MarkFunctionsSynced_ struct {
+	// Since cluster version 8.
+	MarkFunctionsSynced *LedgerCommand_MarkFunctionsSynced `protobuf:"bytes,61,opt,name=mark_functions_synced,json=markFunctionsSynced,proto3,oneof"`
+}
+
 func (*LedgerCommand_Accept_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Move_) isLedgerCommand_Kind() {}
@@ -887,6 +911,8 @@ func (*LedgerCommand_Promote_) isLedgerCommand_Kind() {}
 func (*LedgerCommand_CancelBacklog_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_RaiseFence) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_MarkFunctionsSynced_) isLedgerCommand_Kind() {}
 
 type LedgerMetadata_Bucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1625,7 +1651,7 @@ func (x *LedgerCommand_Promote) GetNowUnixNs() int64 {
 	return 0
 }
 
-// CancelBacklog starts a new epoch of a function's backlog, unless this change or a later one has.
+// CancelBacklog starts a new epoch of a function's backlog, unless this change or a later one has. Up to cluster version 7.
 type LedgerCommand_CancelBacklog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
@@ -1686,6 +1712,52 @@ func (x *LedgerCommand_CancelBacklog) GetNowUnixNs() int64 {
 	return 0
 }
 
+// MarkFunctionsSynced follows the commands that have made the function table equal to the catalog's after an accepted loss.
+type LedgerCommand_MarkFunctionsSynced struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first term after that loss.
+	LossTerm      uint64 `protobuf:"varint,1,opt,name=loss_term,json=lossTerm,proto3" json:"loss_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerCommand_MarkFunctionsSynced) Reset() {
+	*x = LedgerCommand_MarkFunctionsSynced{}
+	mi := &file_ledger_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCommand_MarkFunctionsSynced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCommand_MarkFunctionsSynced) ProtoMessage() {}
+
+func (x *LedgerCommand_MarkFunctionsSynced) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCommand_MarkFunctionsSynced.ProtoReflect.Descriptor instead.
+func (*LedgerCommand_MarkFunctionsSynced) Descriptor() ([]byte, []int) {
+	return file_ledger_state_proto_rawDescGZIP(), []int{5, 10}
+}
+
+func (x *LedgerCommand_MarkFunctionsSynced) GetLossTerm() uint64 {
+	if x != nil {
+		return x.LossTerm
+	}
+	return 0
+}
+
 var File_ledger_state_proto protoreflect.FileDescriptor
 
 const file_ledger_state_proto_rawDesc = "" +
@@ -1737,12 +1809,13 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +
 	"event_hash\x18\x01 \x01(\fR\teventHash\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xfc\x02\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xa6\x03\n" +
 	"\x0eLedgerMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
 	"\abuckets\x18\x02 \x03(\v2\x1f.burst.v1.LedgerMetadata.BucketR\abuckets\x127\n" +
 	"\x18expiry_watermark_unix_ns\x18\x03 \x01(\x03R\x15expiryWatermarkUnixNs\x125\n" +
-	"\x17max_expired_root_period\x18\x04 \x01(\x03R\x14maxExpiredRootPeriod\x1a\x97\x01\n" +
+	"\x17max_expired_root_period\x18\x04 \x01(\x03R\x14maxExpiredRootPeriod\x12(\n" +
+	"\x10synced_loss_term\x18\x05 \x01(\x04R\x0esyncedLossTerm\x1a\x97\x01\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06age_ns\x18\x02 \x01(\x03R\x05ageNs\x12\x1f\n" +
@@ -1752,7 +1825,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12&\n" +
 	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"J\n" +
 	"\x13LedgerPermitAccount\x123\n" +
-	"\bholdings\x18\x01 \x03(\v2\x17.burst.v1.PermitHoldingR\bholdings\"\x82\x15\n" +
+	"\bholdings\x18\x01 \x03(\v2\x17.burst.v1.PermitHoldingR\bholdings\"\x99\x16\n" +
 	"\rLedgerCommand\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
@@ -1769,7 +1842,8 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\apromote\x18\x1f \x01(\v2\x1f.burst.v1.LedgerCommand.PromoteH\x00R\apromote\x12N\n" +
 	"\x0ecancel_backlog\x18  \x01(\v2%.burst.v1.LedgerCommand.CancelBacklogH\x00R\rcancelBacklog\x122\n" +
 	"\vraise_fence\x18< \x01(\v2\x0f.burst.v1.FenceH\x00R\n" +
-	"raiseFence\x1a\xd7\x01\n" +
+	"raiseFence\x12a\n" +
+	"\x15mark_functions_synced\x18= \x01(\v2+.burst.v1.LedgerCommand.MarkFunctionsSyncedH\x00R\x13markFunctionsSynced\x1a\xd7\x01\n" +
 	"\x06Accept\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.burst.v1.LedgerRecordR\x06record\x12\x14\n" +
 	"\x05event\x18\x02 \x01(\fR\x05event\x12'\n" +
@@ -1826,7 +1900,9 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\rCancelBacklog\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1b\n" +
 	"\tchange_id\x18\x02 \x01(\x04R\bchangeId\x12\x1e\n" +
-	"\vnow_unix_ns\x18\x03 \x01(\x03R\tnowUnixNsB\x06\n" +
+	"\vnow_unix_ns\x18\x03 \x01(\x03R\tnowUnixNs\x1a2\n" +
+	"\x13MarkFunctionsSynced\x12\x1b\n" +
+	"\tloss_term\x18\x01 \x01(\x04R\blossTermB\x06\n" +
 	"\x04kind*\xb3\x01\n" +
 	"\vRecordState\x12\x1c\n" +
 	"\x18RECORD_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
@@ -1849,87 +1925,89 @@ func file_ledger_state_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ledger_state_proto_goTypes = []any{
-	(RecordState)(0),                    // 0: burst.v1.RecordState
-	(*LedgerSlot)(nil),                  // 1: burst.v1.LedgerSlot
-	(*LedgerRecord)(nil),                // 2: burst.v1.LedgerRecord
-	(*LedgerResult)(nil),                // 3: burst.v1.LedgerResult
-	(*LedgerMetadata)(nil),              // 4: burst.v1.LedgerMetadata
-	(*LedgerPermitAccount)(nil),         // 5: burst.v1.LedgerPermitAccount
-	(*LedgerCommand)(nil),               // 6: burst.v1.LedgerCommand
-	(*LedgerMetadata_Bucket)(nil),       // 7: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),        // 8: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),          // 9: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),      // 10: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_Retry)(nil),         // 11: burst.v1.LedgerCommand.Retry
-	(*LedgerCommand_SplitResult)(nil),   // 12: burst.v1.LedgerCommand.SplitResult
-	(*LedgerCommand_GrantPermits)(nil),  // 13: burst.v1.LedgerCommand.GrantPermits
-	(*LedgerCommand_AdvanceTime)(nil),   // 14: burst.v1.LedgerCommand.AdvanceTime
-	(*LedgerCommand_Enqueue)(nil),       // 15: burst.v1.LedgerCommand.Enqueue
-	(*LedgerCommand_Promote)(nil),       // 16: burst.v1.LedgerCommand.Promote
-	(*LedgerCommand_CancelBacklog)(nil), // 17: burst.v1.LedgerCommand.CancelBacklog
-	(*Version)(nil),                     // 18: burst.v1.Version
-	(*CallContext)(nil),                 // 19: burst.v1.CallContext
-	(*AwaitedCall)(nil),                 // 20: burst.v1.AwaitedCall
-	(*BacklogPosition)(nil),             // 21: burst.v1.BacklogPosition
-	(*PayloadReference)(nil),            // 22: burst.v1.PayloadReference
-	(*InvocationState)(nil),             // 23: burst.v1.InvocationState
-	(*PermitHolding)(nil),               // 24: burst.v1.PermitHolding
-	(*SetFunctionRequest)(nil),          // 25: burst.v1.SetFunctionRequest
-	(*MarkReplayedRequest)(nil),         // 26: burst.v1.MarkReplayedRequest
-	(*AppendJournalRequest)(nil),        // 27: burst.v1.AppendJournalRequest
-	(*Fence)(nil),                       // 28: burst.v1.Fence
-	(CallerKind)(0),                     // 29: burst.v1.CallerKind
-	(*RunID)(nil),                       // 30: burst.v1.RunID
-	(*Result)(nil),                      // 31: burst.v1.Result
-	(*AcquirePermitsRequest)(nil),       // 32: burst.v1.AcquirePermitsRequest
+	(RecordState)(0),                          // 0: burst.v1.RecordState
+	(*LedgerSlot)(nil),                        // 1: burst.v1.LedgerSlot
+	(*LedgerRecord)(nil),                      // 2: burst.v1.LedgerRecord
+	(*LedgerResult)(nil),                      // 3: burst.v1.LedgerResult
+	(*LedgerMetadata)(nil),                    // 4: burst.v1.LedgerMetadata
+	(*LedgerPermitAccount)(nil),               // 5: burst.v1.LedgerPermitAccount
+	(*LedgerCommand)(nil),                     // 6: burst.v1.LedgerCommand
+	(*LedgerMetadata_Bucket)(nil),             // 7: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),              // 8: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),                // 9: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),            // 10: burst.v1.LedgerCommand.Complete
+	(*LedgerCommand_Retry)(nil),               // 11: burst.v1.LedgerCommand.Retry
+	(*LedgerCommand_SplitResult)(nil),         // 12: burst.v1.LedgerCommand.SplitResult
+	(*LedgerCommand_GrantPermits)(nil),        // 13: burst.v1.LedgerCommand.GrantPermits
+	(*LedgerCommand_AdvanceTime)(nil),         // 14: burst.v1.LedgerCommand.AdvanceTime
+	(*LedgerCommand_Enqueue)(nil),             // 15: burst.v1.LedgerCommand.Enqueue
+	(*LedgerCommand_Promote)(nil),             // 16: burst.v1.LedgerCommand.Promote
+	(*LedgerCommand_CancelBacklog)(nil),       // 17: burst.v1.LedgerCommand.CancelBacklog
+	(*LedgerCommand_MarkFunctionsSynced)(nil), // 18: burst.v1.LedgerCommand.MarkFunctionsSynced
+	(*Version)(nil),                           // 19: burst.v1.Version
+	(*CallContext)(nil),                       // 20: burst.v1.CallContext
+	(*AwaitedCall)(nil),                       // 21: burst.v1.AwaitedCall
+	(*BacklogPosition)(nil),                   // 22: burst.v1.BacklogPosition
+	(*PayloadReference)(nil),                  // 23: burst.v1.PayloadReference
+	(*InvocationState)(nil),                   // 24: burst.v1.InvocationState
+	(*PermitHolding)(nil),                     // 25: burst.v1.PermitHolding
+	(*SetFunctionRequest)(nil),                // 26: burst.v1.SetFunctionRequest
+	(*MarkReplayedRequest)(nil),               // 27: burst.v1.MarkReplayedRequest
+	(*AppendJournalRequest)(nil),              // 28: burst.v1.AppendJournalRequest
+	(*Fence)(nil),                             // 29: burst.v1.Fence
+	(CallerKind)(0),                           // 30: burst.v1.CallerKind
+	(*RunID)(nil),                             // 31: burst.v1.RunID
+	(*Result)(nil),                            // 32: burst.v1.Result
+	(*AcquirePermitsRequest)(nil),             // 33: burst.v1.AcquirePermitsRequest
 }
 var file_ledger_state_proto_depIdxs = []int32{
-	18, // 0: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	19, // 0: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
 	1,  // 1: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	19, // 2: burst.v1.LedgerRecord.call_context:type_name -> burst.v1.CallContext
+	20, // 2: burst.v1.LedgerRecord.call_context:type_name -> burst.v1.CallContext
 	0,  // 3: burst.v1.LedgerRecord.state:type_name -> burst.v1.RecordState
-	20, // 4: burst.v1.LedgerRecord.awaited_calls:type_name -> burst.v1.AwaitedCall
-	21, // 5: burst.v1.LedgerRecord.backlog_position:type_name -> burst.v1.BacklogPosition
-	22, // 6: burst.v1.LedgerRecord.event_payload:type_name -> burst.v1.PayloadReference
-	23, // 7: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	21, // 4: burst.v1.LedgerRecord.awaited_calls:type_name -> burst.v1.AwaitedCall
+	22, // 5: burst.v1.LedgerRecord.backlog_position:type_name -> burst.v1.BacklogPosition
+	23, // 6: burst.v1.LedgerRecord.event_payload:type_name -> burst.v1.PayloadReference
+	24, // 7: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
 	7,  // 8: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	24, // 9: burst.v1.LedgerPermitAccount.holdings:type_name -> burst.v1.PermitHolding
+	25, // 9: burst.v1.LedgerPermitAccount.holdings:type_name -> burst.v1.PermitHolding
 	8,  // 10: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
 	9,  // 11: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
 	10, // 12: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	25, // 13: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	26, // 13: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
 	13, // 14: burst.v1.LedgerCommand.grant_permits:type_name -> burst.v1.LedgerCommand.GrantPermits
 	14, // 15: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
 	12, // 16: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
 	11, // 17: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
-	26, // 18: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
-	27, // 19: burst.v1.LedgerCommand.append_journal:type_name -> burst.v1.AppendJournalRequest
+	27, // 18: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
+	28, // 19: burst.v1.LedgerCommand.append_journal:type_name -> burst.v1.AppendJournalRequest
 	15, // 20: burst.v1.LedgerCommand.enqueue:type_name -> burst.v1.LedgerCommand.Enqueue
 	16, // 21: burst.v1.LedgerCommand.promote:type_name -> burst.v1.LedgerCommand.Promote
 	17, // 22: burst.v1.LedgerCommand.cancel_backlog:type_name -> burst.v1.LedgerCommand.CancelBacklog
-	28, // 23: burst.v1.LedgerCommand.raise_fence:type_name -> burst.v1.Fence
-	2,  // 24: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	29, // 25: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	30, // 26: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	1,  // 27: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	20, // 28: burst.v1.LedgerCommand.Move.awaited_calls:type_name -> burst.v1.AwaitedCall
-	30, // 29: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	31, // 30: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	22, // 31: burst.v1.LedgerCommand.Complete.body_payload:type_name -> burst.v1.PayloadReference
-	30, // 32: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
-	32, // 33: burst.v1.LedgerCommand.GrantPermits.request:type_name -> burst.v1.AcquirePermitsRequest
-	24, // 34: burst.v1.LedgerCommand.GrantPermits.recalled:type_name -> burst.v1.PermitHolding
-	2,  // 35: burst.v1.LedgerCommand.Enqueue.record:type_name -> burst.v1.LedgerRecord
-	29, // 36: burst.v1.LedgerCommand.Enqueue.caller_kind:type_name -> burst.v1.CallerKind
-	30, // 37: burst.v1.LedgerCommand.Promote.run:type_name -> burst.v1.RunID
-	1,  // 38: burst.v1.LedgerCommand.Promote.slot:type_name -> burst.v1.LedgerSlot
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	29, // 23: burst.v1.LedgerCommand.raise_fence:type_name -> burst.v1.Fence
+	18, // 24: burst.v1.LedgerCommand.mark_functions_synced:type_name -> burst.v1.LedgerCommand.MarkFunctionsSynced
+	2,  // 25: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	30, // 26: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	31, // 27: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	1,  // 28: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	21, // 29: burst.v1.LedgerCommand.Move.awaited_calls:type_name -> burst.v1.AwaitedCall
+	31, // 30: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	32, // 31: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	23, // 32: burst.v1.LedgerCommand.Complete.body_payload:type_name -> burst.v1.PayloadReference
+	31, // 33: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
+	33, // 34: burst.v1.LedgerCommand.GrantPermits.request:type_name -> burst.v1.AcquirePermitsRequest
+	25, // 35: burst.v1.LedgerCommand.GrantPermits.recalled:type_name -> burst.v1.PermitHolding
+	2,  // 36: burst.v1.LedgerCommand.Enqueue.record:type_name -> burst.v1.LedgerRecord
+	30, // 37: burst.v1.LedgerCommand.Enqueue.caller_kind:type_name -> burst.v1.CallerKind
+	31, // 38: burst.v1.LedgerCommand.Promote.run:type_name -> burst.v1.RunID
+	1,  // 39: burst.v1.LedgerCommand.Promote.slot:type_name -> burst.v1.LedgerSlot
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_ledger_state_proto_init() }
@@ -1959,6 +2037,7 @@ func file_ledger_state_proto_init() {
 		(*LedgerCommand_Promote_)(nil),
 		(*LedgerCommand_CancelBacklog_)(nil),
 		(*LedgerCommand_RaiseFence)(nil),
+		(*LedgerCommand_MarkFunctionsSynced_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1966,7 +2045,7 @@ func file_ledger_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_state_proto_rawDesc), len(file_ledger_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

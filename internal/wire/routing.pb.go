@@ -32,6 +32,7 @@ type FunctionRouting struct {
 	Canary   *Canary    `protobuf:"bytes,4,opt,name=canary,proto3" json:"canary,omitempty"`
 	// The manifest of each alias.
 	Aliases       map[string][]byte `protobuf:"bytes,5,rep,name=aliases,proto3" json:"aliases,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Cancellations *Cancellations    `protobuf:"bytes,6,opt,name=cancellations,proto3" json:"cancellations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +102,75 @@ func (x *FunctionRouting) GetAliases() map[string][]byte {
 	return nil
 }
 
+func (x *FunctionRouting) GetCancellations() *Cancellations {
+	if x != nil {
+		return x.Cancellations
+	}
+	return nil
+}
+
+// Cancellations has the CatalogFunction.sequence of a function's last change of each kind that cancels invocations.
+// A shard carries one out when it first gets an entry whose sequence includes it. Cluster version 8.
+type Cancellations struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	DeletionSequence uint64                 `protobuf:"varint,1,opt,name=deletion_sequence,json=deletionSequence,proto3" json:"deletion_sequence,omitempty"`
+	WaitingSequence  uint64                 `protobuf:"varint,2,opt,name=waiting_sequence,json=waitingSequence,proto3" json:"waiting_sequence,omitempty"`
+	RunningSequence  uint64                 `protobuf:"varint,3,opt,name=running_sequence,json=runningSequence,proto3" json:"running_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Cancellations) Reset() {
+	*x = Cancellations{}
+	mi := &file_routing_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cancellations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cancellations) ProtoMessage() {}
+
+func (x *Cancellations) ProtoReflect() protoreflect.Message {
+	mi := &file_routing_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cancellations.ProtoReflect.Descriptor instead.
+func (*Cancellations) Descriptor() ([]byte, []int) {
+	return file_routing_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Cancellations) GetDeletionSequence() uint64 {
+	if x != nil {
+		return x.DeletionSequence
+	}
+	return 0
+}
+
+func (x *Cancellations) GetWaitingSequence() uint64 {
+	if x != nil {
+		return x.WaitingSequence
+	}
+	return 0
+}
+
+func (x *Cancellations) GetRunningSequence() uint64 {
+	if x != nil {
+		return x.RunningSequence
+	}
+	return 0
+}
+
 // Canary is a version that gets a share of the invocations without a qualifier.
 type Canary struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -113,7 +183,7 @@ type Canary struct {
 
 func (x *Canary) Reset() {
 	*x = Canary{}
-	mi := &file_routing_proto_msgTypes[1]
+	mi := &file_routing_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -125,7 +195,7 @@ func (x *Canary) String() string {
 func (*Canary) ProtoMessage() {}
 
 func (x *Canary) ProtoReflect() protoreflect.Message {
-	mi := &file_routing_proto_msgTypes[1]
+	mi := &file_routing_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -138,7 +208,7 @@ func (x *Canary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canary.ProtoReflect.Descriptor instead.
 func (*Canary) Descriptor() ([]byte, []int) {
-	return file_routing_proto_rawDescGZIP(), []int{1}
+	return file_routing_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Canary) GetManifest() []byte {
@@ -171,7 +241,7 @@ type RoutingChange struct {
 
 func (x *RoutingChange) Reset() {
 	*x = RoutingChange{}
-	mi := &file_routing_proto_msgTypes[2]
+	mi := &file_routing_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +253,7 @@ func (x *RoutingChange) String() string {
 func (*RoutingChange) ProtoMessage() {}
 
 func (x *RoutingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_routing_proto_msgTypes[2]
+	mi := &file_routing_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +266,7 @@ func (x *RoutingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChange.ProtoReflect.Descriptor instead.
 func (*RoutingChange) Descriptor() ([]byte, []int) {
-	return file_routing_proto_rawDescGZIP(), []int{2}
+	return file_routing_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RoutingChange) GetFunction() string {
@@ -274,7 +344,7 @@ type RoutingChange_SetAlias struct {
 
 func (x *RoutingChange_SetAlias) Reset() {
 	*x = RoutingChange_SetAlias{}
-	mi := &file_routing_proto_msgTypes[4]
+	mi := &file_routing_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +356,7 @@ func (x *RoutingChange_SetAlias) String() string {
 func (*RoutingChange_SetAlias) ProtoMessage() {}
 
 func (x *RoutingChange_SetAlias) ProtoReflect() protoreflect.Message {
-	mi := &file_routing_proto_msgTypes[4]
+	mi := &file_routing_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +369,7 @@ func (x *RoutingChange_SetAlias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChange_SetAlias.ProtoReflect.Descriptor instead.
 func (*RoutingChange_SetAlias) Descriptor() ([]byte, []int) {
-	return file_routing_proto_rawDescGZIP(), []int{2, 0}
+	return file_routing_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *RoutingChange_SetAlias) GetAlias() string {
@@ -320,16 +390,21 @@ var File_routing_proto protoreflect.FileDescriptor
 
 const file_routing_proto_rawDesc = "" +
 	"\n" +
-	"\rrouting.proto\x12\bburst.v1\x1a\fcommon.proto\"\xa1\x02\n" +
+	"\rrouting.proto\x12\bburst.v1\x1a\fcommon.proto\"\xe0\x02\n" +
 	"\x0fFunctionRouting\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1b\n" +
 	"\tis_paused\x18\x02 \x01(\bR\bisPaused\x12-\n" +
 	"\bversions\x18\x03 \x03(\v2\x11.burst.v1.VersionR\bversions\x12(\n" +
 	"\x06canary\x18\x04 \x01(\v2\x10.burst.v1.CanaryR\x06canary\x12@\n" +
-	"\aaliases\x18\x05 \x03(\v2&.burst.v1.FunctionRouting.AliasesEntryR\aaliases\x1a:\n" +
+	"\aaliases\x18\x05 \x03(\v2&.burst.v1.FunctionRouting.AliasesEntryR\aaliases\x12=\n" +
+	"\rcancellations\x18\x06 \x01(\v2\x17.burst.v1.CancellationsR\rcancellations\x1a:\n" +
 	"\fAliasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"G\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x92\x01\n" +
+	"\rCancellations\x12+\n" +
+	"\x11deletion_sequence\x18\x01 \x01(\x04R\x10deletionSequence\x12)\n" +
+	"\x10waiting_sequence\x18\x02 \x01(\x04R\x0fwaitingSequence\x12)\n" +
+	"\x10running_sequence\x18\x03 \x01(\x04R\x0frunningSequence\"G\n" +
 	"\x06Canary\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12!\n" +
 	"\fbasis_points\x18\x02 \x01(\rR\vbasisPoints\"\x81\x02\n" +
@@ -356,26 +431,28 @@ func file_routing_proto_rawDescGZIP() []byte {
 	return file_routing_proto_rawDescData
 }
 
-var file_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_routing_proto_goTypes = []any{
 	(*FunctionRouting)(nil),        // 0: burst.v1.FunctionRouting
-	(*Canary)(nil),                 // 1: burst.v1.Canary
-	(*RoutingChange)(nil),          // 2: burst.v1.RoutingChange
-	nil,                            // 3: burst.v1.FunctionRouting.AliasesEntry
-	(*RoutingChange_SetAlias)(nil), // 4: burst.v1.RoutingChange.SetAlias
-	(*Version)(nil),                // 5: burst.v1.Version
+	(*Cancellations)(nil),          // 1: burst.v1.Cancellations
+	(*Canary)(nil),                 // 2: burst.v1.Canary
+	(*RoutingChange)(nil),          // 3: burst.v1.RoutingChange
+	nil,                            // 4: burst.v1.FunctionRouting.AliasesEntry
+	(*RoutingChange_SetAlias)(nil), // 5: burst.v1.RoutingChange.SetAlias
+	(*Version)(nil),                // 6: burst.v1.Version
 }
 var file_routing_proto_depIdxs = []int32{
-	5, // 0: burst.v1.FunctionRouting.versions:type_name -> burst.v1.Version
-	1, // 1: burst.v1.FunctionRouting.canary:type_name -> burst.v1.Canary
-	3, // 2: burst.v1.FunctionRouting.aliases:type_name -> burst.v1.FunctionRouting.AliasesEntry
-	1, // 3: burst.v1.RoutingChange.promote:type_name -> burst.v1.Canary
-	4, // 4: burst.v1.RoutingChange.set_alias:type_name -> burst.v1.RoutingChange.SetAlias
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 0: burst.v1.FunctionRouting.versions:type_name -> burst.v1.Version
+	2, // 1: burst.v1.FunctionRouting.canary:type_name -> burst.v1.Canary
+	4, // 2: burst.v1.FunctionRouting.aliases:type_name -> burst.v1.FunctionRouting.AliasesEntry
+	1, // 3: burst.v1.FunctionRouting.cancellations:type_name -> burst.v1.Cancellations
+	2, // 4: burst.v1.RoutingChange.promote:type_name -> burst.v1.Canary
+	5, // 5: burst.v1.RoutingChange.set_alias:type_name -> burst.v1.RoutingChange.SetAlias
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_routing_proto_init() }
@@ -384,7 +461,7 @@ func file_routing_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_routing_proto_msgTypes[2].OneofWrappers = []any{
+	file_routing_proto_msgTypes[3].OneofWrappers = []any{
 		(*RoutingChange_SetPaused)(nil),
 		(*RoutingChange_Promote)(nil),
 		(*RoutingChange_SetAlias_)(nil),
@@ -395,7 +472,7 @@ func file_routing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_routing_proto_rawDesc), len(file_routing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -88,7 +88,7 @@ func (ReleaseStatus) EnumDescriptor() ([]byte, []int) {
 //
 // A probe or a release claims a shard for its stream, unless the host has seen a higher term, or a stream with a
 // higher number in the same term. After each change of a claim, the host sends that shard's unacknowledged
-// outcomes again. A new leader repeats every unfinished release, so no outcome needs a timer or a route.
+// outcomes again, and lists its runs in progress. A new leader repeats every unfinished release, so no outcome needs a timer or a route.
 type RunCommands struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every stream starts with a probe.
@@ -175,8 +175,11 @@ type RunReports struct {
 	Answers  []*ReleaseResponse     `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
 	Outcomes []*CompleteRequest     `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// One of these answers a probe: the first if the stream has no run or outcome on the host.
-	IdleProbeId   uint64 `protobuf:"varint,3,opt,name=idle_probe_id,json=idleProbeId,proto3" json:"idle_probe_id,omitempty"`
-	BusyProbeId   uint64 `protobuf:"varint,4,opt,name=busy_probe_id,json=busyProbeId,proto3" json:"busy_probe_id,omitempty"`
+	IdleProbeId uint64 `protobuf:"varint,3,opt,name=idle_probe_id,json=idleProbeId,proto3" json:"idle_probe_id,omitempty"`
+	BusyProbeId uint64 `protobuf:"varint,4,opt,name=busy_probe_id,json=busyProbeId,proto3" json:"busy_probe_id,omitempty"`
+	// The runs without an outcome of a shard whose claim has changed, in the form of RunCommands.cancellations.
+	// The leader cancels those that are no record's current assignment.
+	ActiveRuns    []*ReleaseRequest `protobuf:"bytes,5,rep,name=active_runs,json=activeRuns,proto3" json:"active_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +240,13 @@ func (x *RunReports) GetBusyProbeId() uint64 {
 		return x.BusyProbeId
 	}
 	return 0
+}
+
+func (x *RunReports) GetActiveRuns() []*ReleaseRequest {
+	if x != nil {
+		return x.ActiveRuns
+	}
+	return nil
 }
 
 type RunProbe struct {
@@ -719,13 +729,15 @@ const file_runs_proto_rawDesc = "" +
 	"\breleases\x18\x02 \x03(\v2\x18.burst.v1.ReleaseRequestR\breleases\x12)\n" +
 	"\x10acknowledged_ids\x18\x03 \x03(\x04R\x0facknowledgedIds\x12,\n" +
 	"\x12requested_body_ids\x18\x04 \x03(\x04R\x10requestedBodyIds\x12>\n" +
-	"\rcancellations\x18< \x03(\v2\x18.burst.v1.ReleaseRequestR\rcancellations\"\xc0\x01\n" +
+	"\rcancellations\x18< \x03(\v2\x18.burst.v1.ReleaseRequestR\rcancellations\"\xfb\x01\n" +
 	"\n" +
 	"RunReports\x123\n" +
 	"\aanswers\x18\x01 \x03(\v2\x19.burst.v1.ReleaseResponseR\aanswers\x125\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x19.burst.v1.CompleteRequestR\boutcomes\x12\"\n" +
 	"\ridle_probe_id\x18\x03 \x01(\x04R\vidleProbeId\x12\"\n" +
-	"\rbusy_probe_id\x18\x04 \x01(\x04R\vbusyProbeId\"\xcd\x01\n" +
+	"\rbusy_probe_id\x18\x04 \x01(\x04R\vbusyProbeId\x129\n" +
+	"\vactive_runs\x18\x05 \x03(\v2\x18.burst.v1.ReleaseRequestR\n" +
+	"activeRuns\"\xcd\x01\n" +
 	"\bRunProbe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -822,19 +834,20 @@ var file_runs_proto_depIdxs = []int32{
 	4,  // 2: burst.v1.RunCommands.cancellations:type_name -> burst.v1.ReleaseRequest
 	5,  // 3: burst.v1.RunReports.answers:type_name -> burst.v1.ReleaseResponse
 	6,  // 4: burst.v1.RunReports.outcomes:type_name -> burst.v1.CompleteRequest
-	7,  // 5: burst.v1.RunProbe.terms:type_name -> burst.v1.RunProbe.TermsEntry
-	8,  // 6: burst.v1.ReleaseRequest.run:type_name -> burst.v1.RunID
-	9,  // 7: burst.v1.ReleaseRequest.version:type_name -> burst.v1.Version
-	10, // 8: burst.v1.ReleaseRequest.call_context:type_name -> burst.v1.CallContext
-	0,  // 9: burst.v1.ReleaseResponse.status:type_name -> burst.v1.ReleaseStatus
-	8,  // 10: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
-	11, // 11: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
-	12, // 12: burst.v1.CompleteRequest.awaited_calls:type_name -> burst.v1.AwaitedCall
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 5: burst.v1.RunReports.active_runs:type_name -> burst.v1.ReleaseRequest
+	7,  // 6: burst.v1.RunProbe.terms:type_name -> burst.v1.RunProbe.TermsEntry
+	8,  // 7: burst.v1.ReleaseRequest.run:type_name -> burst.v1.RunID
+	9,  // 8: burst.v1.ReleaseRequest.version:type_name -> burst.v1.Version
+	10, // 9: burst.v1.ReleaseRequest.call_context:type_name -> burst.v1.CallContext
+	0,  // 10: burst.v1.ReleaseResponse.status:type_name -> burst.v1.ReleaseStatus
+	8,  // 11: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
+	11, // 12: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
+	12, // 13: burst.v1.CompleteRequest.awaited_calls:type_name -> burst.v1.AwaitedCall
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_runs_proto_init() }
