@@ -541,6 +541,199 @@ func (x *BacklogProgress) GetWatermarkUnixNs() int64 {
 	return 0
 }
 
+// Watermark states that no acknowledged record of a function and class that is due before unix_ns still waits in a shard.
+type Watermark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	Class         BacklogClass           `protobuf:"varint,2,opt,name=class,proto3,enum=burst.v1.BacklogClass" json:"class,omitempty"`
+	UnixNs        int64                  `protobuf:"varint,3,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watermark) Reset() {
+	*x = Watermark{}
+	mi := &file_backlog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watermark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watermark) ProtoMessage() {}
+
+func (x *Watermark) ProtoReflect() protoreflect.Message {
+	mi := &file_backlog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
+func (*Watermark) Descriptor() ([]byte, []int) {
+	return file_backlog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Watermark) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *Watermark) GetClass() BacklogClass {
+	if x != nil {
+		return x.Class
+	}
+	return BacklogClass_BACKLOG_CLASS_UNSPECIFIED
+}
+
+func (x *Watermark) GetUnixNs() int64 {
+	if x != nil {
+		return x.UnixNs
+	}
+	return 0
+}
+
+// WatermarkRequest holds what one shard's leader has for another's, about any number of functions. It may be empty.
+type WatermarkRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Shard       uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	SenderShard uint32                 `protobuf:"varint,2,opt,name=sender_shard,json=senderShard,proto3" json:"sender_shard,omitempty"`
+	SenderTerm  uint64                 `protobuf:"varint,3,opt,name=sender_term,json=senderTerm,proto3" json:"sender_term,omitempty"`
+	// The receiver's watermarks that the sender waits for. The receiver reports each one when it has reached it, during its term.
+	Awaited []*Watermark `protobuf:"bytes,4,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	// The sender's watermarks that the receiver has waited for. Each ends that wait.
+	Reports       []*Watermark `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatermarkRequest) Reset() {
+	*x = WatermarkRequest{}
+	mi := &file_backlog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatermarkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatermarkRequest) ProtoMessage() {}
+
+func (x *WatermarkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backlog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatermarkRequest.ProtoReflect.Descriptor instead.
+func (*WatermarkRequest) Descriptor() ([]byte, []int) {
+	return file_backlog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *WatermarkRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *WatermarkRequest) GetSenderShard() uint32 {
+	if x != nil {
+		return x.SenderShard
+	}
+	return 0
+}
+
+func (x *WatermarkRequest) GetSenderTerm() uint64 {
+	if x != nil {
+		return x.SenderTerm
+	}
+	return 0
+}
+
+func (x *WatermarkRequest) GetAwaited() []*Watermark {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *WatermarkRequest) GetReports() []*Watermark {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+type WatermarkResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// As in the request, for the awaited watermarks that are reached already.
+	Reports       []*Watermark `protobuf:"bytes,2,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatermarkResponse) Reset() {
+	*x = WatermarkResponse{}
+	mi := &file_backlog_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatermarkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatermarkResponse) ProtoMessage() {}
+
+func (x *WatermarkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_backlog_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatermarkResponse.ProtoReflect.Descriptor instead.
+func (*WatermarkResponse) Descriptor() ([]byte, []int) {
+	return file_backlog_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WatermarkResponse) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *WatermarkResponse) GetReports() []*Watermark {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
 // Partition counts the records of one class and epoch. It is never empty.
 type BacklogAccount_Partition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -554,7 +747,7 @@ type BacklogAccount_Partition struct {
 
 func (x *BacklogAccount_Partition) Reset() {
 	*x = BacklogAccount_Partition{}
-	mi := &file_backlog_proto_msgTypes[7]
+	mi := &file_backlog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +759,7 @@ func (x *BacklogAccount_Partition) String() string {
 func (*BacklogAccount_Partition) ProtoMessage() {}
 
 func (x *BacklogAccount_Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_backlog_proto_msgTypes[7]
+	mi := &file_backlog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +848,21 @@ const file_backlog_proto_rawDesc = "" +
 	"\x05class\x18\x03 \x01(\x0e2\x16.burst.v1.BacklogClassR\x05class\x12\x1e\n" +
 	"\vdue_unix_ns\x18\x04 \x01(\x03R\tdueUnixNs\"=\n" +
 	"\x0fBacklogProgress\x12*\n" +
-	"\x11watermark_unix_ns\x18\x01 \x01(\x03R\x0fwatermarkUnixNs*a\n" +
+	"\x11watermark_unix_ns\x18\x01 \x01(\x03R\x0fwatermarkUnixNs\"n\n" +
+	"\tWatermark\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12,\n" +
+	"\x05class\x18\x02 \x01(\x0e2\x16.burst.v1.BacklogClassR\x05class\x12\x17\n" +
+	"\aunix_ns\x18\x03 \x01(\x03R\x06unixNs\"\xca\x01\n" +
+	"\x10WatermarkRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
+	"\fsender_shard\x18\x02 \x01(\rR\vsenderShard\x12\x1f\n" +
+	"\vsender_term\x18\x03 \x01(\x04R\n" +
+	"senderTerm\x12-\n" +
+	"\aawaited\x18\x04 \x03(\v2\x13.burst.v1.WatermarkR\aawaited\x12-\n" +
+	"\areports\x18\x05 \x03(\v2\x13.burst.v1.WatermarkR\areports\"V\n" +
+	"\x11WatermarkResponse\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12-\n" +
+	"\areports\x18\x02 \x03(\v2\x13.burst.v1.WatermarkR\areports*a\n" +
 	"\fBacklogClass\x12\x1d\n" +
 	"\x19BACKLOG_CLASS_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15BACKLOG_CLASS_REQUEST\x10\x01\x12\x17\n" +
@@ -674,7 +881,7 @@ func file_backlog_proto_rawDescGZIP() []byte {
 }
 
 var file_backlog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_backlog_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_backlog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_backlog_proto_goTypes = []any{
 	(BacklogClass)(0),                // 0: burst.v1.BacklogClass
 	(*BacklogPosition)(nil),          // 1: burst.v1.BacklogPosition
@@ -684,18 +891,25 @@ var file_backlog_proto_goTypes = []any{
 	(*CancelResponse)(nil),           // 5: burst.v1.CancelResponse
 	(*BacklogProgressRequest)(nil),   // 6: burst.v1.BacklogProgressRequest
 	(*BacklogProgress)(nil),          // 7: burst.v1.BacklogProgress
-	(*BacklogAccount_Partition)(nil), // 8: burst.v1.BacklogAccount.Partition
+	(*Watermark)(nil),                // 8: burst.v1.Watermark
+	(*WatermarkRequest)(nil),         // 9: burst.v1.WatermarkRequest
+	(*WatermarkResponse)(nil),        // 10: burst.v1.WatermarkResponse
+	(*BacklogAccount_Partition)(nil), // 11: burst.v1.BacklogAccount.Partition
 }
 var file_backlog_proto_depIdxs = []int32{
-	0, // 0: burst.v1.BacklogPosition.class:type_name -> burst.v1.BacklogClass
-	8, // 1: burst.v1.BacklogAccount.partitions:type_name -> burst.v1.BacklogAccount.Partition
-	0, // 2: burst.v1.BacklogProgressRequest.class:type_name -> burst.v1.BacklogClass
-	0, // 3: burst.v1.BacklogAccount.Partition.class:type_name -> burst.v1.BacklogClass
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0,  // 0: burst.v1.BacklogPosition.class:type_name -> burst.v1.BacklogClass
+	11, // 1: burst.v1.BacklogAccount.partitions:type_name -> burst.v1.BacklogAccount.Partition
+	0,  // 2: burst.v1.BacklogProgressRequest.class:type_name -> burst.v1.BacklogClass
+	0,  // 3: burst.v1.Watermark.class:type_name -> burst.v1.BacklogClass
+	8,  // 4: burst.v1.WatermarkRequest.awaited:type_name -> burst.v1.Watermark
+	8,  // 5: burst.v1.WatermarkRequest.reports:type_name -> burst.v1.Watermark
+	8,  // 6: burst.v1.WatermarkResponse.reports:type_name -> burst.v1.Watermark
+	0,  // 7: burst.v1.BacklogAccount.Partition.class:type_name -> burst.v1.BacklogClass
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_backlog_proto_init() }
@@ -709,7 +923,7 @@ func file_backlog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backlog_proto_rawDesc), len(file_backlog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -989,6 +989,8 @@ type StoreSpace struct {
 	MarginBytes int64 `protobuf:"varint,6,opt,name=margin_bytes,json=marginBytes,proto3" json:"margin_bytes,omitempty"`
 	// The part of result_bytes of each function that is near its share.
 	FunctionBytes map[string]int64 `protobuf:"bytes,7,rep,name=function_bytes,json=functionBytes,proto3" json:"function_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The queued invocations of those functions, which are not part of result_bytes.
+	QueuedBytes   map[string]int64 `protobuf:"bytes,8,rep,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1072,12 +1074,19 @@ func (x *StoreSpace) GetFunctionBytes() map[string]int64 {
 	return nil
 }
 
+func (x *StoreSpace) GetQueuedBytes() map[string]int64 {
+	if x != nil {
+		return x.QueuedBytes
+	}
+	return nil
+}
+
 type ListInvocationsRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Function   string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
 	OnlyFailed bool                   `protobuf:"varint,3,opt,name=only_failed,json=onlyFailed,proto3" json:"only_failed,omitempty"`
-	// The earliest arrival to list.
+	// The earliest arrival to list. A failure is also listed if it was saved since then.
 	SinceUnixNs int64 `protobuf:"varint,4,opt,name=since_unix_ns,json=sinceUnixNs,proto3" json:"since_unix_ns,omitempty"`
 	// The last entry of the previous page.
 	After         *InvocationSummary `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
@@ -1218,6 +1227,8 @@ type InvocationSummary struct {
 	Manifest      []byte                 `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	FunctionError string                 `protobuf:"bytes,4,opt,name=function_error,json=functionError,proto3" json:"function_error,omitempty"`
 	IsUnfinished  bool                   `protobuf:"varint,5,opt,name=is_unfinished,json=isUnfinished,proto3" json:"is_unfinished,omitempty"`
+	// When a failure was saved. Since cluster version 8.
+	FailureUnixNs int64 `protobuf:"varint,6,opt,name=failure_unix_ns,json=failureUnixNs,proto3" json:"failure_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1285,6 +1296,13 @@ func (x *InvocationSummary) GetIsUnfinished() bool {
 		return x.IsUnfinished
 	}
 	return false
+}
+
+func (x *InvocationSummary) GetFailureUnixNs() int64 {
+	if x != nil {
+		return x.FailureUnixNs
+	}
+	return 0
 }
 
 type ActivityReport struct {
@@ -1821,7 +1839,9 @@ type ShardStatus struct {
 	SpaceShortage     string `protobuf:"bytes,8,opt,name=space_shortage,json=spaceShortage,proto3" json:"space_shortage,omitempty"`
 	ResultRetentionMs int64  `protobuf:"varint,20,opt,name=result_retention_ms,json=resultRetentionMs,proto3" json:"result_retention_ms,omitempty"`
 	// By function. The counts of unfinished invocations exclude these.
-	Backlogs      map[string]*BacklogStatus `protobuf:"bytes,60,rep,name=backlogs,proto3" json:"backlogs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Backlogs map[string]*BacklogStatus `protobuf:"bytes,60,rep,name=backlogs,proto3" json:"backlogs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By function. The previous release sends none.
+	SlotDemands   map[string]*SlotDemand `protobuf:"bytes,64,rep,name=slot_demands,json=slotDemands,proto3" json:"slot_demands,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1926,6 +1946,75 @@ func (x *ShardStatus) GetBacklogs() map[string]*BacklogStatus {
 	return nil
 }
 
+func (x *ShardStatus) GetSlotDemands() map[string]*SlotDemand {
+	if x != nil {
+		return x.SlotDemands
+	}
+	return nil
+}
+
+// SlotDemand counts the invocations of a function that could use a slot now.
+type SlotDemand struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	RunningCount uint64                 `protobuf:"varint,1,opt,name=running_count,json=runningCount,proto3" json:"running_count,omitempty"`
+	WaitingCount uint64                 `protobuf:"varint,2,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
+	// Zero without a cap.
+	MaxConcurrency uint32 `protobuf:"varint,3,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SlotDemand) Reset() {
+	*x = SlotDemand{}
+	mi := &file_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotDemand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotDemand) ProtoMessage() {}
+
+func (x *SlotDemand) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotDemand.ProtoReflect.Descriptor instead.
+func (*SlotDemand) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SlotDemand) GetRunningCount() uint64 {
+	if x != nil {
+		return x.RunningCount
+	}
+	return 0
+}
+
+func (x *SlotDemand) GetWaitingCount() uint64 {
+	if x != nil {
+		return x.WaitingCount
+	}
+	return 0
+}
+
+func (x *SlotDemand) GetMaxConcurrency() uint32 {
+	if x != nil {
+		return x.MaxConcurrency
+	}
+	return 0
+}
+
 // PermitHolding is the most invocations of a function that a shard may have placed or running.
 type PermitHolding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1941,7 +2030,7 @@ type PermitHolding struct {
 
 func (x *PermitHolding) Reset() {
 	*x = PermitHolding{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2042,7 @@ func (x *PermitHolding) String() string {
 func (*PermitHolding) ProtoMessage() {}
 
 func (x *PermitHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2055,7 @@ func (x *PermitHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitHolding.ProtoReflect.Descriptor instead.
 func (*PermitHolding) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PermitHolding) GetShard() uint32 {
@@ -2014,7 +2103,7 @@ type AcquirePermitsRequest struct {
 
 func (x *AcquirePermitsRequest) Reset() {
 	*x = AcquirePermitsRequest{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2115,7 @@ func (x *AcquirePermitsRequest) String() string {
 func (*AcquirePermitsRequest) ProtoMessage() {}
 
 func (x *AcquirePermitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2128,7 @@ func (x *AcquirePermitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquirePermitsRequest.ProtoReflect.Descriptor instead.
 func (*AcquirePermitsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AcquirePermitsRequest) GetOwnerShard() uint32 {
@@ -2098,7 +2187,7 @@ type PermitGrant struct {
 
 func (x *PermitGrant) Reset() {
 	*x = PermitGrant{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2199,7 @@ func (x *PermitGrant) String() string {
 func (*PermitGrant) ProtoMessage() {}
 
 func (x *PermitGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2212,7 @@ func (x *PermitGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitGrant.ProtoReflect.Descriptor instead.
 func (*PermitGrant) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PermitGrant) GetCount() uint32 {
@@ -2162,7 +2251,7 @@ type MarkReplayedRequest struct {
 
 func (x *MarkReplayedRequest) Reset() {
 	*x = MarkReplayedRequest{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2263,7 @@ func (x *MarkReplayedRequest) String() string {
 func (*MarkReplayedRequest) ProtoMessage() {}
 
 func (x *MarkReplayedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2276,7 @@ func (x *MarkReplayedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkReplayedRequest.ProtoReflect.Descriptor instead.
 func (*MarkReplayedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MarkReplayedRequest) GetShard() uint32 {
@@ -2240,7 +2329,7 @@ type FindEqualCallRequest struct {
 
 func (x *FindEqualCallRequest) Reset() {
 	*x = FindEqualCallRequest{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2341,7 @@ func (x *FindEqualCallRequest) String() string {
 func (*FindEqualCallRequest) ProtoMessage() {}
 
 func (x *FindEqualCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2354,7 @@ func (x *FindEqualCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindEqualCallRequest.ProtoReflect.Descriptor instead.
 func (*FindEqualCallRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FindEqualCallRequest) GetShard() uint32 {
@@ -2313,7 +2402,7 @@ type EqualCall struct {
 
 func (x *EqualCall) Reset() {
 	*x = EqualCall{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2414,7 @@ func (x *EqualCall) String() string {
 func (*EqualCall) ProtoMessage() {}
 
 func (x *EqualCall) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2427,7 @@ func (x *EqualCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EqualCall.ProtoReflect.Descriptor instead.
 func (*EqualCall) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EqualCall) GetInvocationId() string {
@@ -2358,7 +2447,7 @@ type ExpiryWatermark struct {
 
 func (x *ExpiryWatermark) Reset() {
 	*x = ExpiryWatermark{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2459,7 @@ func (x *ExpiryWatermark) String() string {
 func (*ExpiryWatermark) ProtoMessage() {}
 
 func (x *ExpiryWatermark) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2472,7 @@ func (x *ExpiryWatermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryWatermark.ProtoReflect.Descriptor instead.
 func (*ExpiryWatermark) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExpiryWatermark) GetUnixNs() int64 {
@@ -2405,7 +2494,7 @@ type RecallPermitsRequest struct {
 
 func (x *RecallPermitsRequest) Reset() {
 	*x = RecallPermitsRequest{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2506,7 @@ func (x *RecallPermitsRequest) String() string {
 func (*RecallPermitsRequest) ProtoMessage() {}
 
 func (x *RecallPermitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2519,7 @@ func (x *RecallPermitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallPermitsRequest.ProtoReflect.Descriptor instead.
 func (*RecallPermitsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecallPermitsRequest) GetShard() uint32 {
@@ -2471,6 +2560,8 @@ type FailedEvent struct {
 	ReplayIntentUnixNs int64 `protobuf:"varint,8,opt,name=replay_intent_unix_ns,json=replayIntentUnixNs,proto3" json:"replay_intent_unix_ns,omitempty"`
 	// The invocation was submitted to the queue, and so is its replay. Since cluster version 6.
 	WasQueued bool `protobuf:"varint,60,opt,name=was_queued,json=wasQueued,proto3" json:"was_queued,omitempty"`
+	// The due time of a delayed event, before which its replay does not start. Since cluster version 8.
+	DueUnixNs int64 `protobuf:"varint,61,opt,name=due_unix_ns,json=dueUnixNs,proto3" json:"due_unix_ns,omitempty"`
 	// Set in place of event in a shard's state, and never in an answer. Since cluster version 6.
 	EventPayload  *PayloadReference `protobuf:"bytes,90,opt,name=event_payload,json=eventPayload,proto3" json:"event_payload,omitempty"`
 	Qualifier     string            `protobuf:"bytes,80,opt,name=qualifier,proto3" json:"qualifier,omitempty"`
@@ -2480,7 +2571,7 @@ type FailedEvent struct {
 
 func (x *FailedEvent) Reset() {
 	*x = FailedEvent{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2583,7 @@ func (x *FailedEvent) String() string {
 func (*FailedEvent) ProtoMessage() {}
 
 func (x *FailedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2596,7 @@ func (x *FailedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedEvent.ProtoReflect.Descriptor instead.
 func (*FailedEvent) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FailedEvent) GetEvent() []byte {
@@ -2569,6 +2660,13 @@ func (x *FailedEvent) GetWasQueued() bool {
 		return x.WasQueued
 	}
 	return false
+}
+
+func (x *FailedEvent) GetDueUnixNs() int64 {
+	if x != nil {
+		return x.DueUnixNs
+	}
+	return 0
 }
 
 func (x *FailedEvent) GetEventPayload() *PayloadReference {
@@ -2661,7 +2759,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\apayload\x18Z \x01(\v2\x1a.burst.v1.PayloadReferenceR\apayload\" \n" +
 	"\n" +
 	"ResultPart\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xf0\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xfa\x03\n" +
 	"\n" +
 	"StoreSpace\x12\x1d\n" +
 	"\n" +
@@ -2672,8 +2770,12 @@ const file_ledger_proto_rawDesc = "" +
 	"quotaBytes\x12%\n" +
 	"\x0eexpected_bytes\x18\x05 \x01(\x03R\rexpectedBytes\x12!\n" +
 	"\fmargin_bytes\x18\x06 \x01(\x03R\vmarginBytes\x12N\n" +
-	"\x0efunction_bytes\x18\a \x03(\v2'.burst.v1.StoreSpace.FunctionBytesEntryR\rfunctionBytes\x1a@\n" +
+	"\x0efunction_bytes\x18\a \x03(\v2'.burst.v1.StoreSpace.FunctionBytesEntryR\rfunctionBytes\x12H\n" +
+	"\fqueued_bytes\x18\b \x03(\v2%.burst.v1.StoreSpace.QueuedBytesEntryR\vqueuedBytes\x1a@\n" +
 	"\x12FunctionBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a>\n" +
+	"\x10QueuedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd8\x01\n" +
 	"\x16ListInvocationsRequest\x12\x14\n" +
@@ -2686,13 +2788,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\"}\n" +
 	"\x0eInvocationList\x129\n" +
 	"\tsummaries\x18\x01 \x03(\v2\x1b.burst.v1.InvocationSummaryR\tsummaries\x120\n" +
-	"\x14is_function_deployed\x18\x02 \x01(\bR\x12isFunctionDeployed\"\xc8\x01\n" +
+	"\x14is_function_deployed\x18\x02 \x01(\bR\x12isFunctionDeployed\"\xf0\x01\n" +
 	"\x11InvocationSummary\x12#\n" +
 	"\rinvocation_id\x18\x01 \x01(\tR\finvocationId\x12&\n" +
 	"\x0farrival_unix_ns\x18\x02 \x01(\x03R\rarrivalUnixNs\x12\x1a\n" +
 	"\bmanifest\x18\x03 \x01(\fR\bmanifest\x12%\n" +
 	"\x0efunction_error\x18\x04 \x01(\tR\rfunctionError\x12#\n" +
-	"\ris_unfinished\x18\x05 \x01(\bR\fisUnfinished\"g\n" +
+	"\ris_unfinished\x18\x05 \x01(\bR\fisUnfinished\x12&\n" +
+	"\x0ffailure_unix_ns\x18\x06 \x01(\x03R\rfailureUnixNs\"g\n" +
 	"\x0eActivityReport\x12\x1b\n" +
 	"\twindow_ms\x18\x01 \x01(\rR\bwindowMs\x128\n" +
 	"\tfunctions\x18\x02 \x03(\v2\x1a.burst.v1.FunctionActivityR\tfunctions\"\xef\x05\n" +
@@ -2741,7 +2844,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x10received_unix_ns\x18< \x01(\x03R\x0ereceivedUnixNs\x123\n" +
 	"\arouting\x18P \x01(\v2\x19.burst.v1.FunctionRoutingR\arouting\"*\n" +
 	"\x12ShardStatusRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x99\x05\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xba\x06\n" +
 	"\vShardStatus\x12)\n" +
 	"\x10unfinished_count\x18\x01 \x01(\x04R\x0funfinishedCount\x123\n" +
 	"\x16oldest_arrival_unix_ns\x18\x02 \x01(\x03R\x13oldestArrivalUnixNs\x12(\n" +
@@ -2752,13 +2855,22 @@ const file_ledger_proto_rawDesc = "" +
 	"\x11unfinished_counts\x18\a \x03(\v2+.burst.v1.ShardStatus.UnfinishedCountsEntryR\x10unfinishedCounts\x12%\n" +
 	"\x0espace_shortage\x18\b \x01(\tR\rspaceShortage\x12.\n" +
 	"\x13result_retention_ms\x18\x14 \x01(\x03R\x11resultRetentionMs\x12?\n" +
-	"\bbacklogs\x18< \x03(\v2#.burst.v1.ShardStatus.BacklogsEntryR\bbacklogs\x1aC\n" +
+	"\bbacklogs\x18< \x03(\v2#.burst.v1.ShardStatus.BacklogsEntryR\bbacklogs\x12I\n" +
+	"\fslot_demands\x18@ \x03(\v2&.burst.v1.ShardStatus.SlotDemandsEntryR\vslotDemands\x1aC\n" +
 	"\x15UnfinishedCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aT\n" +
 	"\rBacklogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.burst.v1.BacklogStatusR\x05value:\x028\x01\"k\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.burst.v1.BacklogStatusR\x05value:\x028\x01\x1aT\n" +
+	"\x10SlotDemandsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.burst.v1.SlotDemandR\x05value:\x028\x01\"\x7f\n" +
+	"\n" +
+	"SlotDemand\x12#\n" +
+	"\rrunning_count\x18\x01 \x01(\x04R\frunningCount\x12#\n" +
+	"\rwaiting_count\x18\x02 \x01(\x04R\fwaitingCount\x12'\n" +
+	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\"k\n" +
 	"\rPermitHolding\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -2796,7 +2908,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x14RecallPermitsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
-	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\"\xed\x03\n" +
+	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\"\x8d\x04\n" +
 	"\vFailedEvent\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
 	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +
@@ -2808,7 +2920,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1bearliest_completion_unix_ns\x18\a \x01(\x03R\x18earliestCompletionUnixNs\x121\n" +
 	"\x15replay_intent_unix_ns\x18\b \x01(\x03R\x12replayIntentUnixNs\x12\x1d\n" +
 	"\n" +
-	"was_queued\x18< \x01(\bR\twasQueued\x12?\n" +
+	"was_queued\x18< \x01(\bR\twasQueued\x12\x1e\n" +
+	"\vdue_unix_ns\x18= \x01(\x03R\tdueUnixNs\x12?\n" +
 	"\revent_payload\x18Z \x01(\v2\x1a.burst.v1.PayloadReferenceR\feventPayload\x12\x1c\n" +
 	"\tqualifier\x18P \x01(\tR\tqualifierB\x0e\n" +
 	"\f_is_replayed*k\n" +
@@ -2829,7 +2942,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1cINVOCATION_STATUS_NOT_LEADER\x10\b\x12 \n" +
 	"\x1cINVOCATION_STATUS_TERM_ENDED\x10\t\x12\x1a\n" +
 	"\x16INVOCATION_STATUS_SHED\x10\n" +
-	"2\xa3\t\n" +
+	"2\xf2\t\n" +
 	"\x06Ledger\x12M\n" +
 	"\x0fListInvocations\x12 .burst.v1.ListInvocationsRequest\x1a\x18.burst.v1.InvocationList\x12G\n" +
 	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12>\n" +
@@ -2845,7 +2958,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\rAcquireTokens\x12\x1f.burst.v1.AcquirePermitsRequest\x1a\x15.burst.v1.PermitGrant\x12G\n" +
 	"\fRecallTokens\x12\x1e.burst.v1.RecallPermitsRequest\x1a\x17.burst.v1.PermitHolding\x12A\n" +
 	"\rDeclareTokens\x12\x1f.burst.v1.AcquirePermitsRequest\x1a\x0f.burst.v1.Empty\x12=\n" +
-	"\tCheckCall\x12\x1a.burst.v1.CheckCallRequest\x1a\x14.burst.v1.CallStatus\x12S\n" +
+	"\tCheckCall\x12\x1a.burst.v1.CheckCallRequest\x1a\x14.burst.v1.CallStatus\x12M\n" +
+	"\x12ExchangeWatermarks\x12\x1a.burst.v1.WatermarkRequest\x1a\x1b.burst.v1.WatermarkResponse\x12S\n" +
 	"\x14AwaitBacklogProgress\x12 .burst.v1.BacklogProgressRequest\x1a\x19.burst.v1.BacklogProgress\x12;\n" +
 	"\x06Cancel\x12\x17.burst.v1.CancelRequest\x1a\x18.burst.v1.CancelResponseB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
@@ -2862,7 +2976,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_ledger_proto_goTypes = []any{
 	(CallerKind)(0),                // 0: burst.v1.CallerKind
 	(InvocationStatus)(0),          // 1: burst.v1.InvocationStatus
@@ -2888,105 +3002,115 @@ var file_ledger_proto_goTypes = []any{
 	(*SetFunctionRequest)(nil),     // 21: burst.v1.SetFunctionRequest
 	(*ShardStatusRequest)(nil),     // 22: burst.v1.ShardStatusRequest
 	(*ShardStatus)(nil),            // 23: burst.v1.ShardStatus
-	(*PermitHolding)(nil),          // 24: burst.v1.PermitHolding
-	(*AcquirePermitsRequest)(nil),  // 25: burst.v1.AcquirePermitsRequest
-	(*PermitGrant)(nil),            // 26: burst.v1.PermitGrant
-	(*MarkReplayedRequest)(nil),    // 27: burst.v1.MarkReplayedRequest
-	(*FindEqualCallRequest)(nil),   // 28: burst.v1.FindEqualCallRequest
-	(*EqualCall)(nil),              // 29: burst.v1.EqualCall
-	(*ExpiryWatermark)(nil),        // 30: burst.v1.ExpiryWatermark
-	(*RecallPermitsRequest)(nil),   // 31: burst.v1.RecallPermitsRequest
-	(*FailedEvent)(nil),            // 32: burst.v1.FailedEvent
-	nil,                            // 33: burst.v1.StoreSpace.FunctionBytesEntry
-	nil,                            // 34: burst.v1.FunctionActivity.VersionsEntry
-	nil,                            // 35: burst.v1.ShardStatus.UnfinishedCountsEntry
-	nil,                            // 36: burst.v1.ShardStatus.BacklogsEntry
-	(*AppendJournalRequest)(nil),   // 37: burst.v1.AppendJournalRequest
-	(*CallContext)(nil),            // 38: burst.v1.CallContext
-	(*FunctionURL)(nil),            // 39: burst.v1.FunctionURL
-	(*PayloadReference)(nil),       // 40: burst.v1.PayloadReference
-	(*Result)(nil),                 // 41: burst.v1.Result
-	(*Version)(nil),                // 42: burst.v1.Version
-	(*FunctionRouting)(nil),        // 43: burst.v1.FunctionRouting
-	(*QueueRank)(nil),              // 44: burst.v1.QueueRank
-	(*BacklogStatus)(nil),          // 45: burst.v1.BacklogStatus
-	(*Empty)(nil),                  // 46: burst.v1.Empty
-	(*CheckCallRequest)(nil),       // 47: burst.v1.CheckCallRequest
-	(*BacklogProgressRequest)(nil), // 48: burst.v1.BacklogProgressRequest
-	(*CancelRequest)(nil),          // 49: burst.v1.CancelRequest
-	(*CallStatus)(nil),             // 50: burst.v1.CallStatus
-	(*BacklogProgress)(nil),        // 51: burst.v1.BacklogProgress
-	(*CancelResponse)(nil),         // 52: burst.v1.CancelResponse
+	(*SlotDemand)(nil),             // 24: burst.v1.SlotDemand
+	(*PermitHolding)(nil),          // 25: burst.v1.PermitHolding
+	(*AcquirePermitsRequest)(nil),  // 26: burst.v1.AcquirePermitsRequest
+	(*PermitGrant)(nil),            // 27: burst.v1.PermitGrant
+	(*MarkReplayedRequest)(nil),    // 28: burst.v1.MarkReplayedRequest
+	(*FindEqualCallRequest)(nil),   // 29: burst.v1.FindEqualCallRequest
+	(*EqualCall)(nil),              // 30: burst.v1.EqualCall
+	(*ExpiryWatermark)(nil),        // 31: burst.v1.ExpiryWatermark
+	(*RecallPermitsRequest)(nil),   // 32: burst.v1.RecallPermitsRequest
+	(*FailedEvent)(nil),            // 33: burst.v1.FailedEvent
+	nil,                            // 34: burst.v1.StoreSpace.FunctionBytesEntry
+	nil,                            // 35: burst.v1.StoreSpace.QueuedBytesEntry
+	nil,                            // 36: burst.v1.FunctionActivity.VersionsEntry
+	nil,                            // 37: burst.v1.ShardStatus.UnfinishedCountsEntry
+	nil,                            // 38: burst.v1.ShardStatus.BacklogsEntry
+	nil,                            // 39: burst.v1.ShardStatus.SlotDemandsEntry
+	(*AppendJournalRequest)(nil),   // 40: burst.v1.AppendJournalRequest
+	(*CallContext)(nil),            // 41: burst.v1.CallContext
+	(*FunctionURL)(nil),            // 42: burst.v1.FunctionURL
+	(*PayloadReference)(nil),       // 43: burst.v1.PayloadReference
+	(*Result)(nil),                 // 44: burst.v1.Result
+	(*Version)(nil),                // 45: burst.v1.Version
+	(*FunctionRouting)(nil),        // 46: burst.v1.FunctionRouting
+	(*QueueRank)(nil),              // 47: burst.v1.QueueRank
+	(*BacklogStatus)(nil),          // 48: burst.v1.BacklogStatus
+	(*Empty)(nil),                  // 49: burst.v1.Empty
+	(*CheckCallRequest)(nil),       // 50: burst.v1.CheckCallRequest
+	(*WatermarkRequest)(nil),       // 51: burst.v1.WatermarkRequest
+	(*BacklogProgressRequest)(nil), // 52: burst.v1.BacklogProgressRequest
+	(*CancelRequest)(nil),          // 53: burst.v1.CancelRequest
+	(*CallStatus)(nil),             // 54: burst.v1.CallStatus
+	(*WatermarkResponse)(nil),      // 55: burst.v1.WatermarkResponse
+	(*BacklogProgress)(nil),        // 56: burst.v1.BacklogProgress
+	(*CancelResponse)(nil),         // 57: burst.v1.CancelResponse
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
 	6,  // 1: burst.v1.LedgerCall.submit:type_name -> burst.v1.SubmitRequest
 	9,  // 2: burst.v1.LedgerCall.get:type_name -> burst.v1.GetRequest
-	37, // 3: burst.v1.LedgerCall.append_journal:type_name -> burst.v1.AppendJournalRequest
+	40, // 3: burst.v1.LedgerCall.append_journal:type_name -> burst.v1.AppendJournalRequest
 	5,  // 4: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
 	20, // 5: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
 	0,  // 6: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	38, // 7: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
-	39, // 8: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
-	40, // 9: burst.v1.BodyReference.payload:type_name -> burst.v1.PayloadReference
-	40, // 10: burst.v1.ReadResultPartRequest.payload:type_name -> burst.v1.PayloadReference
-	33, // 11: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
-	16, // 12: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
-	16, // 13: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
-	18, // 14: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
-	34, // 15: burst.v1.FunctionActivity.versions:type_name -> burst.v1.FunctionActivity.VersionsEntry
-	1,  // 16: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	41, // 17: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	10, // 18: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	42, // 19: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	43, // 20: burst.v1.SetFunctionRequest.routing:type_name -> burst.v1.FunctionRouting
-	35, // 21: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	36, // 22: burst.v1.ShardStatus.backlogs:type_name -> burst.v1.ShardStatus.BacklogsEntry
-	24, // 23: burst.v1.AcquirePermitsRequest.holding:type_name -> burst.v1.PermitHolding
-	44, // 24: burst.v1.AcquirePermitsRequest.ranks:type_name -> burst.v1.QueueRank
-	38, // 25: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
-	40, // 26: burst.v1.FailedEvent.event_payload:type_name -> burst.v1.PayloadReference
-	19, // 27: burst.v1.FunctionActivity.VersionsEntry.value:type_name -> burst.v1.VersionActivity
-	45, // 28: burst.v1.ShardStatus.BacklogsEntry.value:type_name -> burst.v1.BacklogStatus
-	14, // 29: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	11, // 30: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	9,  // 31: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	27, // 32: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
-	28, // 33: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
-	22, // 34: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
-	7,  // 35: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	46, // 36: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	21, // 37: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	22, // 38: burst.v1.Ledger.SyncFunctions:input_type -> burst.v1.ShardStatusRequest
-	22, // 39: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	25, // 40: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquirePermitsRequest
-	31, // 41: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallPermitsRequest
-	25, // 42: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquirePermitsRequest
-	47, // 43: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
-	48, // 44: burst.v1.Ledger.AwaitBacklogProgress:input_type -> burst.v1.BacklogProgressRequest
-	49, // 45: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
-	15, // 46: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	12, // 47: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	32, // 48: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	46, // 49: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
-	29, // 50: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
-	30, // 51: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
-	8,  // 52: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	17, // 53: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	46, // 54: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	46, // 55: burst.v1.Ledger.SyncFunctions:output_type -> burst.v1.Empty
-	23, // 56: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	26, // 57: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.PermitGrant
-	24, // 58: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.PermitHolding
-	46, // 59: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
-	50, // 60: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
-	51, // 61: burst.v1.Ledger.AwaitBacklogProgress:output_type -> burst.v1.BacklogProgress
-	52, // 62: burst.v1.Ledger.Cancel:output_type -> burst.v1.CancelResponse
-	46, // [46:63] is the sub-list for method output_type
-	29, // [29:46] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	41, // 7: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
+	42, // 8: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	43, // 9: burst.v1.BodyReference.payload:type_name -> burst.v1.PayloadReference
+	43, // 10: burst.v1.ReadResultPartRequest.payload:type_name -> burst.v1.PayloadReference
+	34, // 11: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
+	35, // 12: burst.v1.StoreSpace.queued_bytes:type_name -> burst.v1.StoreSpace.QueuedBytesEntry
+	16, // 13: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
+	16, // 14: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
+	18, // 15: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
+	36, // 16: burst.v1.FunctionActivity.versions:type_name -> burst.v1.FunctionActivity.VersionsEntry
+	1,  // 17: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
+	44, // 18: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	10, // 19: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
+	45, // 20: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	46, // 21: burst.v1.SetFunctionRequest.routing:type_name -> burst.v1.FunctionRouting
+	37, // 22: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	38, // 23: burst.v1.ShardStatus.backlogs:type_name -> burst.v1.ShardStatus.BacklogsEntry
+	39, // 24: burst.v1.ShardStatus.slot_demands:type_name -> burst.v1.ShardStatus.SlotDemandsEntry
+	25, // 25: burst.v1.AcquirePermitsRequest.holding:type_name -> burst.v1.PermitHolding
+	47, // 26: burst.v1.AcquirePermitsRequest.ranks:type_name -> burst.v1.QueueRank
+	41, // 27: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
+	43, // 28: burst.v1.FailedEvent.event_payload:type_name -> burst.v1.PayloadReference
+	19, // 29: burst.v1.FunctionActivity.VersionsEntry.value:type_name -> burst.v1.VersionActivity
+	48, // 30: burst.v1.ShardStatus.BacklogsEntry.value:type_name -> burst.v1.BacklogStatus
+	24, // 31: burst.v1.ShardStatus.SlotDemandsEntry.value:type_name -> burst.v1.SlotDemand
+	14, // 32: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	11, // 33: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	9,  // 34: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	28, // 35: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
+	29, // 36: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
+	22, // 37: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
+	7,  // 38: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	49, // 39: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	21, // 40: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	22, // 41: burst.v1.Ledger.SyncFunctions:input_type -> burst.v1.ShardStatusRequest
+	22, // 42: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	26, // 43: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquirePermitsRequest
+	32, // 44: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallPermitsRequest
+	26, // 45: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquirePermitsRequest
+	50, // 46: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
+	51, // 47: burst.v1.Ledger.ExchangeWatermarks:input_type -> burst.v1.WatermarkRequest
+	52, // 48: burst.v1.Ledger.AwaitBacklogProgress:input_type -> burst.v1.BacklogProgressRequest
+	53, // 49: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
+	15, // 50: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	12, // 51: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	33, // 52: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	49, // 53: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	30, // 54: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
+	31, // 55: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
+	8,  // 56: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	17, // 57: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	49, // 58: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	49, // 59: burst.v1.Ledger.SyncFunctions:output_type -> burst.v1.Empty
+	23, // 60: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	27, // 61: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.PermitGrant
+	25, // 62: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.PermitHolding
+	49, // 63: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	54, // 64: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
+	55, // 65: burst.v1.Ledger.ExchangeWatermarks:output_type -> burst.v1.WatermarkResponse
+	56, // 66: burst.v1.Ledger.AwaitBacklogProgress:output_type -> burst.v1.BacklogProgress
+	57, // 67: burst.v1.Ledger.Cancel:output_type -> burst.v1.CancelResponse
+	50, // [50:68] is the sub-list for method output_type
+	32, // [32:50] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -3000,14 +3124,14 @@ func file_ledger_proto_init() {
 	file_payload_proto_init()
 	file_queue_proto_init()
 	file_routing_proto_init()
-	file_ledger_proto_msgTypes[30].OneofWrappers = []any{}
+	file_ledger_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

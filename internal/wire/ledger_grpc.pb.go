@@ -34,6 +34,7 @@ const (
 	Ledger_RecallTokens_FullMethodName         = "/burst.v1.Ledger/RecallTokens"
 	Ledger_DeclareTokens_FullMethodName        = "/burst.v1.Ledger/DeclareTokens"
 	Ledger_CheckCall_FullMethodName            = "/burst.v1.Ledger/CheckCall"
+	Ledger_ExchangeWatermarks_FullMethodName   = "/burst.v1.Ledger/ExchangeWatermarks"
 	Ledger_AwaitBacklogProgress_FullMethodName = "/burst.v1.Ledger/AwaitBacklogProgress"
 	Ledger_Cancel_FullMethodName               = "/burst.v1.Ledger/Cancel"
 )
@@ -75,7 +76,9 @@ type LedgerClient interface {
 	DeclareTokens(ctx context.Context, in *AcquirePermitsRequest, opts ...grpc.CallOption) (*Empty, error)
 	// CheckCall tells the shard of a suspended caller about its call, or that of a queued call about its caller.
 	CheckCall(ctx context.Context, in *CheckCallRequest, opts ...grpc.CallOption) (*CallStatus, error)
-	// AwaitBacklogProgress keeps the shards' parts of a queue in one order.
+	// ExchangeWatermarks keeps the shards' parts of each queue in one order. Since cluster version 8.
+	ExchangeWatermarks(ctx context.Context, in *WatermarkRequest, opts ...grpc.CallOption) (*WatermarkResponse, error)
+	// AwaitBacklogProgress does that for one function, at cluster version 7.
 	AwaitBacklogProgress(ctx context.Context, in *BacklogProgressRequest, opts ...grpc.CallOption) (*BacklogProgress, error)
 	// Cancel returns once the invocations that it covers can no longer start or save another result.
 	Cancel(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*CancelResponse, error)
@@ -239,6 +242,16 @@ func (c *ledgerClient) CheckCall(ctx context.Context, in *CheckCallRequest, opts
 	return out, nil
 }
 
+func (c *ledgerClient) ExchangeWatermarks(ctx context.Context, in *WatermarkRequest, opts ...grpc.CallOption) (*WatermarkResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WatermarkResponse)
+	err := c.cc.Invoke(ctx, Ledger_ExchangeWatermarks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) AwaitBacklogProgress(ctx context.Context, in *BacklogProgressRequest, opts ...grpc.CallOption) (*BacklogProgress, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BacklogProgress)
@@ -296,7 +309,9 @@ type LedgerServer interface {
 	DeclareTokens(context.Context, *AcquirePermitsRequest) (*Empty, error)
 	// CheckCall tells the shard of a suspended caller about its call, or that of a queued call about its caller.
 	CheckCall(context.Context, *CheckCallRequest) (*CallStatus, error)
-	// AwaitBacklogProgress keeps the shards' parts of a queue in one order.
+	// ExchangeWatermarks keeps the shards' parts of each queue in one order. Since cluster version 8.
+	ExchangeWatermarks(context.Context, *WatermarkRequest) (*WatermarkResponse, error)
+	// AwaitBacklogProgress does that for one function, at cluster version 7.
 	AwaitBacklogProgress(context.Context, *BacklogProgressRequest) (*BacklogProgress, error)
 	// Cancel returns once the invocations that it covers can no longer start or save another result.
 	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)
@@ -354,6 +369,9 @@ func (UnimplementedLedgerServer) DeclareTokens(context.Context, *AcquirePermitsR
 }
 func (UnimplementedLedgerServer) CheckCall(context.Context, *CheckCallRequest) (*CallStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckCall not implemented")
+}
+func (UnimplementedLedgerServer) ExchangeWatermarks(context.Context, *WatermarkRequest) (*WatermarkResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeWatermarks not implemented")
 }
 func (UnimplementedLedgerServer) AwaitBacklogProgress(context.Context, *BacklogProgressRequest) (*BacklogProgress, error) {
 	return nil, status.Error(codes.Unimplemented, "method AwaitBacklogProgress not implemented")
@@ -652,6 +670,24 @@ func _Ledger_CheckCall_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_ExchangeWatermarks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WatermarkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ExchangeWatermarks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ExchangeWatermarks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ExchangeWatermarks(ctx, req.(*WatermarkRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_AwaitBacklogProgress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BacklogProgressRequest)
 	if err := dec(in); err != nil {
@@ -754,6 +790,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckCall",
 			Handler:    _Ledger_CheckCall_Handler,
+		},
+		{
+			MethodName: "ExchangeWatermarks",
+			Handler:    _Ledger_ExchangeWatermarks_Handler,
 		},
 		{
 			MethodName: "AwaitBacklogProgress",

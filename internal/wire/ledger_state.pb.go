@@ -195,7 +195,9 @@ type LedgerRecord struct {
 	// As in SubmitRequest. Since cluster version 6.
 	Qualifier string `protobuf:"bytes,80,opt,name=qualifier,proto3" json:"qualifier,omitempty"`
 	// Set in place of the event of an Accept or an Enqueue. Since cluster version 6.
-	EventPayload  *PayloadReference `protobuf:"bytes,90,opt,name=event_payload,json=eventPayload,proto3" json:"event_payload,omitempty"`
+	EventPayload *PayloadReference `protobuf:"bytes,90,opt,name=event_payload,json=eventPayload,proto3" json:"event_payload,omitempty"`
+	// Set only for an invocation that was accepted into the backlog. Since cluster version 8.
+	CallerKind    CallerKind `protobuf:"varint,64,opt,name=caller_kind,json=callerKind,proto3,enum=burst.v1.CallerKind" json:"caller_kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +433,13 @@ func (x *LedgerRecord) GetEventPayload() *PayloadReference {
 		return x.EventPayload
 	}
 	return nil
+}
+
+func (x *LedgerRecord) GetCallerKind() CallerKind {
+	if x != nil {
+		return x.CallerKind
+	}
+	return CallerKind_CALLER_KIND_UNSPECIFIED
 }
 
 // LedgerResult is a completed invocation.
@@ -1189,7 +1198,9 @@ type LedgerCommand_Complete struct {
 	CountsUsage  bool `protobuf:"varint,5,opt,name=counts_usage,json=countsUsage,proto3" json:"counts_usage,omitempty"`
 	TracksReplay bool `protobuf:"varint,6,opt,name=tracks_replay,json=tracksReplay,proto3" json:"tracks_replay,omitempty"`
 	// Set in place of result.body. Since cluster version 6.
-	BodyPayload   *PayloadReference `protobuf:"bytes,90,opt,name=body_payload,json=bodyPayload,proto3" json:"body_payload,omitempty"`
+	BodyPayload *PayloadReference `protobuf:"bytes,90,opt,name=body_payload,json=bodyPayload,proto3" json:"body_payload,omitempty"`
+	// The cluster time of a failure. Since cluster version 8.
+	FailureUnixNs int64 `protobuf:"varint,64,opt,name=failure_unix_ns,json=failureUnixNs,proto3" json:"failure_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1271,6 +1282,13 @@ func (x *LedgerCommand_Complete) GetBodyPayload() *PayloadReference {
 		return x.BodyPayload
 	}
 	return nil
+}
+
+func (x *LedgerCommand_Complete) GetFailureUnixNs() int64 {
+	if x != nil {
+		return x.FailureUnixNs
+	}
+	return 0
 }
 
 // Retry is a Move with retry_unix_ns. It is only in logs of cluster version 3.
@@ -1768,7 +1786,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xa8\t\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xdf\t\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -1805,7 +1823,9 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x11promotion_unix_ns\x18? \x01(\x03R\x0fpromotionUnixNs\x122\n" +
 	"\x15is_attempt_refundable\x18E \x01(\bR\x13isAttemptRefundable\x12\x1c\n" +
 	"\tqualifier\x18P \x01(\tR\tqualifier\x12?\n" +
-	"\revent_payload\x18Z \x01(\v2\x1a.burst.v1.PayloadReferenceR\feventPayload\"^\n" +
+	"\revent_payload\x18Z \x01(\v2\x1a.burst.v1.PayloadReferenceR\feventPayload\x125\n" +
+	"\vcaller_kind\x18@ \x01(\x0e2\x14.burst.v1.CallerKindR\n" +
+	"callerKind\"^\n" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +
 	"event_hash\x18\x01 \x01(\fR\teventHash\x12/\n" +
@@ -1825,7 +1845,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12&\n" +
 	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"J\n" +
 	"\x13LedgerPermitAccount\x123\n" +
-	"\bholdings\x18\x01 \x03(\v2\x17.burst.v1.PermitHoldingR\bholdings\"\x99\x16\n" +
+	"\bholdings\x18\x01 \x03(\v2\x17.burst.v1.PermitHoldingR\bholdings\"\xc1\x16\n" +
 	"\rLedgerCommand\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
@@ -1859,7 +1879,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\rretry_unix_ns\x18\x05 \x01(\x03R\vretryUnixNs\x12\x19\n" +
 	"\bcall_ids\x18\x06 \x03(\tR\acallIds\x12*\n" +
 	"\x11is_attempt_exempt\x18\a \x01(\bR\x0fisAttemptExempt\x12:\n" +
-	"\rawaited_calls\x18< \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x1a\x9c\x02\n" +
+	"\rawaited_calls\x18< \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x1a\xc4\x02\n" +
 	"\bComplete\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x06result\x18\x02 \x01(\v2\x10.burst.v1.ResultR\x06result\x12\x1b\n" +
@@ -1868,7 +1888,8 @@ const file_ledger_state_proto_rawDesc = "" +
 	"keepsEvent\x12!\n" +
 	"\fcounts_usage\x18\x05 \x01(\bR\vcountsUsage\x12#\n" +
 	"\rtracks_replay\x18\x06 \x01(\bR\ftracksReplay\x12=\n" +
-	"\fbody_payload\x18Z \x01(\v2\x1a.burst.v1.PayloadReferenceR\vbodyPayload\x1ar\n" +
+	"\fbody_payload\x18Z \x01(\v2\x1a.burst.v1.PayloadReferenceR\vbodyPayload\x12&\n" +
+	"\x0ffailure_unix_ns\x18@ \x01(\x03R\rfailureUnixNs\x1ar\n" +
 	"\x05Retry\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x1e\n" +
 	"\vdue_unix_ns\x18\x02 \x01(\x03R\tdueUnixNs\x12&\n" +
@@ -1951,13 +1972,13 @@ var file_ledger_state_proto_goTypes = []any{
 	(*AwaitedCall)(nil),                       // 21: burst.v1.AwaitedCall
 	(*BacklogPosition)(nil),                   // 22: burst.v1.BacklogPosition
 	(*PayloadReference)(nil),                  // 23: burst.v1.PayloadReference
-	(*InvocationState)(nil),                   // 24: burst.v1.InvocationState
-	(*PermitHolding)(nil),                     // 25: burst.v1.PermitHolding
-	(*SetFunctionRequest)(nil),                // 26: burst.v1.SetFunctionRequest
-	(*MarkReplayedRequest)(nil),               // 27: burst.v1.MarkReplayedRequest
-	(*AppendJournalRequest)(nil),              // 28: burst.v1.AppendJournalRequest
-	(*Fence)(nil),                             // 29: burst.v1.Fence
-	(CallerKind)(0),                           // 30: burst.v1.CallerKind
+	(CallerKind)(0),                           // 24: burst.v1.CallerKind
+	(*InvocationState)(nil),                   // 25: burst.v1.InvocationState
+	(*PermitHolding)(nil),                     // 26: burst.v1.PermitHolding
+	(*SetFunctionRequest)(nil),                // 27: burst.v1.SetFunctionRequest
+	(*MarkReplayedRequest)(nil),               // 28: burst.v1.MarkReplayedRequest
+	(*AppendJournalRequest)(nil),              // 29: burst.v1.AppendJournalRequest
+	(*Fence)(nil),                             // 30: burst.v1.Fence
 	(*RunID)(nil),                             // 31: burst.v1.RunID
 	(*Result)(nil),                            // 32: burst.v1.Result
 	(*AcquirePermitsRequest)(nil),             // 33: burst.v1.AcquirePermitsRequest
@@ -1970,44 +1991,45 @@ var file_ledger_state_proto_depIdxs = []int32{
 	21, // 4: burst.v1.LedgerRecord.awaited_calls:type_name -> burst.v1.AwaitedCall
 	22, // 5: burst.v1.LedgerRecord.backlog_position:type_name -> burst.v1.BacklogPosition
 	23, // 6: burst.v1.LedgerRecord.event_payload:type_name -> burst.v1.PayloadReference
-	24, // 7: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	7,  // 8: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	25, // 9: burst.v1.LedgerPermitAccount.holdings:type_name -> burst.v1.PermitHolding
-	8,  // 10: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	9,  // 11: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	10, // 12: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	26, // 13: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	13, // 14: burst.v1.LedgerCommand.grant_permits:type_name -> burst.v1.LedgerCommand.GrantPermits
-	14, // 15: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	12, // 16: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	11, // 17: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
-	27, // 18: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
-	28, // 19: burst.v1.LedgerCommand.append_journal:type_name -> burst.v1.AppendJournalRequest
-	15, // 20: burst.v1.LedgerCommand.enqueue:type_name -> burst.v1.LedgerCommand.Enqueue
-	16, // 21: burst.v1.LedgerCommand.promote:type_name -> burst.v1.LedgerCommand.Promote
-	17, // 22: burst.v1.LedgerCommand.cancel_backlog:type_name -> burst.v1.LedgerCommand.CancelBacklog
-	29, // 23: burst.v1.LedgerCommand.raise_fence:type_name -> burst.v1.Fence
-	18, // 24: burst.v1.LedgerCommand.mark_functions_synced:type_name -> burst.v1.LedgerCommand.MarkFunctionsSynced
-	2,  // 25: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	30, // 26: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	31, // 27: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	1,  // 28: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	21, // 29: burst.v1.LedgerCommand.Move.awaited_calls:type_name -> burst.v1.AwaitedCall
-	31, // 30: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	32, // 31: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	23, // 32: burst.v1.LedgerCommand.Complete.body_payload:type_name -> burst.v1.PayloadReference
-	31, // 33: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
-	33, // 34: burst.v1.LedgerCommand.GrantPermits.request:type_name -> burst.v1.AcquirePermitsRequest
-	25, // 35: burst.v1.LedgerCommand.GrantPermits.recalled:type_name -> burst.v1.PermitHolding
-	2,  // 36: burst.v1.LedgerCommand.Enqueue.record:type_name -> burst.v1.LedgerRecord
-	30, // 37: burst.v1.LedgerCommand.Enqueue.caller_kind:type_name -> burst.v1.CallerKind
-	31, // 38: burst.v1.LedgerCommand.Promote.run:type_name -> burst.v1.RunID
-	1,  // 39: burst.v1.LedgerCommand.Promote.slot:type_name -> burst.v1.LedgerSlot
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	24, // 7: burst.v1.LedgerRecord.caller_kind:type_name -> burst.v1.CallerKind
+	25, // 8: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	7,  // 9: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	26, // 10: burst.v1.LedgerPermitAccount.holdings:type_name -> burst.v1.PermitHolding
+	8,  // 11: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	9,  // 12: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	10, // 13: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	27, // 14: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	13, // 15: burst.v1.LedgerCommand.grant_permits:type_name -> burst.v1.LedgerCommand.GrantPermits
+	14, // 16: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	12, // 17: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	11, // 18: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
+	28, // 19: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
+	29, // 20: burst.v1.LedgerCommand.append_journal:type_name -> burst.v1.AppendJournalRequest
+	15, // 21: burst.v1.LedgerCommand.enqueue:type_name -> burst.v1.LedgerCommand.Enqueue
+	16, // 22: burst.v1.LedgerCommand.promote:type_name -> burst.v1.LedgerCommand.Promote
+	17, // 23: burst.v1.LedgerCommand.cancel_backlog:type_name -> burst.v1.LedgerCommand.CancelBacklog
+	30, // 24: burst.v1.LedgerCommand.raise_fence:type_name -> burst.v1.Fence
+	18, // 25: burst.v1.LedgerCommand.mark_functions_synced:type_name -> burst.v1.LedgerCommand.MarkFunctionsSynced
+	2,  // 26: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	24, // 27: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	31, // 28: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	1,  // 29: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	21, // 30: burst.v1.LedgerCommand.Move.awaited_calls:type_name -> burst.v1.AwaitedCall
+	31, // 31: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	32, // 32: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	23, // 33: burst.v1.LedgerCommand.Complete.body_payload:type_name -> burst.v1.PayloadReference
+	31, // 34: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
+	33, // 35: burst.v1.LedgerCommand.GrantPermits.request:type_name -> burst.v1.AcquirePermitsRequest
+	26, // 36: burst.v1.LedgerCommand.GrantPermits.recalled:type_name -> burst.v1.PermitHolding
+	2,  // 37: burst.v1.LedgerCommand.Enqueue.record:type_name -> burst.v1.LedgerRecord
+	24, // 38: burst.v1.LedgerCommand.Enqueue.caller_kind:type_name -> burst.v1.CallerKind
+	31, // 39: burst.v1.LedgerCommand.Promote.run:type_name -> burst.v1.RunID
+	1,  // 40: burst.v1.LedgerCommand.Promote.slot:type_name -> burst.v1.LedgerSlot
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_ledger_state_proto_init() }
