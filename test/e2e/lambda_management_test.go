@@ -20,6 +20,8 @@ import (
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
+const shopARN = "arn:aws:lambda:us-east-1:000000000000:function:shop"
+
 // startManagedCluster has the runtime python3.13, whatever this machine's Python is.
 func startManagedCluster(t *testing.T) *testCluster {
 	c := startCluster(t, localcluster.Options{Hosts: 1, Stores: 1, CombineRoles: true})
@@ -142,12 +144,24 @@ func TestLambdaManagementAPI(t *testing.T) {
 		_, err = sdk.CreateFunctionUrlConfig(ctx, &lambda.CreateFunctionUrlConfigInput{FunctionName: name, Qualifier: aws.String("public"), AuthType: types.FunctionUrlAuthTypeNone})
 		assert.ErrorContains(t, err, "its URL would answer 404")
 	})
+	t.Run("a request that names one version changes nothing of the whole function", func(t *testing.T) {
+		for _, input := range []lambda.DeleteFunctionInput{
+			{FunctionName: name, Qualifier: aws.String("$LATEST")}, {FunctionName: aws.String(shopARN + ":$LATEST")},
+			{FunctionName: aws.String("shop:$LATEST")}, {FunctionName: name, Qualifier: aws.String("")}, {FunctionName: name, Qualifier: aws.String("1")},
+		} {
+			_, err := sdk.DeleteFunction(ctx, &input)
+			require.ErrorContains(t, err, "InvalidParameterValueException")
+		}
+		_, err := sdk.UntagResource(ctx, &lambda.UntagResourceInput{Resource: aws.String(shopARN + ":1"), TagKeys: []string{"team"}})
+		assert.ErrorContains(t, err, "InvalidParameterValueException")
+		requireAnswer("1", "a1")
+	})
 	t.Run("a token may do what it may in the native API", func(t *testing.T) {
 		token, err := c.client.CreateToken(ctx, api.TokenSpec{Functions: []string{"shop"}, Scopes: []string{api.ScopeDeploy}})
 		require.NoError(t, err)
 		description, err := c.Describe()
 		require.NoError(t, err)
-		scoped, tags := newSDK(token.Secret), &lambda.TagResourceInput{Resource: aws.String("arn:aws:lambda:us-east-1:000000000000:function:shop"), Tags: map[string]string{"team": "sales"}}
+		scoped, tags := newSDK(token.Secret), &lambda.TagResourceInput{Resource: aws.String(shopARN), Tags: map[string]string{"team": "sales"}}
 		_, err = scoped.TagResource(ctx, tags)
 		require.NoError(t, err)
 		_, err = scoped.DeleteFunction(ctx, &lambda.DeleteFunctionInput{FunctionName: name})

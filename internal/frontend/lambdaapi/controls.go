@@ -235,6 +235,9 @@ func (c *call) addTags() (any, error) {
 }
 
 func (c *call) removeTags() (any, error) {
+	if err := c.refuseQualifier(); err != nil {
+		return nil, err
+	}
 	change := &wire.LabelChange{}
 	for _, key := range c.r.URL.Query()["tagKeys"] {
 		change.Removed = append(change.Removed, tagLabelPrefix+strings.ToValidUTF8(key, ""))

@@ -218,9 +218,14 @@ func (c *call) refuseQualifier() error {
 	return nil
 }
 
+// deleteFunction refuses every qualifier, because with one the request means only that version. That includes $LATEST, which c.qualifier omits.
 func (c *call) deleteFunction() (any, error) {
-	if err := cmp.Or(c.grant.Check(auth.Administer, ""), c.refuseQualifier()); err != nil {
+	if err := c.grant.Check(auth.Administer, ""); err != nil {
 		return nil, err
+	}
+	if c.qualifier != "" || c.r.URL.Query().Has("Qualifier") || strings.HasSuffix(c.r.PathValue("name"), ":"+api.LatestQualifier) {
+		return nil, newParameterError("version %q cannot be deleted without its function; to delete all of function %q, omit the qualifier",
+			cmp.Or(c.qualifier, api.LatestQualifier), c.function)
 	}
 	return nil, c.runChange(func(ctx context.Context) error {
 		_, err := c.Catalog.DeleteFunction(ctx, &wire.VersionKey{Function: c.function})
