@@ -24,12 +24,12 @@ func (c *caller) answerCall(ctx context.Context, w http.ResponseWriter, request 
 			return err
 		}
 		recorded := encodeAnswer(request, state)
-		answer := &answerWriter{ResponseWriter: w, caller: c, key: waitKey{request.Function, id}, onFirstWrite: func() {
+		answer := &answerWriter{caller: c, key: waitKey{request.Function, id}, statusWriter: statusWriter{ResponseWriter: w, onStatus: func(int) {
 			if ctx.Err() == nil {
 				c.updateJournal(func(j *journal.Journal) { j.RecordAnswer(call, recorded) })
 				onAnswer()
 			}
-		}}
+		}}}
 		answer.beginTransfer()
 		defer answer.abandonTransfer()
 		err = request.WriteAnswer(ctx, answer, c.invoker, id, state)

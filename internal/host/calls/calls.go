@@ -96,8 +96,8 @@ type Caller interface {
 	GetLoss() runclock.CallLoss
 	// MeasureFinalLoss is GetLoss once the handler has ended. It asks about the unanswered calls, which may take reportTimeout.
 	MeasureFinalLoss() runclock.CallLoss
-	// HasOpenCall reports whether the sandbox still waits for an answer.
-	HasOpenCall() bool
+	// MaySendRetry reports whether an SDK in the sandbox may still repeat a request of this run.
+	MaySendRetry() bool
 	// Close ends the open calls.
 	Close()
 	// CheckResult follows Close, and takes the handler's failure or nil. The Divergence is nil if the result may be saved.
@@ -122,8 +122,9 @@ type caller struct {
 	// getProgress and expire are the arguments of StartClock.
 	getProgress func() time.Duration
 	expire      func()
-	openCount   atomic.Int32
-	stalls      stallMeter
+	// retryableCount is the number of requests that are open, or have ended without a status that is final for an SDK.
+	retryableCount atomic.Int32
+	stalls         stallMeter
 	// unanswered is set by Close.
 	unanswered []*wire.AwaitedCall
 
@@ -158,10 +159,16 @@ var getMux = sync.OnceValue(func() *http.ServeMux {
 })
 
 func (c *caller) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	getMux().ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)))
+	ctx := r.Context()
+	c.retryableCount.Add(1)
+	getMux().ServeHTTP(&statusWriter{ResponseWriter: w, onStatus: func(status int) {
+		if ctx.Err() == nil && status < http.StatusInternalServerError && status != http.StatusTooManyRequests {
+			c.retryableCount.Add(-1)
+		}
+	}}, r.WithContext(context.WithValue(ctx, callerKey{}, c)))
 }
 
-func (c *caller) HasOpenCall() bool { return c.openCount.Load() > 0 }
+func (c *caller) MaySendRetry() bool { return c.retryableCount.Load() > 0 }
 
 func (c *caller) Close() {
 	c.unanswered = c.stalls.listUnansweredCalls()
@@ -173,15 +180,12 @@ func (c *caller) serveCall(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	c.openCount.Add(1)
 	call, err := c.readCall(ctx, w, r)
 	if err != nil {
-		c.openCount.Add(-1)
 		return err
 	}
 	// A call ends before the first byte of its answer, because the handler may make more calls before it reads the body.
 	endCall := sync.OnceFunc(func() {
-		c.openCount.Add(-1)
 		c.payloadBytes.Release(int64(len(call.Payload)))
 		call.Payload = nil
 	})
@@ -226,7 +230,13 @@ func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, reques
 	}
 	hasReturned := false
 	// An answer that the host aborts after its first part panics, while the client is still there.
-	defer func() { try.end(!hasReturned && ctx.Err() == nil) }()
+	defer func() {
+		isAborted := !hasReturned && ctx.Err() == nil
+		if isAborted {
+			c.retryableCount.Add(1)
+		}
+		try.end(isAborted)
+	}()
 	call, err := c.recordCall(ctx, request, hash, uint32(try.index))
 	if err == nil {
 		err = c.answerCall(ctx, w, request, call, func() {

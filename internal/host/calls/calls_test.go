@@ -202,7 +202,7 @@ func TestClientThatClosesAfterItsAnswerGetsANewCall(t *testing.T) {
 			run := f.startRun(t, 0, nil)
 			for index := range 3 {
 				require.Equal(t, f.getIDPrefix()+"0-"+strconv.Itoa(index), invoke(t.Context(), run))
-				require.False(t, run.HasOpenCall())
+				require.False(t, run.MaySendRetry())
 			}
 		}
 	})
@@ -224,7 +224,7 @@ func TestHandlerThatGivesUpJoinsItsCall(t *testing.T) {
 		ctx, closeFirst := context.WithCancel(t.Context())
 		go invoke(ctx, run)
 		synctest.Wait()
-		require.True(t, run.HasOpenCall())
+		require.True(t, run.MaySendRetry())
 		time.AfterFunc(calleeTime/2, closeFirst) // the host notices this after the second call has arrived
 		require.Equal(t, f.getIDPrefix()+"0-0", invoke(t.Context(), run))
 		require.Len(t, f.listAcceptedIDs(), 1)
@@ -348,5 +348,15 @@ func TestSecondAcceptanceKeepsTheIDsOfItsCallsOnlyInTheSameChain(t *testing.T) {
 			f.callContext = &wire.CallContext{ChainId: chainID}
 			require.NotEqual(t, expectedID, findCallID("order-1", "a", 20))
 		}
+	})
+}
+
+// The SDK is in its backoff when the handler returns.
+func TestRunWithAClosedRequestMaySendARetry(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		run := f.startRun(t, 0, nil)
+		require.Empty(t, sendPayload(t, run, "pay", calleeTime/2))
+		require.NotEmpty(t, sendPayload(t, run, "mail", time.Hour))
+		require.True(t, run.MaySendRetry())
 	})
 }

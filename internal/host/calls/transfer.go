@@ -5,25 +5,39 @@ import (
 	"sync"
 )
 
-// answerWriter calls onFirstWrite before it passes on a status or any part of a body. The time between two parts of a large
-// result is a wait for a store, and that within a write is the handler's.
-type answerWriter struct {
+// statusWriter calls onStatus once, before it passes on a status or any part of a body.
+type statusWriter struct {
 	http.ResponseWriter
-	caller       *caller
-	key          waitKey
-	onFirstWrite func()
-	once         sync.Once
+	onStatus func(status int)
+	once     sync.Once
+}
+
+func (w *statusWriter) reportStatus(status int) { w.once.Do(func() { w.onStatus(status) }) }
+
+func (w *statusWriter) WriteHeader(status int) {
+	w.reportStatus(status)
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *statusWriter) Write(part []byte) (int, error) {
+	w.reportStatus(http.StatusOK)
+	return w.ResponseWriter.Write(part)
+}
+
+// Unwrap is for http.ResponseController.
+func (w *statusWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// answerWriter accounts for the time between two parts of a large result as a wait for a store. That within a write is the handler's.
+type answerWriter struct {
+	statusWriter
+	caller *caller
+	key    waitKey
 	// transfer is the wait for the next part, or nil.
 	transfer *wait
 }
 
-func (w *answerWriter) WriteHeader(status int) {
-	w.once.Do(w.onFirstWrite)
-	w.ResponseWriter.WriteHeader(status)
-}
-
 func (w *answerWriter) Write(part []byte) (int, error) {
-	w.once.Do(w.onFirstWrite)
+	w.reportStatus(http.StatusOK)
 	w.settleTransfer()
 	byteCount, err := w.ResponseWriter.Write(part)
 	if err == nil {

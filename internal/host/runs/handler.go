@@ -97,7 +97,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	loss, hasFailed := clock.stop(), result.getFailure() != ""
 	result.hasSandboxFailed, result.pageStall = err != nil && !errors.Is(err, ErrBlocked), loss.Pages
 	// The SDK may still hold calls, which it would send under the identity of the sandbox's next invocation.
-	if caller != nil && (hasFailed || caller.HasOpenCall() || ctx.Err() != nil) {
+	if caller != nil && (hasFailed || caller.MaySendRetry() || ctx.Err() != nil) {
 		result.Reusable = false
 	}
 	if err != nil || !hasFailed {

@@ -20,9 +20,9 @@ type fakeCaller struct {
 	http.Handler
 	loss runclock.CallLoss
 	// openLoss is added to loss.Abandoned by the end of the handler.
-	openLoss                                time.Duration
-	hasOpenCall, hasCompensated, hasWritten bool
-	unanswered                              []*wire.AwaitedCall
+	openLoss                                 time.Duration
+	maySendRetry, hasCompensated, hasWritten bool
+	unanswered                               []*wire.AwaitedCall
 }
 
 func (*fakeCaller) LoadJournal(context.Context) (bool, error) { return false, nil }
@@ -37,8 +37,8 @@ func (*fakeCaller) CheckResult(context.Context, *wire.JournalFailure) (*calls.Di
 
 func (c *fakeCaller) ListUnansweredCalls() []*wire.AwaitedCall { return c.unanswered }
 
-func (c *fakeCaller) HasOpenCall() bool { return c.hasOpenCall }
-func (*fakeCaller) Close()              {}
+func (c *fakeCaller) MaySendRetry() bool { return c.maySendRetry }
+func (*fakeCaller) Close()               {}
 
 func (c *fakeCaller) GetLoss() runclock.CallLoss { return c.loss }
 
@@ -48,12 +48,12 @@ func (c *fakeCaller) MeasureFinalLoss() runclock.CallLoss {
 
 func TestSandboxThatMayHoldCallsIsNotReused(t *testing.T) {
 	for _, test := range []struct {
-		functionError         string
-		hasOpenCall, isReused bool
+		functionError          string
+		maySendRetry, isReused bool
 	}{{"", false, true}, {"", true, false}, {"KeyError", false, false}} {
 		runWithTable(t, func(t *testing.T, f *fixture) {
 			go f.Run(t.Context())
-			f.caller, f.functionError = &fakeCaller{hasOpenCall: test.hasOpenCall}, test.functionError
+			f.caller, f.functionError = &fakeCaller{maySendRetry: test.maySendRetry}, test.functionError
 			for _, id := range []string{"a", "b"} {
 				request := newRequest(id)
 				request.Version.Config.TimeoutMs = uint32(2 * handlerTime.Milliseconds())
