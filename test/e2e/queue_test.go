@@ -173,12 +173,26 @@ func TestQueue(t *testing.T) {
 		waiting, err := cluster.client.Enqueue(newContext(t), client.Request{Function: "mail", ID: "waiting", Event: []byte("{}")})
 		require.NoError(t, err)
 		require.Empty(t, waiting.Version)
+		request.Header.Set(api.HeaderIdempotencyKey, "anonymous")
+		var anonymous sync.WaitGroup
+		anonymous.Go(func() {
+			assert.EventuallyWithT(t, func(collect *assert.CollectT) {
+				response, err := http.DefaultClient.Do(request)
+				require.NoError(collect, err)
+				require.NoError(collect, response.Body.Close())
+				require.Equal(collect, api.ErrorCancelled, response.Header.Get(api.HeaderFunctionError))
+				require.Equal(collect, http.StatusServiceUnavailable, response.StatusCode)
+			}, waitTimeout, pollInterval)
+		})
+		require.Eventually(t, func() bool { return strings.Contains(run(t, "invocations mail --json"), "url:anonymous") }, waitTimeout, pollInterval)
+		run(t, "update mail --url token")
+		anonymous.Wait()
 		run(t, "cancel mail blocked-1")
 		runs.waitForCount(t, "ended/blocked-1")
 		require.Empty(t, getError(t, "waiting"))
 		run(t, "cancel mail --all")
 		require.Equal(t, api.ErrorCancelled, getError(t, "blocked-2"))
-		require.Zero(t, runs.get("withdrawn")+runs.get("url:late"))
+		require.Zero(t, runs.get("withdrawn")+runs.get("url:late")+runs.get("url:anonymous"))
 	})
 
 	t.Run("a schedule and delays outlast a restart, a backup has the queue, and a deletion cancels it", func(t *testing.T) {

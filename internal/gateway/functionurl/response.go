@@ -31,6 +31,10 @@ func (x *exchange) writeResponse(id string, state *wire.InvocationState) error {
 		problem.SetRetryAfter(header, time.Second)
 		return problem.New(http.StatusServiceUnavailable, "the request has not run, because its wait in the queue timed out; send it again, with a new %s if it has one", api.HeaderIdempotencyKey)
 	}
+	if state.Result.FunctionError == api.ErrorCancelled && len(state.Manifest) == 0 {
+		problem.SetRetryAfter(header, time.Second)
+		return problem.New(http.StatusServiceUnavailable, "the request has not run, because it was cancelled or the URL was closed while it waited in the queue")
+	}
 	if state.Result.FunctionError != "" {
 		// The error object has a message and a stack trace, which are not for an anonymous caller.
 		return problem.New(http.StatusBadGateway, "the function failed")

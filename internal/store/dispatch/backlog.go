@@ -15,6 +15,8 @@ import (
 
 func (l *leader) GetClusterTime() time.Time { return l.service.config.Clock.Now() }
 
+func (l *leader) GetClusterVersion() uint32 { return l.service.config.Endpoint.GetClusterVersion() }
+
 func (l *leader) GetShardCount() int { return l.group.GetShardCount() }
 
 func (l *leader) IsOwnKey(key ledger.Key) bool {

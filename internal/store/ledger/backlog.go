@@ -223,14 +223,14 @@ func (l *Ledger) applyEnqueue(state kv.ReadWriter, enqueue *wire.LedgerCommand_E
 	return Outcome{Record: record}
 }
 
-// applyPromote leaves the record in the backlog if it is cancelled, paused or without a version, or if the leader took no permit for the present cap.
+// applyPromote leaves the record in the backlog if it is cancelled, paused or without a version for its caller, or if the leader took no permit for the present cap.
 func (l *Ledger) applyPromote(state kv.ReadWriter, promote *wire.LedgerCommand_Promote) Outcome {
 	key := GetRunKey(promote.Run)
 	current := l.findInvocation(state, key)
 	if !IsInBacklog(current.Record) {
 		return current
 	}
-	record, version := current.Record, l.selectStoredVersion(current.Record, wire.CallerKind_CALLER_KIND_UNSPECIFIED)
+	record, version := current.Record, l.selectStoredVersion(current.Record, current.Record.CallerKind)
 	if version == nil || record.BacklogPosition.Epoch != l.backlogs[key.Function].Epoch || l.IsPaused(key.Function) || !l.isWithinCap(key.Function, promote.MaxConcurrency) {
 		return current
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -28,6 +29,8 @@ var (
 type BacklogEnvironment interface {
 	// GetClusterTime returns the clock of arrival times and due times.
 	GetClusterTime() time.Time
+	// GetClusterVersion returns the active version, which no later proposal's is below.
+	GetClusterVersion() uint32
 	GetShardCount() int
 	// IsOwnKey reports whether an invocation belongs to this shard.
 	IsOwnKey(key ledger.Key) bool
@@ -126,7 +129,9 @@ func (c *Coordinator) admitToBacklog(inv *invocation) {
 // proposeEnqueue takes an empty schedule unless inv is for one of its due times.
 func (c *Coordinator) proposeEnqueue(inv *invocation, schedule string, done func()) {
 	state := inv.admission
-	state.draft.BacklogPosition = state.backlogPosition
+	if state.draft.BacklogPosition = state.backlogPosition; c.env.GetClusterVersion() >= clusterversion.V8 {
+		state.draft.CallerKind = state.callerKind
+	}
 	enqueue := &wire.LedgerCommand_Enqueue{Record: state.draft, Event: inv.event, CallerKind: state.callerKind, QuotaBytes: c.getQuotaBytes(state.version), Schedule: schedule}
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Enqueue_{Enqueue: enqueue}}, func(outcome ledger.Outcome) {
 		defer done()

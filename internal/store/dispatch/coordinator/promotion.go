@@ -126,7 +126,7 @@ func (c *Coordinator) scanPartition(p *partition) {
 func (c *Coordinator) servePartition(p *partition) {
 	now := c.env.GetClusterTime().UnixNano()
 	for index := len(p.selected) - 1; index >= 0; index-- {
-		if inv := p.selected[index]; c.isOverdue(p, inv.record.BacklogPosition.DueUnixNs, now) {
+		if inv := p.selected[index]; c.isOverdue(p, inv.record.BacklogPosition.DueUnixNs, now) || c.selectVersion(inv.record) == nil {
 			c.endBacklogRecord(p, inv)
 		}
 	}
@@ -218,9 +218,12 @@ func (c *Coordinator) isShardBlocked(function string) bool {
 	return c.getQueue(function).delayedCount >= maxDelayedCount || c.findLongQueue(function) != "" || c.env.GetSpaceShortage(function, false) != ""
 }
 
-// selectVersion does not check the caller again, whose request has been accepted.
+// selectVersion returns nil if no version serves the qualifier and the caller of record any more.
 func (c *Coordinator) selectVersion(record *wire.LedgerRecord) *wire.Version {
-	return c.config.Ledger.SelectVersion(record, wire.CallerKind_CALLER_KIND_UNSPECIFIED)
+	if record.IsAnonymous { // A record of cluster version 7 has no CallerKind.
+		return c.config.Ledger.SelectVersion(record, wire.CallerKind_CALLER_KIND_ANONYMOUS_URL)
+	}
+	return c.config.Ledger.SelectVersion(record, record.CallerKind)
 }
 
 func (c *Coordinator) isCancelled(p *partition) bool {
@@ -245,8 +248,10 @@ func (c *Coordinator) endBacklogRecord(p *partition, inv *invocation) {
 	errorType, message := api.ErrorExpired, fmt.Sprintf("the invocation has not run, because it could not start within --max-queue-age %s", c.getMaxWait(p))
 	if c.isCancelled(p) {
 		errorType, message = CancelledError, "the invocation has not run, because its function's queue was cancelled or the function was deleted"
-	} else if c.selectVersion(inv.record) == nil {
+	} else if c.config.Ledger.SelectVersion(inv.record, wire.CallerKind_CALLER_KIND_UNSPECIFIED) == nil {
 		errorType, message = CancelledError, fmt.Sprintf("the invocation has not run, because its function no longer has the qualifier %q", inv.record.Qualifier)
+	} else if c.selectVersion(inv.record) == nil {
+		errorType, message = CancelledError, "the invocation has not run, because its function's URL no longer admits its caller"
 	} else if p.Class == backlogRequest {
 		errorType, message = api.ErrorQueueTimeout, fmt.Sprintf("the invocation has not run, because it could not start within --queue-timeout %s", c.getMaxWait(p))
 	}
@@ -296,7 +301,7 @@ func (c *Coordinator) placeSelected(inv *invocation, maxConcurrency uint32) {
 	}
 	c.startPlacement(inv, &wire.PlaceRequest{Version: version, BacklogPosition: record.BacklogPosition}, func(call *placement) {
 		now := c.env.GetClusterTime().UnixNano()
-		if call.getSlot() == nil || c.isOverdue(p, record.BacklogPosition.DueUnixNs, now) {
+		if call.getSlot() == nil || c.isOverdue(p, record.BacklogPosition.DueUnixNs, now) || c.selectVersion(record) == nil {
 			c.cancelReservation(call)
 			retry()
 			return

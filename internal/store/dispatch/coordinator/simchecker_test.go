@@ -151,7 +151,7 @@ func (w *world) deliverRequest(request *simRequest, wait, isOffer bool) {
 		w.checker.checkReply(request, state)
 	}}
 	submit := &wire.SubmitRequest{
-		Function: key.Function, InvocationId: key.InvocationID, Event: request.event, ClientContext: request.name, ArrivalUnixNs: int64(w.now),
+		Function: key.Function, InvocationId: key.InvocationID, Event: request.event, ClientContext: request.name, ArrivalUnixNs: int64(w.now), CallerKind: w.callerKind,
 	}
 	submit.IsAsync = w.asyncShare > 0 && w.drawChance(w.asyncShare)
 	submit.IsIdNew, submit.IsLookupOnly, submit.CallDepth = request.isIDNew, request.isLookupOnly, w.callDepth

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/dispatch/bytebudget"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
@@ -147,6 +146,8 @@ func (l *simLeader) schedule(delay time.Duration, run func()) {
 	})
 }
 
+func (l *simLeader) GetClusterVersion() uint32 { return l.world.clusterVersion }
+
 func (l *simLeader) Now() time.Time     { return l.world.getTime() }
 func (l *simLeader) DrawRandom() uint64 { return l.world.random.Uint64() }
 
@@ -169,7 +170,7 @@ func (l *simLeader) IsEpochEnded(epoch uint64) bool {
 }
 
 func (l *simLeader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome)) {
-	command.Version = clusterversion.Latest
+	command.Version = l.GetClusterVersion()
 	next := proposal{proto.CloneOf(command), done}
 	mayHavePayload := command.GetAccept() != nil || command.GetEnqueue() != nil || command.GetComplete() != nil
 	if mayHavePayload && l.world.faults.latePayload > 0 && l.world.drawChance(l.world.faults.latePayload) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -65,8 +66,11 @@ type world struct {
 	// queueShare is the probability that a submit is for the queue, with a delay below maxDelay.
 	queueShare float64
 	maxDelay   time.Duration
-	// callDepth is that of every request.
-	callDepth uint32
+	// callDepth and callerKind are those of every request.
+	callDepth  uint32
+	callerKind wire.CallerKind
+	// clusterVersion is the active one.
+	clusterVersion uint32
 	// minPlacedDepth is the lowest call depth that gets a slot.
 	minPlacedDepth uint32
 	// spaceShortages is keyed by function.
@@ -82,6 +86,8 @@ func newWorld(t testing.TB, config worldConfig, metrics *Metrics) *world {
 		random:        rand.New(rand.NewPCG(config.seed, 0)),
 		metrics:       metrics,
 		epochEndTimes: map[uint64]time.Duration{},
+
+		clusterVersion: clusterversion.Latest,
 	}
 	w.checker = newChecker(w)
 	w.drawRunTime = func() time.Duration { return w.drawDelay(100 * time.Millisecond) }
