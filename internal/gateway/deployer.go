@@ -131,5 +131,8 @@ func (d deployer) PreseedVersion(ctx context.Context, version *wire.Version) { d
 // NewReader implements lambdaapi.Spool.
 func (s *spool) NewReader() io.Reader { return s.newReader() }
 
+// GetByteCount implements lambdaapi.Spool.
+func (s *spool) GetByteCount() int64 { return s.byteCount }
+
 // Close implements lambdaapi.Spool.
 func (s *spool) Close() { s.close() }

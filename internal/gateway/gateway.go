@@ -92,9 +92,9 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		{"GET /v1/functions/{function}/invocations", auth.ReadLogs, withMemory(listingBytes, respond(http.StatusOK, g.listInvocations))},
 		{"GET /v1/functions/{function}/invocations/{id}", auth.Invoke, g.getInvocation},
 		{"GET /v1/functions/{function}/invocations/{id}/logs", auth.ReadLogs, withInvocationID(g.getLogs)},
-		{"GET /v1/functions/{function}/invocations/{id}/event", auth.Invoke, withInvocationID(withMemory(failedEventBytes, g.getFailedEvent))},
-		{"POST /v1/functions/{function}/invocations/{id}/replay", auth.Invoke, withMemory(failedEventBytes, g.replayInvocation)},
-		{"POST /v1/functions/{function}/invocations/{id}/cancel", auth.Invoke, withInvocationID(respond(http.StatusOK, g.cancelInvocation))},
+		{"GET /v1/functions/{function}/invocations/{id}/event", auth.ManageInvocations, withInvocationID(withMemory(failedEventBytes, g.getFailedEvent))},
+		{"POST /v1/functions/{function}/invocations/{id}/replay", auth.ManageInvocations, withMemory(failedEventBytes, g.replayInvocation)},
+		{"POST /v1/functions/{function}/invocations/{id}/cancel", auth.ManageInvocations, withInvocationID(respond(http.StatusOK, g.cancelInvocation))},
 		{"POST /v1/functions/{function}/cancel", auth.Deploy, g.withChangeID(respond(http.StatusOK, g.cancelQueue))},
 		{"PUT /v1/functions/{function}/paused", auth.Deploy, g.withChangeID(respond(http.StatusNoContent, g.setPaused))},
 		{"GET /v1/functions/{function}/logs", auth.ReadLogs, g.followLogs},
@@ -129,7 +129,7 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 	}
 	for _, route := range routes {
 		handle := config.Tokens.Require(route.permission, checkPathNames(route.handle))
-		if route.permission == auth.Invoke {
+		if route.permission == auth.Invoke || route.permission == auth.ManageInvocations {
 			handle = splitQualifier(handle)
 		}
 		if route.pattern == submitPattern {

@@ -88,8 +88,10 @@ func TestReplayWhoseClientDisconnectsIsSubmittedOnce(t *testing.T) {
 	transporttest.Start(t, endpoint.Serve, routes.Run)
 	require.NoError(t, routes.WaitReady(t.Context()))
 	g := &Gateway{Config: Config{Router: routes, Clock: &store.clock}, invoker: invoker.New(invoker.Config{Router: routes, Ledger: store, Clock: &store.clock})}
+	g.Tokens.Admin = []string{"admin"}
 	sendReplay := func(ctx context.Context) error {
 		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil)
+		request.Header.Set("Authorization", "Bearer admin")
 		request.SetPathValue("function", "checkout")
 		request.SetPathValue("id", "order-1")
 		return g.replayInvocation(httptest.NewRecorder(), request)

@@ -10,6 +10,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/frontend/auth"
 	"github.com/burst-runtime/burst/internal/frontend/invoker"
 	"github.com/burst-runtime/burst/internal/frontend/problem"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -57,6 +58,9 @@ func (g *Gateway) decideRequest(w http.ResponseWriter, r *http.Request, request 
 		return nil, invoker.DescribeUnconfirmed(w, request.ID, err)
 	}
 	defer request.Event.Release()
+	if err := g.Tokens.CheckRequest(r, auth.Invoke); err != nil {
+		return nil, err
+	}
 	request.Event.SetReadTime(w.Header())
 	outcome, err := g.invoker.Submit(r.Context(), request)
 	if err != nil {
@@ -88,6 +92,9 @@ func (g *Gateway) getLogs(w http.ResponseWriter, r *http.Request) error {
 	if state.Result == nil {
 		return problem.New(http.StatusConflict, "invocation %q has not finished; its logs are saved with its result", r.PathValue("id"))
 	}
+	if err := g.checkTokenAfterWait(r, auth.ReadLogs); err != nil {
+		return err
+	}
 	writeUserBytes(w, "text/plain; charset=utf-8", state.Result.LogTail)
 	return nil
 }
@@ -101,6 +108,10 @@ func (g *Gateway) readState(w http.ResponseWriter, r *http.Request) (*wire.Invoc
 	// A gateway without a lease may be cut off, so its client must try another.
 	state, err := g.invoker.GetWhile(r.Context(), r.PathValue("function"), id, wait, func() bool { return g.Lease.State().Valid })
 	return state, invoker.DescribeUnconfirmed(w, id, err)
+}
+
+func (g *Gateway) checkTokenAfterWait(r *http.Request, required auth.Permission) error {
+	return auth.RetryWhileStale(r.Context(), func() error { return g.Tokens.CheckRequest(r, required) })
 }
 
 // parseInvocationRequest checks id and returns the wait parameter.
@@ -130,6 +141,9 @@ func (g *Gateway) writeState(w http.ResponseWriter, r *http.Request, function, i
 		header.Set("Location", "/v1/functions/"+function+"/invocations/"+url.PathEscape(id))
 		writeJSON(w, http.StatusAccepted, api.Accepted{ID: id, Version: version})
 		return nil
+	}
+	if err := g.checkTokenAfterWait(r, auth.Invoke); err != nil {
+		return err
 	}
 	return invoker.DescribeUnconfirmed(w, id, g.invoker.WriteResult(r.Context(), w, invoker.DescribeResult(state), function, id, state))
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// Permission is a class of requests. All but Administer are scopes.
+// Permission is a class of requests. Invoke, ReadLogs and Deploy are scopes.
 type Permission string
 
 // The permissions.
@@ -22,6 +22,8 @@ const (
 	ReadLogs   Permission = api.ScopeLogs
 	Deploy     Permission = api.ScopeDeploy
 	Administer Permission = "administer"
+	// ManageInvocations cancels an invocation, and reads and replays its failed event. The scope of Invoke includes it, and Tokens.Invoke do not.
+	ManageInvocations Permission = "manage invocations"
 )
 
 // signingKeyPrefix precedes the secret in the first HMAC key of AWS Signature Version 4.
@@ -54,7 +56,9 @@ func (g Grant) Check(required Permission, function string) error {
 	case g.isAdmin, g.invokesAll && required == Invoke:
 		return nil
 	case g.invokesAll:
-		return problem.New(http.StatusForbidden, "this token may only invoke functions")
+		return problem.New(http.StatusForbidden, "this token may only invoke functions and read their results")
+	case required == ManageInvocations:
+		return g.Check(Invoke, function)
 	case required == Administer:
 		return problem.New(http.StatusForbidden, "this request needs the administrator's token")
 	case !slices.Contains(g.scoped.GetScopes(), string(required)):
@@ -86,6 +90,16 @@ func (t Tokens) GetGrant(token string) (Grant, error) {
 	}
 	list, err := t.Scoped.getList()
 	return Grant{scoped: list.byDigest[ComputeDigest(token)]}, err
+}
+
+// Renew returns what the token of grant allows now. A client decides how long its body and its wait take, so a request
+// looks its token up again after each of them.
+func (t Tokens) Renew(grant Grant) (Grant, error) {
+	if grant.scoped == nil {
+		return grant, nil
+	}
+	list, err := t.Scoped.getList()
+	return Grant{scoped: list.byDigest[[sha256.Size]byte(grant.scoped.Digest)]}, err
 }
 
 // GetBearerGrant is GetGrant for the bearer token of r.
@@ -143,13 +157,18 @@ func isListed(tokens []string, token string) bool {
 // path's {function} wildcard if the route has one.
 func (t Tokens) Require(required Permission, next problem.HandlerFunc) problem.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		grant, err := t.GetBearerGrant(r)
-		if err != nil {
-			return err
-		}
-		if err := grant.Check(required, r.PathValue("function")); err != nil {
+		if err := t.CheckRequest(r, required); err != nil {
 			return err
 		}
 		return next(w, r)
 	}
+}
+
+// CheckRequest makes the check of Require.
+func (t Tokens) CheckRequest(r *http.Request, required Permission) error {
+	grant, err := t.GetBearerGrant(r)
+	if err != nil {
+		return err
+	}
+	return grant.Check(required, r.PathValue("function"))
 }

@@ -21,6 +21,8 @@ const (
 	// allows for differences in clock rate.
 	PropagationDelay = listLifetime + listLifetime/20
 	refreshInterval  = 250 * time.Millisecond
+	// listWaitTimeout is as long as a request that may have run waits for its shard.
+	listWaitTimeout = 30 * time.Second
 )
 
 var errListStale = errors.New("this gateway cannot confirm its list of scoped tokens with the catalog or the shards; send the request again")
@@ -48,6 +50,16 @@ func (s *ScopedTokens) getList() (*tokenList, error) {
 		return list, nil
 	}
 	return &tokenList{}, errListStale
+}
+
+// RetryWhileStale repeats check while that fails for lack of a current list, as after a pause of the gateway. It is for a request whose
+// invocation has run, which a client without an ID would run again after an error.
+func RetryWhileStale(ctx context.Context, check func() error) error {
+	for startTime := time.Now(); ; {
+		if err := check(); !errors.Is(err, errListStale) || time.Since(startTime) > listWaitTimeout || !clock.Sleep(ctx, refreshInterval/10) {
+			return err
+		}
+	}
 }
 
 // Run keeps the copy current until ctx ends. fetch is wire.TokensClient.ListTokens.

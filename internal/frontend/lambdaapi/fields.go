@@ -1,9 +1,6 @@
 package lambdaapi
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"encoding/base64"
 	"encoding/json"
 	"maps"
 	"reflect"
@@ -58,33 +55,4 @@ func isEmpty(value any) bool {
 		return len(value) == 0
 	}
 	return value == nil || value == "" || value == false
-}
-
-// zipFile is a function's package.
-type zipFile struct {
-	Spool
-	// hash is Lambda's CodeSha256.
-	hash      string
-	byteCount int
-}
-
-// extractCode moves the members of Code to the top, as UpdateFunctionCode has them, and the zip file out of memory.
-func (c *call) extractCode() error {
-	var code fields
-	var content []byte
-	if err := c.fields.take(map[string]any{"Code": &code}); err != nil {
-		return err
-	}
-	maps.Copy(c.fields, code)
-	if err := c.fields.take(map[string]any{"ZipFile": &content}); err != nil || len(content) == 0 {
-		return err
-	}
-	if !bytes.HasPrefix(content, []byte("PK")) {
-		return newParameterError("ZipFile is not a zip file")
-	}
-	spool, err := c.Deployer.SpoolBody(c.w, bytes.NewReader(content))
-	if hash := sha256.Sum256(content); err == nil {
-		c.zip = &zipFile{Spool: spool, hash: base64.StdEncoding.EncodeToString(hash[:]), byteCount: len(content)}
-	}
-	return err
 }

@@ -122,7 +122,7 @@ func (c *call) newCodeEdit(image string, apply func(*api.DeploySpec) error) (edi
 			return err
 		}
 		if spec.Image, spec.Annotations[annotationImage] = image, image; c.zip != nil {
-			spec.Annotations[annotationCodeHash], spec.Annotations[annotationCodeBytes] = c.zip.hash, strconv.Itoa(c.zip.byteCount)
+			spec.Annotations[annotationCodeHash], spec.Annotations[annotationCodeBytes] = c.zip.hash, strconv.FormatInt(c.zip.byteCount, 10)
 		}
 		return nil
 	}

@@ -7,6 +7,7 @@
 package lambdaapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -83,8 +84,8 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set(headerRequestID, request.id)
 	options := invoker.EventOptions{Account: invoker.UnverifiedAccount}
 	if !isSigned {
-		grant, _ := findGrant(request) // A bearer token has been looked up already.
-		if err := checkGrant(grant, request); err != nil {
+		grant, err := findGrant(request)
+		if err := cmp.Or(err, checkGrant(grant, request)); err != nil {
 			return err
 		}
 		options.Account = request.function
@@ -122,6 +123,14 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if request.invocationType == typeRequestResponse {
+		if err := auth.RetryWhileStale(r.Context(), func() error {
+			renewed, err := h.Tokens.Renew(grant)
+			return cmp.Or(err, checkGrant(renewed, request))
+		}); err != nil {
+			return err
+		}
+	}
 	return h.writeOutcome(r.Context(), w, request, state)
 }
 
@@ -129,7 +138,7 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 // bearer token as the native API does.
 func (h *handler) parseCredentials(r *http.Request) (findGrant func(*invokeRequest) (auth.Grant, error), isSigned bool, err error) {
 	if grant, err := h.Tokens.GetBearerGrant(r); grant.IsValid() || err != nil {
-		return func(*invokeRequest) (auth.Grant, error) { return grant, nil }, false, err
+		return func(*invokeRequest) (auth.Grant, error) { return h.Tokens.Renew(grant) }, false, err
 	}
 	signature, err := parseSignature(r, time.Now())
 	if err != nil {

@@ -13,8 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/frontend/auth"
 	"github.com/burst-runtime/burst/internal/frontend/httplimit"
@@ -26,10 +24,9 @@ import (
 
 const (
 	// maxCodeRequestBytes is Lambda's limit, which fits a zip file of 50 MB in base64.
-	maxCodeRequestBytes  = 70_167_211
+	maxCodeRequestBytes = 70_167_211
+	// maxOtherRequestBytes also bounds a request with code, apart from its zip file.
 	maxOtherRequestBytes = 256 << 10
-	// maxDecodingCount bounds the requests with code that are in memory, each several times.
-	maxDecodingCount = 2
 )
 
 // Deployer is the gateway's path for changes, which the native API takes too.
@@ -49,6 +46,7 @@ type Deployer interface {
 // Spool is a temporary file.
 type Spool interface {
 	NewReader() io.Reader
+	GetByteCount() int64
 	Close()
 }
 
@@ -67,14 +65,9 @@ type Edit struct {
 	PullsImage bool
 }
 
-type manager struct {
-	Config
-	decoding *semaphore.Weighted
-}
-
 // call is one authorized request.
 type call struct {
-	*manager
+	*Config
 	w     http.ResponseWriter
 	r     *http.Request
 	ctx   context.Context
@@ -91,7 +84,6 @@ type call struct {
 
 func mountManagement(mux *http.ServeMux, config Config) {
 	const function, urlConfig = "/2015-03-31/functions/{name}", "/2021-10-31/functions/{name}/url"
-	m := &manager{Config: config, decoding: semaphore.NewWeighted(maxDecodingCount)}
 	for _, route := range []struct {
 		pattern string
 		status  int
@@ -127,7 +119,7 @@ func mountManagement(mux *http.ServeMux, config Config) {
 	} {
 		hasCode := route.pattern == "POST /2015-03-31/functions" || strings.HasSuffix(route.pattern, "/code")
 		mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) {
-			document, err := m.serve(w, r, hasCode, route.handle)
+			document, err := serveManagement(&config, w, r, hasCode, route.handle)
 			if err != nil {
 				problem.DiscardBody(w, r)
 				writeError(w, classifyManagementError(err))
@@ -162,8 +154,8 @@ func newParameterError(format string, arguments ...any) error {
 	return problem.New(http.StatusBadRequest, format, arguments...)
 }
 
-func (m *manager) serve(w http.ResponseWriter, r *http.Request, hasCode bool, handle func(*call) (any, error)) (_ any, err error) {
-	c := &call{manager: m, w: w, r: r, ctx: r.Context()}
+func serveManagement(config *Config, w http.ResponseWriter, r *http.Request, hasCode bool, handle func(*call) (any, error)) (_ any, err error) {
+	c := &call{Config: config, w: w, r: r, ctx: r.Context()}
 	if name := r.PathValue("name"); name != "" {
 		if c.function, c.qualifier, err = parseFunction(name, r.URL.Query().Get("Qualifier")); err != nil {
 			return nil, err
@@ -199,6 +191,8 @@ func (c *call) receive(hasCode bool) error {
 	payloadHash := [sha256.Size]byte(hasher.Sum(nil))
 	if claim != nil {
 		grant, err = claim.findGrant(c.r, &invokeRequest{function: c.function, payloadHash: payloadHash}, c.Tokens)
+	} else {
+		grant, err = c.Tokens.Renew(grant)
 	}
 	if err = cmp.Or(err, c.authorize(grant)); err != nil {
 		httplimit.RejectSignature(c.ctx)
@@ -208,16 +202,14 @@ func (c *call) receive(hasCode bool) error {
 	fmt.Fprint(hasher, c.r.Method, c.r.URL.RequestURI())
 	c.grant, c.requestHash = grant, hasher.Sum(nil)
 	if hasCode {
-		if err := c.decoding.Acquire(c.ctx, 1); err != nil {
-			return err
-		}
-		defer c.decoding.Release(1)
+		return c.decodeWithCode(body)
 	}
-	if err := json.NewDecoder(body.NewReader()).Decode(&c.fields); err != nil && !errors.Is(err, io.EOF) {
+	return c.decodeFields(body.NewReader())
+}
+
+func (c *call) decodeFields(source io.Reader) error {
+	if err := json.NewDecoder(source).Decode(&c.fields); err != nil && !errors.Is(err, io.EOF) {
 		return newParameterError("parse the request body as a JSON object: %.300v", err)
-	}
-	if hasCode {
-		return c.extractCode()
 	}
 	return nil
 }
@@ -237,6 +229,7 @@ func (c *call) authorize(grant auth.Grant) error {
 type memorySpool []byte
 
 func (s memorySpool) NewReader() io.Reader { return bytes.NewReader(s) }
+func (s memorySpool) GetByteCount() int64  { return int64(len(s)) }
 func (memorySpool) Close()                 {}
 
 func (c *call) readBody(hasCode bool, hasher io.Writer) (Spool, error) {

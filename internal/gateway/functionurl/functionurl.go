@@ -6,6 +6,7 @@
 package functionurl
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -189,6 +190,9 @@ func (x *exchange) invoke(ctx context.Context, id string) error {
 		return err
 	}
 	defer event.Release()
+	if err := x.checkAccessAgain(); err != nil {
+		return err
+	}
 	outcome, err := x.Invoker.Submit(ctx, invoker.Request{
 		Function: x.function, Qualifier: x.qualifier, ID: id, IsIDGenerated: x.getKey() == "", Event: event, CallerKind: x.getCallerKind(), Wait: api.MaxWait,
 	})
@@ -208,7 +212,20 @@ func (x *exchange) invoke(ctx context.Context, id string) error {
 	if outcome.Generation > x.current.Generation {
 		_ = x.refreshSettings() // after a failure, the result goes out with the earlier CORS settings
 	}
+	x.w.Header().Set(api.HeaderInvocationID, id)
+	if err := auth.RetryWhileStale(ctx, x.checkAccessAgain); err != nil {
+		return err
+	}
 	return x.writeResponse(id, outcome.InvocationState)
+}
+
+// checkAccessAgain fails if the request has a token that was valid for the function and has been revoked since.
+func (x *exchange) checkAccessAgain() error {
+	if x.getCallerKind() == wire.CallerKind_CALLER_KIND_ANONYMOUS_URL {
+		return nil
+	}
+	grant, err := x.Tokens.Renew(x.grant)
+	return cmp.Or(err, grant.Check(auth.Invoke, x.function))
 }
 
 // explainDenial returns the error for a request that the cached settings admitted and the shard did not.
