@@ -78,6 +78,8 @@ type Change struct {
 	// Set for a request without an ID that was delayed in its gateway: the earliest cluster time of its arrival. Every change
 	// that was requested after that is a later one.
 	ArrivalUnixNs int64 `protobuf:"varint,5,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
+	// Set with is_applied: as in EditOutcome.
+	PublishedNumber uint64 `protobuf:"varint,6,opt,name=published_number,json=publishedNumber,proto3" json:"published_number,omitempty"`
 	// For a client that cannot repeat an ID: requests of one token with the same key get the same ID. Cluster version 6.
 	RequestKey    []byte `protobuf:"bytes,100,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -145,6 +147,13 @@ func (x *Change) GetRequestedUnixNs() int64 {
 func (x *Change) GetArrivalUnixNs() int64 {
 	if x != nil {
 		return x.ArrivalUnixNs
+	}
+	return 0
+}
+
+func (x *Change) GetPublishedNumber() uint64 {
+	if x != nil {
+		return x.PublishedNumber
 	}
 	return 0
 }
@@ -327,7 +336,9 @@ type CommitDeployRequest struct {
 	// BuildResponse.upload_stores. The commit is Aborted if those that have left the stores may hold every copy of a chunk.
 	UploadStores []string `protobuf:"bytes,5,rep,name=upload_stores,json=uploadStores,proto3" json:"upload_stores,omitempty"`
 	// The commit is Aborted if the function exists. Cluster version 6.
-	IsCreation    bool `protobuf:"varint,100,opt,name=is_creation,json=isCreation,proto3" json:"is_creation,omitempty"`
+	IsCreation bool `protobuf:"varint,100,opt,name=is_creation,json=isCreation,proto3" json:"is_creation,omitempty"`
+	// Applied with the version, or not at all. Cluster version 8.
+	Labels        *LabelChange `protobuf:"bytes,6,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +415,13 @@ func (x *CommitDeployRequest) GetIsCreation() bool {
 	return false
 }
 
+func (x *CommitDeployRequest) GetLabels() *LabelChange {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 type VersionKey struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
@@ -471,6 +489,8 @@ type VersionList struct {
 	// As in CatalogFunction, in a list of one function's versions.
 	PreviousConfig *FunctionConfig `protobuf:"bytes,2,opt,name=previous_config,json=previousConfig,proto3" json:"previous_config,omitempty"`
 	Labels         *FunctionLabels `protobuf:"bytes,100,opt,name=labels,proto3" json:"labels,omitempty"`
+	// Identifies everything else in a list of one function's versions.
+	Revision []byte `protobuf:"bytes,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// By function, without their versions.
 	Routings      map[string]*FunctionRouting `protobuf:"bytes,80,rep,name=routings,proto3" json:"routings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -524,6 +544,13 @@ func (x *VersionList) GetPreviousConfig() *FunctionConfig {
 func (x *VersionList) GetLabels() *FunctionLabels {
 	if x != nil {
 		return x.Labels
+	}
+	return nil
+}
+
+func (x *VersionList) GetRevision() []byte {
+	if x != nil {
+		return x.Revision
 	}
 	return nil
 }
@@ -666,6 +693,184 @@ func (x *LabelChange) GetPublishedManifest() []byte {
 	return nil
 }
 
+// FunctionEdit is what a gateway has derived from one request and one VersionList. All its parts are applied, or none. The
+// tries of one change may have different parts, because each reads the function again. Cluster version 8.
+type FunctionEdit struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	// Equal for all tries of one change.
+	RequestHash []byte `protobuf:"bytes,2,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	// VersionList.revision. If the function has another one, the change stays open.
+	Revision []byte `protobuf:"bytes,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Set in place of the revision and the parts.
+	Refusal *Refusal `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Replaces that of the current version, which keeps its snapshot.
+	Config *FunctionConfig `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
+	// With config, only set_paused.
+	Routing *RoutingChange `protobuf:"bytes,6,opt,name=routing,proto3" json:"routing,omitempty"`
+	Labels  *LabelChange   `protobuf:"bytes,7,opt,name=labels,proto3" json:"labels,omitempty"`
+	// Saved for every later try.
+	Answer        []byte `protobuf:"bytes,8,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FunctionEdit) Reset() {
+	*x = FunctionEdit{}
+	mi := &file_catalog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FunctionEdit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FunctionEdit) ProtoMessage() {}
+
+func (x *FunctionEdit) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FunctionEdit.ProtoReflect.Descriptor instead.
+func (*FunctionEdit) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FunctionEdit) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *FunctionEdit) GetRequestHash() []byte {
+	if x != nil {
+		return x.RequestHash
+	}
+	return nil
+}
+
+func (x *FunctionEdit) GetRevision() []byte {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
+func (x *FunctionEdit) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *FunctionEdit) GetConfig() *FunctionConfig {
+	if x != nil {
+		return x.Config
+	}
+	return nil
+}
+
+func (x *FunctionEdit) GetRouting() *RoutingChange {
+	if x != nil {
+		return x.Routing
+	}
+	return nil
+}
+
+func (x *FunctionEdit) GetLabels() *LabelChange {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *FunctionEdit) GetAnswer() []byte {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+type EditOutcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revision was not current, and nothing has happened.
+	IsStale bool   `protobuf:"varint,1,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
+	Answer  []byte `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	// Those of LabelChange.published_manifest.
+	Version         *Version `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	PublishedNumber uint64   `protobuf:"varint,4,opt,name=published_number,json=publishedNumber,proto3" json:"published_number,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *EditOutcome) Reset() {
+	*x = EditOutcome{}
+	mi := &file_catalog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EditOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EditOutcome) ProtoMessage() {}
+
+func (x *EditOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EditOutcome.ProtoReflect.Descriptor instead.
+func (*EditOutcome) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *EditOutcome) GetIsStale() bool {
+	if x != nil {
+		return x.IsStale
+	}
+	return false
+}
+
+func (x *EditOutcome) GetAnswer() []byte {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *EditOutcome) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *EditOutcome) GetPublishedNumber() uint64 {
+	if x != nil {
+		return x.PublishedNumber
+	}
+	return 0
+}
+
 // AddWorkingSetRequest appears in logs of cluster version 1, whose hosts learned working sets from traffic.
 type AddWorkingSetRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -680,7 +885,7 @@ type AddWorkingSetRequest struct {
 
 func (x *AddWorkingSetRequest) Reset() {
 	*x = AddWorkingSetRequest{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +897,7 @@ func (x *AddWorkingSetRequest) String() string {
 func (*AddWorkingSetRequest) ProtoMessage() {}
 
 func (x *AddWorkingSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +910,7 @@ func (x *AddWorkingSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWorkingSetRequest.ProtoReflect.Descriptor instead.
 func (*AddWorkingSetRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AddWorkingSetRequest) GetKey() *VersionKey {
@@ -748,7 +953,7 @@ type Roots struct {
 
 func (x *Roots) Reset() {
 	*x = Roots{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +965,7 @@ func (x *Roots) String() string {
 func (*Roots) ProtoMessage() {}
 
 func (x *Roots) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +978,7 @@ func (x *Roots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roots.ProtoReflect.Descriptor instead.
 func (*Roots) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Roots) GetVersions() []*Version {
@@ -802,7 +1007,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +1019,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +1032,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetDrainingRequest) GetName() string {
@@ -866,7 +1071,7 @@ type PrewarmRequest struct {
 
 func (x *PrewarmRequest) Reset() {
 	*x = PrewarmRequest{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1083,7 @@ func (x *PrewarmRequest) String() string {
 func (*PrewarmRequest) ProtoMessage() {}
 
 func (x *PrewarmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1096,7 @@ func (x *PrewarmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmRequest.ProtoReflect.Descriptor instead.
 func (*PrewarmRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PrewarmRequest) GetFunction() string {
@@ -934,7 +1139,7 @@ type PrewarmResponse struct {
 
 func (x *PrewarmResponse) Reset() {
 	*x = PrewarmResponse{}
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1151,7 @@ func (x *PrewarmResponse) String() string {
 func (*PrewarmResponse) ProtoMessage() {}
 
 func (x *PrewarmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1164,7 @@ func (x *PrewarmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmResponse.ProtoReflect.Descriptor instead.
 func (*PrewarmResponse) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PrewarmResponse) GetScheduled() bool {
@@ -992,14 +1197,15 @@ const file_catalog_proto_rawDesc = "" +
 	"\tsequences\x18\x01 \x03(\v2*.burst.v1.FunctionSequences.SequencesEntryR\tsequences\x1a<\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc7\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf2\x01\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\x04R\atokenId\x12\x1d\n" +
 	"\n" +
 	"is_applied\x18\x03 \x01(\bR\tisApplied\x12*\n" +
 	"\x11requested_unix_ns\x18\x04 \x01(\x03R\x0frequestedUnixNs\x12&\n" +
-	"\x0farrival_unix_ns\x18\x05 \x01(\x03R\rarrivalUnixNs\x12\x1f\n" +
+	"\x0farrival_unix_ns\x18\x05 \x01(\x03R\rarrivalUnixNs\x12)\n" +
+	"\x10published_number\x18\x06 \x01(\x04R\x0fpublishedNumber\x12\x1f\n" +
 	"\vrequest_key\x18d \x01(\fR\n" +
 	"requestKey\"7\n" +
 	"\aRefusal\x12\x12\n" +
@@ -1010,7 +1216,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\frequest_hash\x18\x02 \x01(\fR\vrequestHash\"\\\n" +
 	"\fDeployIntent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
-	"\x10deployed_version\x18\x02 \x01(\v2\x11.burst.v1.VersionR\x0fdeployedVersion\"\xf3\x01\n" +
+	"\x10deployed_version\x18\x02 \x01(\v2\x11.burst.v1.VersionR\x0fdeployedVersion\"\xa2\x02\n" +
 	"\x13CommitDeployRequest\x12\x1b\n" +
 	"\tintent_id\x18\x01 \x01(\x04R\bintentId\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12#\n" +
@@ -1018,16 +1224,18 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0fbase_generation\x18\x04 \x01(\x04R\x0ebaseGeneration\x12#\n" +
 	"\rupload_stores\x18\x05 \x03(\tR\fuploadStores\x12\x1f\n" +
 	"\vis_creation\x18d \x01(\bR\n" +
-	"isCreation\"q\n" +
+	"isCreation\x12-\n" +
+	"\x06labels\x18\x06 \x01(\v2\x15.burst.v1.LabelChangeR\x06labels\"q\n" +
 	"\n" +
 	"VersionKey\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12+\n" +
-	"\x11replaced_manifest\x18\b \x01(\fR\x10replacedManifest\"\xca\x02\n" +
+	"\x11replaced_manifest\x18\b \x01(\fR\x10replacedManifest\"\xe6\x02\n" +
 	"\vVersionList\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12A\n" +
 	"\x0fprevious_config\x18\x02 \x01(\v2\x18.burst.v1.FunctionConfigR\x0epreviousConfig\x120\n" +
-	"\x06labels\x18d \x01(\v2\x18.burst.v1.FunctionLabelsR\x06labels\x12?\n" +
+	"\x06labels\x18d \x01(\v2\x18.burst.v1.FunctionLabelsR\x06labels\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\fR\brevision\x12?\n" +
 	"\broutings\x18P \x03(\v2#.burst.v1.VersionList.RoutingsEntryR\broutings\x1aV\n" +
 	"\rRoutingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
@@ -1050,7 +1258,21 @@ const file_catalog_proto_rawDesc = "" +
 	"\x12published_manifest\x18\x04 \x01(\fR\x11publishedManifest\x1a6\n" +
 	"\bSetEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa3\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc2\x02\n" +
+	"\fFunctionEdit\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12!\n" +
+	"\frequest_hash\x18\x02 \x01(\fR\vrequestHash\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\fR\brevision\x12+\n" +
+	"\arefusal\x18\x04 \x01(\v2\x11.burst.v1.RefusalR\arefusal\x120\n" +
+	"\x06config\x18\x05 \x01(\v2\x18.burst.v1.FunctionConfigR\x06config\x121\n" +
+	"\arouting\x18\x06 \x01(\v2\x17.burst.v1.RoutingChangeR\arouting\x12-\n" +
+	"\x06labels\x18\a \x01(\v2\x15.burst.v1.LabelChangeR\x06labels\x12\x16\n" +
+	"\x06answer\x18\b \x01(\fR\x06answer\"\x98\x01\n" +
+	"\vEditOutcome\x12\x19\n" +
+	"\bis_stale\x18\x01 \x01(\bR\aisStale\x12\x16\n" +
+	"\x06answer\x18\x02 \x01(\fR\x06answer\x12+\n" +
+	"\aversion\x18\x03 \x01(\v2\x11.burst.v1.VersionR\aversion\x12)\n" +
+	"\x10published_number\x18\x04 \x01(\x04R\x0fpublishedNumber\"\xa3\x01\n" +
 	"\x14AddWorkingSetRequest\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.burst.v1.VersionKeyR\x03key\x12\x1f\n" +
 	"\vworking_set\x18\x02 \x01(\fR\n" +
@@ -1076,7 +1298,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\tscheduled\x18\x01 \x01(\bR\tscheduled\x12#\n" +
 	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x03 \x01(\rR\thostCount2\xbe\b\n" +
+	"host_count\x18\x03 \x01(\rR\thostCount2\xfd\b\n" +
 	"\aCatalog\x121\n" +
 	"\vBeginChange\x12\x10.burst.v1.Change\x1a\x10.burst.v1.Change\x123\n" +
 	"\fRefuseChange\x12\x11.burst.v1.Refusal\x1a\x10.burst.v1.Change\x12C\n" +
@@ -1092,7 +1314,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"GetVersion\x12\x14.burst.v1.VersionKey\x1a\x11.burst.v1.Version\x12;\n" +
 	"\fListVersions\x12\x14.burst.v1.VersionKey\x1a\x15.burst.v1.VersionList\x126\n" +
-	"\fChangeLabels\x12\x15.burst.v1.LabelChange\x1a\x0f.burst.v1.Empty\x126\n" +
+	"\fChangeLabels\x12\x15.burst.v1.LabelChange\x1a\x0f.burst.v1.Empty\x12=\n" +
+	"\fEditFunction\x12\x16.burst.v1.FunctionEdit\x1a\x15.burst.v1.EditOutcome\x126\n" +
 	"\fListRuntimes\x12\x0f.burst.v1.Empty\x1a\x15.burst.v1.VersionList\x12-\n" +
 	"\tListRoots\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Roots\x12<\n" +
 	"\vSetDraining\x12\x1c.burst.v1.SetDrainingRequest\x1a\x0f.burst.v1.Empty\x12>\n" +
@@ -1110,7 +1333,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_catalog_proto_goTypes = []any{
 	(*FunctionSequences)(nil),    // 0: burst.v1.FunctionSequences
 	(*Change)(nil),               // 1: burst.v1.Change
@@ -1122,80 +1345,90 @@ var file_catalog_proto_goTypes = []any{
 	(*VersionList)(nil),          // 7: burst.v1.VersionList
 	(*FunctionLabels)(nil),       // 8: burst.v1.FunctionLabels
 	(*LabelChange)(nil),          // 9: burst.v1.LabelChange
-	(*AddWorkingSetRequest)(nil), // 10: burst.v1.AddWorkingSetRequest
-	(*Roots)(nil),                // 11: burst.v1.Roots
-	(*SetDrainingRequest)(nil),   // 12: burst.v1.SetDrainingRequest
-	(*PrewarmRequest)(nil),       // 13: burst.v1.PrewarmRequest
-	(*PrewarmResponse)(nil),      // 14: burst.v1.PrewarmResponse
-	nil,                          // 15: burst.v1.FunctionSequences.SequencesEntry
-	nil,                          // 16: burst.v1.VersionList.RoutingsEntry
-	nil,                          // 17: burst.v1.FunctionLabels.ValuesEntry
-	nil,                          // 18: burst.v1.FunctionLabels.PublishedManifestsEntry
-	nil,                          // 19: burst.v1.LabelChange.SetEntry
-	(*Version)(nil),              // 20: burst.v1.Version
-	(*FunctionConfig)(nil),       // 21: burst.v1.FunctionConfig
-	(*FunctionRouting)(nil),      // 22: burst.v1.FunctionRouting
-	(*RoutingChange)(nil),        // 23: burst.v1.RoutingChange
-	(*CancelRequest)(nil),        // 24: burst.v1.CancelRequest
-	(*Empty)(nil),                // 25: burst.v1.Empty
-	(*CancelResponse)(nil),       // 26: burst.v1.CancelResponse
-	(*SetFunctionRequest)(nil),   // 27: burst.v1.SetFunctionRequest
+	(*FunctionEdit)(nil),         // 10: burst.v1.FunctionEdit
+	(*EditOutcome)(nil),          // 11: burst.v1.EditOutcome
+	(*AddWorkingSetRequest)(nil), // 12: burst.v1.AddWorkingSetRequest
+	(*Roots)(nil),                // 13: burst.v1.Roots
+	(*SetDrainingRequest)(nil),   // 14: burst.v1.SetDrainingRequest
+	(*PrewarmRequest)(nil),       // 15: burst.v1.PrewarmRequest
+	(*PrewarmResponse)(nil),      // 16: burst.v1.PrewarmResponse
+	nil,                          // 17: burst.v1.FunctionSequences.SequencesEntry
+	nil,                          // 18: burst.v1.VersionList.RoutingsEntry
+	nil,                          // 19: burst.v1.FunctionLabels.ValuesEntry
+	nil,                          // 20: burst.v1.FunctionLabels.PublishedManifestsEntry
+	nil,                          // 21: burst.v1.LabelChange.SetEntry
+	(*Version)(nil),              // 22: burst.v1.Version
+	(*FunctionConfig)(nil),       // 23: burst.v1.FunctionConfig
+	(*RoutingChange)(nil),        // 24: burst.v1.RoutingChange
+	(*FunctionRouting)(nil),      // 25: burst.v1.FunctionRouting
+	(*CancelRequest)(nil),        // 26: burst.v1.CancelRequest
+	(*Empty)(nil),                // 27: burst.v1.Empty
+	(*CancelResponse)(nil),       // 28: burst.v1.CancelResponse
+	(*SetFunctionRequest)(nil),   // 29: burst.v1.SetFunctionRequest
 }
 var file_catalog_proto_depIdxs = []int32{
-	15, // 0: burst.v1.FunctionSequences.sequences:type_name -> burst.v1.FunctionSequences.SequencesEntry
-	20, // 1: burst.v1.DeployIntent.deployed_version:type_name -> burst.v1.Version
-	20, // 2: burst.v1.CommitDeployRequest.version:type_name -> burst.v1.Version
-	20, // 3: burst.v1.VersionList.versions:type_name -> burst.v1.Version
-	21, // 4: burst.v1.VersionList.previous_config:type_name -> burst.v1.FunctionConfig
-	8,  // 5: burst.v1.VersionList.labels:type_name -> burst.v1.FunctionLabels
-	16, // 6: burst.v1.VersionList.routings:type_name -> burst.v1.VersionList.RoutingsEntry
-	17, // 7: burst.v1.FunctionLabels.values:type_name -> burst.v1.FunctionLabels.ValuesEntry
-	18, // 8: burst.v1.FunctionLabels.published_manifests:type_name -> burst.v1.FunctionLabels.PublishedManifestsEntry
-	19, // 9: burst.v1.LabelChange.set:type_name -> burst.v1.LabelChange.SetEntry
-	6,  // 10: burst.v1.AddWorkingSetRequest.key:type_name -> burst.v1.VersionKey
-	20, // 11: burst.v1.Roots.versions:type_name -> burst.v1.Version
-	22, // 12: burst.v1.VersionList.RoutingsEntry.value:type_name -> burst.v1.FunctionRouting
-	1,  // 13: burst.v1.Catalog.BeginChange:input_type -> burst.v1.Change
-	2,  // 14: burst.v1.Catalog.RefuseChange:input_type -> burst.v1.Refusal
-	3,  // 15: burst.v1.Catalog.BeginDeploy:input_type -> burst.v1.BeginDeployRequest
-	5,  // 16: burst.v1.Catalog.CommitDeploy:input_type -> burst.v1.CommitDeployRequest
-	4,  // 17: burst.v1.Catalog.AbortDeploy:input_type -> burst.v1.DeployIntent
-	4,  // 18: burst.v1.Catalog.RenewIntent:input_type -> burst.v1.DeployIntent
-	6,  // 19: burst.v1.Catalog.Rollback:input_type -> burst.v1.VersionKey
-	6,  // 20: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
-	23, // 21: burst.v1.Catalog.ChangeRouting:input_type -> burst.v1.RoutingChange
-	24, // 22: burst.v1.Catalog.CancelQueue:input_type -> burst.v1.CancelRequest
-	0,  // 23: burst.v1.Catalog.ListFunctionDifferences:input_type -> burst.v1.FunctionSequences
-	6,  // 24: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
-	6,  // 25: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
-	9,  // 26: burst.v1.Catalog.ChangeLabels:input_type -> burst.v1.LabelChange
-	25, // 27: burst.v1.Catalog.ListRuntimes:input_type -> burst.v1.Empty
-	25, // 28: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
-	12, // 29: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
-	13, // 30: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
-	1,  // 31: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
-	1,  // 32: burst.v1.Catalog.RefuseChange:output_type -> burst.v1.Change
-	4,  // 33: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
-	20, // 34: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
-	25, // 35: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
-	25, // 36: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
-	20, // 37: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
-	25, // 38: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
-	20, // 39: burst.v1.Catalog.ChangeRouting:output_type -> burst.v1.Version
-	26, // 40: burst.v1.Catalog.CancelQueue:output_type -> burst.v1.CancelResponse
-	27, // 41: burst.v1.Catalog.ListFunctionDifferences:output_type -> burst.v1.SetFunctionRequest
-	20, // 42: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
-	7,  // 43: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
-	25, // 44: burst.v1.Catalog.ChangeLabels:output_type -> burst.v1.Empty
-	7,  // 45: burst.v1.Catalog.ListRuntimes:output_type -> burst.v1.VersionList
-	11, // 46: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
-	25, // 47: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
-	14, // 48: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
-	31, // [31:49] is the sub-list for method output_type
-	13, // [13:31] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	17, // 0: burst.v1.FunctionSequences.sequences:type_name -> burst.v1.FunctionSequences.SequencesEntry
+	22, // 1: burst.v1.DeployIntent.deployed_version:type_name -> burst.v1.Version
+	22, // 2: burst.v1.CommitDeployRequest.version:type_name -> burst.v1.Version
+	9,  // 3: burst.v1.CommitDeployRequest.labels:type_name -> burst.v1.LabelChange
+	22, // 4: burst.v1.VersionList.versions:type_name -> burst.v1.Version
+	23, // 5: burst.v1.VersionList.previous_config:type_name -> burst.v1.FunctionConfig
+	8,  // 6: burst.v1.VersionList.labels:type_name -> burst.v1.FunctionLabels
+	18, // 7: burst.v1.VersionList.routings:type_name -> burst.v1.VersionList.RoutingsEntry
+	19, // 8: burst.v1.FunctionLabels.values:type_name -> burst.v1.FunctionLabels.ValuesEntry
+	20, // 9: burst.v1.FunctionLabels.published_manifests:type_name -> burst.v1.FunctionLabels.PublishedManifestsEntry
+	21, // 10: burst.v1.LabelChange.set:type_name -> burst.v1.LabelChange.SetEntry
+	2,  // 11: burst.v1.FunctionEdit.refusal:type_name -> burst.v1.Refusal
+	23, // 12: burst.v1.FunctionEdit.config:type_name -> burst.v1.FunctionConfig
+	24, // 13: burst.v1.FunctionEdit.routing:type_name -> burst.v1.RoutingChange
+	9,  // 14: burst.v1.FunctionEdit.labels:type_name -> burst.v1.LabelChange
+	22, // 15: burst.v1.EditOutcome.version:type_name -> burst.v1.Version
+	6,  // 16: burst.v1.AddWorkingSetRequest.key:type_name -> burst.v1.VersionKey
+	22, // 17: burst.v1.Roots.versions:type_name -> burst.v1.Version
+	25, // 18: burst.v1.VersionList.RoutingsEntry.value:type_name -> burst.v1.FunctionRouting
+	1,  // 19: burst.v1.Catalog.BeginChange:input_type -> burst.v1.Change
+	2,  // 20: burst.v1.Catalog.RefuseChange:input_type -> burst.v1.Refusal
+	3,  // 21: burst.v1.Catalog.BeginDeploy:input_type -> burst.v1.BeginDeployRequest
+	5,  // 22: burst.v1.Catalog.CommitDeploy:input_type -> burst.v1.CommitDeployRequest
+	4,  // 23: burst.v1.Catalog.AbortDeploy:input_type -> burst.v1.DeployIntent
+	4,  // 24: burst.v1.Catalog.RenewIntent:input_type -> burst.v1.DeployIntent
+	6,  // 25: burst.v1.Catalog.Rollback:input_type -> burst.v1.VersionKey
+	6,  // 26: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
+	24, // 27: burst.v1.Catalog.ChangeRouting:input_type -> burst.v1.RoutingChange
+	26, // 28: burst.v1.Catalog.CancelQueue:input_type -> burst.v1.CancelRequest
+	0,  // 29: burst.v1.Catalog.ListFunctionDifferences:input_type -> burst.v1.FunctionSequences
+	6,  // 30: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
+	6,  // 31: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
+	9,  // 32: burst.v1.Catalog.ChangeLabels:input_type -> burst.v1.LabelChange
+	10, // 33: burst.v1.Catalog.EditFunction:input_type -> burst.v1.FunctionEdit
+	27, // 34: burst.v1.Catalog.ListRuntimes:input_type -> burst.v1.Empty
+	27, // 35: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
+	14, // 36: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
+	15, // 37: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
+	1,  // 38: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
+	1,  // 39: burst.v1.Catalog.RefuseChange:output_type -> burst.v1.Change
+	4,  // 40: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
+	22, // 41: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
+	27, // 42: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
+	27, // 43: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
+	22, // 44: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
+	27, // 45: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
+	22, // 46: burst.v1.Catalog.ChangeRouting:output_type -> burst.v1.Version
+	28, // 47: burst.v1.Catalog.CancelQueue:output_type -> burst.v1.CancelResponse
+	29, // 48: burst.v1.Catalog.ListFunctionDifferences:output_type -> burst.v1.SetFunctionRequest
+	22, // 49: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
+	7,  // 50: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
+	27, // 51: burst.v1.Catalog.ChangeLabels:output_type -> burst.v1.Empty
+	11, // 52: burst.v1.Catalog.EditFunction:output_type -> burst.v1.EditOutcome
+	7,  // 53: burst.v1.Catalog.ListRuntimes:output_type -> burst.v1.VersionList
+	13, // 54: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
+	27, // 55: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
+	16, // 56: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
+	38, // [38:57] is the sub-list for method output_type
+	19, // [19:38] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -1213,7 +1446,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,6 +33,7 @@ const (
 	Catalog_GetVersion_FullMethodName              = "/burst.v1.Catalog/GetVersion"
 	Catalog_ListVersions_FullMethodName            = "/burst.v1.Catalog/ListVersions"
 	Catalog_ChangeLabels_FullMethodName            = "/burst.v1.Catalog/ChangeLabels"
+	Catalog_EditFunction_FullMethodName            = "/burst.v1.Catalog/EditFunction"
 	Catalog_ListRuntimes_FullMethodName            = "/burst.v1.Catalog/ListRuntimes"
 	Catalog_ListRoots_FullMethodName               = "/burst.v1.Catalog/ListRoots"
 	Catalog_SetDraining_FullMethodName             = "/burst.v1.Catalog/SetDraining"
@@ -77,6 +78,8 @@ type CatalogClient interface {
 	ListVersions(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*VersionList, error)
 	// ChangeLabels is an administrative change.
 	ChangeLabels(ctx context.Context, in *LabelChange, opts ...grpc.CallOption) (*Empty, error)
+	// EditFunction is an administrative change, and returns when every shard has it. Since cluster version 8.
+	EditFunction(ctx context.Context, in *FunctionEdit, opts ...grpc.CallOption) (*EditOutcome, error)
 	// ListRuntimes returns the runtimes in the order of their names. A runtime is deployed and deleted under its key; see runtimes.go.
 	ListRuntimes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*VersionList, error)
 	// ListRoots returns what chunk collection must keep.
@@ -244,6 +247,16 @@ func (c *catalogClient) ChangeLabels(ctx context.Context, in *LabelChange, opts 
 	return out, nil
 }
 
+func (c *catalogClient) EditFunction(ctx context.Context, in *FunctionEdit, opts ...grpc.CallOption) (*EditOutcome, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EditOutcome)
+	err := c.cc.Invoke(ctx, Catalog_EditFunction_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogClient) ListRuntimes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*VersionList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(VersionList)
@@ -322,6 +335,8 @@ type CatalogServer interface {
 	ListVersions(context.Context, *VersionKey) (*VersionList, error)
 	// ChangeLabels is an administrative change.
 	ChangeLabels(context.Context, *LabelChange) (*Empty, error)
+	// EditFunction is an administrative change, and returns when every shard has it. Since cluster version 8.
+	EditFunction(context.Context, *FunctionEdit) (*EditOutcome, error)
 	// ListRuntimes returns the runtimes in the order of their names. A runtime is deployed and deleted under its key; see runtimes.go.
 	ListRuntimes(context.Context, *Empty) (*VersionList, error)
 	// ListRoots returns what chunk collection must keep.
@@ -381,6 +396,9 @@ func (UnimplementedCatalogServer) ListVersions(context.Context, *VersionKey) (*V
 }
 func (UnimplementedCatalogServer) ChangeLabels(context.Context, *LabelChange) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeLabels not implemented")
+}
+func (UnimplementedCatalogServer) EditFunction(context.Context, *FunctionEdit) (*EditOutcome, error) {
+	return nil, status.Error(codes.Unimplemented, "method EditFunction not implemented")
 }
 func (UnimplementedCatalogServer) ListRuntimes(context.Context, *Empty) (*VersionList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRuntimes not implemented")
@@ -660,6 +678,24 @@ func _Catalog_ChangeLabels_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_EditFunction_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FunctionEdit)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).EditFunction(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_EditFunction_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).EditFunction(ctx, req.(*FunctionEdit))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Catalog_ListRuntimes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -790,6 +826,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeLabels",
 			Handler:    _Catalog_ChangeLabels_Handler,
+		},
+		{
+			MethodName: "EditFunction",
+			Handler:    _Catalog_EditFunction_Handler,
 		},
 		{
 			MethodName: "ListRuntimes",

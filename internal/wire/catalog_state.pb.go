@@ -66,6 +66,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_ForgetHostsAbsentBefore
 	//	*CatalogCommand_FinishDrain
 	//	*CatalogCommand_CancelQueue_
+	//	*CatalogCommand_EditFunction
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -424,6 +425,15 @@ func (x *CatalogCommand) GetCancelQueue() *CatalogCommand_CancelQueue {
 	return nil
 }
 
+func (x *CatalogCommand) GetEditFunction() *FunctionEdit {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_EditFunction); ok {
+			return x.EditFunction
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -573,6 +583,11 @@ type CatalogCommand_CancelQueue_ struct {
 	CancelQueue *CatalogCommand_CancelQueue `protobuf:"bytes,103,opt,name=cancel_queue,json=cancelQueue,proto3,oneof"`
 }
 
+type CatalogCommand_EditFunction struct {
+	// Cluster version 8.
+	EditFunction *FunctionEdit `protobuf:"bytes,121,opt,name=edit_function,json=editFunction,proto3,oneof"`
+}
+
 func (*CatalogCommand_Register_) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_EndEpochs_) isCatalogCommand_Operation() {}
@@ -636,6 +651,8 @@ func (*CatalogCommand_ForgetHostsAbsentBefore) isCatalogCommand_Operation() {}
 func (*CatalogCommand_FinishDrain) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_CancelQueue_) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_EditFunction) isCatalogCommand_Operation() {}
 
 type CatalogCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1070,6 +1087,9 @@ type CatalogChange struct {
 	RequestHash []byte `protobuf:"bytes,7,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
 	// As in Change.
 	RequestedUnixNs int64 `protobuf:"varint,8,opt,name=requested_unix_ns,json=requestedUnixNs,proto3" json:"requested_unix_ns,omitempty"`
+	// As in EditOutcome. Cluster version 8.
+	Answer          []byte `protobuf:"bytes,20,opt,name=answer,proto3" json:"answer,omitempty"`
+	PublishedNumber uint64 `protobuf:"varint,21,opt,name=published_number,json=publishedNumber,proto3" json:"published_number,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1156,6 +1176,20 @@ func (x *CatalogChange) GetRequestHash() []byte {
 func (x *CatalogChange) GetRequestedUnixNs() int64 {
 	if x != nil {
 		return x.RequestedUnixNs
+	}
+	return 0
+}
+
+func (x *CatalogChange) GetAnswer() []byte {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *CatalogChange) GetPublishedNumber() uint64 {
+	if x != nil {
+		return x.PublishedNumber
 	}
 	return 0
 }
@@ -1505,7 +1539,7 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\rrouting.proto\x1a\ftokens.proto\"\xce\x15\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\rrouting.proto\x1a\ftokens.proto\"\x8d\x16\n" +
 	"\x0eCatalogCommand\x12\x18\n" +
 	"\aversion\x18\x13 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
@@ -1547,7 +1581,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"beginLeave\x12=\n" +
 	"\x1aforget_hosts_absent_before\x18e \x01(\x03H\x00R\x17forgetHostsAbsentBefore\x12A\n" +
 	"\ffinish_drain\x18f \x01(\v2\x1c.burst.v1.FinishDrainRequestH\x00R\vfinishDrain\x12I\n" +
-	"\fcancel_queue\x18g \x01(\v2$.burst.v1.CatalogCommand.CancelQueueH\x00R\vcancelQueue\x1a\x7f\n" +
+	"\fcancel_queue\x18g \x01(\v2$.burst.v1.CatalogCommand.CancelQueueH\x00R\vcancelQueue\x12=\n" +
+	"\redit_function\x18y \x01(\v2\x16.burst.v1.FunctionEditH\x00R\feditFunction\x1a\x7f\n" +
 	"\bRegister\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.burst.v1.RegisterRequestR\arequest\x12\x1b\n" +
 	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x12!\n" +
@@ -1611,7 +1646,7 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x11committed_version\x18\x03 \x01(\v2\x11.burst.v1.VersionR\x10committedVersion\x12\x1b\n" +
 	"\tchange_id\x18\x04 \x01(\x04R\bchangeId\x12!\n" +
 	"\frequest_hash\x18\x05 \x01(\fR\vrequestHash\x12<\n" +
-	"\x10retired_runtimes\x18d \x03(\v2\x11.burst.v1.VersionR\x0fretiredRuntimes\"\xb4\x02\n" +
+	"\x10retired_runtimes\x18d \x03(\v2\x11.burst.v1.VersionR\x0fretiredRuntimes\"\xf7\x02\n" +
 	"\rCatalogChange\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12'\n" +
 	"\x0ffenced_subjects\x18\x02 \x03(\tR\x0efencedSubjects\x12\x1d\n" +
@@ -1621,7 +1656,9 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12!\n" +
 	"\fis_scheduled\x18\x06 \x01(\bR\visScheduled\x12!\n" +
 	"\frequest_hash\x18\a \x01(\fR\vrequestHash\x12*\n" +
-	"\x11requested_unix_ns\x18\b \x01(\x03R\x0frequestedUnixNsB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\x11requested_unix_ns\x18\b \x01(\x03R\x0frequestedUnixNs\x12\x16\n" +
+	"\x06answer\x18\x14 \x01(\fR\x06answer\x12)\n" +
+	"\x10published_number\x18\x15 \x01(\x04R\x0fpublishedNumberB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_catalog_state_proto_rawDescOnce sync.Once
@@ -1665,14 +1702,15 @@ var file_catalog_state_proto_goTypes = []any{
 	(*LabelChange)(nil),                   // 25: burst.v1.LabelChange
 	(*RoutingChange)(nil),                 // 26: burst.v1.RoutingChange
 	(*FinishDrainRequest)(nil),            // 27: burst.v1.FinishDrainRequest
-	(*Member)(nil),                        // 28: burst.v1.Member
-	(*Version)(nil),                       // 29: burst.v1.Version
-	(*FunctionConfig)(nil),                // 30: burst.v1.FunctionConfig
-	(*DemandHistory)(nil),                 // 31: burst.v1.DemandHistory
-	(*FunctionLabels)(nil),                // 32: burst.v1.FunctionLabels
-	(*Canary)(nil),                        // 33: burst.v1.Canary
-	(*Cancellations)(nil),                 // 34: burst.v1.Cancellations
-	(*RegisterRequest)(nil),               // 35: burst.v1.RegisterRequest
+	(*FunctionEdit)(nil),                  // 28: burst.v1.FunctionEdit
+	(*Member)(nil),                        // 29: burst.v1.Member
+	(*Version)(nil),                       // 30: burst.v1.Version
+	(*FunctionConfig)(nil),                // 31: burst.v1.FunctionConfig
+	(*DemandHistory)(nil),                 // 32: burst.v1.DemandHistory
+	(*FunctionLabels)(nil),                // 33: burst.v1.FunctionLabels
+	(*Canary)(nil),                        // 34: burst.v1.Canary
+	(*Cancellations)(nil),                 // 35: burst.v1.Cancellations
+	(*RegisterRequest)(nil),               // 36: burst.v1.RegisterRequest
 }
 var file_catalog_state_proto_depIdxs = []int32{
 	13, // 0: burst.v1.CatalogCommand.refusal:type_name -> burst.v1.Refusal
@@ -1702,25 +1740,26 @@ var file_catalog_state_proto_depIdxs = []int32{
 	26, // 24: burst.v1.CatalogCommand.change_routing:type_name -> burst.v1.RoutingChange
 	27, // 25: burst.v1.CatalogCommand.finish_drain:type_name -> burst.v1.FinishDrainRequest
 	10, // 26: burst.v1.CatalogCommand.cancel_queue:type_name -> burst.v1.CatalogCommand.CancelQueue
-	28, // 27: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
-	29, // 28: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
-	29, // 29: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	30, // 30: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
-	31, // 31: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
-	32, // 32: burst.v1.CatalogFunction.labels:type_name -> burst.v1.FunctionLabels
-	33, // 33: burst.v1.CatalogFunction.canary:type_name -> burst.v1.Canary
-	12, // 34: burst.v1.CatalogFunction.aliases:type_name -> burst.v1.CatalogFunction.AliasesEntry
-	34, // 35: burst.v1.CatalogFunction.cancellations:type_name -> burst.v1.Cancellations
-	29, // 36: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	29, // 37: burst.v1.CatalogIntent.retired_runtimes:type_name -> burst.v1.Version
-	29, // 38: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	35, // 39: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	14, // 40: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	28, // 27: burst.v1.CatalogCommand.edit_function:type_name -> burst.v1.FunctionEdit
+	29, // 28: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
+	30, // 29: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
+	30, // 30: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
+	31, // 31: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
+	32, // 32: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
+	33, // 33: burst.v1.CatalogFunction.labels:type_name -> burst.v1.FunctionLabels
+	34, // 34: burst.v1.CatalogFunction.canary:type_name -> burst.v1.Canary
+	12, // 35: burst.v1.CatalogFunction.aliases:type_name -> burst.v1.CatalogFunction.AliasesEntry
+	35, // 36: burst.v1.CatalogFunction.cancellations:type_name -> burst.v1.Cancellations
+	30, // 37: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	30, // 38: burst.v1.CatalogIntent.retired_runtimes:type_name -> burst.v1.Version
+	30, // 39: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	36, // 40: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	14, // 41: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }
@@ -1767,6 +1806,7 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_ForgetHostsAbsentBefore)(nil),
 		(*CatalogCommand_FinishDrain)(nil),
 		(*CatalogCommand_CancelQueue_)(nil),
+		(*CatalogCommand_EditFunction)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
