@@ -17,7 +17,7 @@ scans, so that its size stays exact.
 
 A host that sent three copies would need 2.9 s of its link for 120 MB. It sends each 1 MB batch to one store, which
 forwards it. The first version cancelled an attempt after 2 s and tried the next store. Against a bucket with slow
-replies, attempts kept failing and starting over. Attempts are now hedged and left running.
+replies, attempts kept failing and starting over. Attempts are now hedged and left running, within [a bound](bugs/slow-bucket-multiplied-uploads.md).
 
 S3 has no way to restart a grace period and delete conditionally, so collection and deploys exclude each other through a
 lock object and the deploy's intent. A test holds a deletion open while a deploy needs that chunk.

@@ -1,22 +1,17 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
-	"github.com/burst-runtime/burst/internal/retry"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -27,12 +22,6 @@ const (
 	uploadConcurrency = 24
 	// uploadTimeout bounds all attempts for one batch, including its wait behind other hosts' batches.
 	uploadTimeout = 3 * time.Minute
-	// uploadHedgeDelay is how long a call may take before it is repeated on another store. The first
-	// attempt continues, so that a slow bucket or link cannot make every attempt fail.
-	uploadHedgeDelay = 2 * time.Second
-	// The delay after a failed attempt doubles, since each one makes the stores verify the batch again.
-	minUploadRetryDelay = 100 * time.Millisecond
-	maxUploadRetryDelay = 2 * time.Second
 )
 
 // Uploader is a chunk.Sink that stores chunks in the origin. It sends each batch to one store, which
@@ -42,8 +31,12 @@ type Uploader struct {
 	router   StoreLister
 	slots    *semaphore.Weighted
 	newBytes atomic.Int64
-	// slowStores holds the names of stores whose last attempt failed or was hedged.
+	// slowStores holds the names of stores whose last attempt failed or exceeded uploadHedgeDelay.
 	slowStores sync.Map
+	// hedgeSlots has an element for each batch that may have attempts open at two reachable stores.
+	hedgeSlots chan struct{}
+	// probeStore fails if a store does not answer a call that does no work.
+	probeStore func(context.Context, *wire.Store) error
 	// storeNames is the list of stores from before the first chunk of seen.
 	storeNames []string
 	// hasUsedOtherList is set if a chunk of seen may have been acknowledged for another list than storeNames.
@@ -60,6 +53,10 @@ type Uploader struct {
 func NewUploader(endpoint *transport.Endpoint, router StoreLister) *Uploader {
 	return &Uploader{
 		endpoint: endpoint, router: router, slots: semaphore.NewWeighted(uploadConcurrency), storeNames: wire.ListMemberKeys(router.Stores()), seen: map[chunk.Hash]struct{}{},
+		hedgeSlots: make(chan struct{}, maxHedgedBatchCount),
+		probeStore: func(ctx context.Context, store *wire.Store) error {
+			return checkReachable(ctx, endpoint, singleStore{store})
+		},
 	}
 }
 
@@ -149,8 +146,8 @@ func (u *Uploader) uploadBatch(ctx context.Context, batch []storedChunk) error {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
 	hashes := chunk.JoinHashes(listHashes(batch))
-	missing, err := callAnyStore(ctx, u, func(ctx context.Context, client wire.OriginClient, storeNames []string) (*wire.HashList, error) {
-		return client.Retain(ctx, &wire.HashList{Hashes: hashes, Stores: storeNames})
+	missing, err := callAnyStore(ctx, u, func(ctx context.Context, store *wire.Store, storeNames []string) (*wire.HashList, error) {
+		return newBulkClient(u.endpoint, store).Retain(ctx, &wire.HashList{Hashes: hashes, Stores: storeNames})
 	})
 	if err != nil {
 		return err
@@ -161,15 +158,15 @@ func (u *Uploader) uploadBatch(ctx context.Context, batch []storedChunk) error {
 	}
 	message, byteCount := encodeBatch(slices.DeleteFunc(batch, func(queued storedChunk) bool { return !slices.Contains(missingHashes, queued.hash) }))
 	u.newBytes.Add(int64(byteCount))
-	_, err = callAnyStore(ctx, u, func(ctx context.Context, client wire.OriginClient, storeNames []string) (*wire.Empty, error) {
-		return u.sendBatch(ctx, client, &wire.ChunkBatch{Hashes: message.Hashes, Stored: message.Stored, Stores: storeNames}, byteCount)
+	_, err = callAnyStore(ctx, u, func(ctx context.Context, store *wire.Store, storeNames []string) (*wire.Empty, error) {
+		return u.sendBatch(ctx, store, &wire.ChunkBatch{Hashes: message.Hashes, Stored: message.Stored, Stores: storeNames}, byteCount)
 	})
 	return err
 }
 
 // sendBatch sends no chunk until the store has admitted the call.
-func (u *Uploader) sendBatch(ctx context.Context, client wire.OriginClient, batch *wire.ChunkBatch, byteCount int) (*wire.Empty, error) {
-	stream, err := client.Upload(ctx)
+func (u *Uploader) sendBatch(ctx context.Context, store *wire.Store, batch *wire.ChunkBatch, byteCount int) (*wire.Empty, error) {
+	stream, err := newBulkClient(u.endpoint, store).Upload(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -181,72 +178,4 @@ func (u *Uploader) sendBatch(ctx context.Context, client wire.OriginClient, batc
 		_ = stream.Send(batch)
 	}
 	return stream.CloseAndRecv()
-}
-
-// callAnyStore makes an idempotent call on one store after another, until an attempt succeeds, ctx ends,
-// or most stores have refused it for good. Each store has at most one attempt open. Each attempt gets wire.ListMemberKeys of the current stores.
-func callAnyStore[Reply any](ctx context.Context, u *Uploader, call func(context.Context, wire.OriginClient, []string) (*Reply, error)) (*Reply, error) {
-	type outcome struct {
-		store string
-		reply *Reply
-		err   error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	outcomes, isOpen := make(chan outcome), map[string]bool{}
-	var lastErr error
-	isDenied := map[string]bool{}
-	delays := retry.NewBackoff(minUploadRetryDelay, maxUploadRetryDelay)
-	for ctx.Err() == nil {
-		stores := u.router.Stores()
-		store, storeNames := u.selectStore(stores, isOpen), wire.ListMemberKeys(stores)
-		if !slices.Equal(storeNames, u.storeNames) {
-			u.hasUsedOtherList.Store(true)
-		}
-		if store != nil {
-			isOpen[store.Name] = true
-			go func() {
-				reply, err := call(ctx, newBulkClient(u.endpoint, store), storeNames)
-				select {
-				case outcomes <- outcome{store.Name, reply, err}:
-				case <-ctx.Done():
-				}
-			}()
-		}
-		select {
-		case ended := <-outcomes:
-			if ended.err == nil || status.Code(ended.err) == codes.InvalidArgument {
-				u.slowStores.Delete(ended.store)
-				return ended.reply, ended.err
-			}
-			if code := status.Code(ended.err); code == codes.PermissionDenied || code == codes.FailedPrecondition {
-				if isDenied[ended.store] = true; 2*len(isDenied) > len(u.router.Stores()) {
-					return nil, fmt.Errorf("%s: %s", ended.store, status.Convert(ended.err).Message())
-				}
-			}
-			delete(isOpen, ended.store)
-			u.slowStores.Store(ended.store, struct{}{})
-			if delays.Sleep(ctx) {
-				lastErr = fmt.Errorf("%s: %w", ended.store, ended.err)
-			}
-		case <-time.After(uploadHedgeDelay):
-			u.slowStores.Store(store.GetName(), struct{}{})
-		case <-ctx.Done():
-		}
-	}
-	return nil, cmp.Or(lastErr, fmt.Errorf("no store answered: %w", ctx.Err()))
-}
-
-// selectStore returns a random store without an open attempt, or nil. It prefers those not known to be slow.
-func (u *Uploader) selectStore(stores []*wire.Store, isOpen map[string]bool) (selected *wire.Store) {
-	for _, index := range rand.Perm(len(stores)) {
-		if isOpen[stores[index].Name] {
-			continue
-		}
-		selected = stores[index]
-		if _, isSlow := u.slowStores.Load(selected.Name); !isSlow {
-			break
-		}
-	}
-	return selected
 }
