@@ -5,8 +5,10 @@ package e2e
 import (
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,10 +28,26 @@ func TestBucketOrigin(t *testing.T) {
 	// A sweep deletes nothing while an intent is open.
 	t.Run("a version and its working set are uploaded under an intent", func(t *testing.T) {
 		var uploadCount, unprotectedCount atomic.Int64
+		// ListRoots asks every shard. The requests that wait share one call, which starts after all of them have arrived.
+		var listingMu sync.Mutex
+		var listingTime time.Time
+		var hasNoIntent bool
+		isUnprotected := func() bool {
+			arrivalTime := time.Now()
+			listingMu.Lock()
+			defer listingMu.Unlock()
+			if !listingTime.After(arrivalTime) {
+				listingTime = time.Now()
+				roots, err := origin.ListRoots(t.Context(), routes)
+				hasNoIntent = err == nil && roots.OldestIntentAgeMs == 0
+			}
+			return hasNoIntent
+		}
 		bucket.Intercept(func(writer http.ResponseWriter, request *http.Request, server http.Handler) {
 			if request.Method != http.MethodGet && strings.Contains(request.URL.Path, "/chunks/") {
 				uploadCount.Add(1)
-				if roots, err := origin.ListRoots(request.Context(), routes); err == nil && roots.OldestIntentAgeMs == 0 {
+				// The upload of a cancelled request was completed by another attempt, after which the intent may end.
+				if isUnprotected() && request.Context().Err() == nil {
 					unprotectedCount.Add(1)
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,6 +21,18 @@ import (
 func TestBucketReadsStayWithinTheBound(t *testing.T) {
 	bucket := origintest.StartBucket(t)
 	var requestCount atomic.Int64
+	// The faults of one object are never consecutive, because the origin gives up after several in a row.
+	var faultyRequests sync.Map
+	selectFault := func(request *http.Request) (count int64, isFaulty bool) {
+		key := request.Method + request.URL.Path
+		if _, followsFault := faultyRequests.LoadAndDelete(key); followsFault {
+			return 0, false
+		}
+		if count = requestCount.Add(1); count%5 == 0 {
+			faultyRequests.Store(key, nil)
+		}
+		return count, count%5 == 0
+	}
 	interceptors := map[string]origintest.Interceptor{
 		"healthy": func(writer http.ResponseWriter, request *http.Request, server http.Handler) {
 			server.ServeHTTP(writer, request)
@@ -31,7 +44,7 @@ func TestBucketReadsStayWithinTheBound(t *testing.T) {
 			server.ServeHTTP(writer, request)
 		},
 		"errors": func(writer http.ResponseWriter, request *http.Request, server http.Handler) {
-			if count := requestCount.Add(1); count%5 == 0 {
+			if count, isFaulty := selectFault(request); isFaulty {
 				writer.WriteHeader([]int{http.StatusInternalServerError, http.StatusServiceUnavailable}[count%2])
 				return
 			}
@@ -42,8 +55,10 @@ func TestBucketReadsStayWithinTheBound(t *testing.T) {
 			server.ServeHTTP(recorder, request)
 			maps.Copy(writer.Header(), recorder.Header())
 			writer.WriteHeader(recorder.Code)
-			if recorder.Body.Len() > 4<<10 && requestCount.Add(1)%5 == 0 {
-				recorder.Body.Truncate(2 << 10)
+			if recorder.Body.Len() > 4<<10 {
+				if _, isFaulty := selectFault(request); isFaulty {
+					recorder.Body.Truncate(2 << 10)
+				}
 			}
 			_, _ = recorder.Body.WriteTo(writer)
 		},
