@@ -14,8 +14,8 @@ Under a later directory the same shards stayed unavailable, with no message and 
 | Wait for an operator when a majority of a group is empty | Built later; see below. |
 
 **Accepting a loss.** The directory names one founder. Its first term and index are 2^40 above those of the last founding, also across restores, because routers and hosts
-ignore a lower term and former replicas remember a configuration's index. The functions are entries in the same write as the first state. Letting the catalog send them later
-would have answered 404 meanwhile. An empty catalog would reissue generations and epochs that shards remember, and collect every chunk, so its loss needs a restore or a new cluster.
+ignore a lower term and former replicas remember a configuration's index. The functions were at first entries in the same write as the first state, because letting the catalog send them later
+would have answered 404 meanwhile. The shard's leader now [fetches them before it serves](function-table-sync.md). An empty catalog would reissue generations and epochs that shards remember, and collect every chunk, so its loss needs a restore or a new cluster.
 
 **Wrong guess.** The wiped store's first state seemed to have no other use. It also told peers that a group has four voters, with which they skip one silent store, and
 `TestNoTimeoutEndsTheWaitForALateStore` hung. An empty replica now takes that from the first directory.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/frontend/invoker"
 	"github.com/burst-runtime/burst/internal/frontend/problem"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -72,12 +73,20 @@ func (g *Gateway) cancelInvocation(w http.ResponseWriter, r *http.Request) (any,
 	return api.CancelResult{CancelledCount: 1}, nil
 }
 
-// cancelQueue also serves a deleted function, whose retries and runs outlast it.
 func (g *Gateway) cancelQueue(_ http.ResponseWriter, r *http.Request) (any, error) {
 	var request api.CancelRequest
 	if err := readJSON(r, maxJSONBytes, &request); err != nil {
 		return nil, err
 	}
+	if g.Endpoint.GetClusterVersion() < clusterversion.V8 {
+		return g.cancelQueueInShards(r, request)
+	}
+	response, err := g.catalog.CancelQueue(r.Context(), &wire.CancelRequest{Function: r.PathValue("function"), IncludesRunning: request.IncludesRunning})
+	return api.CancelResult{CancelledCount: response.GetCancelledCount()}, err
+}
+
+// cancelQueueInShards serves until an upgrade from cluster version 7, whose catalog knows no cancellation, is finalized.
+func (g *Gateway) cancelQueueInShards(r *http.Request, request api.CancelRequest) (any, error) {
 	function, shardCount := r.PathValue("function"), uint32(g.Router.ShardCount())
 	if shardCount == 0 {
 		return nil, errNoStore

@@ -109,8 +109,23 @@ func (t *Table[S]) claimShardLocked(peer *Peer, shard uint32, term uint64) bool 
 				t.sendOutcomeLocked(r)
 			}
 		}
+		t.listRunsLocked(peer, shard)
 	}
 	return term >= current.term
+}
+
+// listRunsLocked lets the shard's leader cancel the runs that no longer have a record.
+func (t *Table[S]) listRunsLocked(peer *Peer, shard uint32) {
+	var runs []*wire.ReleaseRequest
+	for _, r := range t.active {
+		if r.shard == shard && r.outcome == nil {
+			runs = append(runs, &wire.ReleaseRequest{Run: r.id, ReservationId: r.reservationID})
+		}
+	}
+	if len(runs) > 0 {
+		peer.SendDeferred(&wire.RunReports{ActiveRuns: runs})
+		peer.Flush()
+	}
 }
 
 func (t *Table[S]) sendOutcomeLocked(r *run) {

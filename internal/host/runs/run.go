@@ -25,6 +25,7 @@ type run struct {
 	isReused      bool
 	key           runKey
 	id            *wire.RunID
+	reservationID uint64
 	shard         uint32
 	releasedAt    time.Time
 	cancel        context.CancelCauseFunc

@@ -225,7 +225,7 @@ func (t *Table[S]) admitRunLocked(peer *Peer, request *wire.ReleaseRequest, isLe
 		return nil, answer
 	}
 	slot.SetCallDepth(int(request.CallDepth))
-	r, ctx := &run{key: key, id: request.Run, shard: request.Run.Shard, releasedAt: time.Now(), isReleasedInDrain: t.isDraining()}, t.ctx
+	r, ctx := &run{key: key, id: request.Run, reservationID: request.ReservationId, shard: request.Run.Shard, releasedAt: time.Now(), isReleasedInDrain: t.isDraining()}, t.ctx
 	t.active[key] = r
 	t.setTickIntervalLocked(TickInterval)
 	runCtx, detach := r.newContext(ctx)

@@ -40,6 +40,7 @@ type fakeLedger struct {
 	latest         [shardCount + 1]*wire.SetFunctionRequest
 	failingShard   uint32
 	manifestsInUse [][]byte
+	syncCounts     [shardCount + 1]int
 	// fence stands in for that of every shard, and isFenceDown makes it unavailable.
 	fence       *fence.Shard
 	isFenceDown bool
@@ -63,6 +64,11 @@ func (l *fakeLedger) SetFunction(_ context.Context, request *wire.SetFunctionReq
 	if request.Version.Generation >= l.latest[request.Shard].GetVersion().GetGeneration() {
 		l.latest[request.Shard] = request
 	}
+	return &wire.Empty{}, nil
+}
+
+func (l *fakeLedger) SyncFunctions(_ context.Context, request *wire.ShardStatusRequest) (*wire.Empty, error) {
+	l.update(func() { l.syncCounts[request.Shard]++ })
 	return &wire.Empty{}, nil
 }
 

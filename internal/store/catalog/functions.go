@@ -223,7 +223,7 @@ func retireOldVersions(function *wire.CatalogFunction) {
 	function.Versions = kept
 }
 
-func (s *state) deleteFunction(store kv.ReadWriter, name string) outcome {
+func (s *state) deleteFunction(store kv.ReadWriter, name string, commandVersion uint32) outcome {
 	if isRuntimeKey(name) {
 		return s.deleteRuntime(store, name)
 	}
@@ -232,6 +232,7 @@ func (s *state) deleteFunction(store kv.ReadWriter, name string) outcome {
 		function.RetiredVersions, function.Versions = append(function.RetiredVersions, function.Versions...), nil
 		function.IsPaused, function.Canary, function.Aliases, function.Labels = false, nil, nil, nil
 		s.advanceSequence(function)
+		recordDeletion(function, commandVersion)
 		s.saveFunction(store, name, function)
 		s.prewarms.delete(store, name)
 		s.heldPrewarms.delete(store, name)

@@ -18,7 +18,7 @@ const lostHistoryGap = 1_000_000_000
 
 // skipLostHistory commits the command of that name if a loss precedes term. It returns false if the term has ended.
 func (l *leader) skipLostHistory(term uint64) bool {
-	lossTerm := term - term%replication.LossTermStep
+	lossTerm := replication.GetLossTerm(term)
 	for {
 		l.state.mu.RLock()
 		isDone := l.state.counters.LastLossTerm >= lossTerm

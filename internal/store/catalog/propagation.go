@@ -46,15 +46,20 @@ func (l *leader) propagateFunctions() {
 	}
 }
 
-func (l *leader) propagateFunction(name string, function *wire.CatalogFunction) error {
+// buildShardEntry returns a function's entry in the table of a shard.
+func buildShardEntry(shard uint32, name string, function *wire.CatalogFunction) *wire.SetFunctionRequest {
 	version, isDeleted := &wire.Version{Function: name, Generation: function.Sequence}, true
 	if len(function.Versions) > 0 {
 		version, isDeleted = function.Versions[0], false
 	}
 	routing := buildRouting(function)
-	routing.Versions = listOtherVersions(function)
+	routing.Versions, routing.Cancellations = listOtherVersions(function), function.Cancellations
+	return &wire.SetFunctionRequest{Shard: shard, Version: version, Deleted: isDeleted, Routing: routing}
+}
+
+func (l *leader) propagateFunction(name string, function *wire.CatalogFunction) error {
 	err := l.callEveryShard(l.termCtx, func(ctx context.Context, client wire.LedgerClient, shard uint32) error {
-		_, err := client.SetFunction(ctx, &wire.SetFunctionRequest{Shard: shard, Version: version, Deleted: isDeleted, Routing: routing})
+		_, err := client.SetFunction(ctx, buildShardEntry(shard, name, function))
 		return err
 	})
 	if err != nil {

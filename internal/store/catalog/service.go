@@ -141,6 +141,7 @@ func (m stateMachine) Lead(ctx context.Context, group *replication.Group, term u
 	loops.Go(l.expireLeases)
 	loops.Go(l.probeMembers)
 	loops.Go(l.propagateFunctions)
+	loops.Go(l.syncShards)
 	for _, duty := range []func(context.Context){l.runDuePrewarms, l.removeStores, l.forgetAbsentHosts} {
 		loops.Go(func() {
 			for clock.Sleep(ctx, dutyInterval) {

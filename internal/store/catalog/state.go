@@ -185,7 +185,9 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 		return applyChange(describeRollback(id, operation.Rollback), func() outcome { return s.rollBack(store, id, operation.Rollback) })
 	case *wire.CatalogCommand_DeleteFunction:
 		name := operation.DeleteFunction.Function
-		return applyChange(describeDeletion(id, name), func() outcome { return s.deleteFunction(store, name) })
+		return applyChange(describeDeletion(id, name), func() outcome { return s.deleteFunction(store, name, command.Version) })
+	case *wire.CatalogCommand_CancelQueue_:
+		return applyChange(describeCancellation(id, operation.CancelQueue), func() outcome { return s.cancelQueue(store, operation.CancelQueue) })
 	case *wire.CatalogCommand_ChangeRouting:
 		return applyChange(describeRoutingChange(id, operation.ChangeRouting), func() outcome { return s.changeRouting(store, id, operation.ChangeRouting) })
 	case *wire.CatalogCommand_ChangeLabels:

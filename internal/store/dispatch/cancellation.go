@@ -16,7 +16,23 @@ func (l *leader) CancelRun(slot *wire.LedgerSlot, run *wire.RunID) {
 	}
 }
 
+// cancelSupersededRuns ends those of a host's runs whose cancellation was lost with a leader or a stream.
+func (s *Service) cancelSupersededRuns(link *hostLink, runs []*wire.ReleaseRequest) {
+	for _, run := range runs {
+		if l := s.findLeader(run.Run.GetShard()); l != nil && !l.coordinator.IsCurrentRun(link.epoch, run) {
+			s.loop.send(link.stream, &wire.RunCommands{Cancellations: []*wire.ReleaseRequest{run}})
+		}
+	}
+}
+
 func (s *server) Cancel(ctx context.Context, request *wire.CancelRequest) (*wire.CancelResponse, error) {
+	if request.Sequence != 0 {
+		l, err := s.service.getConfirmedLeader(ctx, request.Shard)
+		if err != nil {
+			return nil, err
+		}
+		return &wire.CancelResponse{CancelledCount: l.ledger.CountCancelled(request.Function, request.Sequence)}, nil
+	}
 	if request.ChangeId = change.GetID(ctx); request.ChangeId == 0 && request.InvocationId == "" {
 		return nil, status.Errorf(codes.InvalidArgument, "cancel the queue of function %q: the call has no change ID", request.Function)
 	}

@@ -69,8 +69,10 @@ type fixture struct {
 	isFull        atomic.Bool
 	gate          chan struct{}
 	runCount      atomic.Int64
+	// endedRunCount counts the runs that the host has ended before the gate opened.
+	endedRunCount atomic.Int64
 
-	dropsNextAcknowledgement atomic.Bool
+	dropsNextAcknowledgement, dropsNextCancellation atomic.Bool
 	// functionError must be set before the gate opens.
 	functionError string
 }
@@ -97,6 +99,7 @@ func (s *echoSandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocati
 	case <-s.fixture.gate:
 		return runtimeapi.Result{Body: invocation.Event, FunctionError: s.fixture.functionError, EnteredAt: time.Now(), Reusable: true}, nil
 	case <-ctx.Done():
+		s.fixture.endedRunCount.Add(1)
 		return runtimeapi.Result{}, ctx.Err()
 	}
 }
@@ -151,6 +154,9 @@ func (f *fixture) startHost() {
 		_ = transport.ReceiveBatches(stream, func(batch *wire.RunCommands) {
 			if len(batch.AcknowledgedIds) > 0 && f.dropsNextAcknowledgement.Swap(false) {
 				batch.AcknowledgedIds = nil
+			}
+			if len(batch.Cancellations) > 0 && f.dropsNextCancellation.Swap(false) {
+				batch.Cancellations = nil
 			}
 			f.runs.ExecuteCommands(peer, batch)
 		})

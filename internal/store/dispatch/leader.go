@@ -110,6 +110,9 @@ func (l *leader) finishProposals(batch []proposal, results []any, byteCount int,
 		if outcome.IsNewResult {
 			s.activity.Record(committed.command.GetComplete().Run.Function, outcome.Result.State, clusterTime)
 		}
+		for _, cancelled := range outcome.CancelledRecords {
+			s.activity.Record(cancelled.Record.Function, cancelled.Result.State, clusterTime)
+		}
 		committed.done(outcome)
 	}
 }

@@ -61,6 +61,7 @@ func (s *Service) handleReports(link *hostLink, batch *wire.RunReports) {
 	for _, answer := range batch.Answers {
 		s.handleAnswer(link, answer)
 	}
+	s.cancelSupersededRuns(link, batch.ActiveRuns)
 	for _, outcome := range batch.Outcomes {
 		if outcome.WithheldBodyBytes > 0 {
 			s.enqueueLargeResult(link.stream, outcome)

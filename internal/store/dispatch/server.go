@@ -6,7 +6,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -31,26 +30,6 @@ func askLeader[T any](ctx context.Context, l *leader, ask func(reply func(T))) (
 	case <-l.ctx.Done():
 		return answer, errTermEnded
 	}
-}
-
-func (s *server) SetFunction(ctx context.Context, request *wire.SetFunctionRequest) (*wire.Empty, error) {
-	if request.Version.GetFunction() == "" {
-		return nil, status.Error(codes.InvalidArgument, "set function: the version names no function")
-	}
-	l, err := s.service.getLeader(request.Shard)
-	if err != nil {
-		return nil, err
-	}
-	request.ReceivedUnixNs = l.GetClusterTime().UnixNano()
-	if _, err := askLeader(ctx, l, func(reply func(ledger.Outcome)) {
-		l.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: request}}, func(outcome ledger.Outcome) {
-			l.coordinator.ObserveFunction(request.Version.Function)
-			reply(outcome)
-		})
-	}); err != nil {
-		return nil, err
-	}
-	return &wire.Empty{}, l.declareUncappedInvocations(ctx, request.Version.Function)
 }
 
 // GetShardStatus confirms the leader first, because chunk collection relies on the manifests in use.

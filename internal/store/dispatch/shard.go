@@ -43,6 +43,9 @@ func (s *shard) Apply(state kv.ReadWriter, encoded []byte) any {
 
 func (s *shard) Lead(ctx context.Context, group *replication.Group, term uint64) {
 	l := &leader{shard: s, ctx: ctx, group: group, term: term, reservations: map[*bytebudget.Reservation]struct{}{}}
+	if !l.syncAfterLoss() {
+		return
+	}
 	l.fence = fence.NewShard(l)
 	l.post(func() {
 		l.coordinator = coordinator.New(coordinator.Config{

@@ -1,10 +1,84 @@
 package ledger
 
 import (
+	"cmp"
+	"encoding/json"
+	"slices"
+
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
+// A cancellation takes effect at one position of the log: that of the first entry of its function that includes it. The
+// backlog gets a new epoch there, and the other records that it covers get their results, so nothing is left for a leader to repeat.
+
+// CancelledRecord is a record as it was when a cancellation saved its result.
+type CancelledRecord struct {
+	Record *wire.LedgerRecord
+	Result *wire.LedgerResult
+}
+
+// BuildErrorResult returns an error object in Lambda's format.
+func BuildErrorResult(record *wire.LedgerRecord, errorType, message string) *wire.Result {
+	body, _ := json.Marshal(map[string]string{"errorType": errorType, "errorMessage": message}) // A map of strings always encodes.
+	return &wire.Result{Body: body, FunctionError: errorType, Attempt: record.Attempt}
+}
+
+// DescribeCancellation returns the message of a cancelled record's error. Apply saves it, so it may change only with the cluster version.
+func DescribeCancellation(record *wire.LedgerRecord) string {
+	if mayHaveRun(record) {
+		return "the invocation was cancelled, and its handler may have run"
+	}
+	return "the invocation was cancelled, and has not run"
+}
+
+func mayHaveRun(record *wire.LedgerRecord) bool { return record.Slot != nil || record.Attempt > 1 }
+
+// applyCancellations carries out those of entry that the function's stored entry lacks, so it must precede the replacement of that.
+func (l *Ledger) applyCancellations(state kv.ReadWriter, commandVersion uint32, entry *wire.SetFunctionRequest) []CancelledRecord {
+	function, cancellations := entry.Version.GetFunction(), entry.Routing.GetCancellations()
+	knownSequence := l.functions[function].GetRouting().GetSequence()
+	isDeletion := cancellations.GetDeletionSequence() > knownSequence
+	includesWaiting := cancellations.GetWaitingSequence() > knownSequence
+	includesRunning := cancellations.GetRunningSequence() > knownSequence
+	if !entry.Deleted && !isDeletion && !includesWaiting {
+		return nil
+	}
+	backlogCount := l.cancelBacklog(state, function)
+	var cancelled []CancelledRecord
+	for _, record := range l.records {
+		isQueuedCall := getState(record) == wire.RecordState_RECORD_STATE_QUEUED && !mayHaveRun(record)
+		if record.Function == function && (includesRunning || includesWaiting && record.Slot == nil || isDeletion && isQueuedCall) {
+			cancelled = append(cancelled, CancelledRecord{Record: convertRecord(record)})
+		}
+	}
+	slices.SortFunc(cancelled, func(a, b CancelledRecord) int { return cmp.Compare(a.Record.InvocationId, b.Record.InvocationId) })
+	for index := range cancelled {
+		record := cancelled[index].Record
+		cancelled[index].Result = l.applyComplete(state, commandVersion, &wire.LedgerCommand_Complete{
+			Run:    &wire.RunID{Function: function, InvocationId: record.InvocationId, Assignment: record.Assignment},
+			Result: BuildErrorResult(record, api.ErrorCancelled, DescribeCancellation(record)),
+		}).Result
+	}
+	if includesWaiting {
+		l.updateBacklogAccount(state, function, func(account *wire.BacklogAccount) {
+			account.FirstCancellationSequence, account.CancelledCount = knownSequence+1, backlogCount+int64(len(cancelled))
+		})
+	}
+	return cancelled
+}
+
+// CountCancelled returns the number of invocations that the catalog's change with the given sequence has cancelled here,
+// or zero once a later cancellation has followed it.
+func (l *Ledger) CountCancelled(function string, sequence uint64) int64 {
+	if account := l.GetBacklogAccount(function); account.GetFirstCancellationSequence() <= sequence {
+		return account.GetCancelledCount()
+	}
+	return 0
+}
+
+// applyCancelBacklog applies a command that is proposed only up to cluster version 7.
 func (l *Ledger) applyCancelBacklog(state kv.ReadWriter, cancel *wire.LedgerCommand_CancelBacklog) Outcome {
 	if l.functions[cancel.Function] == nil || cancel.ChangeId <= l.backlogs[cancel.Function].GetCancellationChangeId() {
 		return Outcome{IsRepeat: true}
@@ -20,16 +94,4 @@ func (l *Ledger) cancelBacklog(state kv.ReadWriter, function string) (cancelledC
 		l.updateBacklogAccount(state, function, func(account *wire.BacklogAccount) { account.Epoch++ })
 	}
 	return cancelledCount
-}
-
-// followFunctionChange must precede the replacement of the function's entry.
-func (l *Ledger) followFunctionChange(state kv.ReadWriter, entry *wire.SetFunctionRequest) {
-	function, schedule := entry.GetVersion().GetFunction(), entry.GetVersion().GetConfig().GetSchedule()
-	if entry.Deleted {
-		l.cancelBacklog(state, function)
-	} else if schedule != "" && schedule != l.getStoredVersion(function).GetConfig().GetSchedule() {
-		l.updateBacklogAccount(state, function, func(account *wire.BacklogAccount) {
-			account.ScheduleCursorUnixNs = max(account.ScheduleCursorUnixNs, entry.ReceivedUnixNs)
-		})
-	}
 }

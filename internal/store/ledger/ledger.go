@@ -18,7 +18,6 @@ import (
 	"sync"
 
 	"github.com/burst-runtime/burst/internal/kv"
-	"github.com/burst-runtime/burst/internal/store/settinglimits"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -52,6 +51,8 @@ type Outcome struct {
 	// CancelledCount and IsRepeat answer CancelBacklog.
 	CancelledCount int64
 	IsRepeat       bool
+	// CancelledRecords answers SetFunction.
+	CancelledRecords []CancelledRecord
 	// Event is set by a promotion, if it is small.
 	Event []byte
 }
@@ -154,7 +155,9 @@ func (l *Ledger) applyCommand(state kv.ReadWriter, command *wire.LedgerCommand) 
 	case *wire.LedgerCommand_AppendJournal:
 		return Outcome{IsAppended: l.applyAppendJournal(state, kind.AppendJournal)}
 	case *wire.LedgerCommand_SetFunction:
-		l.applySetFunction(state, kind.SetFunction)
+		return l.applySetFunction(state, command.Version, kind.SetFunction)
+	case *wire.LedgerCommand_MarkFunctionsSynced_:
+		l.setSyncedLossTerm(state, kind.MarkFunctionsSynced.LossTerm)
 	case *wire.LedgerCommand_RaiseFence:
 		l.applyRaiseFence(state, kind.RaiseFence)
 	case *wire.LedgerCommand_AdvanceTime_:
@@ -167,44 +170,4 @@ func (l *Ledger) applyCommand(state kv.ReadWriter, command *wire.LedgerCommand) 
 		panic(fmt.Sprintf("ledger: command %v has no kind", command))
 	}
 	return Outcome{}
-}
-
-// GetVersion returns a function's current version, or nil if it is unknown or deleted.
-func (l *Ledger) GetVersion(function string) *wire.Version {
-	return settinglimits.ShortenVersion(l.getStoredVersion(function))
-}
-
-func (l *Ledger) getStoredVersion(function string) *wire.Version {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	if entry := l.functions[function]; !entry.GetDeleted() {
-		return entry.GetVersion()
-	}
-	return nil
-}
-
-// applySetFunction keeps a deletion as an entry, so that a delayed older version stays superseded.
-func (l *Ledger) applySetFunction(state kv.ReadWriter, entry *wire.SetFunctionRequest) {
-	function := entry.GetVersion().GetFunction()
-	if current := l.functions[function]; current != nil && !isNewer(entry, current) {
-		return
-	}
-	if len(l.functions) == 0 {
-		l.saveMetadata(state, l.metadata)
-	}
-	l.followFunctionChange(state, entry)
-	state.Set(encodeFunctionKey(tableFunctions, function), encodeMessage(entry))
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.functions[function] = entry
-}
-
-func isNewer(entry, current *wire.SetFunctionRequest) bool {
-	if entry.Version.GetGeneration() != current.Version.GetGeneration() {
-		return entry.Version.GetGeneration() > current.Version.GetGeneration()
-	}
-	if entry.Routing.GetSequence() != current.Routing.GetSequence() {
-		return entry.Routing.GetSequence() > current.Routing.GetSequence()
-	}
-	return !current.Deleted && len(entry.Version.GetWorkingSets()) >= len(current.Version.GetWorkingSets())
 }

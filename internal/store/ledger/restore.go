@@ -18,6 +18,9 @@ func AmendRestored(restored kv.Reader, state kv.ReadWriter, keepsURL func(functi
 	if err := l.Load(restored); err != nil {
 		return err
 	}
+	if l.metadata.SyncedLossTerm != 0 { // The restored shard's terms begin again.
+		l.setSyncedLossTerm(state, 0)
+	}
 	for function := range l.accounts {
 		state.Delete(encodeFunctionKey(tableAccounts, function))
 	}

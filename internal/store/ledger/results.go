@@ -87,7 +87,7 @@ func (l *Ledger) updateBucket(w *bucketWriter) {
 	}
 	l.saveMetadata(w.state, &wire.LedgerMetadata{
 		FormatVersion: l.metadata.FormatVersion, Buckets: buckets,
-		ExpiryWatermarkUnixNs: l.metadata.ExpiryWatermarkUnixNs, MaxExpiredRootPeriod: l.metadata.MaxExpiredRootPeriod,
+		ExpiryWatermarkUnixNs: l.metadata.ExpiryWatermarkUnixNs, MaxExpiredRootPeriod: l.metadata.MaxExpiredRootPeriod, SyncedLossTerm: l.metadata.SyncedLossTerm,
 	})
 }
 

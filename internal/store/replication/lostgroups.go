@@ -4,15 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
-	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/router"
@@ -20,16 +16,12 @@ import (
 )
 
 // A group is lost when every expected store is live and none has a voter's data. It then has no leader (founding.go).
-// When an operator accepts the loss of a shard, the directory names one founder for it, which writes a first state
-// and the entries of Config.ListFoundingCommands. Every leader of the new history applies those before it serves.
+// When an operator accepts the loss of a shard, the directory names one founder for it, which writes an empty first state.
+// The state machine's leader learns of the loss from GetLossTerm.
 
-const (
-	// foundingStep separates the first terms and indexes of successive histories. No history has that many entries, so
-	// routers, hosts and former replicas take the new one for the newest.
-	foundingStep = 1 << 40
-	// foundingCommandsTimeout bounds one call of Config.ListFoundingCommands.
-	foundingCommandsTimeout = 10 * time.Second
-)
+// foundingStep separates the first terms and indexes of successive histories. No history has that many entries, so
+// routers, hosts and former replicas take the new one for the newest. It is a multiple of LossTermStep.
+const foundingStep = 1 << 40
 
 func (s *adminService) AcceptLoss(ctx context.Context, request *wire.AcceptLossRequest) (*wire.Empty, error) {
 	return s.changeDirectory(ctx, func(e *engine) (*Proposal, error) { return e.submitAcceptedLoss(request.Shards) })
@@ -154,28 +146,13 @@ func (r *replica) getDueFounding() *wire.GroupFounding {
 }
 
 func (r *replica) tickFounding() {
-	e, founding := r.engine, r.getDueFounding()
-	if founding == nil || e.tickCount < r.nextFetchTick {
-		return
+	if founding := r.getDueFounding(); founding != nil && r.engine.tickCount >= r.nextFetchTick {
+		r.found(founding.Term)
 	}
-	r.nextFetchTick = math.MaxInt
-	e.spawn(func() {
-		ctx, cancel := context.WithTimeout(e.ctx, foundingCommandsTimeout)
-		defer cancel()
-		commands, err := e.config.ListFoundingCommands(ctx, r.groupID)
-		e.postEvent(func() {
-			if r.nextFetchTick = e.tickCount + repollIntervalTicks; err != nil {
-				r.logger.Warn("the lost shard cannot start again yet", "error", err)
-				return
-			}
-			r.found(founding.Term, commands)
-		})
-	})
 }
 
-// found begins a history at term, unless the replica has received data since the loss was accepted. The commands and the first state
-// are one write, so that a crash leaves both or neither.
-func (r *replica) found(term uint64, commands [][]byte) {
+// found begins a history at term, unless the replica has received data since the loss was accepted.
+func (r *replica) found(term uint64) {
 	if r.processReady(); r.pendingWriteCount > 0 || r.pendingApplyCount > 0 {
 		return
 	}
@@ -184,12 +161,7 @@ func (r *replica) found(term uint64, commands [][]byte) {
 	}
 	r.logger.Warn("an operator has accepted the loss of this shard; starting it again without its records", "term", term)
 	// TermStarts shows a returning replica of the lost history that this one lacks its commits, so it is kept.
-	write := r.replaceState(&wire.AppliedState{
+	r.queueWrite(r.replaceState(&wire.AppliedState{
 		Index: term, Term: term, Replicas: &wire.ReplicaSet{Index: term, Voters: r.getPlacement()}, TermStarts: []*wire.LogPosition{{Term: term, Index: 1}},
-	})
-	for _, command := range commands {
-		r.last.index++
-		write.entries = append(write.entries, &raftpb.Entry{Term: &term, Index: new(r.last.index), Data: protowire.AppendBytes(nil, command)})
-	}
-	r.queueWrite(write)
+	}))
 }

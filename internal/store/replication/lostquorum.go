@@ -20,6 +20,9 @@ const (
 	LossTermStep = 1 << 28
 )
 
+// GetLossTerm returns the first term after the last accepted loss that precedes term, or zero if there was none.
+func GetLossTerm(term uint64) uint64 { return term - term%LossTermStep }
+
 // hasLostData reports whether the replica may lack entries that it acknowledged before its disk was emptied.
 func (r *replica) hasLostData() bool { return r.last.index == 0 || r.last.isBefore(r.initialFloor) }
 

@@ -7,8 +7,8 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// Cancel saves CancelledError for the invocations that request covers. Those of the backlog that it does not name get theirs after
-// the reply. It passes over an ID under admission, which no caller knows to be accepted.
+// Cancel saves CancelledError for the invocation that request names. It passes over an ID under admission, which no caller knows
+// to be accepted. Up to cluster version 7 it also serves a request without an ID, whose records in the backlog get their errors after the reply.
 func (c *Coordinator) Cancel(request *wire.CancelRequest, reply func(*wire.CancelResponse)) {
 	response, pendingCount := &wire.CancelResponse{}, 1
 	finish := func(cancelledCount int64) {
@@ -51,12 +51,8 @@ func (c *Coordinator) cancelInvocation(inv *invocation, includesRunning bool, do
 		done(0)
 		return
 	}
-	message := "the invocation was cancelled, and has not run"
-	if record.Slot != nil || record.Attempt > 1 {
-		message = "the invocation was cancelled, and its handler may have run"
-	}
 	inv.pinCount++
-	c.env.Propose(c.buildFinalError(record, CancelledError, message), func(outcome ledger.Outcome) {
+	c.env.Propose(c.buildFinalError(record, CancelledError, ledger.DescribeCancellation(record)), func(outcome ledger.Outcome) {
 		inv.pinCount--
 		if c.observeOutcome(inv, outcome); !outcome.IsNewResult {
 			c.cancelInvocation(inv, includesRunning, done)
@@ -67,4 +63,37 @@ func (c *Coordinator) cancelInvocation(inv *invocation, includesRunning bool, do
 		}
 		done(1)
 	})
+}
+
+// SetFunction commits an entry of the function table, follows the cancellations that it includes, and then calls done.
+func (c *Coordinator) SetFunction(entry *wire.SetFunctionRequest, done func()) {
+	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: entry}}, func(outcome ledger.Outcome) {
+		for _, cancelled := range outcome.CancelledRecords {
+			if cancelled.Record.Slot != nil {
+				c.env.CancelRun(cancelled.Record.Slot, c.buildRunID(cancelled.Record))
+			}
+			if inv := c.invocations[ledger.GetRecordKey(cancelled.Record)]; inv != nil {
+				c.observeCancellation(inv, cancelled)
+			}
+		}
+		c.ObserveFunction(entry.Version.GetFunction())
+		done()
+	})
+}
+
+// observeCancellation waits for the callback of an acceptance that preceded the cancellation in the log.
+func (c *Coordinator) observeCancellation(inv *invocation, cancelled ledger.CancelledRecord) {
+	switch {
+	case inv.state == stateAdmitting:
+		c.env.StartTimer(minRetryDelay, func() { c.observeCancellation(inv, cancelled) })
+	case inv.record.GetArrivalUnixNs() == cancelled.Record.ArrivalUnixNs: // Otherwise the ID has been used again.
+		c.observeOutcome(inv, ledger.Outcome{Result: cancelled.Result})
+	}
+}
+
+// IsCurrentRun reports whether a run that the host with hostEpoch has listed is the current assignment of an unfinished invocation.
+// A run that is not will never be, because only a committed assignment is released.
+func (c *Coordinator) IsCurrentRun(hostEpoch uint64, run *wire.ReleaseRequest) bool {
+	inv := c.invocations[ledger.GetRunKey(run.Run)]
+	return inv != nil && isCurrentRun(inv.record, &wire.CompleteRequest{Run: run.Run, HostEpoch: hostEpoch, ReservationId: run.ReservationId})
 }

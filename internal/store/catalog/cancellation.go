@@ -1,0 +1,78 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/clusterversion"
+	"github.com/burst-runtime/burst/internal/kv"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// A cancellation is part of its function's state, so it reaches each shard once, as a deploy does, whichever of its caller
+// and the leaders survive. See wire.Cancellations.
+
+// CancelQueue also serves a deleted function, whose retries and runs outlast it.
+func (s server) CancelQueue(ctx context.Context, request *wire.CancelRequest) (*wire.CancelResponse, error) {
+	if version := s.config.Endpoint.GetClusterVersion(); version < clusterversion.V8 {
+		return nil, status.Errorf(codes.Unavailable, "the catalog's leader is still at cluster version %d; send the request again", version)
+	}
+	if _, err := s.getLeader(); err != nil {
+		return nil, err
+	}
+	name := request.Function
+	var hasInvocations atomic.Bool
+	if err := s.callEveryShard(ctx, func(ctx context.Context, client wire.LedgerClient, shard uint32) error {
+		if len(s.state.getFunction(name).GetVersions()) > 0 {
+			hasInvocations.Store(true) // The function may be deleted before the commit.
+			return nil
+		}
+		shardStatus, err := client.GetShardStatus(ctx, &wire.ShardStatusRequest{Shard: shard})
+		hasInvocations.CompareAndSwap(false, shardStatus.GetUnfinishedCounts()[name] > 0)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	cancel := &wire.CatalogCommand_CancelQueue{Function: name, IncludesRunning: request.IncludesRunning, HasInvocations: hasInvocations.Load()}
+	result, err := s.commitFunctionChange(ctx, name, &wire.CatalogCommand{Operation: &wire.CatalogCommand_CancelQueue_{CancelQueue: cancel}})
+	if err != nil {
+		return nil, err
+	}
+	var cancelledCount atomic.Int64
+	err = s.callEveryShard(ctx, func(ctx context.Context, client wire.LedgerClient, shard uint32) error {
+		response, err := client.Cancel(ctx, &wire.CancelRequest{Shard: shard, Function: name, Sequence: result.sequence})
+		cancelledCount.Add(response.GetCancelledCount())
+		return err
+	})
+	return &wire.CancelResponse{CancelledCount: cancelledCount.Load()}, err
+}
+
+func describeCancellation(id uint64, cancel *wire.CatalogCommand_CancelQueue) changeRequest {
+	description := fmt.Sprintf("cancel the queue of %s with running %t", cancel.Function, cancel.IncludesRunning)
+	return changeRequest{id: id, description: description, subjects: []string{"cancel/" + cancel.Function}}
+}
+
+func (s *state) cancelQueue(store kv.ReadWriter, cancel *wire.CatalogCommand_CancelQueue) outcome {
+	if len(s.functions.rows[cancel.Function].GetVersions()) == 0 && !cancel.HasInvocations {
+		return outcome{err: newUnknownFunctionError(cancel.Function)}
+	}
+	return s.updateRouting(store, cancel.Function, nil, func(function *wire.CatalogFunction) {
+		function.Cancellations = cmp.Or(function.Cancellations, &wire.Cancellations{})
+		if function.Cancellations.WaitingSequence = function.Sequence; cancel.IncludesRunning {
+			function.Cancellations.RunningSequence = function.Sequence
+		}
+	})
+}
+
+// recordDeletion keeps a deletion in the function's state, which a deploy may replace before the shards have it.
+func recordDeletion(function *wire.CatalogFunction, commandVersion uint32) {
+	if commandVersion >= clusterversion.V8 {
+		function.Cancellations = cmp.Or(function.Cancellations, &wire.Cancellations{})
+		function.Cancellations.DeletionSequence = function.Sequence
+	}
+}

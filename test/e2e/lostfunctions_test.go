@@ -1,0 +1,84 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/internal/localcluster"
+)
+
+// acceptListedLoss runs the command that the status names once that includes expectedGroups, a regular expression.
+func (c *testCluster) acceptListedLoss(t *testing.T, expectedGroups string) {
+	t.Helper()
+	var remedy []string
+	c.waitForStatus(t, func(status api.Status) bool {
+		return slices.ContainsFunc(status.Findings, func(finding api.Finding) bool {
+			remedy = regexp.MustCompile("`burst (accept-loss " + expectedGroups + ")`").FindStringSubmatch(finding.Text)
+			return remedy != nil
+		})
+	})
+	runCommand(t, c.newCommand(t, strings.Fields(remedy[1])...))
+}
+
+// requireOnEveryShard submits enough new IDs to reach both shards. expectedBody may be a part of the body.
+func (c *testCluster) requireOnEveryShard(t *testing.T, target string, expectedStatus int, expectedBody string) {
+	t.Helper()
+	for index := range 8 {
+		header := http.Header{"Idempotency-Key": {fmt.Sprint("after-", index)}}
+		response, body := c.sendRequest(t, http.MethodPost, "/v1/functions/"+target+"/invocations?wait=1m", header, "{}")
+		require.Equal(t, expectedStatus, response.StatusCode, "%s: %s", target, body)
+		require.Contains(t, body, expectedBody, target)
+	}
+}
+
+func TestShardThatStartsAgainHasRoutingAndNoPastSchedule(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Stores: 6, Hosts: 2, NodeFlags: []string{"--shards", "2"}})
+	aliased := c.deployPython(t, "shop", fmt.Sprintf(markerSourceFormat, "aliased"))
+	_, err := c.client.SetAlias(newContext(t), "shop", "live", aliased.Version)
+	require.NoError(t, err)
+	c.deployPython(t, "shop", fmt.Sprintf(markerSourceFormat, "current"))
+	scheduled := newPythonDeployment(t, "report", echoSource)
+	scheduled.Schedule = "0 * * * *"
+	c.deploy(t, scheduled)
+	require.NoError(t, c.client.SetPaused(newContext(t), "report", true))
+	c.waitFullyReplicated(t)
+
+	c.wipeTogether(t, "store-0", "store-1", "store-2")
+	c.acceptListedLoss(t, "[a-z ]*[12]")
+	c.requireOnEveryShard(t, "shop:live", http.StatusOK, "aliased")
+	c.requireOnEveryShard(t, "report", http.StatusTooManyRequests, "paused")
+	page, err := c.client.ListInvocations(newContext(t), "report", client.ListOptions{})
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(page.Invocations), 1, "only a full hour during the test is due")
+}
+
+// The catalog keeps its majority, and has marked every change as propagated.
+func TestShardThatContinuesFromALaggingReplicaHasTheCurrentFunctions(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Stores: 5, Hosts: 2, NodeFlags: []string{"--shards", "2"}})
+	for _, function := range []string{"shop", "deleted"} {
+		c.deployPython(t, function, fmt.Sprintf(markerSourceFormat, "old"))
+	}
+	c.waitFullyReplicated(t)
+	applyFaults(t, "store-0", c.Kill)
+	for _, function := range []string{"shop", "created"} {
+		c.deployPython(t, function, fmt.Sprintf(markerSourceFormat, "new"))
+	}
+	require.NoError(t, c.client.DeleteFunction(newContext(t), "deleted"))
+	c.invoke(t, "shop", "before", "{}")
+	c.invoke(t, "created", "before", "{}")
+
+	c.wipeTogether(t, "store-1", "store-2")
+	applyFaults(t, "store-0", c.Restart)
+	c.acceptListedLoss(t, "[12 ]+(?:directory)?")
+	c.requireOnEveryShard(t, "shop", http.StatusOK, "new")
+	c.requireOnEveryShard(t, "created", http.StatusOK, "new")
+	c.requireOnEveryShard(t, "deleted", http.StatusNotFound, "")
+}
