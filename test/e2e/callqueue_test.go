@@ -206,8 +206,8 @@ def handler(other, context):
 	})
 }
 
-func TestLongQueueOfEventCallsRefusesOnlyTheRootsThatReachIt(t *testing.T) {
-	const eventCount = 80
+func TestLongQueueOfCallsRefusesOnlyTheRootsThatReachItAndOneOfEventsNone(t *testing.T) {
+	const eventCount, callCount = 80, 80
 	cluster := startCluster(t, localcluster.Options{Hosts: 1, Slots: 8, NodeFlags: []string{"--shards=1"}})
 	w := newStepWitness(t, cluster)
 	w.deployFunction("mail", 1)
@@ -224,12 +224,31 @@ func TestLongQueueOfEventCallsRefusesOnlyTheRootsThatReachIt(t *testing.T) {
 	result := cluster.invoke(t, "relay", "batch", "["+strings.Join(calls, ",")+"]")
 	require.Equal(t, slices.Repeat([]int{http.StatusAccepted}, eventCount), decodeJSON[[]int](t, string(result.Body)))
 
-	response, reason := cluster.sendRequest(t, http.MethodPost, "/v1/functions/relay/invocations", nil, "[]")
-	require.Equal(t, http.StatusTooManyRequests, response.StatusCode)
-	require.Contains(t, reason, "function mail are queued")
+	require.Empty(t, cluster.invoke(t, "relay", "beside-events", "[]").FunctionError)
+
+	fanOut := newPythonDeployment(t, "fan-out", relaySource+`
+from concurrent.futures import ThreadPoolExecutor
+
+def handler(event, context):
+    return list(ThreadPoolExecutor(len(event)).map(lambda step: call("mail", step), event))`)
+	fanOut.AllowInvoke, fanOut.TimeoutMs = relay.AllowInvoke, relay.TimeoutMs
+	cluster.deploy(t, fanOut)
+	var steps []callStep
+	for index := range callCount {
+		steps = append(steps, callStep{Label: fmt.Sprint("call-", index)})
+	}
+	event, err := json.Marshal(steps)
+	require.NoError(t, err)
+	_, err = cluster.client.Enqueue(newContext(t), client.Request{Function: "fan-out", ID: "calls", Event: event})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		response, reason := cluster.sendRequest(t, http.MethodPost, "/v1/functions/relay/invocations?wait=1m", nil, "[]")
+		return response.StatusCode == http.StatusTooManyRequests && strings.Contains(reason, "function mail are queued")
+	}, waitTimeout, pollInterval)
 	w.startStep(callStep{Function: "search", Label: "query"})
 
 	w.releaseHolders()
+	require.Empty(t, cluster.waitForInvocation(t, "fan-out", "calls").FunctionError)
 	require.Empty(t, cluster.invoke(t, "relay", "next", "[]").FunctionError)
 	require.Eventually(t, func() bool { return len(w.listStarts("mail")) == eventCount }, waitTimeout, pollInterval)
 	require.Equal(t, labels, w.listStarts("mail"))

@@ -113,6 +113,21 @@ func TestQueue(t *testing.T) {
 		require.ErrorContains(t, cluster.client.Cancel(newContext(t), "mail", "event-1"), "has finished already")
 	})
 
+	t.Run("the Event of a handler waits in the same queue", func(t *testing.T) {
+		sender := newPythonDeployment(t, "shop", `import os, urllib.request
+def handler(event, context):
+    headers = {"X-Amz-Invocation-Type": "Event", "X-Amz-Durable-Execution-Name": event}
+    url = os.environ["AWS_ENDPOINT_URL_LAMBDA"] + "/2015-03-31/functions/mail/invocations"
+    return urllib.request.urlopen(urllib.request.Request(url, b"{}", headers)).status`)
+		sender.AllowInvoke = []string{"mail"}
+		cluster.deploy(t, sender)
+		run(t, "pause mail")
+		require.Equal(t, "202", strings.TrimSpace(run(t, `invoke shop --data "ticket"`)))
+		fixed := decodeJSON[api.Version](t, run(t, "update mail --env FIXED=2 --json"))
+		run(t, "resume mail")
+		require.Equal(t, fixed.Version, cluster.waitForInvocation(t, "mail", "ticket").Version)
+	})
+
 	t.Run("an event expires and is replayed", func(t *testing.T) {
 		run(t, "pause mail")
 		run(t, "update mail --max-queue-age 50ms")

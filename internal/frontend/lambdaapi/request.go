@@ -48,7 +48,7 @@ type invokeRequest struct {
 func (request *invokeRequest) buildSubmission(event *invoker.Event) invoker.Request {
 	submission := invoker.Request{
 		Function: request.function, Qualifier: request.qualifier, ID: request.id, Event: event, ClientContext: request.clientContext, IsAsync: request.invocationType == typeEvent,
-		CallDepth: request.callDepth, IsQueued: request.invocationType == typeEvent && request.callDepth == 0,
+		CallDepth: request.callDepth, IsQueued: request.invocationType == typeEvent,
 	}
 	if request.invocationType == typeRequestResponse {
 		submission.Wait = api.MaxWait

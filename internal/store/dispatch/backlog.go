@@ -45,6 +45,8 @@ func (l *leader) ReserveEventStart(isLate bool) time.Duration {
 	return l.service.pacer.reserveStart(isLate, l.Now())
 }
 
+func (l *leader) ReserveEventEnding() time.Duration { return l.service.pacer.reserveEnding(l.Now()) }
+
 func (l *leader) AwaitBacklogProgress(request *wire.BacklogProgressRequest, done func(*wire.BacklogProgress)) {
 	go func() {
 		progress := callShard(l, request.Shard, coordinator.MaxShardWait, wire.LedgerClient.AwaitBacklogProgress, request)

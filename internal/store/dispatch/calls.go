@@ -170,7 +170,7 @@ func (s *Service) startCall(c *call, queueDelayUs uint32) {
 		c.sendState(stateShed)
 	default:
 		submit.DecisionTimeoutUs -= min(queueDelayUs, timeoutUs)
-		s.pacer.recordSubmit(!submit.IsQueued && submit.CallDepth == 0, s.loop.now)
+		s.pacer.recordSubmit(submit, s.loop.now)
 		c.leader.coordinator.Submit(submit, &c.Caller)
 		submit.Event = nil // The call outlives the event's part of the budget.
 	}

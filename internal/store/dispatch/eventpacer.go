@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/scheduling/decay"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // Short events can drain a backlog as fast as a store's processors allow. Every synchronous request would then wait for their commits, and
@@ -23,54 +24,87 @@ const (
 	rateIncrease, rateDecrease = 1.1, 0.8
 )
 
-// eventPacer spaces the promotions of a store's queued events. It belongs to the loop.
+// eventPacer spaces the promotions of a store's queued events, and the errors of those that do not run. It belongs to the loop.
 type eventPacer struct {
 	getUtilization     func() float64
 	lastForegroundTime time.Time
-	submits            decay.Sum
-	// hasLateEvent is set if an event that risks expiry has been reserved since adjustedAt. catchUpRate does not apply then.
-	hasLateEvent bool
+	// handlerEvents is the part of submits that handlers have queued.
+	submits, handlerEvents decay.Sum
+	// hasLateEvent is set if an event that risks expiry has been reserved since the last adjustment. catchUpRate does not apply then.
+	hasLateEvent    bool
+	starts, endings pace
+}
 
+// pace is the rate of one kind of action, in actions per second.
+type pace struct {
 	rate float64
-	// startCount counts the reservations since adjustedAt. nextStart follows the last of them.
-	startCount            int
-	adjustedAt, nextStart time.Time
+	// count counts the reservations since adjustedAt. nextTime follows the last of them.
+	count                int
+	adjustedAt, nextTime time.Time
 }
 
 // recordSubmit counts queued submits too, so a steady flow of events builds no backlog.
-func (p *eventPacer) recordSubmit(isForeground bool, now time.Time) {
-	if p.submits.Add(1, submitRateWindow, now); isForeground {
+func (p *eventPacer) recordSubmit(submit *wire.SubmitRequest, now time.Time) {
+	switch p.submits.Add(1, submitRateWindow, now); {
+	case !submit.IsQueued && submit.CallDepth == 0:
 		p.lastForegroundTime = now
+	case submit.IsQueued && submit.CallDepth > 0:
+		p.handlerEvents.Add(1, submitRateWindow, now)
 	}
 }
 
 // reserveStart returns how long after now the caller may start one event.
 func (p *eventPacer) reserveStart(isLate bool, now time.Time) time.Duration {
 	p.hasLateEvent = p.hasLateEvent || isLate
-	isPacing := now.Sub(p.lastForegroundTime) < foregroundWindow
-	if elapsed := now.Sub(p.adjustedAt); elapsed >= pacingInterval {
-		factor := rateIncrease
-		if isPacing && p.getUtilization() > targetUtilization {
+	if p.adjustRate(&p.starts, now) {
+		if !p.hasLateEvent {
+			p.starts.rate = min(p.starts.rate, catchUpRate+p.submits.GetRate(submitRateWindow, now))
+		}
+		// The Events of handlers are part of requests that have passed admission, so they keep up with those on a busy store too.
+		p.starts.rate, p.hasLateEvent = max(p.starts.rate, minEventRate+p.handlerEvents.GetRate(submitRateWindow, now)), false
+	}
+	return p.reserveAction(&p.starts, now)
+}
+
+// reserveEnding returns how long after now the caller may save the error of one event. Errors always outpace the submits,
+// because no event starts behind an expired one.
+func (p *eventPacer) reserveEnding(now time.Time) time.Duration {
+	if p.adjustRate(&p.endings, now) {
+		p.endings.rate = max(p.endings.rate, catchUpRate+p.submits.GetRate(submitRateWindow, now))
+	}
+	return p.reserveAction(&p.endings, now)
+}
+
+func (p *eventPacer) isPacing(now time.Time) bool {
+	return now.Sub(p.lastForegroundTime) < foregroundWindow
+}
+
+// adjustRate returns false until pacingInterval has passed.
+func (p *eventPacer) adjustRate(actions *pace, now time.Time) bool {
+	elapsed := now.Sub(actions.adjustedAt)
+	if elapsed < pacingInterval {
+		return false
+	}
+	// The rate in use bounds the next one, so an idle time earns no burst.
+	factor, usedRate := rateIncrease, float64(actions.count)/elapsed.Seconds()
+	if p.isPacing(now) {
+		if usedRate = min(actions.rate, 2*usedRate); p.getUtilization() > targetUtilization {
 			factor = rateDecrease
 		}
-		// The rate in use bounds the next one, so an idle time earns no burst.
-		usedRate := float64(p.startCount) / elapsed.Seconds()
-		if isPacing {
-			usedRate = min(p.rate, 2*usedRate)
-		}
-		if p.rate = max(minEventRate, factor*usedRate); !p.hasLateEvent {
-			p.rate = min(p.rate, catchUpRate+p.submits.GetRate(submitRateWindow, now))
-		}
-		p.startCount, p.adjustedAt, p.hasLateEvent = 0, now, false
 	}
-	if p.startCount++; !isPacing {
+	actions.rate, actions.count, actions.adjustedAt = max(minEventRate, factor*usedRate), 0, now
+	return true
+}
+
+func (p *eventPacer) reserveAction(actions *pace, now time.Time) time.Duration {
+	if actions.count++; !p.isPacing(now) {
 		return 0
 	}
-	delay := max(0, p.nextStart.Sub(now))
-	// A caller that is a little late loses no start, or the rate could not exceed that of the loop's timers.
-	if earliest := now.Add(-time.Millisecond); p.nextStart.Before(earliest) {
-		p.nextStart = earliest
+	delay := max(0, actions.nextTime.Sub(now))
+	// A caller that is a little late loses no action, or the rate could not exceed that of the loop's timers.
+	if earliest := now.Add(-time.Millisecond); actions.nextTime.Before(earliest) {
+		actions.nextTime = earliest
 	}
-	p.nextStart = p.nextStart.Add(time.Duration(float64(time.Second) / p.rate))
+	actions.nextTime = actions.nextTime.Add(time.Duration(float64(time.Second) / actions.rate))
 	return delay
 }

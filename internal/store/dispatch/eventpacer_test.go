@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 func TestEventsTakeOnlyTheProcessorTimeThatSynchronousRequestsLeave(t *testing.T) {
@@ -44,10 +46,10 @@ func TestBacklogDrainsLittleFasterThanSubmitsArrive(t *testing.T) {
 		startTime, startCount, foregroundCount, queuedCount := now, 0, 0.0, 0.0
 		for elapsed := time.Duration(0); elapsed < warmupTime+measuredTime; elapsed = now.Sub(startTime) {
 			for ; foregroundCount < phase.foregroundRate*elapsed.Seconds(); foregroundCount++ {
-				pacer.recordSubmit(true, now)
+				pacer.recordSubmit(&wire.SubmitRequest{}, now)
 			}
 			for ; queuedCount < phase.queuedRate*elapsed.Seconds(); queuedCount++ {
-				pacer.recordSubmit(false, now)
+				pacer.recordSubmit(&wire.SubmitRequest{IsQueued: true}, now)
 			}
 			if now = now.Add(max(pacer.reserveStart(phase.isLate, now), time.Second/maxRate)); elapsed >= warmupTime {
 				startCount++
@@ -55,4 +57,34 @@ func TestBacklogDrainsLittleFasterThanSubmitsArrive(t *testing.T) {
 		}
 		require.InEpsilon(t, phase.expectedRate, float64(startCount)/measuredTime.Seconds(), 0.05, "%+v", phase)
 	}
+}
+
+func TestErrorsOfEventsFollowTheProcessorsAndOutpaceSubmits(t *testing.T) {
+	const maxRate, submitRate = 10_000, 200
+	for foregroundUtilization, expectedRate := range map[float64]float64{0.2: 3000, 0.9: catchUpRate + submitRate} {
+		startTime, endingCount, submitCount := time.Unix(1e9, 0), 0, 0.0
+		now, pacer := startTime, &eventPacer{}
+		pacer.getUtilization = func() float64 { return foregroundUtilization + pacer.endings.rate/maxRate }
+		for ; now.Sub(startTime) < time.Minute; endingCount++ {
+			for ; submitCount < submitRate*now.Sub(startTime).Seconds(); submitCount++ {
+				pacer.recordSubmit(&wire.SubmitRequest{}, now)
+			}
+			now = now.Add(max(pacer.reserveEnding(now), time.Second/maxRate))
+		}
+		require.InEpsilon(t, expectedRate, float64(endingCount)/time.Minute.Seconds(), 0.2)
+	}
+}
+
+func TestEventsOfHandlersKeepUpWithTheirRequestsOnABusyStore(t *testing.T) {
+	const orderRate = 400
+	startTime, startCount, orderCount := time.Unix(1e9, 0), 0, 0.0
+	now, pacer := startTime, &eventPacer{getUtilization: func() float64 { return 1 }}
+	for ; now.Sub(startTime) < time.Minute; startCount++ {
+		for ; orderCount <= orderRate*now.Sub(startTime).Seconds(); orderCount++ {
+			pacer.recordSubmit(&wire.SubmitRequest{}, now)
+			pacer.recordSubmit(&wire.SubmitRequest{IsQueued: true, CallDepth: 1}, now)
+		}
+		now = now.Add(max(pacer.reserveStart(false, now), time.Millisecond))
+	}
+	require.InEpsilon(t, orderRate+minEventRate, float64(startCount)/time.Minute.Seconds(), 0.04)
 }

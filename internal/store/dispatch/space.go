@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -54,6 +55,8 @@ type spaceVerdict struct {
 	callShortage string
 	// callShortages holds the reason for each function whose calls have used up its share.
 	callShortages map[string]string
+	// queuedCallShortages also counts each function's backlog, as functionShortages does.
+	queuedCallShortages map[string]string
 	// urlShortages holds the reason for each function that public URLs may no longer reach.
 	urlShortages map[string]string
 	// urlBytes replaces availableBytes for the public URLs that reach a large function.
@@ -82,7 +85,7 @@ func countAvailableBytes(space *wire.StoreSpace) int64 {
 func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 	verdict := &spaceVerdict{
 		functionShortages: map[string]string{}, callShortages: map[string]string{}, urlShortages: map[string]string{}, urlBytes: map[string]int64{},
-		availableBytes: math.MaxInt64,
+		queuedCallShortages: map[string]string{}, availableBytes: math.MaxInt64,
 	}
 	var expectedBytes int64
 	for _, space := range spaces {
@@ -113,6 +116,18 @@ func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 				verdict.callShortages[function] = verdict.functionShortages[function]
 			}
 		}
+		// A backlog takes disk space, and none of the quota of results.
+		diskBytes := countAvailableDiskBytes(space) - expectedBytes
+		for function, queuedBytes := range space.QueuedBytes {
+			byteCount := queuedBytes + space.FunctionBytes[function]
+			shortage := fmt.Sprintf("the disk of store %s has no room for more queued invocations and results of function %s; add space, or let its queue drain", name, function)
+			if byteCount/shareFactor >= diskBytes {
+				verdict.functionShortages[function] = shortage
+			}
+			if byteCount/callShareFactor >= diskBytes && byteCount >= minCallQuotaBytes {
+				verdict.queuedCallShortages[function] = shortage
+			}
+		}
 	}
 	return verdict
 }
@@ -139,11 +154,13 @@ func (v *spaceVerdict) describeShortages() string {
 	return cmp.Or(v.shortage, strings.Join(slices.Sorted(maps.Values(v.functionShortages)), "; "))
 }
 
-func (l *leader) GetSpaceShortage(function string, isNested bool) string {
+func (l *leader) GetSpaceShortage(function string, use coordinator.SpaceUse) string {
 	verdict := l.service.getSpaceVerdict()
 	switch {
-	case isNested:
+	case use == coordinator.SpaceForCall:
 		return cmp.Or(verdict.callShortage, verdict.callShortages[function])
+	case use == coordinator.SpaceForQueuedCall:
+		return cmp.Or(verdict.callShortage, verdict.callShortages[function], verdict.queuedCallShortages[function])
 	case verdict.shortage != "" || len(verdict.functionShortages) == 0:
 		return verdict.shortage
 	}
@@ -219,21 +236,35 @@ func (s *Service) measureSpace() (space *wire.StoreSpace, shardBytes map[*shard]
 		return nil, nil
 	}
 	space.QuotaBytes, shardBytes = s.config.ResultQuotaBytes, map[*shard]int64{}
+	var queuedBytes int64
 	for _, value := range s.shards.Range {
 		local := value.(*shard)
 		shardBytes[local] = local.ledger.CountResultBytes()
 		space.ResultBytes += shardBytes[local]
+		queuedBytes += local.ledger.CountBacklogBytes()
 	}
-	if availableBytes := countAvailableBytes(space); availableBytes > 0 && space.ResultBytes/reportedShareFactor >= availableBytes {
-		space.FunctionBytes = map[string]int64{}
-		for _, value := range s.shards.Range {
-			value.(*shard).ledger.AddFunctionBytes(space.FunctionBytes)
-		}
-		maps.DeleteFunc(space.FunctionBytes, func(_ string, byteCount int64) bool { return byteCount/reportedShareFactor < availableBytes })
+	if availableBytes := countAvailableBytes(space); (space.ResultBytes+queuedBytes)/reportedShareFactor >= availableBytes {
+		s.measureFunctions(space, availableBytes)
 	}
 	for l := range s.listLeaders {
 		expectedBytes, _ := askLeader(l.ctx, l, func(reply func(int64)) { reply(l.coordinator.EstimateResultBytes()) }) // zero after the term
 		space.ExpectedBytes += expectedBytes
 	}
 	return space, shardBytes
+}
+
+// measureFunctions adds the functions that are near their share of availableBytes to space.
+func (s *Service) measureFunctions(space *wire.StoreSpace, availableBytes int64) {
+	space.FunctionBytes, space.QueuedBytes = map[string]int64{}, map[string]int64{}
+	for _, value := range s.shards.Range {
+		value.(*shard).ledger.AddFunctionBytes(space.FunctionBytes)
+		value.(*shard).ledger.AddBacklogBytes(space.QueuedBytes)
+	}
+	// Without available space, every function is beyond its share. Only the large ones then have a limit of their own.
+	minBytes := int64(minCallQuotaBytes)
+	if availableBytes > 0 {
+		minBytes = availableBytes * reportedShareFactor
+	}
+	maps.DeleteFunc(space.QueuedBytes, func(function string, byteCount int64) bool { return byteCount+space.FunctionBytes[function] < minBytes })
+	maps.DeleteFunc(space.FunctionBytes, func(function string, byteCount int64) bool { return byteCount+space.QueuedBytes[function] < minBytes })
 }

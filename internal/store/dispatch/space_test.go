@@ -1,10 +1,12 @@
 package dispatch
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -60,8 +62,8 @@ func TestCallsUseTheRoomForAcceptedInvocations(t *testing.T) {
 	} {
 		l := &leader{shard: &shard{service: &Service{}}}
 		l.service.spaceVerdict.Store(evaluateSpace(map[string]*wire.StoreSpace{"a": space}))
-		require.NotEmpty(t, l.GetSpaceShortage("f", false), space)
-		require.Equal(t, isRefused, l.GetSpaceShortage("f", true) != "", space)
+		require.NotEmpty(t, l.GetSpaceShortage("f", coordinator.SpaceForArrival), space)
+		require.Equal(t, isRefused, l.GetSpaceShortage("f", coordinator.SpaceForCall) != "", space)
 	}
 }
 
@@ -75,10 +77,10 @@ func TestCallsCannotTakeTheSpaceOfOtherFunctions(t *testing.T) {
 	for _, factor := range []int64{shareFactor, callShareFactor} {
 		space := &wire.StoreSpace{FreeBytes: availableBytes, FunctionBytes: map[string]int64{"invoice": factor * availableBytes}}
 		l.service.spaceVerdict.Store(evaluateSpace(map[string]*wire.StoreSpace{"a": space}))
-		require.Contains(t, l.GetSpaceShortage("shop", false), "of function invoice")
-		require.Empty(t, l.GetSpaceShortage("search", false))
-		require.Empty(t, l.GetSpaceShortage("cart", true))
-		require.Equal(t, factor == callShareFactor, l.GetSpaceShortage("invoice", true) != "")
+		require.Contains(t, l.GetSpaceShortage("shop", coordinator.SpaceForArrival), "of function invoice")
+		require.Empty(t, l.GetSpaceShortage("search", coordinator.SpaceForArrival))
+		require.Empty(t, l.GetSpaceShortage("cart", coordinator.SpaceForCall))
+		require.Equal(t, factor == callShareFactor, l.GetSpaceShortage("invoice", coordinator.SpaceForCall) != "")
 	}
 }
 
@@ -92,10 +94,32 @@ func TestPublicURLStopsBeforeCallersWithAPermit(t *testing.T) {
 	}
 	for _, function := range []string{"shop", "invoice"} {
 		setLargeFunction(function)
-		require.Empty(t, l.GetSpaceShortage("shop", false))
+		require.Empty(t, l.GetSpaceShortage("shop", coordinator.SpaceForArrival))
 		require.Contains(t, l.GetAnonymousShortage("shop", 1), "of function "+function+" from public URLs")
 		require.Equal(t, l.GetAnonymousShortage("shop", 1), l.describeShortages())
 	}
 	setLargeFunction("report")
 	require.Empty(t, l.describeShortages())
+}
+
+func TestBacklogCountsInItsFunctionsShareAndCanAlwaysDrain(t *testing.T) {
+	const freeBytes, mailEventBytes = 4 << 20, 1 << 20
+	replica, state := &shard{ledger: ledger.New()}, ledgertest.State{}
+	replica.service = &Service{config: Config{GetDiskSpace: func() *wire.StoreSpace { return &wire.StoreSpace{FreeBytes: freeBytes} }}}
+	replica.service.shards.Store(uint32(1), replica)
+	replica.ledger.Apply(state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: &wire.SetFunctionRequest{Version: &wire.Version{Function: "mail"}}}})
+	l, event := &leader{shard: replica}, make([]byte, mailEventBytes)
+	for count := int64(1); count <= callShareFactor*freeBytes/mailEventBytes; count++ {
+		record := &wire.LedgerRecord{Function: "mail", InvocationId: fmt.Sprint(count), BacklogPosition: &wire.BacklogPosition{}}
+		replica.ledger.Apply(state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_Enqueue_{Enqueue: &wire.LedgerCommand_Enqueue{Record: record, Event: event, QuotaBytes: 1 << 30}}})
+		space, _ := replica.service.measureSpace()
+		replica.service.spaceVerdict.Store(evaluateSpace(map[string]*wire.StoreSpace{"a": space}))
+		require.Equal(t, count*mailEventBytes >= shareFactor*freeBytes, l.GetSpaceShortage("mail", coordinator.SpaceForArrival) != "", count)
+		require.Equal(t, count*mailEventBytes >= callShareFactor*freeBytes, l.GetSpaceShortage("mail", coordinator.SpaceForQueuedCall) != "", count)
+		require.Empty(t, l.GetSpaceShortage("mail", coordinator.SpaceForCall))
+		require.Empty(t, l.GetSpaceShortage("shop", coordinator.SpaceForArrival))
+	}
+	loaded := ledger.New()
+	require.NoError(t, loaded.Load(state))
+	require.Equal(t, replica.ledger.CountBacklogBytes(), loaded.CountBacklogBytes())
 }

@@ -140,6 +140,37 @@ func (l *Ledger) MeasureBacklog(function string, class wire.BacklogClass) (recor
 	return recordCount, byteCount
 }
 
+// CountBacklogBytes returns the size of all records of the backlog, the cancelled ones included.
+func (l *Ledger) CountBacklogBytes() int64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.backlogBytes
+}
+
+// AddBacklogBytes adds each function's part of CountBacklogBytes to byteCounts.
+func (l *Ledger) AddBacklogBytes(byteCounts map[string]int64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for function, account := range l.backlogs {
+		if byteCount := sumAccountBytes(account); byteCount > 0 {
+			byteCounts[function] += byteCount
+		}
+	}
+}
+
+func sumAccountBytes(account *wire.BacklogAccount) (byteCount int64) {
+	for _, counted := range account.GetPartitions() {
+		byteCount += counted.ByteCount
+	}
+	return byteCount
+}
+
+// setBacklogAccount requires mu, unless the ledger is not shared yet.
+func (l *Ledger) setBacklogAccount(function string, account *wire.BacklogAccount) {
+	l.backlogBytes += sumAccountBytes(account) - sumAccountBytes(l.backlogs[function])
+	l.backlogs[function] = account
+}
+
 // recordOverheadBytes stands for the fixed fields of a record, and for its keys.
 const recordOverheadBytes = 256
 
@@ -177,7 +208,7 @@ func (l *Ledger) updateBacklogAccount(state kv.ReadWriter, function string, upda
 	state.Set(encodeFunctionKey(tableBacklogs, function), encodeMessage(account))
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.backlogs[function] = account
+	l.setBacklogAccount(function, account)
 }
 
 // countBacklogRecord takes a sign of 1 or -1.

@@ -72,6 +72,8 @@ type Ledger struct {
 	backlogs  map[string]*wire.BacklogAccount
 	metadata  *wire.LedgerMetadata
 	fence     *wire.Fence
+	// backlogBytes sums the partitions of backlogs.
+	backlogBytes int64
 }
 
 // New returns the ledger of an empty shard.
@@ -95,7 +97,7 @@ func (l *Ledger) Load(state kv.Reader) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.functions, l.records, l.accounts, l.usages, l.metadata = loaded.functions, loaded.records, loaded.accounts, loaded.usages, loaded.metadata
-	l.backlogs = loaded.backlogs
+	l.backlogs, l.backlogBytes = loaded.backlogs, loaded.backlogBytes
 	l.fence = loaded.fence
 	return nil
 }
@@ -119,7 +121,7 @@ func (l *Ledger) readTables(state kv.Reader) error {
 	if err := scanTable(state, tableFence, func(_ string, fence *wire.Fence) { l.fence = fence }); err != nil {
 		return err
 	}
-	err = scanTable(state, tableBacklogs, func(name string, account *wire.BacklogAccount) { l.backlogs[name] = account })
+	err = scanTable(state, tableBacklogs, l.setBacklogAccount)
 	if err != nil {
 		return err
 	}

@@ -182,13 +182,24 @@ func (c *Coordinator) abandonInvocation(inv *invocation) {
 
 // reserveSpace returns why the stores have no room for the result of inv, or "".
 func (c *Coordinator) reserveSpace(inv *invocation) string {
-	shortage := c.env.GetSpaceShortage(inv.key.Function, inv.isNested)
+	use := SpaceForArrival
+	if inv.isNested {
+		use = getCallSpaceUse(inv.admission.backlogPosition != nil)
+	}
+	shortage := c.env.GetSpaceShortage(inv.key.Function, use)
 	if shortage != "" || !inv.admission.draft.IsAnonymous || inv.admission.isLookupOnly {
 		return shortage
 	}
 	c.setAnonymousBytes(inv, inv.admission.eventBytes)
 	_, waitingBytes := c.config.Ledger.MeasureBacklog(inv.key.Function, backlogRequest)
 	return c.env.GetAnonymousShortage(inv.key.Function, c.anonymousBytes[inv.key.Function]+int(waitingBytes))
+}
+
+func getCallSpaceUse(isQueued bool) SpaceUse {
+	if isQueued {
+		return SpaceForQueuedCall
+	}
+	return SpaceForCall
 }
 
 func (c *Coordinator) setAnonymousBytes(inv *invocation, byteCount int) {

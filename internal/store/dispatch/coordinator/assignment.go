@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -218,7 +217,7 @@ func (c *Coordinator) leaveAssignment(inv *invocation) {
 // findSlot places an accepted invocation, then moves it there or queues it. It reuses a placement
 // that admission stopped waiting for.
 func (c *Coordinator) findSlot(inv *invocation) {
-	record := inv.record
+	record, startTime := inv.record, c.env.Now()
 	done := func(call *placement) {
 		switch {
 		case inv.record != record:
@@ -226,7 +225,9 @@ func (c *Coordinator) findSlot(inv *invocation) {
 		case call.response.GetCredit() == nil:
 			// The avoided host may be the only one with room.
 			inv.run.avoidEpoch = 0
-			if inv.state == stateStarting && inv.hasPermit && len(record.Version.GetConfig().GetAllowInvoke()) > 0 {
+			if inv.state == stateStarting && isWaitingRetry(record) {
+				c.postponeRetry(inv, startTime)
+			} else if inv.state == stateStarting && inv.hasPermit && len(record.Version.GetConfig().GetAllowInvoke()) > 0 {
 				c.yieldPermit(inv) // The callers that fill the slots may wait for a deeper call of this function.
 			} else {
 				c.enqueueForSlot(inv, call.response != nil)
@@ -238,7 +239,9 @@ func (c *Coordinator) findSlot(inv *invocation) {
 					c.observeOutcome(inv, outcome)
 				})
 			})
-			c.expandProbes(record)
+			if !isWaitingRetry(record) {
+				c.expandProbes(record)
+			}
 		}
 	}
 	if inv.placement != nil {
@@ -246,6 +249,9 @@ func (c *Coordinator) findSlot(inv *invocation) {
 		return
 	}
 	request := &wire.PlaceRequest{Version: record.Version, Accepted: true, CallDepth: record.CallDepth, ExcludedAddresses: c.listExcludedAddresses(inv)}
+	if isWaitingRetry(record) {
+		request.Accepted, request.CallDepth, request.BacklogPosition = false, 0, &wire.BacklogPosition{Class: backlogEvent, DueUnixNs: record.RetryUnixNs}
+	}
 	if inv.run.avoidEpoch != 0 {
 		request.AvoidEpochs = []uint64{inv.run.avoidEpoch}
 	}
@@ -337,8 +343,7 @@ func (c *Coordinator) endInvocation(inv *invocation, errorType, message string) 
 
 // buildFinalError saves an error object in Lambda's format as the result.
 func (c *Coordinator) buildFinalError(record *wire.LedgerRecord, errorType, message string) *wire.LedgerCommand {
-	body, _ := json.Marshal(map[string]string{"errorType": errorType, "errorMessage": message}) // A map of strings always encodes.
-	return c.buildComplete(record, &wire.Result{Body: body, FunctionError: errorType, Attempt: record.Attempt})
+	return c.buildComplete(record, ledger.BuildErrorResult(record, errorType, message))
 }
 
 func (c *Coordinator) buildComplete(record *wire.LedgerRecord, result *wire.Result) *wire.LedgerCommand {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/burst-runtime/burst/api"
@@ -18,6 +19,9 @@ import (
 const (
 	backlogRequest = wire.BacklogClass_BACKLOG_CLASS_REQUEST
 	backlogEvent   = wire.BacklogClass_BACKLOG_CLASS_EVENT
+
+	// A handler's Event is accepted work, so it has callQuotaFactor times the quota, which other submits cannot use up.
+	callQuotaFactor = 2
 )
 
 var (
@@ -40,6 +44,8 @@ type BacklogEnvironment interface {
 	ListBacklogItems(partition ledger.Partition, after ledger.BacklogItem, maxCount int, done func([]ledger.BacklogItem))
 	// ReserveEventStart returns the time after which one more queued event may be selected. isLate is set if that event risks expiry.
 	ReserveEventStart(isLate bool) time.Duration
+	// ReserveEventEnding returns the time after which the error of one more queued event may be proposed.
+	ReserveEventEnding() time.Duration
 	// AwaitBacklogProgress passes nil to done if request.Shard did not answer.
 	AwaitBacklogProgress(request *wire.BacklogProgressRequest, done func(*wire.BacklogProgress))
 	// CancelRun asks a host to end an assignment. The request may be lost.
@@ -108,6 +114,21 @@ func (c *Coordinator) getQuotaBytes(version *wire.Version) int64 {
 	return int64(cmp.Or(version.GetConfig().GetQueueQuotaBytes(), api.DefaultQueueQuotaBytes)) / int64(c.env.GetShardCount())
 }
 
+// exceedsQuota reports whether the backlog of function is above factor times its quota. It is false for a recursive function,
+// whose backlog drains only while its Events are accepted. Its share of the stores' space bounds those.
+func (c *Coordinator) exceedsQuota(function string, factor int64) bool {
+	_, byteCount := c.config.Ledger.MeasureBacklog(function, wire.BacklogClass_BACKLOG_CLASS_UNSPECIFIED)
+	return byteCount/factor > c.getQuotaBytes(c.config.Ledger.GetVersion(function)) && !c.isRecursive(function)
+}
+
+// getEnqueueQuotaBytes sets no limit for a handler's Event, which exceedsQuota admits whatever its own size.
+func (c *Coordinator) getEnqueueQuotaBytes(inv *invocation) int64 {
+	if inv.isNested {
+		return math.MaxInt64
+	}
+	return c.getQuotaBytes(inv.admission.version)
+}
+
 // admitToBacklog continues an admission without a permit and a slot.
 func (c *Coordinator) admitToBacklog(inv *invocation) {
 	state := inv.admission
@@ -117,7 +138,7 @@ func (c *Coordinator) admitToBacklog(inv *invocation) {
 	}
 	c.leaveQueue(inv)
 	switch {
-	case !c.config.Ledger.FitsQuota(state.draft, state.eventBytes, c.getQuotaBytes(state.version)):
+	case !c.config.Ledger.FitsQuota(state.draft, state.eventBytes, c.getEnqueueQuotaBytes(inv)), inv.isNested && c.exceedsQuota(inv.key.Function, callQuotaFactor):
 		c.refuseInvocation(inv, causeQuota, &wire.PlaceResponse{RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
 	case state.releaseBytes == nil && !c.reserveBytes(inv):
 		c.refuseInvocation(inv, causeOverload, nil)
@@ -132,7 +153,7 @@ func (c *Coordinator) proposeEnqueue(inv *invocation, schedule string, done func
 	if state.draft.BacklogPosition = state.backlogPosition; c.env.GetClusterVersion() >= clusterversion.V8 {
 		state.draft.CallerKind = state.callerKind
 	}
-	enqueue := &wire.LedgerCommand_Enqueue{Record: state.draft, Event: inv.event, CallerKind: state.callerKind, QuotaBytes: c.getQuotaBytes(state.version), Schedule: schedule}
+	enqueue := &wire.LedgerCommand_Enqueue{Record: state.draft, Event: inv.event, CallerKind: state.callerKind, QuotaBytes: c.getEnqueueQuotaBytes(inv), Schedule: schedule}
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Enqueue_{Enqueue: enqueue}}, func(outcome ledger.Outcome) {
 		defer done()
 		state.endReservation()

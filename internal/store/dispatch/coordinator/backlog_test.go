@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -29,6 +30,10 @@ func (l *simLeader) ReserveEventStart(isLate bool) time.Duration {
 		return l.world.drawDelay(50 * time.Millisecond)
 	}
 	return 0
+}
+
+func (l *simLeader) ReserveEventEnding() time.Duration {
+	return cmp.Or(l.world.endingInterval, l.ReserveEventStart(false))
 }
 
 func (l *simLeader) FindBacklogRecord(key ledger.Key) *wire.LedgerRecord {

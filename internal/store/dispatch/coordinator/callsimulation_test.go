@@ -145,7 +145,7 @@ func (s callScenario) runLoad(t *testing.T, seed uint64, metrics *Metrics) *worl
 	config := worldConfig{seed: seed, shardCount: 1 + int(seed/2%4), hostCount: 4, slotCount: 1 + int(seed%7), maxAttempts: 6, maxQueueLength: []int{0, 0, 4}[seed%3]}
 	w := newWorld(t, config, metrics)
 	w.deployHandlers(s.handlers)
-	w.offerShare = 0.2
+	w.offerShare, w.hasUnqueuedEvents = 0.2, seed%5 == 0
 	for index := range cmp.Or(s.rootCount, 10) {
 		delay := w.drawDelay(simLoadTime)
 		for _, function := range s.listRoots() {

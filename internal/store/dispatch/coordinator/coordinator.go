@@ -46,8 +46,7 @@ type Environment interface {
 	FindResult(key ledger.Key, done func(*wire.LedgerResult))
 
 	// GetSpaceShortage returns why the stores have no room for more results of function, or "" if they have.
-	// A nested call may use the room that is kept for accepted invocations.
-	GetSpaceShortage(function string, isNested bool) string
+	GetSpaceShortage(function string, use SpaceUse) string
 	// GetAnonymousShortage returns why the unfinished requests of a public URL may not have events of this total
 	// size in the shard, or "". Each is kept if its handler fails.
 	GetAnonymousShortage(function string, eventBytes int) string
@@ -69,6 +68,18 @@ type Environment interface {
 	// CheckCall sets request.Shard and calls that shard. It passes nil to done on failure.
 	CheckCall(request *wire.CheckCallRequest, done func(*wire.CallStatus))
 }
+
+// SpaceUse selects the limits of the stores' space that apply.
+type SpaceUse int
+
+const (
+	// SpaceForArrival leaves room for the invocations that are accepted already.
+	SpaceForArrival SpaceUse = iota
+	// SpaceForCall may use that room. It is for a call, and for a record that leaves the backlog.
+	SpaceForCall
+	// SpaceForQueuedCall is SpaceForCall for a handler's Event, which the function's backlog also counts against.
+	SpaceForQueuedCall
+)
 
 // Config configures a Coordinator. All fields are required.
 type Config struct {
@@ -102,6 +113,9 @@ type Coordinator struct {
 	partitions map[ledger.Partition]*partition
 	// headLength is the constant of that name, which a simulation lowers.
 	headLength int
+	endings    endingBudget
+	// These bound the work for the backlogs of all functions together.
+	eventStarts, blockPolls, requestSlotPolls, eventSlotPolls throttle
 	// schedules is keyed by function.
 	schedules map[string]*scheduleWalk
 
@@ -121,6 +135,8 @@ type Coordinator struct {
 type invocation struct {
 	key   ledger.Key
 	state invocationState
+	// counter is the count of its function's queue that includes the invocation.
+	counter queueCounter
 	// isNested is set for a call by a running invocation.
 	isNested bool
 	// anonymousBytes is the size of the event if it is from a public URL.
@@ -204,6 +220,9 @@ func (c *Coordinator) finishInvocation(inv *invocation, result *wire.LedgerResul
 func (c *Coordinator) removeInvocation(inv *invocation) []*Caller {
 	delete(c.invocations, inv.key)
 	c.setState(inv, stateRemoved)
+	if inv.partition != nil {
+		c.wakePartition(inv.partition, 0)
+	}
 	c.deselectRecord(inv)
 	inv.endAdmission()
 	inv.record = nil

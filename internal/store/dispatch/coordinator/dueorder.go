@@ -104,7 +104,7 @@ func (c *Coordinator) measureProgress(p *partition, dueUnixNs int64) *wire.Backl
 }
 
 func (c *Coordinator) reportProgress(p *partition) {
-	if len(p.head) == 0 || !c.isShardBlocked(p.Function) {
+	if len(p.head) == 0 || !c.isShardBlocked(p) {
 		p.blockedSince = time.Time{}
 	} else if p.blockedSince.IsZero() {
 		p.blockedSince = c.env.Now()

@@ -1,13 +1,10 @@
 package coordinator
 
 import (
-	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -19,15 +16,13 @@ import (
 const (
 	// maxSelectedCount bounds the records of a partition that wait for a permit or a slot.
 	maxSelectedCount = 8
-	// maxEndingCount bounds the errors of a partition that are being committed.
-	maxEndingCount = 128
 	// headLength is the number of items that one scan reads. A head holds up to twice as many.
 	headLength = 256
-	// maxDelayedCount bounds a function's retries, which are in memory. Promotion waits for them beyond it.
+	// maxDelayedCount bounds a function's waiting retries, which are in memory. Beyond it, no event is selected.
 	maxDelayedCount = 1024
 	// An event risks expiry once it has waited for one lateWaitDivisor-th of its limit.
 	lateWaitDivisor = 10
-	// backlogPollInterval is how often a partition with due records looks for expiry and for the end of what blocks it.
+	// backlogPollInterval is the least time after which a partition looks for the end of what blocks its shard.
 	backlogPollInterval = 100 * time.Millisecond
 	// minPlacementInterval spaces a record's requests to schedulers that refuse at once.
 	minPlacementInterval = 50 * time.Millisecond
@@ -53,8 +48,11 @@ type partition struct {
 	dueOrder
 	// wakeTime is when the earliest timer expires, or zero.
 	wakeTime time.Time
-	// reservedStart is when the next event may be selected, or zero without a reservation.
-	reservedStart time.Time
+	// startTurn and endingTurn are the partition's claims on the pacing of events.
+	startTurn, endingTurn turn
+	awaitsEndingBudget    bool
+	// hasBlockPoll is set while a poll for the end of isShardBlocked is scheduled.
+	hasBlockPoll bool
 }
 
 func (c *Coordinator) getPartition(name ledger.Partition) *partition {
@@ -98,6 +96,10 @@ func (p *partition) truncateHead(last ledger.BacklogItem) {
 
 // addToBacklog follows the acceptance of a record, or the failure of its promotion.
 func (c *Coordinator) addToBacklog(record *wire.LedgerRecord) {
+	c.servePartition(c.cacheRecord(record))
+}
+
+func (c *Coordinator) cacheRecord(record *wire.LedgerRecord) *partition {
 	name, item := ledger.LocateRecord(record)
 	p := c.getPartition(name)
 	if p.isComplete || p.isScanning || ledger.CompareItems(item, p.scannedTo) <= 0 {
@@ -106,7 +108,7 @@ func (c *Coordinator) addToBacklog(record *wire.LedgerRecord) {
 	if len(p.head) > 2*c.headLength && !p.isScanning {
 		p.truncateHead(p.head[c.headLength-1])
 	}
-	c.servePartition(p)
+	return p
 }
 
 func (c *Coordinator) scanPartition(p *partition) {
@@ -122,12 +124,12 @@ func (c *Coordinator) scanPartition(p *partition) {
 	})
 }
 
-// servePartition starts whatever the partition's records are ready for.
+// servePartition starts whatever the partition's records are ready for. Whatever a record waits for calls it again, so waiting costs no work.
 func (c *Coordinator) servePartition(p *partition) {
 	now := c.env.GetClusterTime().UnixNano()
 	for index := len(p.selected) - 1; index >= 0; index-- {
-		if inv := p.selected[index]; c.isOverdue(p, inv.record.BacklogPosition.DueUnixNs, now) || c.selectVersion(inv.record) == nil {
-			c.endBacklogRecord(p, inv)
+		if inv := p.selected[index]; c.mustEnd(p, inv.record, now) {
+			c.returnToBacklog(inv)
 		}
 	}
 	// While a scan is under way, the items beyond scannedTo may have predecessors that head lacks.
@@ -140,14 +142,22 @@ func (c *Coordinator) servePartition(p *partition) {
 	c.reportProgress(p)
 	switch {
 	case len(p.head)+len(p.selected) > 0:
-		delay := time.Duration(p.getEarliestDue() - now)
-		if delay <= 0 {
-			delay = backlogPollInterval
-		}
-		c.wakePartition(p, min(delay, maxTimerDelay))
+		c.wakePartition(p, c.computeWakeDelay(p, now))
 	case p.isComplete && p.endingCount == 0 && c.isCancelled(p) && c.partitions[p.Partition] == p:
 		delete(c.partitions, p.Partition)
 	}
+}
+
+// computeWakeDelay returns the time until the first record of p becomes due or overdue.
+func (c *Coordinator) computeWakeDelay(p *partition, nowUnixNs int64) time.Duration {
+	delay := maxTimerDelay
+	if untilOverdue := time.Duration(p.getEarliestDue()-nowUnixNs) + c.getMaxWait(p) + 1; untilOverdue > 0 {
+		delay = min(delay, untilOverdue)
+	}
+	if len(p.head) > 0 && p.head[0].DueUnixNs > nowUnixNs {
+		delay = min(delay, time.Duration(p.head[0].DueUnixNs-nowUnixNs))
+	}
+	return delay
 }
 
 func (c *Coordinator) wakePartition(p *partition, delay time.Duration) {
@@ -166,56 +176,64 @@ func (c *Coordinator) wakePartition(p *partition, delay time.Duration) {
 
 // startItem selects or ends the first record of head. It returns false if the record has to wait.
 func (c *Coordinator) startItem(p *partition, item ledger.BacklogItem, nowUnixNs int64) bool {
-	isOverdue := c.isOverdue(p, item.DueUnixNs, nowUnixNs)
-	if isOverdue && p.endingCount >= maxEndingCount || !isOverdue && (item.DueUnixNs > nowUnixNs || len(p.selected) >= maxSelectedCount || c.isPromotionBlocked(p.Function)) {
-		return false
-	}
-	if !isOverdue && (!c.isInDueOrder(p, item.DueUnixNs) || p.Class == backlogEvent && !c.takeEventStart(p, time.Duration(nowUnixNs-item.DueUnixNs))) {
+	if item.DueUnixNs > nowUnixNs && !c.isCancelled(p) {
 		return false
 	}
 	inv := c.findInvocation(ledger.Key{Function: p.Function, InvocationID: item.InvocationID})
 	if inv == nil || inv.state != stateInBacklog {
 		return true
 	}
-	switch name, stored := ledger.LocateRecord(inv.record); {
-	case name != p.Partition || stored != item: // The ID has been used again.
-		c.unloadIfIdle(inv)
-	case isOverdue || c.selectVersion(inv.record) == nil:
+	defer c.unloadIfIdle(inv)
+	if name, stored := ledger.LocateRecord(inv.record); name != p.Partition || stored != item { // The ID has been used again.
+		return true
+	}
+	switch mustEnd := c.mustEnd(p, inv.record, nowUnixNs); {
+	case mustEnd && c.reserveEnding(p):
 		c.endBacklogRecord(p, inv)
-	default:
+	case !mustEnd && c.reserveSelection(p, item.DueUnixNs, nowUnixNs):
 		c.setState(inv, stateSelected)
 		inv.partition, p.selected = p, append(p.selected, inv)
-		rank := &wire.QueueRank{Class: classBacklogEvent, DueUnixNs: item.DueUnixNs}
-		if p.Class == backlogRequest {
-			rank.Class = classBacklogRequest
-		}
-		c.getQueue(p.Function).setLimit(c.config.Ledger.GetCap(inv.record))
-		c.joinQueue(inv, rank)
-	}
-	return true
-}
-
-// takeEventStart keeps one reservation for each partition, so the partitions of a store take turns.
-func (c *Coordinator) takeEventStart(p *partition, waitTime time.Duration) bool {
-	if p.reservedStart.IsZero() {
-		p.reservedStart = c.env.Now().Add(c.env.ReserveEventStart(waitTime > c.getMaxWait(p)/lateWaitDivisor))
-	}
-	if delay := p.reservedStart.Sub(c.env.Now()); delay > 0 {
-		c.wakePartition(p, delay)
+		c.requestSelectedPermit(inv)
+	default:
 		return false
 	}
-	p.reservedStart = time.Time{}
 	return true
 }
 
-// isPromotionBlocked applies those reasons to refuse an arrival that need no other node.
-func (c *Coordinator) isPromotionBlocked(function string) bool {
-	return c.config.Ledger.IsPaused(function) || c.isShardBlocked(function)
+// reserveSelection reports whether p may select a due record now. If not, servePartition is called when that may have changed.
+func (c *Coordinator) reserveSelection(p *partition, dueUnixNs, nowUnixNs int64) bool {
+	if len(p.selected) >= maxSelectedCount || c.config.Ledger.IsPaused(p.Function) {
+		return false
+	}
+	if c.isShardBlocked(p) {
+		if !p.hasBlockPoll {
+			p.hasBlockPoll = true
+			c.schedulePoll(&c.blockPolls, p.Function, backlogPollInterval, func() {
+				p.hasBlockPoll = false
+				c.servePartition(p)
+			})
+		}
+		return false
+	}
+	isLate := time.Duration(nowUnixNs-dueUnixNs) > c.getMaxWait(p)/lateWaitDivisor
+	return c.isInDueOrder(p, dueUnixNs) &&
+		(p.Class == backlogRequest || c.claimTurn(p, &c.eventStarts, &p.startTurn, func() time.Duration { return c.env.ReserveEventStart(isLate) }))
 }
 
-// isShardBlocked covers the reasons that may not apply to the other shards.
-func (c *Coordinator) isShardBlocked(function string) bool {
-	return c.getQueue(function).delayedCount >= maxDelayedCount || c.findLongQueue(function) != "" || c.env.GetSpaceShortage(function, false) != ""
+// isShardBlocked covers the reasons that may not apply to the other shards. A queued record is accepted work, and only its run frees
+// its space, so it has the room of a call.
+func (c *Coordinator) isShardBlocked(p *partition) bool {
+	return p.Class == backlogEvent && c.getQueue(p.Function).delayedCount >= maxDelayedCount ||
+		c.findLongQueue(p.Function) != "" || c.env.GetSpaceShortage(p.Function, SpaceForCall) != ""
+}
+
+func (c *Coordinator) requestSelectedPermit(inv *invocation) {
+	rank := &wire.QueueRank{Class: classBacklogEvent, DueUnixNs: inv.record.BacklogPosition.DueUnixNs}
+	if inv.partition.Class == backlogRequest {
+		rank.Class = classBacklogRequest
+	}
+	c.getQueue(inv.key.Function).setLimit(c.config.Ledger.GetCap(inv.record))
+	c.joinQueue(inv, rank)
 }
 
 // selectVersion returns nil if no version serves the qualifier and the caller of record any more.
@@ -226,47 +244,7 @@ func (c *Coordinator) selectVersion(record *wire.LedgerRecord) *wire.Version {
 	return c.config.Ledger.SelectVersion(record, record.CallerKind)
 }
 
-func (c *Coordinator) isCancelled(p *partition) bool {
-	return p.Epoch != c.config.Ledger.GetBacklogAccount(p.Function).GetEpoch()
-}
-
-// getMaxWait uses the function's current settings, so that an operator can keep a backlog from expiring.
-func (c *Coordinator) getMaxWait(p *partition) time.Duration {
-	config := c.config.Ledger.GetVersion(p.Function).GetConfig()
-	if p.Class == backlogRequest {
-		return time.Duration(config.GetQueueTimeoutMs()) * time.Millisecond
-	}
-	return cmp.Or(time.Duration(config.GetMaxQueueAgeMs())*time.Millisecond, api.DefaultMaxQueueAge)
-}
-
-// isOverdue reports whether a record must get an error instead of a run.
-func (c *Coordinator) isOverdue(p *partition, dueUnixNs, nowUnixNs int64) bool {
-	return c.isCancelled(p) || time.Duration(nowUnixNs-dueUnixNs) > c.getMaxWait(p)
-}
-
-func (c *Coordinator) endBacklogRecord(p *partition, inv *invocation) {
-	errorType, message := api.ErrorExpired, fmt.Sprintf("the invocation has not run, because it could not start within --max-queue-age %s", c.getMaxWait(p))
-	if c.isCancelled(p) {
-		errorType, message = CancelledError, "the invocation has not run, because its function's queue was cancelled or the function was deleted"
-	} else if c.config.Ledger.SelectVersion(inv.record, wire.CallerKind_CALLER_KIND_UNSPECIFIED) == nil {
-		errorType, message = CancelledError, fmt.Sprintf("the invocation has not run, because its function no longer has the qualifier %q", inv.record.Qualifier)
-	} else if c.selectVersion(inv.record) == nil {
-		errorType, message = CancelledError, "the invocation has not run, because its function's URL no longer admits its caller"
-	} else if p.Class == backlogRequest {
-		errorType, message = api.ErrorQueueTimeout, fmt.Sprintf("the invocation has not run, because it could not start within --queue-timeout %s", c.getMaxWait(p))
-	}
-	c.setState(inv, stateEnding)
-	c.deselectRecord(inv)
-	c.leaveQueue(inv)
-	p.endingCount++
-	c.env.Propose(c.buildFinalError(inv.record, errorType, message), func(outcome ledger.Outcome) {
-		p.endingCount--
-		c.observeOutcome(inv, outcome)
-		c.servePartition(p)
-	})
-}
-
-// deselectRecord does nothing unless inv is selected. The partition selects another record at its next poll at the latest.
+// deselectRecord does nothing unless inv is selected.
 func (c *Coordinator) deselectRecord(inv *invocation) {
 	if p := inv.partition; p != nil {
 		inv.partition, p.selected = nil, slices.DeleteFunc(p.selected, func(other *invocation) bool { return other == inv })
@@ -274,34 +252,34 @@ func (c *Coordinator) deselectRecord(inv *invocation) {
 	}
 }
 
-// returnToBacklog gives up the permit, which a call may need more.
+// returnToBacklog must be followed by servePartition.
 func (c *Coordinator) returnToBacklog(inv *invocation) {
-	record := inv.record
+	c.cacheRecord(inv.record)
 	c.setState(inv, stateInBacklog)
 	c.deselectRecord(inv)
 	c.leaveQueue(inv)
 	c.unloadIfIdle(inv)
-	c.addToBacklog(record)
 }
 
 // placeSelected continues a selected record that has its permit under maxConcurrency.
 func (c *Coordinator) placeSelected(inv *invocation, maxConcurrency uint32) {
 	record, p, startTime := inv.record, inv.partition, c.env.Now()
-	version := c.selectVersion(record)
 	retry := func() {
-		c.env.StartTimer(max(0, minPlacementInterval-c.env.Now().Sub(startTime)), func() {
-			if inv.isInState(stateSelected, record) {
-				c.returnToBacklog(inv)
+		c.leaveQueue(inv) // A call may need the permit more.
+		c.schedulePoll(c.getSlotPolls(p.Class), p.Function, minPlacementInterval-c.env.Now().Sub(startTime), func() {
+			if inv.isInState(stateSelected, record) && inv.rank == nil && !inv.hasPermit && inv.placement == nil {
+				c.requestSelectedPermit(inv)
 			}
 		})
 	}
+	version := c.selectVersion(record)
 	if version == nil {
 		retry()
 		return
 	}
 	c.startPlacement(inv, &wire.PlaceRequest{Version: version, BacklogPosition: record.BacklogPosition}, func(call *placement) {
 		now := c.env.GetClusterTime().UnixNano()
-		if call.getSlot() == nil || c.isOverdue(p, record.BacklogPosition.DueUnixNs, now) || c.selectVersion(record) == nil {
+		if call.getSlot() == nil || c.mustEnd(p, record, now) {
 			c.cancelReservation(call)
 			retry()
 			return
@@ -332,4 +310,12 @@ func (c *Coordinator) finishPromotion(inv *invocation, record *wire.LedgerRecord
 		}
 		c.observeOutcome(inv, outcome)
 	}
+}
+
+// getSlotPolls keeps the polls of requests from waiting behind those of events.
+func (c *Coordinator) getSlotPolls(class wire.BacklogClass) *throttle {
+	if class == backlogRequest {
+		return &c.requestSlotPolls
+	}
+	return &c.eventSlotPolls
 }

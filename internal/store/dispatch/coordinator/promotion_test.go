@@ -1,12 +1,14 @@
 package coordinator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/clusterversion"
+	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -68,4 +70,81 @@ func TestWaitingRequestRunsOnlyIfItsURLStillAdmitsIt(t *testing.T) {
 			require.Equal(t, map[string]int{test.expectedError: requestCount}, w.countErrors(requests))
 		})
 	}
+}
+
+func TestQueueDrainsWhileArrivalsAreRefusedForLackOfSpace(t *testing.T) {
+	t.Parallel()
+	w := newQuietWorld(t, worldConfig{shardCount: 3, hostCount: 1, slotCount: 4}, 0, time.Millisecond)
+	resumeFunction := queueEventsDuringPause(w, 0, 30, time.Millisecond)
+	w.arrivalShortage = "the disk is full"
+	resumeFunction()
+	w.advanceTime(10 * time.Second)
+	require.Len(t, w.checker.promotions, 30)
+	require.Equal(t, statusCounts{statusRefused: 1}, w.submitAndDecide(1, smallEvent))
+}
+
+func TestWaitingRetriesStopOnlyEvents(t *testing.T) {
+	t.Parallel()
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 4}, 0, time.Millisecond)
+	w.updateFunction(func(config *wire.FunctionConfig) {
+		config.MaxConcurrency, config.QueueTimeoutMs, config.AsyncRetryDelayMs = 2, 5000, 600_000
+	})
+	w.queueShare, w.asyncShare, w.failingFunction = 1, 1, testFunction
+	w.submitEvents(maxDelayedCount+100, smallEvent)
+	w.advanceTime(time.Minute)
+	require.InDelta(t, maxDelayedCount, len(w.checker.promotions), 2*maxSelectedCount)
+	w.queueShare, w.asyncShare, w.failingFunction = 0, 0, ""
+	requests := w.submitEvents(100, smallEvent)
+	w.advanceTime(10 * time.Second)
+	require.Equal(t, map[string]int{"": len(requests)}, w.countErrors(requests))
+}
+
+// A shard's arrivals commit behind the errors that are in flight.
+func TestErrorsOfBacklogsArePacedAndFewAtATime(t *testing.T) {
+	t.Parallel()
+	const functionCount, eventCount, endingInterval = 10, 200, time.Millisecond
+	for cause, endBacklog := range map[string]func(*world, string){
+		"cancellation": func(w *world, function string) { w.cancelQueue(&wire.CancelRequest{Function: function}) },
+		"expiry": func(w *world, function string) {
+			version := buildVersion(function, 2, 0)
+			version.Config.MaxQueueAgeMs = 1
+			(&simCatalog{world: w, version: version, isPaused: true, sequence: 1}).propagate(func() {})
+		},
+	} {
+		t.Run(cause, func(t *testing.T) {
+			w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 4}, 0, time.Millisecond)
+			var requests []*simRequest
+			functions := listFunctionNames(functionCount)
+			for _, function := range functions {
+				(&simCatalog{world: w, version: buildVersion(function, 1, 0)}).setPaused(true)
+				w.queueShare = 1
+				for index := range eventCount {
+					requests = append(requests, w.sendRequest(ledger.Key{Function: function, InvocationID: fmt.Sprint(index)}, smallEvent, false))
+				}
+			}
+			w.advanceTime(time.Second)
+			w.commitDelay, w.endingInterval = 20*time.Millisecond, endingInterval
+			for _, function := range functions {
+				endBacklog(w, function)
+			}
+			l := w.shards[0].getCurrentLeader()
+			for range 100 {
+				w.advanceTime(10 * time.Millisecond)
+				require.LessOrEqual(t, len(l.uncommitted), functionCount+8)
+			}
+			w.commitDelay, w.endingInterval = 0, 10*endingInterval
+			completedCount := l.coordinator.completedCount
+			w.advanceTime(time.Second)
+			require.InDelta(t, 100, l.coordinator.completedCount-completedCount, 2*functionCount+8)
+			w.advanceTime(time.Minute)
+			require.NotContains(t, w.countErrors(requests), "")
+		})
+	}
+}
+
+func listFunctionNames(count int) (names []string) {
+	for index := range count {
+		names = append(names, fmt.Sprint("worker-", index))
+	}
+	return names
 }

@@ -38,10 +38,10 @@ type functionQueue struct {
 	uncommitted uncommittedAccount
 	// waiters is sorted by invocation.rank. A call keeps its position while its acceptance commits.
 	waiters []*invocation
-	// length counts the invocations whose state isInQueueLength, and depthLengths those of each call depth.
+	// length counts the invocations with counterLength, and depthLengths those of each call depth.
 	length       int
 	depthLengths map[uint32]int
-	// delayedCount counts the invocations in stateDelayed.
+	// delayedCount counts the invocations with counterDelayed.
 	delayedCount int
 }
 
@@ -58,16 +58,20 @@ func compareRanks(a, b *wire.QueueRank) int {
 	return cmp.Or(cmp.Compare(a.Class, b.Class), cmp.Compare(a.DueUnixNs, b.DueUnixNs))
 }
 
-// computeRank puts a backlog of Event calls behind everything else, because no caller waits for them. A recursive
-// function is served depth first instead, because its shallower invocations wait for the deeper ones.
+// computeRank puts Event calls behind the other calls, because no caller waits for them. Only hosts of the previous release send
+// Events as calls. A recursive function is served depth first, because its shallower invocations wait for the deeper ones.
 func (c *Coordinator) computeRank(record *wire.LedgerRecord) *wire.QueueRank {
 	rank := &wire.QueueRank{Class: classCall, DueUnixNs: max(record.ArrivalUnixNs, record.RetryUnixNs)}
-	if slices.Contains(c.config.Ledger.ListCallees(record.Function), record.Function) {
+	if c.isRecursive(record.Function) {
 		rank.Class = api.MaxCallChainLength - record.CallDepth
 	} else if record.IsAsync && record.Attempt <= 1 {
 		rank.Class = classEvent
 	}
 	return rank
+}
+
+func (c *Coordinator) isRecursive(function string) bool {
+	return slices.Contains(c.config.Ledger.ListCallees(function), function)
 }
 
 // countPrecedingWaiters returns the index at which an invocation with rank would join the waiters.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"maps"
+	"math"
 	"testing"
 	"time"
 
@@ -69,6 +70,15 @@ func (w *world) restoreShard(shard *simShard, state ledgertest.State) {
 		past.lostCount, past.restoreCount = 1, 1
 		if past.isWaiting = record.Slot == nil; !past.isWaiting {
 			w.checker.countPermit(past, getCappedFunction(record))
+		}
+	}
+	for _, function := range shard.committed.ledger.ListBacklogFunctions() {
+		for _, partition := range shard.committed.ledger.ListPartitions(function) {
+			for _, item := range ledger.ListBacklogItems(state, partition, ledger.BacklogItem{}, math.MaxInt) {
+				key := ledger.Key{Function: function, InvocationID: item.InvocationID}
+				past := w.checker.getHistory(key)
+				past.record, past.isWaiting = shard.committed.ledger.FindBacklogRecord(state, key), true
+			}
 		}
 	}
 	shard.replaceLeader(0)

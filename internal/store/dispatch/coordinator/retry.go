@@ -14,6 +14,7 @@ import (
 //   - Only the last run's result is saved, and until then the invocation is unfinished for every caller.
 //   - The count and the due time are in the record, so a new leader continues both.
 //   - A waiting invocation holds neither a slot nor a permit.
+//   - Once it is due, it competes for a slot as a queued event does, so a failing function cannot fill the fleet.
 //   - A retry uses up none of the attempts that failures of the platform are allowed.
 
 // buildRetry returns nil if the report's result is to be saved. The settings are the function's current ones, so that an
@@ -31,6 +32,23 @@ func (c *Coordinator) buildRetry(record *wire.LedgerRecord, report *wire.Complet
 	due := c.env.Now().Add(min(firstDelay<<record.RetryCount, api.MaxAsyncRetryDelay))
 	move := &wire.LedgerCommand_Move{Run: c.buildRunID(record), Rerun: true, RetryUnixNs: due.UnixNano(), StartedUnixNs: result.StartedUnixNs, CallIds: record.CallIds}
 	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Move_{Move: move}}
+}
+
+// isWaitingRetry reports whether record waits for the first slot of a retry, or for another one after a pause.
+func isWaitingRetry(record *wire.LedgerRecord) bool {
+	return record.State == wire.RecordState_RECORD_STATE_QUEUED && record.RetryCount > 0
+}
+
+// postponeRetry follows a refused placement that began at startTime. Calls and arrivals may find a slot, so they then get permits first.
+func (c *Coordinator) postponeRetry(inv *invocation, startTime time.Time) {
+	record := inv.record
+	c.setState(inv, stateQueued)
+	c.leaveQueue(inv)
+	c.schedulePoll(&c.eventSlotPolls, record.Function, minPlacementInterval-c.env.Now().Sub(startTime), func() {
+		if inv.isInState(stateQueued, record) {
+			c.enqueueRecord(inv, &wire.QueueRank{Class: classBacklogEvent, DueUnixNs: record.RetryUnixNs})
+		}
+	})
 }
 
 // hasExhaustedAttempts reports whether another failure of the platform ends the invocation.

@@ -159,7 +159,10 @@ func (w *world) deliverRequest(request *simRequest, wait, isOffer bool) {
 		submit.IsQueued, submit.DelayNs = true, int64(w.drawDelay(w.maxDelay+1))
 	}
 	if call := request.call; call != nil {
-		submit.IsAsync, submit.CallDepth, submit.CallContext, submit.ArrivalUnixNs = call.IsAsync, call.CallDepth, call.CallContext, w.getTime().UnixNano()
+		submit.IsAsync, submit.IsQueued, submit.CallDepth, submit.CallContext = call.IsAsync, call.IsQueued, call.CallDepth, call.CallContext
+		if !call.IsQueued {
+			submit.ArrivalUnixNs = w.getTime().UnixNano()
+		}
 	}
 	if request.isCall = submit.CallDepth > 0; isOffer || request.isLookupOnly {
 		submit.Event, submit.OfferedEventHash = nil, request.event

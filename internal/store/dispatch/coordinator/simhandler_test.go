@@ -60,7 +60,7 @@ func (c *simCaller) startStep(index int) {
 	for callIndex, call := range c.steps[index] {
 		id := cmp.Or(call.name, fmt.Sprintf("%s/%s.%d.%d", c.release.Run.InvocationId, c.release.Run.Function, index, callIndex))
 		awaited := &wire.AwaitedCall{Function: call.function, InvocationId: id, IsAsync: call.isAsync}
-		submit := &wire.SubmitRequest{IsAsync: call.isAsync, CallDepth: c.release.CallDepth + 1, CallContext: &wire.CallContext{}}
+		submit := &wire.SubmitRequest{IsAsync: call.isAsync, IsQueued: call.isAsync && !c.world.hasUnqueuedEvents, CallDepth: c.release.CallDepth + 1, CallContext: &wire.CallContext{}}
 		if call.name == "" {
 			submit.CallContext.CallerFunction, submit.CallContext.CallerId = c.release.Run.Function, c.release.Run.InvocationId
 		}

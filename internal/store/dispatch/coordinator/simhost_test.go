@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -119,7 +120,7 @@ func (h *simHost) startRun(request *wire.ReleaseRequest) {
 	if handler != nil {
 		h.world.checker.checkRunningCount(request.Run.Function, handler.maxConcurrency)
 	}
-	h.world.schedule(h.world.drawRunTime(), func() {
+	h.world.schedule(cmp.Or(h.world.runTimes[request.Run.Function], h.world.drawRunTime()), func() {
 		if h.isDead {
 			return
 		}
@@ -140,12 +141,16 @@ func (h *simHost) startRun(request *wire.ReleaseRequest) {
 		} else if h.world.drawChance(h.world.faults.platformError) {
 			run.hasFailed, run.hasPlatformError = true, true
 			report.Result, report.PlatformError = nil, "chunk unavailable"
-		} else if h.world.asyncShare > 0 && h.world.drawChance(0.5) {
+		} else if h.world.drawHandlerFailure(request) {
 			run.hasFailed, run.failureTime = true, h.world.now
 			report.Result.FunctionError = simHandlerError
 		}
 		h.sendReport(report)
 	})
+}
+
+func (w *world) drawHandlerFailure(request *wire.ReleaseRequest) bool {
+	return request.Run.Function == w.failingFunction || w.asyncShare > 0 && w.drawChance(0.5)
 }
 
 func (h *simHost) endRun(request *wire.ReleaseRequest) {

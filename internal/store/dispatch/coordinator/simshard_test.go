@@ -226,7 +226,10 @@ func (l *simLeader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
 	l.schedule(l.world.drawLatency(), func() { done(result) })
 }
 
-func (l *simLeader) GetSpaceShortage(function string, _ bool) string {
+func (l *simLeader) GetSpaceShortage(function string, use SpaceUse) string {
+	if use == SpaceForArrival && l.world.arrivalShortage != "" {
+		return l.world.arrivalShortage
+	}
 	return l.world.spaceShortages[function]
 }
 

@@ -51,6 +51,8 @@ type world struct {
 	placeCount                  int
 	// lateStartCount counts the reservations for events that risk expiry.
 	lateStartCount int
+	// endingInterval is the pace of the errors of queued events.
+	endingInterval time.Duration
 	// offerShare is the probability that a submit begins with an offer.
 	offerShare float64
 	// asyncShare is the probability that a submit is asynchronous. Handlers fail only if it is positive.
@@ -62,19 +64,28 @@ type world struct {
 	resultPadding   []byte
 	// drawRunTime returns the duration of a handler.
 	drawRunTime func() time.Duration
-	checker     *checker
+	// runTimes replaces drawRunTime for some functions.
+	runTimes map[string]time.Duration
+	checker  *checker
 	// queueShare is the probability that a submit is for the queue, with a delay below maxDelay.
 	queueShare float64
 	maxDelay   time.Duration
 	// callDepth and callerKind are those of every request.
 	callDepth  uint32
 	callerKind wire.CallerKind
+	// hasUnqueuedEvents makes handlers send their Events as the hosts of the previous release do.
+	hasUnqueuedEvents bool
+	// The handler of failingFunction always fails.
+	failingFunction string
 	// clusterVersion is the active one.
 	clusterVersion uint32
+	// Events leave keptSlotCount slots of each host free.
+	keptSlotCount int
 	// minPlacedDepth is the lowest call depth that gets a slot.
 	minPlacedDepth uint32
-	// spaceShortages is keyed by function.
-	spaceShortages map[string]string
+	// spaceShortages is keyed by function, and arrivalShortage refuses only what is not accepted work.
+	spaceShortages  map[string]string
+	arrivalShortage string
 	// handlers holds the functions that make calls or are called.
 	handlers map[string]*simHandler
 }
@@ -189,6 +200,9 @@ func (w *world) placeInvocation(request *wire.PlaceRequest) *wire.PlaceResponse 
 	for _, index := range w.random.Perm(len(w.hosts)) {
 		host := w.hosts[index]
 		if request.CallDepth < w.minPlacedDepth || slices.Contains(request.AvoidEpochs, host.epoch) || hasOtherHost && slices.Contains(request.ExcludedAddresses, fmt.Sprint(index)) {
+			continue
+		}
+		if request.BacklogPosition.GetClass() == backlogEvent && host.runningCount+len(host.reservations) >= w.config.slotCount-w.keptSlotCount && w.keptSlotCount > 0 {
 			continue
 		}
 		if w.drawChance(w.faults.stalePlacement) || host.reserveSlot(reservationID) {

@@ -33,9 +33,24 @@ const (
 	statePromoting
 )
 
-// isInQueueLength reports whether the state counts toward the length of the function's queue.
-func (s invocationState) isInQueueLength() bool {
-	return s == stateSuspended || s == stateQueued || s == stateStarting
+// queueCounter names a count of functionQueue.
+type queueCounter int
+
+const (
+	counterNone queueCounter = iota
+	counterLength
+	counterDelayed
+)
+
+// selectCounter keeps retries out of the queue's length, because no caller waits for them.
+func (inv *invocation) selectCounter() queueCounter {
+	switch s := inv.state; {
+	case s == stateDelayed, (s == stateQueued || s == stateStarting) && isWaitingRetry(inv.record):
+		return counterDelayed
+	case s == stateSuspended || s == stateQueued || s == stateStarting:
+		return counterLength
+	}
+	return counterNone
 }
 
 func (s invocationState) needsPermit() bool {
@@ -48,23 +63,24 @@ func (inv *invocation) isInState(state invocationState, record *wire.LedgerRecor
 }
 
 func (c *Coordinator) setState(inv *invocation, state invocationState) {
-	if inv.state == stateDelayed {
-		c.getQueue(inv.key.Function).delayedCount--
+	inv.state = state
+	if counter := inv.selectCounter(); counter != inv.counter {
+		c.addToCounter(inv, -1)
+		inv.counter = counter
+		c.addToCounter(inv, 1)
 	}
-	if state == stateDelayed {
-		c.getQueue(inv.key.Function).delayedCount++
+}
+
+func (c *Coordinator) addToCounter(inv *invocation, change int) {
+	switch inv.counter {
+	case counterDelayed:
+		c.getQueue(inv.key.Function).delayedCount += change
+	case counterLength:
+		queue := c.getQueue(inv.key.Function)
+		if max(queue.length, queue.length+change) == longQueueLength {
+			c.longQueueCount += change
+		}
+		queue.length += change
+		queue.depthLengths[inv.record.CallDepth] += change
 	}
-	wasCounted := inv.state.isInQueueLength()
-	if inv.state = state; state.isInQueueLength() == wasCounted {
-		return
-	}
-	queue, change := c.getQueue(inv.key.Function), 1
-	if wasCounted {
-		change = -1
-	}
-	if max(queue.length, queue.length+change) == longQueueLength {
-		c.longQueueCount += change
-	}
-	queue.length += change
-	queue.depthLengths[inv.record.CallDepth] += change
 }

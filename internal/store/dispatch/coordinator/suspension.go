@@ -34,7 +34,7 @@ func (c *Coordinator) CheckCall(request *wire.CheckCallRequest, reply func(*wire
 			}
 			c.unloadIfIdle(inv)
 			reply(status)
-		case request.CallDepth > 0 && c.mayRefuseCall(call.GetFunction(), request.CallDepth):
+		case request.CallDepth > 0 && c.mayRefuseCall(call, request.CallDepth):
 			c.env.FindResult(getCallKey(call), func(result *wire.LedgerResult) { reply(&wire.CallStatus{IsPending: result == nil}) })
 		default:
 			reply(status)
@@ -43,8 +43,10 @@ func (c *Coordinator) CheckCall(request *wire.CheckCallRequest, reply func(*wire
 }
 
 // mayRefuseCall is true for a queue that is half full, which others can fill before a rerun has reached its call.
-func (c *Coordinator) mayRefuseCall(function string, callDepth uint32) bool {
-	return c.getDepthLength(function, callDepth) >= c.maxQueueLength/2 || c.env.GetSpaceShortage(function, true) != ""
+func (c *Coordinator) mayRefuseCall(call *wire.AwaitedCall, callDepth uint32) bool {
+	function := call.GetFunction()
+	return c.getDepthLength(function, callDepth) >= c.maxQueueLength/2 || call.GetIsAsync() && c.exceedsQuota(function, callQuotaFactor/2) ||
+		c.env.GetSpaceShortage(function, getCallSpaceUse(call.GetIsAsync())) != ""
 }
 
 func getCallKey(call *wire.AwaitedCall) ledger.Key {
