@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -64,4 +66,49 @@ def handler(event, context):
 
 func TestIdenticalCallsThatReadOnlyTheStatusAllRun(t *testing.T) {
 	require.JSONEq(t, `"3"`, invokePaymentCaller(t, statusReaderSource, "{}"))
+}
+
+// sdkSource returns the index in the request ID of each call that reads its answer. idle_count further connections make
+// the host announce the end of each connection.
+const sdkSource = `
+import http.client, json, os, select, socket, uuid
+
+def send_call(action, user_agent, byte_count):
+    connection = http.client.HTTPConnection(os.environ["AWS_ENDPOINT_URL_LAMBDA"].removeprefix("http://"))
+    headers = {"User-Agent": user_agent, "amz-sdk-invocation-id": str(uuid.uuid4())}
+    connection.request("POST", "/2015-03-31/functions/payment/invocations", str(byte_count), headers)
+    index = "-"
+    if action == "t":  # a timeout with the answer in the socket
+        select.select([connection.sock], [], [])
+    elif action == "s":  # reads only the status
+        connection.getresponse().close()
+    else:
+        index = json.load(connection.getresponse())[-1]
+    connection.close()
+    return index
+
+def handler(event, context):
+    host, port = os.environ["AWS_ENDPOINT_URL_LAMBDA"].removeprefix("http://").split(":")
+    results, idle_connections = [], []
+    for idle_count, user_agent, byte_count, actions in event:
+        while len(idle_connections) < idle_count:
+            idle_connections.append(socket.create_connection((host, port)))
+        results.append("".join(send_call(action, user_agent, byte_count) for action in actions))
+    return results
+`
+
+func TestRetryAfterAnUnreadAnswerJoinsItsCall(t *testing.T) {
+	var results []string
+	require.NoError(t, json.Unmarshal([]byte(invokePaymentCaller(t, sdkSource, `[
+		[0, "Boto3/1.40.0 Botocore/1.40.0", 10000, "tr"],
+		[0, "aws-sdk-js/3.900.0", 1, "trrttr"], [0, "aws-sdk-js/3.900.0", 1000000, "trrttr"], [0, "Boto3/1.40.0 Botocore/1.40.0", 2, "trsstr"],
+		[0, "Boto3/1.40.0 Botocore/1.40.0", 20000, "sssr"], [0, "Boto3/1.40.0 Botocore/1.40.0", 1000001, "sssr"],
+		[10, "aws-sdk-js/3.900.0", 3, "trrttr"], [10, "Boto3/1.40.0 Botocore/1.40.0", 4, "trsstr"]]`)), &results))
+	require.Equal(t, []string{"-01--2", "-01--2", "-0---3", "---3", "---3", "-01--2", "-0---3"}, results[1:])
+	// botocore returns after the header, so this reset may also come from a handler that ignores the body.
+	t.Run("large answer to botocore", func(t *testing.T) {
+		knownfailure.Expect(t, "a handler's retry runs again if botocore times out with an answer of over 4 KiB in its socket", func(t require.TestingT) {
+			require.Equal(t, "-0", results[0])
+		})
+	})
 }

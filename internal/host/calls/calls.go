@@ -22,6 +22,7 @@ import (
 	"github.com/burst-runtime/burst/internal/frontend/lambdaapi"
 	"github.com/burst-runtime/burst/internal/frontend/ledgerclient"
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
+	"github.com/burst-runtime/burst/internal/host/calls/receipt"
 	"github.com/burst-runtime/burst/internal/host/runclock"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
@@ -168,7 +169,16 @@ func (c *caller) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}}, r.WithContext(context.WithValue(ctx, callerKey{}, c)))
 }
 
-func (c *caller) MaySendRetry() bool { return c.retryableCount.Load() > 0 }
+func (c *caller) MaySendRetry() bool {
+	c.seriesMu.Lock()
+	defer c.seriesMu.Unlock()
+	for _, identicalCalls := range c.series {
+		if identicalCalls.hasUnreadAnswer() {
+			return true
+		}
+	}
+	return c.retryableCount.Load() > 0
+}
 
 func (c *caller) Close() {
 	c.unanswered = c.stalls.listUnansweredCalls()
@@ -222,7 +232,7 @@ func (c *caller) readCall(ctx context.Context, w http.ResponseWriter, r *http.Re
 func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, request *lambdaapi.NestedCall, onAnswer func()) error {
 	hash := hashRequest(request)
 	// The answers to asynchronous or named calls are all alike, so their order cannot matter.
-	try, isParallel := c.getSeries(hash).beginTry(ctx, request.RequestID, request.IsAsync || request.Name != "")
+	try, isParallel := c.getSeries(hash).beginTry(ctx, request.RequestID, request.IsAsync || request.Name != "", receipt.FromContext(ctx))
 	if isParallel {
 		return request.RejectParallelCall()
 	} else if try == nil {

@@ -3,6 +3,8 @@ package calls
 import (
 	"context"
 	"sync"
+
+	"github.com/burst-runtime/burst/internal/host/calls/receipt"
 )
 
 // requestHash is the value of wire.JournalCall.RequestHash.
@@ -16,12 +18,16 @@ type requestHash [16]byte
 //     that gives up and calls again thus joins its first call.
 //   - At most one call of the series is unanswered, so the IDs that the shards know have no gaps.
 //   - The tries of an answered call keep its index.
+//   - The last answer does not count if its client has not read it.
 type series struct {
 	mu sync.Mutex
 	// indexes has the index of each answered call, by the ID that its SDK sends with every try.
 	indexes map[string]int
 	// open is the unanswered call, or nil.
 	open *openCall
+	// lastCallID is the last answered call, and lastReceipt that of its latest try.
+	lastCallID  string
+	lastReceipt *receipt.Receipt
 }
 
 type openCall struct {
@@ -33,9 +39,10 @@ type openCall struct {
 
 // try is one request of a call.
 type try struct {
-	series *series
-	callID string
-	index  int
+	series  *series
+	callID  string
+	index   int
+	receipt *receipt.Receipt
 	// call is nil if the call was answered before this try.
 	call *openCall
 }
@@ -44,21 +51,28 @@ func newSeries() *series { return &series{indexes: map[string]int{}} }
 
 // beginTry waits while another call is unanswered, because its client may have given up without the host having
 // noticed yet. If that call is answered, the two were parallel, which only mayBeParallel allows. The try is nil if
-// isParallel is set or ctx has ended; otherwise its end must follow.
-func (s *series) beginTry(ctx context.Context, callID string, mayBeParallel bool) (_ *try, isParallel bool) {
+// isParallel is set or ctx has ended; otherwise its end must follow. answerReceipt may be nil.
+func (s *series) beginTry(ctx context.Context, callID string, mayBeParallel bool, answerReceipt *receipt.Receipt) (_ *try, isParallel bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for firstIndex := len(s.indexes); ctx.Err() == nil; {
 		if index, isAnswered := s.indexes[callID]; isAnswered {
+			if callID == s.lastCallID {
+				s.lastReceipt = answerReceipt
+			}
 			return &try{series: s, callID: callID, index: index}, false
-		} else if len(s.indexes) > firstIndex && !mayBeParallel {
+		} else if s.open == nil && s.lastReceipt.IsUnread() {
+			delete(s.indexes, s.lastCallID)
+			s.lastReceipt, firstIndex = nil, min(firstIndex, len(s.indexes))
+		}
+		if len(s.indexes) > firstIndex && !mayBeParallel {
 			return nil, true
 		} else if s.open == nil {
 			s.open = &openCall{callID: callID, ended: make(chan struct{})}
 		}
 		if s.open.callID == callID {
 			s.open.tryCount++
-			return &try{series: s, callID: callID, index: len(s.indexes), call: s.open}, false
+			return &try{series: s, callID: callID, index: len(s.indexes), receipt: answerReceipt, call: s.open}, false
 		}
 		ended := s.open.ended
 		s.mu.Unlock()
@@ -76,7 +90,7 @@ func (t *try) markAnswered() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if t.call != nil && s.open == t.call {
-		s.indexes[t.callID] = t.index
+		s.indexes[t.callID], s.lastCallID, s.lastReceipt = t.index, t.callID, t.receipt
 		s.closeOpenLocked()
 	}
 }
@@ -97,6 +111,12 @@ func (t *try) end(isAborted bool) {
 	case isAborted && isAnswered && s.open == nil && index == len(s.indexes)-1:
 		delete(s.indexes, t.callID)
 	}
+}
+
+func (s *series) hasUnreadAnswer() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lastReceipt.IsUnread()
 }
 
 func (s *series) closeOpenLocked() {

@@ -7,10 +7,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
+	"github.com/burst-runtime/burst/internal/host/calls/receipt"
 )
 
 const (
@@ -40,27 +42,50 @@ func startsWithCall(reader *bufio.Reader) bool {
 
 // serveCalls lends a connection to net/http's server, which notices a client that stops waiting. It returns after one call,
 // because a client with one pool may send a Runtime API request next. If the connection stays open, its further input is in next.
-func (s *Session) serveCalls(conn net.Conn, reader *bufio.Reader) (next io.Reader, isOpen bool) {
+func (s *Session) serveCalls(conn net.Conn, reader *bufio.Reader, answerReceipt *receipt.Receipt) (next io.Reader, isOpen bool) {
 	buffered, _ := reader.Peek(reader.Buffered()) // cannot fail
-	lent := &lentConn{Conn: conn, reader: io.MultiReader(bytes.NewReader(buffered), conn)}
+	lent := &lentConn{Conn: conn, reader: io.MultiReader(bytes.NewReader(buffered), conn), receipt: answerReceipt}
 	listener := &connListener{conn: lent, closed: make(chan struct{})}
-	server := http.Server{Handler: http.HandlerFunc(s.serveCall), MaxHeaderBytes: maxCallHeaderBytes, ConnState: func(_ net.Conn, state http.ConnState) {
+	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.serveCall(w, r)
+		lent.isComplete = true
+	})
+	server := http.Server{Handler: handler, MaxHeaderBytes: maxCallHeaderBytes, ConnState: func(_ net.Conn, state http.ConnState) {
 		if state == http.StateClosed {
 			close(listener.closed)
 		} else {
 			lent.isIdle = state == http.StateIdle
 		}
 	}}
-	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { return journal.WithHistory(ctx, &s.callHistory) }
+	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return receipt.NewContext(journal.WithHistory(ctx, &s.callHistory), answerReceipt)
+	}
 	s.mu.Lock()
 	server.SetKeepAlivesEnabled(len(s.connections) <= maxKeptConnections)
 	s.mu.Unlock()
 	_ = server.Serve(listener) // always net.ErrClosed
+	if !lent.isIdle && lent.isComplete && answerReceipt.IsPending() {
+		s.waitForClientClose(conn)
+	}
 	_, _ = reader.Discard(len(buffered))
 	return io.MultiReader(bytes.NewReader(lent.nextRequest), conn), lent.isIdle && conn.SetDeadline(time.Time{}) == nil
 }
 
+// waitForClientClose keeps a connection whose end the response has announced, until a new one needs its descriptor.
+func (s *Session) waitForClientClose(conn net.Conn) {
+	_ = conn.SetReadDeadline(time.Time{}) // after an error, the read fails too
+	s.mu.Lock()
+	s.connections, s.closingConnections = deleteConnection(s.connections, conn), append(s.closingConnections, conn)
+	s.mu.Unlock()
+	_, _ = conn.Read(make([]byte, 1))
+}
+
+func deleteConnection(connections []net.Conn, conn net.Conn) []net.Conn {
+	return slices.DeleteFunc(connections, func(other net.Conn) bool { return other == conn })
+}
+
 func (s *Session) serveCall(w http.ResponseWriter, r *http.Request) {
+	receipt.FromContext(r.Context()).SetUserAgent(r.UserAgent())
 	s.recordEventReceived()
 	var calls http.Handler
 	s.mu.Lock()
@@ -81,7 +106,10 @@ func (s *Session) serveCall(w http.ResponseWriter, r *http.Request) {
 // lentConn is a connection whose first bytes have been read already, and which ends for its borrower after one response.
 type lentConn struct {
 	net.Conn
-	reader io.Reader
+	reader  io.Reader
+	receipt *receipt.Receipt
+	// isComplete is false if the handler has aborted its response, which only the end of the connection tells the client.
+	isComplete bool
 	// isIdle is set once the response is complete and the connection could carry another request.
 	isIdle bool
 	// hasAnswered is set before the first byte of a final response. The server has read the whole request by then, or will close the connection.
@@ -105,16 +133,13 @@ func (c *lentConn) Read(buffer []byte) (int, error) {
 func (c *lentConn) Write(data []byte) (int, error) {
 	if !bytes.Equal(data, replyContinue) {
 		c.hasAnswered.Store(true)
+		c.receipt.RecordWrite(len(data))
 	}
 	return c.Conn.Write(data)
 }
 
-func (c *lentConn) Close() error {
-	if c.isIdle {
-		return nil
-	}
-	return c.Conn.Close()
-}
+// Close leaves the connection to serveConnection, which finishes its receipt first.
+func (c *lentConn) Close() error { return nil }
 
 // connListener accepts one connection, and ends with it.
 type connListener struct {

@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/burst-runtime/burst/internal/host/calls/receipt"
 )
 
 const (
@@ -63,14 +65,19 @@ func (s *Session) serveConnection(conn net.Conn) {
 	defer s.removeConnection(conn)
 	limited := &requestReader{LimitedReader: io.LimitedReader{R: conn}, largeRequest: &s.largeRequest}
 	defer limited.endRequest()
+	// lastReceipt belongs to the connection's latest call.
+	var lastReceipt *receipt.Receipt
+	defer func() { lastReceipt.Finish() }()
 	reader := bufio.NewReaderSize(limited, readBufferBytes)
 	for isOpen, heldReply := true, []byte(nil); isOpen; {
 		// Waiting in Peek, not in the parser, keeps an idle goroutine's stack small.
 		limited.N = maxHeaderBytes
-		if _, err := reader.Peek(1); err != nil {
+		_, err := reader.Peek(1)
+		if lastReceipt.Finish(); err != nil {
 			return
 		} else if startsWithCall(reader) {
-			limited.R, isOpen = s.serveCalls(conn, reader)
+			lastReceipt = receipt.New(conn)
+			limited.R, isOpen = s.serveCalls(conn, reader, lastReceipt)
 		} else {
 			heldReply, isOpen = s.serveRequest(conn, reader, limited, heldReply)
 		}
@@ -245,7 +252,7 @@ func (s *Session) recordSkippedHandler() {
 func (s *Session) repeatEvent(poll Poll) (isRepeated bool) {
 	s.mu.Lock()
 	current := s.run
-	isRepeated = s.cause == nil && s.state == stateRunning && poll.Endpoint == InvocationNext && current.eventConn != nil && isClosed(current.eventConn)
+	isRepeated = s.cause == nil && s.state == stateRunning && poll.Endpoint == InvocationNext && current.eventConn != nil && receipt.IsClosed(current.eventConn)
 	if isRepeated {
 		current.eventConn = nil
 	}
@@ -260,7 +267,7 @@ func (s *Session) acceptPoll(poll Poll) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case s.cause != nil || s.poll.Conn != nil && (s.poll.Conn == poll.Conn || !isClosed(s.poll.Conn)) || s.state == stateRunning:
+	case s.cause != nil || s.poll.Conn != nil && (s.poll.Conn == poll.Conn || !receipt.IsClosed(s.poll.Conn)) || s.state == stateRunning:
 		return replyInvalidState
 	case poll.Endpoint == InvocationNext:
 		s.setStateLocked(stateIdle)

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -141,23 +140,6 @@ func waitUntilRead(conn net.Conn) {
 		queuedBytes, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
 		return queuedBytes <= 1 // the kernel subtracts the last byte after it has woken the writer
 	})
-}
-
-// isClosed reports whether either end has closed conn, also if its reader has not noticed that yet.
-func isClosed(conn net.Conn) bool {
-	socket, isSocket := conn.(syscall.Conn)
-	if !isSocket {
-		return false
-	}
-	raw, _ := socket.SyscallConn() // fails only for a nil connection
-	state := []unix.PollFd{{Events: unix.POLLRDHUP}}
-	err := raw.Control(func(fd uintptr) {
-		state[0].Fd = int32(fd)
-		for _, err := unix.Poll(state, 0); errors.Is(err, unix.EINTR); {
-			_, err = unix.Poll(state, 0)
-		}
-	})
-	return err != nil || state[0].Revents != 0
 }
 
 // beginRun waits for a poll and claims it.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
@@ -40,6 +41,8 @@ type Session struct {
 	state       state
 	changed     chan struct{} // closed at the next change; nil when nobody waits
 	connections []net.Conn
+	// closingConnections wait in waitForClientClose, oldest first.
+	closingConnections []net.Conn
 	// connectionLimit is zero for maxConnections.
 	connectionLimit int
 
@@ -126,8 +129,8 @@ func (s *Session) end(cause error) {
 		return
 	}
 	s.cause = cause
-	connections := s.connections
-	s.connections, s.poll = nil, Poll{}
+	connections := slices.Concat(s.connections, s.closingConnections)
+	s.connections, s.closingConnections, s.poll = nil, nil, Poll{}
 	s.notifyLocked()
 	s.mu.Unlock()
 
@@ -188,6 +191,10 @@ func (s *Session) addConnectionLocked(conn net.Conn) bool {
 		conn.Close()
 		return false
 	}
+	if len(s.connections)+len(s.closingConnections) >= limit {
+		_ = s.closingConnections[0].SetReadDeadline(time.Unix(1, 0)) // fails only if it has ended
+		s.closingConnections = slices.Delete(s.closingConnections, 0, 1)
+	}
 	s.connections = append(s.connections, conn)
 	go s.serveConnection(conn)
 	return true
@@ -197,7 +204,7 @@ func (s *Session) removeConnection(conn net.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	conn.Close()
-	s.connections = slices.DeleteFunc(s.connections, func(other net.Conn) bool { return other == conn })
+	s.connections, s.closingConnections = deleteConnection(s.connections, conn), deleteConnection(s.closingConnections, conn)
 	if s.poll.Conn == conn {
 		s.poll = Poll{}
 	}
