@@ -68,6 +68,9 @@ func (t *Table[S]) ExecuteCommands(peer *Peer, batch *wire.RunCommands) {
 		if r := t.unacknowledged[id]; r != nil {
 			delete(t.unacknowledged, id)
 			delete(t.active, r.key)
+			if r.onAcknowledged != nil {
+				r.onAcknowledged()
+			}
 			t.tombstones.Set(r.key, r.getAnswer())
 		}
 	}

@@ -42,13 +42,15 @@ type run struct {
 	calls      []releaseCall
 	isAnswered bool
 	outcome    *wire.CompleteRequest
+	// onAcknowledged is nil unless the outcome has a large result.
+	onAcknowledged func()
 }
 
 func (r *run) getAnswer() tombstone {
 	return tombstone{wire.ReleaseStatus_RELEASE_STATUS_RUNNING, r.startedUnixNs.Load()}
 }
 
-// execute runs the invocation and returns its outcome. It frees the slot once the sandbox has finished.
+// execute runs the invocation and returns its outcome. It frees the slot.
 func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Claim[S]) *wire.CompleteRequest {
 	defer t.answerCalls(r)
 	output := t.config.Followers.Attach(t.config.Logs.OpenStream(request), request)
@@ -81,15 +83,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	isHostFault := errors.Is(err, runtimeapi.ErrStaleSandbox) || errors.Is(err, errJournalUnavailable) || err != nil && r.startedUnixNs.Load() == 0 &&
 		(errors.Is(err, runtimeapi.ErrRestorePollTimeout) || t.config.SelfTest.Test(ctx, request.Version) != nil)
 	isReusable := err == nil && result.Reusable && !request.Version.GetConfig().GetNoReuse()
-	if result.BecameIdle == nil {
-		slot.Free(isReusable)
-	} else {
-		t.goroutines.Go(func() {
-			isIdle := <-result.BecameIdle
-			output.Close(result.getFailure(), err)
-			slot.Free(isReusable && isIdle)
-		})
-	}
+	t.freeSlot(r, slot, result, isReusable, func() { output.Close(result.getFailure(), err) })
 
 	outcome := &wire.CompleteRequest{Run: request.Run, HostEpoch: request.HostEpoch, ReservationId: request.ReservationId, IsHostFault: isHostFault}
 	if err != nil {

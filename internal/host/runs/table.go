@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -84,10 +85,11 @@ type Config[S Sandbox] struct {
 
 // Table holds the runs of the host's current epoch. It is safe for concurrent use.
 type Table[S Sandbox] struct {
-	config     Config[S]
-	suspension suspensionClock
-	outcomes   *prometheus.CounterVec
-	goroutines sync.WaitGroup
+	config              Config[S]
+	suspension          suspensionClock
+	outcomes            *prometheus.CounterVec
+	goroutines          sync.WaitGroup
+	slotlessResultBytes *semaphore.Weighted
 	// ticker has the period of suspension.interval.
 	ticker *time.Ticker
 
@@ -122,7 +124,7 @@ func New[S Sandbox](config Config[S]) *Table[S] {
 	t := &Table[S]{
 		config: config, ticker: time.NewTicker(idleTickInterval), suspension: suspensionClock{interval: idleTickInterval},
 		claims: map[uint32]claim{}, active: map[runKey]*run{}, unacknowledged: map[uint64]*run{},
-		tombstones: expiring.Map[runKey, tombstone]{Limit: maxTombstoneCount}, rotatedAt: time.Now(),
+		tombstones: expiring.Map[runKey, tombstone]{Limit: maxTombstoneCount}, rotatedAt: time.Now(), slotlessResultBytes: semaphore.NewWeighted(maxSlotlessResultBytes),
 		outcomes: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "burst_host_runs_total", Help: "Assignments released to this host, by outcome.",
 		}, []string{"outcome"}),

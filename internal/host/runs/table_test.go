@@ -63,7 +63,7 @@ func (s *fakeSandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocati
 	invocation.OnDelivered(deliveredAt)
 	select {
 	case <-time.After(handlerTime + s.fixture.extraHandlerTime):
-		return runtimeapi.Result{Body: s.version.Manifest, FunctionError: s.fixture.functionError, DeliveredAt: deliveredAt, EnteredAt: deliveredAt, Reusable: true, BecameIdle: s.fixture.becameIdle}, nil
+		return runtimeapi.Result{Body: append(make([]byte, s.fixture.paddingBytes), s.version.Manifest...), FunctionError: s.fixture.functionError, DeliveredAt: deliveredAt, EnteredAt: deliveredAt, Reusable: true, BecameIdle: s.fixture.becameIdle}, nil
 	case <-ctx.Done():
 		return runtimeapi.Result{}, context.Cause(ctx)
 	case <-s.exited.Done():
@@ -77,8 +77,9 @@ type fixture struct {
 	pool   *slots.Pool[*fakeSandbox]
 	store  *store
 	caller calls.Caller
-	// extraHandlerTime is set before the first release.
+	// These two are set before the first release.
 	extraHandlerTime time.Duration
+	paddingBytes     int
 
 	mutex         sync.Mutex
 	lease         membership.State
