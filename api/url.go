@@ -43,18 +43,25 @@ func (c *FunctionConfig) normalizeURL() error {
 	}
 	c.CORSOrigins = slices.Clone(c.CORSOrigins)
 	for index, given := range c.CORSOrigins {
-		origin := strings.TrimSuffix(strings.ToLower(given), "/")
-		if origin != "*" && !originPattern.MatchString(origin) {
+		if origin := trimOrigin(given); origin != "*" && !originPattern.MatchString(origin) {
 			return fmt.Errorf("CORS origin %.80q must be * or SCHEME://HOST[:PORT]", given)
 		}
-		for scheme, defaultPort := range map[string]string{"http:": ":80", "https:": ":443"} {
-			if strings.HasPrefix(origin, scheme) {
-				origin = strings.TrimSuffix(origin, defaultPort)
-			}
-		}
-		c.CORSOrigins[index] = origin
+		c.CORSOrigins[index] = NormalizeOrigin(given)
 	}
 	return nil
+}
+
+func trimOrigin(given string) string { return strings.TrimSuffix(strings.ToLower(given), "/") }
+
+// NormalizeOrigin returns a CORS origin as a browser sends it.
+func NormalizeOrigin(given string) string {
+	origin := trimOrigin(given)
+	for scheme, defaultPort := range map[string]string{"http:": ":80", "https:": ":443"} {
+		if strings.HasPrefix(origin, scheme) {
+			origin = strings.TrimSuffix(origin, defaultPort)
+		}
+	}
+	return origin
 }
 
 // HeaderFunctionURL is "true" in the responses of function URLs, and absent from those of the API.

@@ -19,8 +19,18 @@ func WithID(ctx context.Context, id uint64) context.Context {
 }
 
 // GetID returns the change ID of the call that a gRPC server received, or zero if it has none.
-func GetID(ctx context.Context) (id uint64) {
-	for _, value := range metadata.ValueFromIncomingContext(ctx, metadataKey) {
+func GetID(ctx context.Context) uint64 {
+	return parseLastID(metadata.ValueFromIncomingContext(ctx, metadataKey))
+}
+
+// GetOutgoingID returns the ID of the last WithID.
+func GetOutgoingID(ctx context.Context) uint64 {
+	values, _ := metadata.FromOutgoingContext(ctx)
+	return parseLastID(values.Get(metadataKey))
+}
+
+func parseLastID(values []string) (id uint64) {
+	for _, value := range values {
 		id, _ = strconv.ParseUint(value, 10, 64) // WithID wrote it.
 	}
 	return id

@@ -31,7 +31,15 @@ var refusalCodes = map[int]codes.Code{
 	http.StatusBadRequest:            codes.InvalidArgument,
 	http.StatusNotFound:              codes.NotFound,
 	http.StatusConflict:              codes.FailedPrecondition,
+	http.StatusPreconditionFailed:    codes.OutOfRange,
 	http.StatusRequestEntityTooLarge: codes.InvalidArgument,
+}
+
+func getRefusalCode(err error) (code codes.Code, isRefusal bool) {
+	if err != nil {
+		code, isRefusal = refusalCodes[problem.From(err).Status]
+	}
+	return code, isRefusal
 }
 
 func (g *Gateway) beginChange(_ http.ResponseWriter, r *http.Request) (any, error) {
@@ -96,7 +104,7 @@ func (g *Gateway) estimateArrival(r *http.Request) (arrival time.Time, wasPaused
 
 // saveRefusal returns cause once no other try of the change can contradict it.
 func (g *Gateway) saveRefusal(ctx context.Context, cause error) error {
-	code, isRefusal := refusalCodes[problem.From(cause).Status]
+	code, isRefusal := getRefusalCode(cause)
 	if !isRefusal {
 		return cause
 	}
@@ -114,7 +122,7 @@ func (g *Gateway) saveRefusal(ctx context.Context, cause error) error {
 func (g *Gateway) resolveChange(r *http.Request, request *wire.Change) (*wire.Change, error) {
 	grant, err := g.Tokens.GetBearerGrant(r)
 	if caller, isSigned := r.Context().Value(signedCallerKey{}).(signedCaller); isSigned {
-		grant, err, request.RequestKey = caller.grant, nil, caller.requestKey
+		grant, err, request.RequestKey = caller.grant, nil, caller.getKey(1)
 	}
 	// The token may have been revoked since its route checked it, and would then have the administrator's ID.
 	if err = cmp.Or(err, grant.Check(auth.Deploy, "")); err != nil {

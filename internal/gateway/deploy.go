@@ -32,10 +32,10 @@ func (g *Gateway) deployFunction(ctx context.Context, function string, spec api.
 	if spec.Image == "" && upload.part == "" || spec.Image != "" && upload.part == api.PartPackage {
 		return api.Version{}, problem.New(http.StatusBadRequest, "a deploy needs either an image or the part %q", api.PartPackage)
 	}
-	return describeDeploy(g.commitVersion(ctx, function, upload.requestHash, func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
+	return describeDeploy(g.commitVersion(ctx, function, upload.requestHash, func(ctx context.Context) (preparedVersion, error) {
 		endTurn, err := g.deploys.waitForTurn(ctx, function)
 		if err != nil {
-			return nil, nil, err
+			return preparedVersion{}, err
 		}
 		defer endTurn()
 		source := &wire.BuildSource{}
@@ -45,7 +45,7 @@ func (g *Gateway) deployFunction(ctx context.Context, function string, spec api.
 		case api.PartPackage:
 			runtime, err := g.getRuntime(ctx, spec.Runtime)
 			if err != nil {
-				return nil, nil, err
+				return preparedVersion{}, err
 			}
 			source.BaseManifest = runtime.Manifest
 		}
@@ -53,7 +53,7 @@ func (g *Gateway) deployFunction(ctx context.Context, function string, spec api.
 		if err == nil {
 			built.Version.IsStaged = spec.NoPromote
 		}
-		return built, nil, err
+		return preparedVersion{built: built}, err
 	}))
 }
 
@@ -64,9 +64,15 @@ func newRequestHasher(settings any) hash.Hash {
 	return hasher
 }
 
-// prepareVersion returns a version to make current. If it also returns a base, that must still be current. An empty
-// base stands for a function that does not exist.
-type prepareVersion func(context.Context) (_ *wire.BuildResponse, base *wire.Version, _ error)
+// preparedVersion is a version to make current.
+type preparedVersion struct {
+	built *wire.BuildResponse
+	// base, if set, must still be current. An empty one stands for a function that does not exist.
+	base   *wire.Version
+	labels *wire.LabelChange
+}
+
+type prepareVersion func(context.Context) (preparedVersion, error)
 
 // commitVersion returns an empty build if an earlier try has deployed the version. function may be the key of a runtime.
 func (g *Gateway) commitVersion(ctx context.Context, function string, requestHash []byte, prepare prepareVersion) (*wire.Version, *wire.BuildResponse, error) {
@@ -79,13 +85,14 @@ func (g *Gateway) commitVersion(ctx context.Context, function string, requestHas
 	}
 	// An open intent delays collection, and a committed one holds a copy of the version. One that cannot be deleted expires.
 	defer func() { go g.catalog.AbortDeploy(context.WithoutCancel(ctx), intent) }() //nolint:errcheck // as above
-	built, base, err := prepare(ctx)
+	prepared, err := prepare(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
+	built, base := prepared.built, prepared.base
 	version, err := g.catalog.CommitDeploy(ctx, &wire.CommitDeployRequest{
 		IntentId: intent.Id, Version: built.Version, BaseGeneration: base.GetGeneration(), UploadStores: built.UploadStores,
-		IsCreation: base != nil && base.Generation == 0,
+		IsCreation: base != nil && base.Generation == 0, Labels: prepared.labels,
 	})
 	if err != nil {
 		return nil, nil, err

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/buildinput"
+	"github.com/burst-runtime/burst/internal/change"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/frontend/auth"
 	"github.com/burst-runtime/burst/internal/frontend/lambdaapi"
 	"github.com/burst-runtime/burst/internal/frontend/problem"
@@ -26,47 +29,111 @@ type deployer struct{ *Gateway }
 
 // signedCaller is in the context of a request that has no bearer token and no change ID.
 type signedCaller struct {
-	grant      auth.Grant
-	requestKey []byte
+	grant  auth.Grant
+	getKey lambdaapi.KeyFunc
 }
 
 type signedCallerKey struct{}
 
-func (d deployer) RunChange(w http.ResponseWriter, r *http.Request, grant auth.Grant, key []byte, apply func(context.Context) error) error {
-	r = r.Clone(context.WithValue(r.Context(), signedCallerKey{}, signedCaller{grant, key}))
+func (d deployer) RunChange(w http.ResponseWriter, r *http.Request, grant auth.Grant, getKey lambdaapi.KeyFunc, apply func(context.Context) error) error {
+	r = r.Clone(context.WithValue(r.Context(), signedCallerKey{}, signedCaller{grant, getKey}))
 	r.Body = http.NoBody
-	r.Header.Del(api.HeaderChangeID) // One request may make several changes.
+	r.Header.Del(api.HeaderChangeID) // A signature need not cover it.
 	return d.withChangeID(func(_ http.ResponseWriter, r *http.Request) error { return apply(r.Context()) })(w, r)
 }
 
-func (d deployer) EditFunction(ctx context.Context, header http.Header, edit lambdaapi.Edit) (*wire.Version, error) {
-	version, _, err := d.commitVersion(ctx, edit.Function, edit.RequestHash, func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
-		base, err := d.catalog.GetVersion(ctx, &wire.VersionKey{Function: edit.Function})
-		switch {
-		case edit.IsCreation && status.Code(err) == codes.NotFound:
-			base = &wire.Version{}
-		case err != nil:
-			return nil, nil, err
-		case edit.IsCreation:
-			return nil, nil, problem.New(http.StatusConflict, "function %q already exists", edit.Function)
-		case edit.Generation != 0 && edit.Generation != base.Generation:
-			return nil, nil, problem.New(http.StatusPreconditionFailed, "RevisionId is %d, not %d", base.Generation, edit.Generation)
-		case edit.Controls != nil:
-			version, err := updateControls(base, api.UpdateRequest{Config: edit.Controls})
-			return &wire.BuildResponse{Version: version}, base, err
+func (d deployer) EditFunction(ctx context.Context, function string, requestHash []byte, plan lambdaapi.Plan) (*wire.EditOutcome, error) {
+	for {
+		edit, base, cause := d.planEdit(ctx, function, plan)
+		code, isRefusal := getRefusalCode(cause)
+		if cause != nil && !isRefusal {
+			return nil, cause
 		}
-		leaveQueue, err := d.deploys.admit("function "+edit.Function, header)
-		if err != nil {
-			return nil, nil, err
+		edit.Function, edit.RequestHash = function, requestHash
+		if d.Endpoint.GetClusterVersion() < clusterversion.V8 {
+			return d.commitPartsSingly(ctx, edit, base, cause)
 		}
-		defer leaveQueue()
-		built, err := d.buildEdit(ctx, base, edit)
-		return built, base, err
-	})
-	return version, err
+		if isRefusal { // The catalog returns the answer of an earlier try instead, whatever has happened since.
+			edit = &wire.FunctionEdit{Function: function, RequestHash: requestHash, Refusal: &wire.Refusal{Code: uint32(code)}}
+		}
+		outcome, err := d.catalog.EditFunction(ctx, edit)
+		if savedCode, _ := getRefusalCode(err); isRefusal && savedCode == code {
+			return nil, cause
+		} else if !outcome.GetIsStale() {
+			return outcome, err
+		}
+	}
 }
 
-func (d deployer) buildEdit(ctx context.Context, base *wire.Version, edit lambdaapi.Edit) (*wire.BuildResponse, error) {
+// planEdit returns the edit that plan derives from the function's present state, and the current version. The edit is never nil.
+func (d deployer) planEdit(ctx context.Context, function string, plan lambdaapi.Plan) (*wire.FunctionEdit, *wire.Version, error) {
+	list, err := d.catalog.ListVersions(ctx, &wire.VersionKey{Function: function})
+	if err != nil {
+		return &wire.FunctionEdit{}, nil, err
+	}
+	planned, cause := plan(list)
+	edit := &wire.FunctionEdit{Revision: list.Revision, Routing: planned.Routing, Labels: planned.Labels, Answer: planned.Answer}
+	if planned.Controls != nil {
+		version, err := updateControls(list.Versions[0], api.UpdateRequest{Config: planned.Controls})
+		edit.Config, cause = version.GetConfig(), cmp.Or(cause, err)
+	}
+	return edit, list.Versions[0], cause
+}
+
+func (d deployer) BuildVersion(ctx context.Context, header http.Header, build lambdaapi.Build) (*wire.EditOutcome, error) {
+	commitsLabels := d.Endpoint.GetClusterVersion() >= clusterversion.V8
+	getLabels := func(version *wire.Version) *wire.LabelChange {
+		if build.IsPublished {
+			return &wire.LabelChange{Function: build.Function, Set: build.Labels, PublishedManifest: version.Manifest}
+		} else if len(build.Labels) > 0 {
+			return &wire.LabelChange{Function: build.Function, Set: build.Labels}
+		}
+		return nil
+	}
+	version, _, err := d.commitVersion(ctx, build.Function, build.RequestHash, func(ctx context.Context) (preparedVersion, error) {
+		prepared, err := d.prepareBuild(ctx, header, build)
+		if err == nil && commitsLabels {
+			prepared.labels = getLabels(prepared.built.Version)
+		}
+		return prepared, err
+	})
+	if err != nil || getLabels(version) == nil || commitsLabels && !build.IsPublished {
+		return &wire.EditOutcome{Version: version}, err
+	}
+	saved, err := d.readChange(ctx)
+	if err != nil || saved.PublishedNumber != 0 {
+		return &wire.EditOutcome{Version: version, PublishedNumber: saved.GetPublishedNumber()}, err
+	}
+	return d.commitLabelsSingly(ctx, version, getLabels(version))
+}
+
+// readChange returns the state of the change of RunChange.
+func (d deployer) readChange(ctx context.Context) (*wire.Change, error) {
+	return d.catalog.BeginChange(ctx, &wire.Change{Id: change.GetOutgoingID(ctx), TokenId: ctx.Value(signedCallerKey{}).(signedCaller).grant.GetTokenID()})
+}
+
+func (d deployer) prepareBuild(ctx context.Context, header http.Header, build lambdaapi.Build) (prepared preparedVersion, err error) {
+	prepared.base, err = d.catalog.GetVersion(ctx, &wire.VersionKey{Function: build.Function})
+	switch {
+	case build.IsCreation && status.Code(err) == codes.NotFound:
+		prepared.base = &wire.Version{}
+	case err != nil:
+		return prepared, err
+	case build.IsCreation:
+		return prepared, problem.New(http.StatusConflict, "function %q already exists", build.Function)
+	case build.Generation != 0 && build.Generation != prepared.base.Generation:
+		return prepared, problem.New(http.StatusPreconditionFailed, "RevisionId is %d, not %d", prepared.base.Generation, build.Generation)
+	}
+	leaveQueue, err := d.deploys.admit("function "+build.Function, header)
+	if err != nil {
+		return prepared, err
+	}
+	defer leaveQueue()
+	prepared.built, err = d.buildEdit(ctx, prepared.base, build)
+	return prepared, err
+}
+
+func (d deployer) buildEdit(ctx context.Context, base *wire.Version, edit lambdaapi.Build) (*wire.BuildResponse, error) {
 	endTurn, err := d.deploys.waitForTurn(ctx, edit.Function)
 	if err != nil {
 		return nil, err

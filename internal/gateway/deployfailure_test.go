@@ -47,9 +47,9 @@ func TestFailedDeployAbortsItsIntentAfterItsClientHasGone(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			_, _, err := (&Gateway{catalog: catalog}).commitVersion(ctx, "f", nil,
-				func(context.Context) (*wire.BuildResponse, *wire.Version, error) {
+				func(context.Context) (preparedVersion, error) {
 					cancel()
-					return &wire.BuildResponse{}, nil, buildErr
+					return preparedVersion{built: &wire.BuildResponse{}}, buildErr
 				})
 			require.Error(t, err)
 			synctest.Wait()

@@ -7,6 +7,9 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/activity"
@@ -67,16 +70,18 @@ func (g *Gateway) routeToVersion(r *http.Request, versionID string, getsTraffic 
 	if versionID == "" {
 		return nil, problem.New(http.StatusBadRequest, "version is missing")
 	}
-	version, err := callOnVersion(r, versionID, g.catalog.GetVersion)
+	version, err := callOnVersion(r, versionID, func(ctx context.Context, key *wire.VersionKey, options ...grpc.CallOption) (*wire.Version, error) {
+		// Only the commit refuses a version that is gone, because an earlier try may have taken effect.
+		if version, err := g.catalog.GetVersion(ctx, key); err == nil && getsTraffic {
+			g.preseed(ctx, version)
+		} else if err != nil && status.Code(err) != codes.NotFound {
+			return nil, err
+		}
+		change := &wire.RoutingChange{Function: key.Function}
+		setKind(change, key.Manifest)
+		return g.catalog.ChangeRouting(ctx, change, options...)
+	})
 	if err != nil {
-		return nil, err
-	}
-	if getsTraffic {
-		g.preseed(r.Context(), version)
-	}
-	change := &wire.RoutingChange{Function: version.Function}
-	setKind(change, version.Manifest)
-	if version, err = g.catalog.ChangeRouting(r.Context(), change); err != nil {
 		return nil, err
 	}
 	return describeVersion(version), nil

@@ -54,9 +54,9 @@ func (g *Gateway) addRuntime(w http.ResponseWriter, r *http.Request) (any, error
 		if hasFiles := upload.part != "" || spec.Image != ""; upload.part == api.PartPackage || hasFiles == (spec.CopyOf != "") {
 			return nil, problem.New(http.StatusBadRequest, "a runtime needs either copy_of, or an image, the part %q or both", api.PartBundle)
 		}
-		runtime, built, err := g.commitVersion(r.Context(), wire.FormatRuntimeKey(name), upload.requestHash, func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
+		runtime, built, err := g.commitVersion(r.Context(), wire.FormatRuntimeKey(name), upload.requestHash, func(ctx context.Context) (preparedVersion, error) {
 			built, err := g.buildRuntime(ctx, name, spec, upload)
-			return built, nil, err
+			return preparedVersion{built: built}, err
 		})
 		if err != nil {
 			return nil, err

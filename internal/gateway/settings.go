@@ -21,22 +21,22 @@ func (g *Gateway) update(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err := reservation.readJSON(w.Header(), r.Body, &request, true); err != nil {
 		return nil, err
 	}
-	return describeDeploy(g.commitVersion(r.Context(), r.PathValue("function"), newRequestHasher(request).Sum(nil), func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
+	return describeDeploy(g.commitVersion(r.Context(), r.PathValue("function"), newRequestHasher(request).Sum(nil), func(ctx context.Context) (preparedVersion, error) {
 		base, err := g.catalog.GetVersion(ctx, &wire.VersionKey{Function: r.PathValue("function")})
 		if err != nil {
-			return nil, nil, err
+			return preparedVersion{}, err
 		}
 		if !request.NeedsInitialization() {
 			version, err := updateControls(base, request)
-			return &wire.BuildResponse{Version: version}, base, err
+			return preparedVersion{built: &wire.BuildResponse{Version: version}, base: base}, err
 		}
 		leaveQueue, err := g.deploys.admit(reservation.account, w.Header())
 		if err != nil {
-			return nil, nil, err
+			return preparedVersion{}, err
 		}
 		defer leaveQueue()
 		built, err := g.rebuild(ctx, base, request)
-		return built, base, err
+		return preparedVersion{built: built, base: base}, err
 	}))
 }
 

@@ -28,8 +28,10 @@ const (
 
 var errNoStore = errors.New("the gateway has not reached a store yet")
 
-// tokenErrorStatuses has the codes with which the catalog refuses the token of a change.
-var tokenErrorStatuses = map[codes.Code]int{codes.Unauthenticated: http.StatusUnauthorized, codes.PermissionDenied: http.StatusForbidden}
+// changeErrorStatuses has the codes that are refusals only when the catalog returns them: those of a change's token, and a saved 412.
+var changeErrorStatuses = map[codes.Code]int{
+	codes.Unauthenticated: http.StatusUnauthorized, codes.PermissionDenied: http.StatusForbidden, codes.OutOfRange: http.StatusPreconditionFailed,
+}
 
 // catalogConn takes the unary calls of a gRPC client to the catalog's leader, and repeats them after a failover.
 type catalogConn struct {
@@ -49,7 +51,7 @@ func (c catalogConn) Invoke(ctx context.Context, method string, request, respons
 	err := c.stores.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		return conn.Invoke(ctx, method, request, response, options...)
 	})
-	if httpStatus, isAboutToken := tokenErrorStatuses[status.Code(err)]; isAboutToken {
+	if httpStatus, isListed := changeErrorStatuses[status.Code(err)]; isListed {
 		return problem.New(httpStatus, "%s", status.Convert(err).Message())
 	}
 	return err

@@ -57,11 +57,6 @@ func TestLambdaManagementAPI(t *testing.T) {
 	c, ctx := startManagedCluster(t), t.Context()
 	recorder := &recordingClient{}
 	newSDK := func(token string) *lambda.Client { return c.newManagementClient(token, recorder) }
-	readZip := func(code string) []byte {
-		content, err := os.ReadFile(writeReleaseZip(t, code))
-		require.NoError(t, err)
-		return content
-	}
 	sdk, name := newSDK(c.ClientConfig().Token), aws.String("shop")
 	requireAnswer := func(qualifier, expected string) {
 		t.Helper()
@@ -71,7 +66,7 @@ func TestLambdaManagementAPI(t *testing.T) {
 	}
 	creation := lambda.CreateFunctionInput{
 		FunctionName: name, Role: aws.String("arn:aws:iam::123456789012:role/ignored"), Runtime: "python3.13", Handler: aws.String("app.handler"),
-		Code: &types.FunctionCode{ZipFile: readZip("a")}, Environment: &types.Environment{Variables: map[string]string{"RELEASE": "1"}}, Publish: true,
+		Code: &types.FunctionCode{ZipFile: readReleaseZip(t, "a")}, Environment: &types.Environment{Variables: map[string]string{"RELEASE": "1"}}, Publish: true,
 	}
 	created, err := sdk.CreateFunction(ctx, &creation)
 	require.NoError(t, err)
@@ -84,7 +79,7 @@ func TestLambdaManagementAPI(t *testing.T) {
 
 	t.Run("an update keeps the other settings, and a published version its code", func(t *testing.T) {
 		c.updateConfig(t, "shop", map[string]any{"max_concurrency": 7})
-		update := lambda.UpdateFunctionCodeInput{FunctionName: name, ZipFile: readZip("b"), RevisionId: created.RevisionId}
+		update := lambda.UpdateFunctionCodeInput{FunctionName: name, ZipFile: readReleaseZip(t, "b"), RevisionId: created.RevisionId}
 		_, err := sdk.UpdateFunctionCode(ctx, &update)
 		require.ErrorContains(t, err, "PreconditionFailedException")
 		update.RevisionId = nil

@@ -2,7 +2,6 @@ package lambdaapi
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"strconv"
 	"strings"
@@ -109,15 +108,15 @@ func runsImageCommand(spec api.DeploySpec) bool {
 	return spec.Image != "" && (spec.Runtime == "" || spec.Runtime == "provided")
 }
 
-// newCodeEdit returns an edit that gives the function the call's zip file or image, after apply.
-func (c *call) newCodeEdit(image string, apply func(*api.DeploySpec) error) (edit Edit, err error) {
+// newCodeBuild returns a build that gives the function the call's zip file or image, after apply.
+func (c *call) newCodeBuild(image string, apply func(*api.DeploySpec) error) (build Build, err error) {
 	if (c.zip == nil) == (image == "") {
-		return edit, newParameterError("the code must be either ZipFile or ImageUri")
+		return build, newParameterError("the code must be either ZipFile or ImageUri")
 	}
-	if edit.PullsImage = image != ""; c.zip != nil {
-		edit.Zip = c.zip.Spool
+	if build.PullsImage = image != ""; c.zip != nil {
+		build.Zip = c.zip.Spool
 	}
-	edit.Apply = func(spec *api.DeploySpec) error {
+	build.Apply = func(spec *api.DeploySpec) error {
 		if err := apply(spec); err != nil {
 			return err
 		}
@@ -126,7 +125,7 @@ func (c *call) newCodeEdit(image string, apply func(*api.DeploySpec) error) (edi
 		}
 		return nil
 	}
-	return edit, nil
+	return build, nil
 }
 
 func (c *call) createFunction() (_ any, err error) {
@@ -142,14 +141,15 @@ func (c *call) createFunction() (_ any, err error) {
 	if c.function, c.qualifier, err = parseFunction(name, ""); err != nil {
 		return nil, err
 	}
-	edit, err := c.newCodeEdit(image, func(spec *api.DeploySpec) error {
+	build, err := c.newCodeBuild(image, func(spec *api.DeploySpec) error {
 		spec.Image = image
 		return given.applyTo(spec)
 	})
-	if edit.IsCreation = true; err != nil {
+	if err != nil {
 		return nil, err
 	}
-	return c.commitEdit(edit, "", &wire.LabelChange{Set: formatTagLabels(tags)}, isPublished)
+	build.IsCreation, build.Labels, build.IsPublished = true, formatTagLabels(tags), isPublished
+	return c.commitBuild(build, "")
 }
 
 func (c *call) updateCode() (any, error) {
@@ -158,7 +158,7 @@ func (c *call) updateCode() (any, error) {
 	if err := c.fields.takeAll(map[string]any{"ImageUri": &image, "Publish": &isPublished, "RevisionId": &revision}); err != nil {
 		return nil, err
 	}
-	edit, err := c.newCodeEdit(image, func(spec *api.DeploySpec) error {
+	build, err := c.newCodeBuild(image, func(spec *api.DeploySpec) error {
 		if (spec.Image == "") != (image == "") {
 			return newParameterError("function %q has the package type %s, which an update cannot change", c.function, getPackageType(*spec))
 		}
@@ -167,7 +167,8 @@ func (c *call) updateCode() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.commitEdit(edit, revision, &wire.LabelChange{}, isPublished)
+	build.IsPublished = isPublished
+	return c.commitBuild(build, revision)
 }
 
 func (c *call) updateConfiguration() (any, error) {
@@ -176,31 +177,23 @@ func (c *call) updateConfiguration() (any, error) {
 	if err := cmp.Or(given.take(c.fields), c.fields.takeAll(map[string]any{"RevisionId": &revision})); err != nil {
 		return nil, err
 	}
-	return c.commitEdit(Edit{Apply: given.applyTo}, revision, &wire.LabelChange{}, false)
+	return c.commitBuild(Build{Apply: given.applyTo}, revision)
 }
 
-// commitEdit makes edit and then labels, and returns the new version's configuration.
-func (c *call) commitEdit(edit Edit, revision string, labels *wire.LabelChange, isPublished bool) (_ any, err error) {
-	edit.Generation, err = parseRevision(revision)
+// commitBuild returns the new version's configuration.
+func (c *call) commitBuild(build Build, revision string) (_ any, err error) {
+	build.Function, build.RequestHash = c.function, c.requestHash
+	build.Generation, err = parseRevision(revision)
 	if err := cmp.Or(err, c.refuseQualifier()); err != nil {
 		return nil, err
 	}
-	version, err := c.editFunction(edit)
+	outcome, err := c.Deployer.BuildVersion(c.ctx, c.w.Header(), build)
 	if err != nil {
 		return nil, err
+	} else if build.IsPublished {
+		return c.describePublished(outcome)
 	}
-	if isPublished {
-		labels.PublishedManifest = version.Manifest
-	}
-	if isPublished || len(labels.Set) > 0 {
-		if err := c.changeLabels(labels); err != nil {
-			return nil, err
-		}
-	}
-	if isPublished {
-		return c.describePublished(version)
-	}
-	return c.describeConfiguration(version, api.LatestQualifier, "")
+	return c.describeConfiguration(outcome.Version, api.LatestQualifier, "")
 }
 
 func parseRevision(revision string) (uint64, error) {
@@ -227,10 +220,7 @@ func (c *call) deleteFunction() (any, error) {
 		return nil, newParameterError("version %q cannot be deleted without its function; to delete all of function %q, omit the qualifier",
 			cmp.Or(c.qualifier, api.LatestQualifier), c.function)
 	}
-	return nil, c.runChange(func(ctx context.Context) error {
-		_, err := c.Catalog.DeleteFunction(ctx, &wire.VersionKey{Function: c.function})
-		return err
-	})
+	return c.Catalog.DeleteFunction(c.ctx, &wire.VersionKey{Function: c.function})
 }
 
 // document is a JSON object in one of Lambda's shapes.

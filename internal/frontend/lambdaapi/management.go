@@ -13,14 +13,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/frontend/auth"
 	"github.com/burst-runtime/burst/internal/frontend/httplimit"
 	"github.com/burst-runtime/burst/internal/frontend/problem"
-	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// This file admits the requests of Lambda's management operations. Each operation is one or more of the gateway's own changes.
+// This file admits the requests of Lambda's management operations. changes.go has the way in which they change a function.
 
 const (
 	// maxCodeRequestBytes is Lambda's limit, which fits a zip file of 50 MB in base64.
@@ -29,40 +27,11 @@ const (
 	maxOtherRequestBytes = 256 << 10
 )
 
-// Deployer is the gateway's path for changes, which the native API takes too.
-type Deployer interface {
-	// RunChange calls apply as one administrative change. All calls of one token with the same key are tries of one change, unless key is empty.
-	RunChange(w http.ResponseWriter, r *http.Request, grant auth.Grant, key []byte, apply func(context.Context) error) error
-	// EditFunction needs the context of RunChange, and describes a refusal in header.
-	EditFunction(ctx context.Context, header http.Header, edit Edit) (*wire.Version, error)
-	// ReadSettings returns no environment for a version whose release has not recorded it.
-	ReadSettings(ctx context.Context, version *wire.Version) (api.DeploySpec, error)
-	// SpoolBody writes the rest of a request, whose sender may be unknown, to disk.
-	SpoolBody(w http.ResponseWriter, body io.Reader) (Spool, error)
-	// PreseedVersion waits a few seconds at most for the function's hosts to hold version.
-	PreseedVersion(ctx context.Context, version *wire.Version)
-}
-
 // Spool is a temporary file.
 type Spool interface {
 	NewReader() io.Reader
 	GetByteCount() int64
 	Close()
-}
-
-// Edit creates a function, or changes its current version.
-type Edit struct {
-	Function    string
-	RequestHash []byte
-	IsCreation  bool
-	// Generation, unless it is zero, must be that of the current version.
-	Generation uint64
-	// Controls, if set, is an api.UpdateRequest.Config that needs no build. Otherwise Apply changes the settings.
-	Controls map[string]any
-	Apply    func(*api.DeploySpec) error
-	// Zip replaces the package, and PullsImage the image.
-	Zip        Spool
-	PullsImage bool
 }
 
 // call is one authorized request.
@@ -78,8 +47,6 @@ type call struct {
 	// fields has the members of the body that no step has taken yet.
 	fields fields
 	zip    *zipFile
-	// changeCount numbers the changes of the call, so that each has its own key.
-	changeCount int
 }
 
 func mountManagement(mux *http.ServeMux, config Config) {
@@ -105,8 +72,8 @@ func mountManagement(mux *http.ServeMux, config Config) {
 		{"GET " + function + "/aliases/{alias}", http.StatusOK, (*call).getAlias},
 		{"PUT " + function + "/aliases/{alias}", http.StatusOK, (*call).updateAlias},
 		{"DELETE " + function + "/aliases/{alias}", http.StatusNoContent, (*call).deleteAlias},
-		{"POST " + urlConfig, http.StatusCreated, (*call).putURL},
-		{"PUT " + urlConfig, http.StatusOK, (*call).putURL},
+		{"POST " + urlConfig, http.StatusCreated, (*call).createURL},
+		{"PUT " + urlConfig, http.StatusOK, (*call).updateURL},
 		{"GET " + urlConfig, http.StatusOK, (*call).getURL},
 		{"DELETE " + urlConfig, http.StatusNoContent, (*call).deleteURL},
 		{"POST " + function + "/policy", http.StatusCreated, (*call).addPermission},
@@ -166,28 +133,43 @@ func serveManagement(config *Config, w http.ResponseWriter, r *http.Request, has
 			c.zip.Close()
 		}
 	}()
-	if err := c.receive(hasCode); err != nil {
+	body, err := c.receive(hasCode)
+	if err != nil {
 		return nil, err
 	}
-	return handle(c)
+	var result any
+	run := func(ctx context.Context) error {
+		c.ctx = ctx
+		err := c.decode(body, hasCode)
+		if err == nil {
+			result, err = handle(c)
+		}
+		return err
+	}
+	defer body.Close()
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		err = run(c.ctx)
+	} else {
+		err = c.Deployer.RunChange(w, r, c.grant, c.getChangeKey, run)
+	}
+	return result, err
 }
 
-// receive reads the body, which a signature covers, and decodes it once the token is known to be valid.
-func (c *call) receive(hasCode bool) error {
+// receive reads the body, which a signature covers, and then checks the token.
+func (c *call) receive(hasCode bool) (Spool, error) {
 	grant, err := c.Tokens.GetBearerGrant(c.r)
 	var claim *signature
 	if err == nil && !grant.IsValid() {
 		claim, err = parseSignature(c.r, time.Now())
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	hasher := sha256.New()
 	body, err := c.readBody(hasCode, hasher)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer body.Close()
 	payloadHash := [sha256.Size]byte(hasher.Sum(nil))
 	if claim != nil {
 		grant, err = claim.findGrant(c.r, &invokeRequest{function: c.function, payloadHash: payloadHash}, c.Tokens)
@@ -195,12 +177,17 @@ func (c *call) receive(hasCode bool) error {
 		grant, err = c.Tokens.Renew(grant)
 	}
 	if err = cmp.Or(err, c.authorize(grant)); err != nil {
+		body.Close()
 		httplimit.RejectSignature(c.ctx)
-		return err
+		return nil, err
 	}
 	httplimit.ConfirmSignature(c.ctx)
 	fmt.Fprint(hasher, c.r.Method, c.r.URL.RequestURI())
 	c.grant, c.requestHash = grant, hasher.Sum(nil)
+	return body, nil
+}
+
+func (c *call) decode(body Spool, hasCode bool) error {
 	if hasCode {
 		return c.decodeWithCode(body)
 	}
@@ -244,40 +231,4 @@ func (c *call) readBody(hasCode bool, hasher io.Writer) (Spool, error) {
 	}
 	content, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(nil, c.r.Body, maxOtherRequestBytes), hasher))
 	return memorySpool(content), err
-}
-
-// runChange makes the next change of the call. An SDK repeats its invocation ID in each retry, which therefore gets the first try's answer.
-func (c *call) runChange(apply func(context.Context) error) error {
-	var key []byte
-	if c.changeCount++; getSDKInvocationID(c.r.Header) != "" {
-		// The request is part of the key, because callers that were restored from one snapshot can draw the same ID.
-		hash := sha256.Sum256(fmt.Appendf(nil, "%x %d %s", c.requestHash, c.changeCount, getSDKInvocationID(c.r.Header)))
-		key = hash[:16]
-	}
-	return c.Deployer.RunChange(c.w, c.r, c.grant, key, apply)
-}
-
-func (c *call) editFunction(edit Edit) (version *wire.Version, err error) {
-	edit.Function, edit.RequestHash = c.function, c.requestHash
-	err = c.runChange(func(ctx context.Context) (err error) {
-		version, err = c.Deployer.EditFunction(ctx, c.w.Header(), edit)
-		return err
-	})
-	return version, err
-}
-
-func (c *call) changeRouting(change *wire.RoutingChange) error {
-	change.Function = c.function
-	return c.runChange(func(ctx context.Context) error {
-		_, err := c.Catalog.ChangeRouting(ctx, change)
-		return err
-	})
-}
-
-func (c *call) changeLabels(change *wire.LabelChange) error {
-	change.Function = c.function
-	return c.runChange(func(ctx context.Context) error {
-		_, err := c.Catalog.ChangeLabels(ctx, change)
-		return err
-	})
 }

@@ -28,19 +28,35 @@ type functionState struct {
 
 func loadState(ctx context.Context, catalog wire.CatalogClient, function string) (functionState, error) {
 	list, err := catalog.ListVersions(ctx, &wire.VersionKey{Function: function})
-	return functionState{list, list.GetRoutings()[function]}, err
+	return newFunctionState(list, function), err
+}
+
+func newFunctionState(list *wire.VersionList, function string) functionState {
+	return functionState{list, list.GetRoutings()[function]}
 }
 
 func (c *call) loadState() (functionState, error) { return loadState(c.ctx, c.Catalog, c.function) }
 
-// getNumber returns the version ID for a version that has not been published.
-func (s functionState) getNumber(manifest []byte) string {
-	for number, published := range s.Labels.GetPublishedManifests() {
+// FindPublishedNumber returns zero for a version that has not been published.
+func FindPublishedNumber(list *wire.VersionList, manifest []byte) uint64 {
+	for number, published := range list.GetLabels().GetPublishedManifests() {
 		if bytes.Equal(published, manifest) {
-			return strconv.FormatUint(number, 10)
+			return number
 		}
 	}
-	return hex.EncodeToString(manifest)
+	return 0
+}
+
+// formatNumber returns the version ID for a version that has not been published.
+func formatNumber(number uint64, manifest []byte) string {
+	if number == 0 {
+		return hex.EncodeToString(manifest)
+	}
+	return strconv.FormatUint(number, 10)
+}
+
+func (s functionState) getNumber(manifest []byte) string {
+	return formatNumber(FindPublishedNumber(s.VersionList, manifest), manifest)
 }
 
 // findVersion resolves an alias, a number or a version ID.
@@ -87,12 +103,9 @@ func (c *call) loadQualifiedVersion() (state functionState, version *wire.Versio
 	return state, version, state.getNumber(version.GetManifest()), err
 }
 
-func (c *call) describePublished(version *wire.Version) (document, error) {
-	state, err := c.loadState()
-	if err != nil {
-		return nil, err
-	}
-	return c.describeConfiguration(version, state.getNumber(version.Manifest), state.getNumber(version.Manifest))
+func (c *call) describePublished(outcome *wire.EditOutcome) (document, error) {
+	number := formatNumber(outcome.PublishedNumber, outcome.Version.Manifest)
+	return c.describeConfiguration(outcome.Version, number, number)
 }
 
 func (c *call) publishVersion() (any, error) {
@@ -100,23 +113,22 @@ func (c *call) publishVersion() (any, error) {
 	if err := cmp.Or(c.fields.takeAll(map[string]any{"RevisionId": &revision, "CodeSha256": &codeHash}), c.refuseQualifier()); err != nil {
 		return nil, err
 	}
-	state, err := c.loadState()
+	outcome, err := c.commitEdit(func(state functionState) (Edit, error) {
+		current, err := c.describeConfiguration(state.Versions[0], "", "")
+		switch {
+		case err != nil:
+			return Edit{}, err
+		case revision != "" && revision != current["RevisionId"]:
+			return Edit{}, problem.New(http.StatusPreconditionFailed, "RevisionId is %s, not %.80q", current["RevisionId"], revision)
+		case codeHash != "" && codeHash != current["CodeSha256"]:
+			return Edit{}, newParameterError("CodeSha256 is %q, not %.80q", current["CodeSha256"], codeHash)
+		}
+		return Edit{Labels: &wire.LabelChange{PublishedManifest: state.Versions[0].Manifest}}, nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	current, err := c.describeConfiguration(state.Versions[0], "", "")
-	switch {
-	case err != nil:
-		return nil, err
-	case revision != "" && revision != current["RevisionId"]:
-		return nil, problem.New(http.StatusPreconditionFailed, "RevisionId is %s, not %.80q", current["RevisionId"], revision)
-	case codeHash != "" && codeHash != current["CodeSha256"]:
-		return nil, newParameterError("CodeSha256 is %q, not %.80q", current["CodeSha256"], codeHash)
-	}
-	if err := c.changeLabels(&wire.LabelChange{PublishedManifest: state.Versions[0].Manifest}); err != nil {
-		return nil, err
-	}
-	return c.describePublished(state.Versions[0])
+	return c.describePublished(outcome)
 }
 
 func (c *call) listVersions() (any, error) {
@@ -138,10 +150,18 @@ func (c *call) listVersions() (any, error) {
 }
 
 func (s functionState) describeAlias(alias string) document {
-	return document{
-		"Name": alias, "AliasArn": formatARN(s.Versions[0].Function, alias), "FunctionVersion": s.getNumber(s.routing.Aliases[alias]),
-		"Description": s.Labels.GetValues()[aliasLabelPrefix+alias],
+	return s.formatAlias(alias, s.routing.Aliases[alias], s.Labels.GetValues()[aliasLabelPrefix+alias])
+}
+
+func (s functionState) formatAlias(alias string, manifest []byte, description string) document {
+	return document{"Name": alias, "AliasArn": formatARN(s.Versions[0].Function, alias), "FunctionVersion": s.getNumber(manifest), "Description": description}
+}
+
+func (s functionState) checkAliasExists(alias string) error {
+	if s.routing.GetAliases()[alias] == nil {
+		return problem.New(http.StatusNotFound, "Alias not found: %.250s", formatARN(s.Versions[0].Function, alias))
 	}
+	return nil
 }
 
 func (c *call) listAliases() (any, error) {
@@ -156,16 +176,14 @@ func (c *call) listAliases() (any, error) {
 	return document{"Aliases": aliases}, err
 }
 
-func (c *call) getAlias() (any, error) { return c.loadAlias(c.r.PathValue("alias")) }
-
-func (c *call) loadAlias(alias string) (document, error) {
+func (c *call) getAlias() (any, error) {
 	state, err := c.loadState()
 	if err != nil {
 		return nil, err
-	} else if state.routing.GetAliases()[alias] == nil {
-		return nil, problem.New(http.StatusNotFound, "Alias not found: %.250s", formatARN(c.function, alias))
+	} else if err := state.checkAliasExists(c.r.PathValue("alias")); err != nil {
+		return nil, err
 	}
-	return state.describeAlias(alias), nil
+	return state.describeAlias(c.r.PathValue("alias")), nil
 }
 
 func (c *call) createAlias() (any, error) {
@@ -179,12 +197,7 @@ func (c *call) createAlias() (any, error) {
 	return c.setAlias(alias, true)
 }
 
-func (c *call) updateAlias() (any, error) {
-	if _, err := c.getAlias(); err != nil {
-		return nil, err
-	}
-	return c.setAlias(c.r.PathValue("alias"), false)
-}
+func (c *call) updateAlias() (any, error) { return c.setAlias(c.r.PathValue("alias"), false) }
 
 func (c *call) setAlias(alias string, isCreation bool) (any, error) {
 	var number string
@@ -193,26 +206,37 @@ func (c *call) setAlias(alias string, isCreation bool) (any, error) {
 		return nil, err
 	} else if number == api.LatestQualifier {
 		return nil, newParameterError("an alias cannot follow %s; publish a version, or invoke the function without a qualifier", number)
+	} else if isCreation && number == "" {
+		return nil, newParameterError("FunctionVersion is missing")
 	}
-	state, err := c.loadState()
-	if err != nil {
-		return nil, err
-	}
-	version, err := state.findVersion(cmp.Or(number, alias))
-	if existing := state.routing.GetAliases()[alias]; err != nil {
-		return nil, err
-	} else if isCreation && existing != nil && !bytes.Equal(existing, version.Manifest) { // A retry finds its own alias.
-		return nil, problem.New(http.StatusConflict, "Alias already exists: %s", formatARN(c.function, alias))
-	}
-	c.Deployer.PreseedVersion(c.ctx, version)
-	err = c.changeRouting(newAliasChange(alias, version.Manifest))
-	if err == nil && (description != nil || isCreation) {
-		err = c.changeLabels(&wire.LabelChange{Set: map[string]string{aliasLabelPrefix + alias: *cmp.Or(description, new(""))}})
-	}
-	if err != nil {
-		return nil, err
-	}
-	return c.loadAlias(alias)
+	var preseededManifest []byte
+	return c.editFunction(func(state functionState) (Edit, error) {
+		absenceErr := state.checkAliasExists(alias)
+		if !isCreation && absenceErr != nil {
+			return Edit{}, absenceErr
+		}
+		version, err := state.findVersion(cmp.Or(number, alias))
+		if err != nil {
+			return Edit{}, err
+		}
+		edit, text := Edit{Routing: newAliasChange(alias, version.Manifest)}, state.Labels.GetValues()[aliasLabelPrefix+alias]
+		if description != nil || isCreation {
+			text = *cmp.Or(description, new(""))
+			edit.Labels = &wire.LabelChange{Set: map[string]string{aliasLabelPrefix + alias: text}}
+		}
+		edit.Answer = state.formatAlias(alias, version.Manifest, text).encode()
+		if isCreation {
+			edit.Labels.Removed = []string{urlLabelPrefix + alias} // The native API deletes an alias without its labels.
+			if absenceErr == nil {
+				return edit, problem.New(http.StatusConflict, "Alias already exists: %s", formatARN(c.function, alias))
+			}
+		}
+		if !bytes.Equal(version.Manifest, preseededManifest) { // Repeating this wait could make every plan stale.
+			c.Deployer.PreseedVersion(c.ctx, version)
+			preseededManifest = version.Manifest
+		}
+		return edit, nil
+	})
 }
 
 func newAliasChange(alias string, manifest []byte) *wire.RoutingChange {
@@ -224,8 +248,7 @@ func (c *call) deleteAlias() (any, error) {
 	if err := api.ValidateAlias(alias); err != nil {
 		return nil, newParameterError("%v", err)
 	}
-	if err := c.changeRouting(newAliasChange(alias, nil)); err != nil {
-		return nil, err
-	}
-	return nil, c.changeLabels(&wire.LabelChange{Removed: []string{aliasLabelPrefix + alias}})
+	return c.editFunction(func(functionState) (Edit, error) {
+		return Edit{Routing: newAliasChange(alias, nil), Labels: &wire.LabelChange{Removed: []string{aliasLabelPrefix + alias, urlLabelPrefix + alias}}}, nil
+	})
 }

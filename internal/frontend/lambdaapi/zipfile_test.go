@@ -2,6 +2,7 @@ package lambdaapi
 
 import (
 	"bytes"
+	"context"
 	"encoding/base64"
 	"encoding/json"
 	"io"
@@ -58,6 +59,10 @@ func TestZipFileIsSplitAsAJSONDecoderReadsIt(t *testing.T) {
 type spoolingDeployer struct {
 	Deployer
 	body []byte
+}
+
+func (*spoolingDeployer) RunChange(_ http.ResponseWriter, r *http.Request, _ auth.Grant, _ KeyFunc, apply func(context.Context) error) error {
+	return apply(r.Context())
 }
 
 func (d *spoolingDeployer) SpoolBody(_ http.ResponseWriter, source io.Reader) (Spool, error) {

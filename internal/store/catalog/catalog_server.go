@@ -75,7 +75,7 @@ func (s server) ListVersions(ctx context.Context, key *wire.VersionKey) (*wire.V
 		if key.Function != "" {
 			function, _, err := state.findVersionLocked(&wire.VersionKey{Function: key.Function})
 			list.Versions, list.PreviousConfig, list.Labels = function.GetVersions(), function.GetPreviousConfig(), function.GetLabels()
-			list.Routings[key.Function] = buildRouting(function)
+			list.Routings[key.Function], list.Revision = buildRouting(function), computeRevision(function)
 			return err
 		}
 		for _, name := range slices.Sorted(maps.Keys(state.functions.rows)) {

@@ -47,8 +47,9 @@ type changeRequest struct {
 	description string
 	// hash stands for the part of the request that description leaves out. It is empty in the commands of earlier releases.
 	hash []byte
-	// subjects are fenced by the change. A later change of the first one supersedes it.
-	subjects []string
+	// subjects are fenced by the change. A later change of the first one supersedes it, and with checksAllSubjects of any.
+	subjects          []string
+	checksAllSubjects bool
 	// fencesOnError makes a refused change supersede earlier ones too.
 	fencesOnError bool
 }
@@ -161,8 +162,18 @@ func (s *state) checkToken(id uint64) error {
 }
 
 // checkSuperseded fails if a later change has fenced the subject of request.
-func (s *state) checkSuperseded(request changeRequest) error {
-	id := s.fences[request.subjects[0]]
+func (s *state) checkSuperseded(request changeRequest) (err error) {
+	if !request.checksAllSubjects {
+		return s.checkFence(request, request.subjects[0])
+	}
+	for _, subject := range request.subjects {
+		err = cmp.Or(err, s.checkFence(request, subject))
+	}
+	return err
+}
+
+func (s *state) checkFence(request changeRequest, subject string) error {
+	id := s.fences[subject]
 	switch fence, arrivalUnixNs := s.changes.rows[id], s.changeOwners.rows[request.id].GetArrivalUnixNs(); {
 	case id > request.id:
 		return status.Errorf(codes.Aborted, "change %d (%s) is superseded by change %d (%s), which began later", request.id, request.description, id, fence.GetDescription())
@@ -191,6 +202,7 @@ func (s *state) findOutcome(request changeRequest) (result outcome, isDecided bo
 	return outcome{
 		err:     status.Errorf(codes.Code(saved.ErrorCode), "an earlier try of change %d (%s) was refused; make the change again to see the cause", request.id, request.description),
 		version: saved.Version, sequence: saved.Sequence, isScheduled: saved.IsScheduled, supersededErr: supersededErr,
+		answer: saved.Answer, publishedNumber: saved.PublishedNumber,
 	}, true
 }
 
@@ -209,7 +221,7 @@ func (s *state) applyChange(store kv.ReadWriter, request changeRequest, refusal 
 	}
 	saved := &wire.CatalogChange{
 		Description: request.description, ErrorCode: uint32(status.Code(result.err)),
-		Version: result.version, Sequence: result.sequence, IsScheduled: result.isScheduled,
+		Version: result.version, Sequence: result.sequence, IsScheduled: result.isScheduled, Answer: result.answer, PublishedNumber: result.publishedNumber,
 		RequestHash: request.hash, RequestedUnixNs: s.changeOwners.rows[request.id].GetRequestedUnixNs(),
 	}
 	if result.err == nil || request.fencesOnError {
@@ -256,7 +268,7 @@ func (s server) BeginChange(ctx context.Context, request *wire.Change) (*wire.Ch
 		if err == nil && state.changeOwners.rows[request.Id].GetTokenId() != request.TokenId {
 			return newForeignIDError(request.Id)
 		}
-		response.IsApplied = state.isAppliedLocked(request.Id)
+		response.IsApplied, response.PublishedNumber = state.isAppliedLocked(request.Id), state.changes.rows[request.Id].GetPublishedNumber()
 		return err
 	})
 }

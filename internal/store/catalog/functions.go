@@ -81,7 +81,9 @@ func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequ
 		if version.IsStaged {
 			return s.stageVersion(store, intent.ChangeId, version)
 		}
-		return s.makeCurrent(store, intent.ChangeId, version, request.BaseGeneration != 0 && bytes.Equal(current.Manifest, version.Manifest))
+		return s.applyWithLabels(store, version.Function, request.Labels, func() outcome {
+			return s.makeCurrent(store, intent.ChangeId, version, request.BaseGeneration != 0 && bytes.Equal(current.Manifest, version.Manifest))
+		})
 	})
 	if result.err == nil {
 		intent = proto.CloneOf(intent)

@@ -42,28 +42,50 @@ func (s *state) changeLabels(store kv.ReadWriter, change *wire.LabelChange) outc
 	if _, _, err := s.findVersionLocked(&wire.VersionKey{Function: change.Function, Manifest: change.PublishedManifest}); err != nil {
 		return outcome{err: err}
 	}
-	function := s.functions.copyRow(change.Function)
-	labels := &wire.FunctionLabels{Values: map[string]string{}, PublishedManifests: map[uint64][]byte{}}
-	proto.Merge(labels, cmp.Or(function.Labels, &wire.FunctionLabels{}))
+	// The saved answer of this command has no number.
+	return outcome{err: s.applyWithLabels(store, change.Function, change, func() outcome { return outcome{} }).err}
+}
+
+// applyWithLabels makes change, which may be nil, if apply succeeds. It does not call apply if the labels would be too large.
+func (s *state) applyWithLabels(store kv.ReadWriter, name string, change *wire.LabelChange, apply func() outcome) outcome {
+	if change == nil {
+		return apply()
+	}
+	labels, publishedNumber := mergeLabels(s.functions.rows[name], change)
+	if byteCount := proto.Size(labels); byteCount > maxLabelBytes {
+		return outcome{err: status.Errorf(codes.InvalidArgument, "the tags and descriptions of function %q would have %d bytes, above the limit of %d", name, byteCount, maxLabelBytes)}
+	}
+	result := apply()
+	if result.err == nil {
+		function := s.functions.copyRow(name)
+		function.Labels, result.publishedNumber = labels, publishedNumber
+		s.saveFunction(store, name, function)
+	}
+	return result
+}
+
+// mergeLabels returns the labels that change gives function, which may be nil, and the number of the version that it publishes.
+func mergeLabels(function *wire.CatalogFunction, change *wire.LabelChange) (labels *wire.FunctionLabels, publishedNumber uint64) {
+	labels = &wire.FunctionLabels{Values: map[string]string{}, PublishedManifests: map[uint64][]byte{}}
+	proto.Merge(labels, cmp.Or(function.GetLabels(), &wire.FunctionLabels{}))
 	maps.Copy(labels.Values, change.Set)
 	for _, key := range change.Removed {
 		delete(labels.Values, key)
 	}
-	isUnpublished := len(change.PublishedManifest) > 0
 	maps.DeleteFunc(labels.PublishedManifests, func(_ uint64, manifest []byte) bool {
-		isUnpublished = isUnpublished && !bytes.Equal(manifest, change.PublishedManifest)
-		return !slices.ContainsFunc(function.Versions, func(version *wire.Version) bool { return bytes.Equal(version.Manifest, manifest) })
+		return !slices.ContainsFunc(function.GetVersions(), func(version *wire.Version) bool { return bytes.Equal(version.Manifest, manifest) })
 	})
-	if isUnpublished {
-		labels.LastNumber++
-		labels.PublishedManifests[labels.LastNumber] = change.PublishedManifest
+	for number, manifest := range labels.PublishedManifests {
+		if bytes.Equal(manifest, change.PublishedManifest) {
+			return labels, number
+		}
 	}
-	if byteCount := proto.Size(labels); byteCount > maxLabelBytes {
-		return outcome{err: status.Errorf(codes.InvalidArgument, "the tags and descriptions of function %q would have %d bytes, above the limit of %d", change.Function, byteCount, maxLabelBytes)}
+	if len(change.PublishedManifest) == 0 {
+		return labels, 0
 	}
-	function.Labels = labels
-	s.saveFunction(store, change.Function, function)
-	return outcome{}
+	labels.LastNumber++
+	labels.PublishedManifests[labels.LastNumber] = change.PublishedManifest
+	return labels, labels.LastNumber
 }
 
 // findKeyedChange returns the ID that an earlier try with the key of request has got, or zero. A try that was delayed

@@ -62,6 +62,10 @@ type outcome struct {
 	isScheduled bool
 	// supersededErr is set for a repeat of a change after a later one has taken effect.
 	supersededErr error
+	// isStale, answer and publishedNumber are as in wire.EditOutcome.
+	isStale         bool
+	answer          []byte
+	publishedNumber uint64
 	// sequence is the change of the function that the caller must see propagated.
 	sequence uint64
 }
@@ -192,6 +196,8 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 		return applyChange(describeRoutingChange(id, operation.ChangeRouting), func() outcome { return s.changeRouting(store, id, operation.ChangeRouting) })
 	case *wire.CatalogCommand_ChangeLabels:
 		return applyChange(describeLabelChange(id, operation.ChangeLabels), func() outcome { return s.changeLabels(store, operation.ChangeLabels) })
+	case *wire.CatalogCommand_EditFunction:
+		return s.editFunction(store, id, operation.EditFunction)
 	case *wire.CatalogCommand_AddWorkingSet:
 		return s.addWorkingSet(store, operation.AddWorkingSet)
 	case *wire.CatalogCommand_MarkPropagated_:

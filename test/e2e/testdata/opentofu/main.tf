@@ -48,10 +48,14 @@ resource "aws_lambda_alias" "live" {
   function_version = aws_lambda_function.shop.version
 }
 
-# burst has one URL setting for a function, so the URL of an alias needs this one.
+# burst has one URL setting for a function, so the URL of an alias needs this one, with the same cors.
 resource "aws_lambda_function_url" "shop" {
   function_name      = aws_lambda_function.shop.function_name
   authorization_type = "NONE"
+  cors {
+    allow_origins = ["https://release-${var.release}.test"]
+    allow_methods = ["*"]
+  }
 }
 
 resource "aws_lambda_function_url" "live" {

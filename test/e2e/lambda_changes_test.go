@@ -1,0 +1,141 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/lambda"
+	"github.com/aws/aws-sdk-go-v2/service/lambda/types"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var shopName = aws.String("shop")
+
+func (c *testCluster) newAdministratorSDK(httpClient lambda.HTTPClient) *lambda.Client {
+	return c.newManagementClient(c.ClientConfig().Token, httpClient)
+}
+
+func readReleaseZip(t *testing.T, code string) []byte {
+	content, err := os.ReadFile(writeReleaseZip(t, code))
+	require.NoError(t, err)
+	return content
+}
+
+// createShop publishes a function that answers with code.
+func (c *testCluster) createShop(t *testing.T, code string) {
+	_, err := c.newAdministratorSDK(http.DefaultClient).CreateFunction(t.Context(), &lambda.CreateFunctionInput{
+		FunctionName: shopName, Role: aws.String("ignored"), Runtime: "python3.13", Handler: aws.String("app.handler"),
+		Code: &types.FunctionCode{ZipFile: readReleaseZip(t, code)}, Publish: true,
+	})
+	require.NoError(t, err)
+}
+
+// updateShop returns the number that it has published.
+func (c *testCluster) updateShop(t *testing.T, code string) string {
+	updated, err := c.newAdministratorSDK(http.DefaultClient).UpdateFunctionCode(t.Context(),
+		&lambda.UpdateFunctionCodeInput{FunctionName: shopName, ZipFile: readReleaseZip(t, code), Publish: true})
+	require.NoError(t, err)
+	return *updated.Version
+}
+
+// repeatingClient returns the response to a second copy of each request, which it sends after between.
+type repeatingClient struct{ between func() }
+
+func (c repeatingClient) Do(request *http.Request) (*http.Response, error) {
+	body, err := io.ReadAll(request.Body)
+	if err != nil {
+		return nil, err
+	}
+	send := func() (*http.Response, error) {
+		try := request.Clone(request.Context())
+		try.Body = io.NopCloser(bytes.NewReader(body))
+		return http.DefaultClient.Do(try)
+	}
+	response, err := send()
+	if err != nil || response.StatusCode >= http.StatusInternalServerError {
+		return response, err
+	}
+	_ = response.Body.Close()
+	c.between()
+	return send()
+}
+
+func TestManagementRequestIsOneChange(t *testing.T) {
+	c, ctx := startManagedCluster(t), t.Context()
+	sdk := c.newAdministratorSDK(http.DefaultClient)
+	c.createShop(t, "a")
+
+	t.Run("publications during a build do not refuse its own", func(t *testing.T) {
+		building, stop := context.WithCancel(ctx)
+		var publisher sync.WaitGroup
+		defer publisher.Wait()
+		defer stop()
+		publisher.Go(func() {
+			for building.Err() == nil {
+				_, _ = sdk.PublishVersion(building, &lambda.PublishVersionInput{FunctionName: shopName})
+			}
+		})
+		assert.Equal(t, "2", c.updateShop(t, "b"))
+	})
+	t.Run("a repeat gets the first answer after later changes", func(t *testing.T) {
+		published, err := c.newAdministratorSDK(repeatingClient{sync.OnceFunc(func() { c.updateShop(t, "c") })}).PublishVersion(ctx, &lambda.PublishVersionInput{FunctionName: shopName})
+		require.NoError(t, err)
+		assert.Equal(t, "2", *published.Version)
+		updated, err := c.newAdministratorSDK(repeatingClient{sync.OnceFunc(func() { c.updateShop(t, "e") })}).UpdateFunctionCode(ctx,
+			&lambda.UpdateFunctionCodeInput{FunctionName: shopName, ZipFile: readReleaseZip(t, "d"), Publish: true})
+		require.NoError(t, err)
+		assert.Equal(t, "4", *updated.Version)
+		_, err = c.newAdministratorSDK(repeatingClient{func() {}}).UpdateFunctionConfiguration(ctx, &lambda.UpdateFunctionConfigurationInput{FunctionName: shopName, RevisionId: updated.RevisionId})
+		assert.ErrorContains(t, err, "PreconditionFailedException")
+	})
+	t.Run("all URLs of a function report the CORS settings that it has", func(t *testing.T) {
+		cors := &types.Cors{AllowOrigins: []string{"https://Shop.test:443"}, MaxAge: aws.Int32(60)}
+		creation := lambda.CreateFunctionUrlConfigInput{FunctionName: shopName, AuthType: types.FunctionUrlAuthTypeNone, Cors: cors}
+		_, err := sdk.CreateFunctionUrlConfig(ctx, &creation)
+		require.NoError(t, err)
+		_, err = sdk.CreateAlias(ctx, &lambda.CreateAliasInput{FunctionName: shopName, Name: aws.String("preview"), FunctionVersion: aws.String("5")})
+		require.NoError(t, err)
+		requireCORS := func(qualifier *string, expectedOrigin string) *types.Cors {
+			t.Helper()
+			config, err := sdk.GetFunctionUrlConfig(ctx, &lambda.GetFunctionUrlConfigInput{FunctionName: shopName, Qualifier: qualifier})
+			require.NoError(t, err)
+			require.Equal(t, []string{expectedOrigin}, config.Cors.AllowOrigins)
+			return config.Cors
+		}
+		creation.Qualifier, creation.Cors = aws.String("preview"), &types.Cors{AllowOrigins: []string{"https://preview.test"}}
+		_, err = sdk.CreateFunctionUrlConfig(ctx, &creation)
+		require.ErrorContains(t, err, "share its Cors")
+		creation.Cors = nil
+		_, err = sdk.CreateFunctionUrlConfig(ctx, &creation)
+		require.NoError(t, err)
+		requireCORS(creation.Qualifier, "https://shop.test")
+		assert.Equal(t, cors, requireCORS(nil, cors.AllowOrigins[0]))
+		c.updateConfig(t, "shop", map[string]any{"cors_origins": []string{"https://new.test"}})
+		requireCORS(nil, "https://new.test")
+	})
+	t.Run("a creation does not open a URL that needs a token", func(t *testing.T) {
+		c.updateConfig(t, "shop", map[string]any{"url": "token"})
+		_, err := sdk.CreateFunctionUrlConfig(ctx, &lambda.CreateFunctionUrlConfigInput{FunctionName: shopName, AuthType: types.FunctionUrlAuthTypeNone})
+		require.ErrorContains(t, err, "ResourceConflictException")
+		urlRequest{method: http.MethodGet, url: c.ClientConfig().Endpoints[0] + "/fn/shop/"}.expect(t, http.StatusUnauthorized)
+	})
+	t.Run("a repeat of a native change of routing outlasts the function", func(t *testing.T) {
+		version, headers := c.listVersionIDs(t, "shop")[1], map[string]http.Header{}
+		for _, request := range []string{`POST /v1/functions/shop/promote {"percent":5,"version":"` + version + `"}`, `PUT /v1/functions/shop/aliases/beta {"version":"` + version + `"}`} {
+			headers[request] = c.beginChange(t, c.ClientConfig().Token)
+			c.requireStatus(t, http.StatusOK, headers[request], request)
+		}
+		require.NoError(t, c.client.DeleteFunction(newContext(t), "shop"))
+		for request, header := range headers {
+			assert.Contains(t, c.requireStatus(t, http.StatusOK, header, request), version)
+			c.requireStatus(t, http.StatusNotFound, nil, request)
+		}
+	})
+}
