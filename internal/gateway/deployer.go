@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -21,11 +22,26 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
+const renameRemedy = "Each update must initialize by itself. If this release renames the handler, first update the code to a package that has " +
+	"both the old handler and the new one, or change both at once with `burst deploy --handler`."
+
 // unverifiedAccount shares the deploy queue's positions among all uploads whose signature cannot be checked yet.
 const unverifiedAccount = "the Lambda API's unverified requests"
 
 // deployer is the lambdaapi.Deployer.
-type deployer struct{ *Gateway }
+type deployer struct {
+	*Gateway
+	// recorded holds the Env and the Annotations of each manifest. They never change, and a read of them loads the version's whole file tree from the origin.
+	recorded *lru.Cache[string, api.DeploySpec]
+}
+
+// maxRecordedSpecCount takes about 64 MiB if every environment has api.MaxEnvBytes.
+const maxRecordedSpecCount = 1024
+
+func newDeployer(g *Gateway) deployer {
+	recorded, _ := lru.New[string, api.DeploySpec](maxRecordedSpecCount) // The size is positive.
+	return deployer{g, recorded}
+}
 
 // signedCaller is in the context of a request that has no bearer token and no change ID.
 type signedCaller struct {
@@ -145,7 +161,7 @@ func (d deployer) buildEdit(ctx context.Context, base *wire.Version, edit lambda
 			return nil, err
 		}
 	}
-	previousRuntime, annotations := spec.Runtime, map[string]string{}
+	previousRuntime, previousHandler, annotations := spec.Runtime, spec.Handler, map[string]string{}
 	maps.Copy(annotations, spec.Annotations)
 	spec.Annotations = annotations
 	if err := edit.Apply(&spec); err != nil {
@@ -170,15 +186,25 @@ func (d deployer) buildEdit(ctx context.Context, base *wire.Version, edit lambda
 			source.PackageManifest = base.Manifest
 		}
 	}
-	return d.build(ctx, encodeSpec(edit.Function, spec), source, zip)
+	built, err := d.build(ctx, encodeSpec(edit.Function, spec), source, zip)
+	if isReplacement := spec.Handler != previousHandler || hasZip; isReplacement && !edit.IsCreation && status.Code(err) == codes.InvalidArgument {
+		err = problem.New(http.StatusBadRequest, "%s\n%s", status.Convert(err).Message(), renameRemedy)
+	}
+	return built, err
 }
 
 func (d deployer) ReadSettings(ctx context.Context, version *wire.Version) (api.DeploySpec, error) {
-	spec, err := d.loadSettings(ctx, version)
-	if errors.Is(err, buildinput.ErrNoSpec) {
-		return spec, nil
+	spec, isKnown := d.recorded.Get(string(version.Manifest))
+	if !isKnown {
+		loaded, err := d.loadSettings(ctx, version)
+		if err != nil && !errors.Is(err, buildinput.ErrNoSpec) {
+			return spec, err
+		}
+		spec = api.DeploySpec{Env: loaded.Env, Annotations: loaded.Annotations}
+		d.recorded.Add(string(version.Manifest), spec)
 	}
-	return spec, err
+	spec.FunctionConfig = describeVersion(version).Config
+	return spec, nil
 }
 
 func (d deployer) SpoolBody(w http.ResponseWriter, body io.Reader) (lambdaapi.Spool, error) {

@@ -137,7 +137,7 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		}
 		mux.Handle(route.pattern, handle)
 	}
-	lambdaapi.Mount(mux, lambdaapi.Config{Invoker: g.invoker, Tokens: config.Tokens, Catalog: g.catalog, Deployer: deployer{g}})
+	lambdaapi.Mount(mux, lambdaapi.Config{Invoker: g.invoker, Tokens: config.Tokens, Catalog: g.catalog, Deployer: newDeployer(g)})
 	dashboard.Mount(mux)
 	gauges := new(health.Gauges)
 	config.Metrics.MustRegister(gauges)

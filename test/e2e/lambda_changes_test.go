@@ -3,9 +3,11 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"os"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -138,4 +140,62 @@ func TestManagementRequestIsOneChange(t *testing.T) {
 			c.requireStatus(t, http.StatusNotFound, nil, request)
 		}
 	})
+}
+
+func TestInvocationOfAPublishedVersion(t *testing.T) {
+	c, ctx := startManagedCluster(t), t.Context()
+	sdk := c.newAdministratorSDK(http.DefaultClient)
+	invoke := func(qualifier string, name *string, invocationType types.InvocationType) (*lambda.InvokeOutput, error) {
+		return sdk.Invoke(ctx, &lambda.InvokeInput{FunctionName: shopName, Qualifier: &qualifier, DurableExecutionName: name, InvocationType: invocationType},
+			func(options *lambda.Options) { options.RetryMaxAttempts = sdkMaxAttempts })
+	}
+	c.createShop(t, "a")
+	first, err := invoke("1", aws.String("order"), "")
+	require.NoError(t, err)
+	assert.Equal(t, "1", *first.ExecutedVersion)
+
+	for index := range 5 { // That many versions are retained.
+		c.updateShop(t, strconv.Itoa(index))
+	}
+	repeat, err := invoke("1", aws.String("order"), "")
+	require.NoError(t, err)
+	assert.Equal(t, `"a"`, string(repeat.Payload))
+	_, err = invoke("1", aws.String("next-order"), "")
+	assert.ErrorContains(t, err, "ResourceNotFoundException")
+
+	_, err = invoke("live", nil, types.InvocationTypeDryRun)
+	assert.ErrorContains(t, err, "ResourceNotFoundException")
+	_, err = sdk.CreateAlias(ctx, &lambda.CreateAliasInput{FunctionName: shopName, Name: aws.String("live"), FunctionVersion: aws.String("6")})
+	require.NoError(t, err)
+	_, err = invoke("live", nil, types.InvocationTypeDryRun)
+	require.NoError(t, err)
+	require.EventuallyWithT(t, func(t *assert.CollectT) { // A result does not wait long for the catalog.
+		output, err := invoke("live", nil, "")
+		require.NoError(t, err)
+		require.Equal(t, "6", *output.ExecutedVersion)
+	}, waitTimeout, pollInterval)
+}
+
+func TestRenameOfAHandlerGetsARemedyThatWorks(t *testing.T) {
+	c, ctx := startManagedCluster(t), t.Context()
+	sdk := c.newAdministratorSDK(http.DefaultClient)
+	c.createShop(t, "a")
+	updateCode := func(paths ...string) error {
+		files := map[string]string{}
+		for _, path := range paths {
+			files[path] = "def handler(event, context): return __name__"
+		}
+		content, err := os.ReadFile(newZipDeployment(t, "", "", files, nil).Path)
+		require.NoError(t, err)
+		_, err = sdk.UpdateFunctionCode(ctx, &lambda.UpdateFunctionCodeInput{FunctionName: shopName, ZipFile: content})
+		return err
+	}
+	updateHandler := func() error {
+		_, err := sdk.UpdateFunctionConfiguration(ctx, &lambda.UpdateFunctionConfigurationInput{FunctionName: shopName, Handler: aws.String("main.handler")})
+		return err
+	}
+	assert.ErrorContains(t, updateHandler(), "both the old handler and the new one")
+	assert.ErrorContains(t, updateCode("main.py"), "both the old handler and the new one")
+	require.NoError(t, errors.Join(updateCode("app.py", "main.py"), updateHandler(), updateCode("main.py")))
+	assert.Equal(t, `"main"`, string(c.invoke(t, "shop", "", "{}").Body))
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -156,7 +157,7 @@ func TestLambdaManagementAPI(t *testing.T) {
 		require.NoError(t, err)
 		description, err := c.Describe()
 		require.NoError(t, err)
-		scoped, tags := newSDK(token.Secret), &lambda.TagResourceInput{Resource: aws.String(shopARN), Tags: map[string]string{"team": "sales"}}
+		scoped, tags := newSDK(token.Secret), &lambda.TagResourceInput{Resource: aws.String(shopARN), Tags: map[string]string{"team": strings.Repeat("語", 256)}}
 		_, err = scoped.TagResource(ctx, tags)
 		require.NoError(t, err)
 		_, err = scoped.DeleteFunction(ctx, &lambda.DeleteFunctionInput{FunctionName: name})

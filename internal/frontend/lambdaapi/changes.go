@@ -24,7 +24,7 @@ type Deployer interface {
 	BuildVersion(ctx context.Context, header http.Header, build Build) (*wire.EditOutcome, error)
 	// EditFunction needs the context of RunChange. It calls plan again whenever the function has changed before the commit.
 	EditFunction(ctx context.Context, function string, requestHash []byte, plan Plan) (*wire.EditOutcome, error)
-	// ReadSettings returns no environment for a version whose release has not recorded it.
+	// ReadSettings returns the FunctionConfig, and the Env and Annotations if the version's release has recorded them. The maps are read-only.
 	ReadSettings(ctx context.Context, version *wire.Version) (api.DeploySpec, error)
 	// SpoolBody writes the rest of a request, whose sender may be unknown, to disk.
 	SpoolBody(w http.ResponseWriter, body io.Reader) (Spool, error)

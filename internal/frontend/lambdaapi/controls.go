@@ -3,6 +3,7 @@ package lambdaapi
 import (
 	"cmp"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -12,7 +13,7 @@ import (
 const (
 	tagLabelPrefix = "tag/"
 
-	maxTagCount, maxTagKeyBytes, maxTagValueBytes = 50, 128, 256
+	maxTagCount, maxTagKeyLength, maxTagValueLength = 50, 128, 256
 )
 
 func (s functionState) describeConcurrency() document {
@@ -73,8 +74,8 @@ func (s functionState) listTags() map[string]string { return s.selectLabels(tagL
 
 func validateTags(tags map[string]string) error {
 	for key, value := range tags {
-		if len(tags) > maxTagCount || key == "" || len(key) > maxTagKeyBytes || len(value) > maxTagValueBytes {
-			return newParameterError("Tags may have %d entries, with keys of 1 to %d bytes and values of at most %d", maxTagCount, maxTagKeyBytes, maxTagValueBytes)
+		if len(tags) > maxTagCount || key == "" || utf8.RuneCountInString(key) > maxTagKeyLength || utf8.RuneCountInString(value) > maxTagValueLength {
+			return newParameterError("Tags may have %d entries, with keys of 1 to %d characters and values of at most %d", maxTagCount, maxTagKeyLength, maxTagValueLength)
 		}
 	}
 	return nil

@@ -45,11 +45,14 @@ type Config struct {
 	Deployer Deployer
 }
 
-type handler struct{ Config }
+type handler struct {
+	Config
+	numbers *numberCache
+}
 
 // Mount adds the API's routes to mux.
 func Mount(mux *http.ServeMux, config Config) {
-	Route(mux, (&handler{config}).serveInvoke)
+	Route(mux, (&handler{config, newNumberCache()}).serveInvoke)
 	mountManagement(mux, config)
 }
 
@@ -109,21 +112,26 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	event.Accept(request.function)
-	if err := h.resolveVersionNumber(r.Context(), request); err != nil {
-		return err
-	}
 	if request.invocationType == typeDryRun {
-		if _, err := h.Catalog.GetVersion(r.Context(), &wire.VersionKey{Function: request.function}); err != nil {
+		list, err := h.Catalog.ListVersions(r.Context(), &wire.VersionKey{Function: request.function})
+		if err != nil {
 			return err
 		}
-		w.WriteHeader(http.StatusNoContent)
-		return nil
+		return answerDryRun(w, list, request)
+	}
+	resolved, err := h.resolveVersionNumber(r.Context(), request)
+	if err != nil {
+		return err
 	}
 	state, err := h.submitEvent(w, r, request, event)
 	if err != nil {
 		return err
 	}
+	var executedVersion string
 	if request.invocationType == typeRequestResponse {
+		if request.qualifier != "" {
+			executedVersion = h.findExecutedVersion(r.Context(), request.function, resolved, state)
+		}
 		if err := auth.RetryWhileStale(r.Context(), func() error {
 			renewed, err := h.Tokens.Renew(grant)
 			return cmp.Or(err, checkGrant(renewed, request))
@@ -131,7 +139,7 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	return h.writeOutcome(r.Context(), w, request, state)
+	return h.writeOutcome(r.Context(), w, request, state, executedVersion)
 }
 
 // parseCredentials accepts a signature, which can be verified only with the payload's hash, or a
@@ -184,7 +192,8 @@ func (h *handler) submitEvent(w http.ResponseWriter, r *http.Request, request *i
 	return outcome.InvocationState, checkAccepted(request, outcome.InvocationState)
 }
 
-func (h *handler) writeOutcome(ctx context.Context, w http.ResponseWriter, request *invokeRequest, state *wire.InvocationState) error {
+// writeOutcome reports the version's ID if executedVersion is empty.
+func (h *handler) writeOutcome(ctx context.Context, w http.ResponseWriter, request *invokeRequest, state *wire.InvocationState, executedVersion string) error {
 	invoker.SetVersion(w.Header(), state)
 	if request.invocationType == typeEvent {
 		w.WriteHeader(http.StatusAccepted)
@@ -196,7 +205,7 @@ func (h *handler) writeOutcome(ctx context.Context, w http.ResponseWriter, reque
 	}
 	header := http.Header{"X-Amz-Executed-Version": {api.LatestQualifier}}
 	if request.qualifier != "" {
-		header.Set("X-Amz-Executed-Version", hex.EncodeToString(state.Manifest))
+		header.Set("X-Amz-Executed-Version", cmp.Or(executedVersion, hex.EncodeToString(state.Manifest)))
 	}
 	if result.FunctionError != "" {
 		if err := translateFunctionError(result); err != nil {

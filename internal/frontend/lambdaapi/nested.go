@@ -106,7 +106,12 @@ func (c *NestedCall) WriteAnswer(ctx context.Context, w http.ResponseWriter, via
 			return nil
 		}
 	}
-	return (&handler{Config{Invoker: via}}).writeOutcome(ctx, w, c.request, state)
+	return (&handler{Config: Config{Invoker: via}}).writeOutcome(ctx, w, c.request, state, "")
+}
+
+// AnswerDryRun takes the callee's versions. A handler cannot call one by its number.
+func (c *NestedCall) AnswerDryRun(w http.ResponseWriter, list *wire.VersionList) error {
+	return answerDryRun(w, &wire.VersionList{Versions: list.Versions, Routings: list.Routings}, c.request)
 }
 
 // RejectParallelCall returns the error for a call that was sent while an identical one was unanswered.

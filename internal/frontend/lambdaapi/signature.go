@@ -69,19 +69,24 @@ func isHostHeader(name string) bool { return name == "host" || name == ":authori
 
 // findGrant returns the grant of the token that signed r.
 func (s *signature) findGrant(r *http.Request, request *invokeRequest, tokens auth.Tokens) (auth.Grant, error) {
-	stringToSign := fmt.Sprintf("%s\n%s\n%s\n%x", signatureAlgorithm, s.timestamp, s.scope, s.hashCanonicalRequest(r, request.payloadHash))
+	var stringsToSign []string
+	for _, query := range listCanonicalQueries(r.URL.Query()) {
+		stringsToSign = append(stringsToSign, fmt.Sprintf("%s\n%s\n%s\n%x", signatureAlgorithm, s.timestamp, s.scope, s.hashCanonicalRequest(r, query, request.payloadHash)))
+	}
 	return tokens.FindSigner(request.function, func(key []byte) bool {
 		for part := range strings.SplitSeq(s.scope, "/") {
 			key = computeHMAC(key, part)
 		}
-		return hmac.Equal(hex.AppendEncode(nil, computeHMAC(key, stringToSign)), []byte(s.value))
+		return slices.ContainsFunc(stringsToSign, func(text string) bool {
+			return hmac.Equal(hex.AppendEncode(nil, computeHMAC(key, text)), []byte(s.value))
+		})
 	})
 }
 
-func (s *signature) hashCanonicalRequest(r *http.Request, payloadHash [sha256.Size]byte) []byte {
+func (s *signature) hashCanonicalRequest(r *http.Request, query string, payloadHash [sha256.Size]byte) []byte {
 	hash := sha256.New()
 	// Every service but S3 escapes the already escaped path again.
-	fmt.Fprintf(hash, "%s\n%s\n%s\n", r.Method, httpbinding.EscapePath(r.URL.EscapedPath(), false), encodeCanonicalQuery(r.URL.Query()))
+	fmt.Fprintf(hash, "%s\n%s\n%s\n", r.Method, httpbinding.EscapePath(r.URL.EscapedPath(), false), query)
 	for name := range strings.SplitSeq(s.signedHeaders, ";") {
 		value := strings.Join(r.Header.Values(name), ",")
 		if isHostHeader(name) {
@@ -93,11 +98,19 @@ func (s *signature) hashCanonicalRequest(r *http.Request, payloadHash [sha256.Si
 	return hash.Sum(nil)
 }
 
-func encodeCanonicalQuery(query url.Values) string {
-	for values := range maps.Values(query) {
-		slices.Sort(values)
+// listCanonicalQueries has one or two orders. The Go SDK sorts the values of a parameter before it encodes them, and botocore afterwards.
+func listCanonicalQueries(query url.Values) (queries []string) {
+	replaceSpaces := func(encoded string) string { return strings.ReplaceAll(encoded, "+", "%20") }
+	compareEncoded := func(a, b string) int {
+		return strings.Compare(replaceSpaces(url.QueryEscape(a)), replaceSpaces(url.QueryEscape(b)))
 	}
-	return strings.ReplaceAll(query.Encode(), "+", "%20")
+	for _, compare := range []func(a, b string) int{strings.Compare, compareEncoded} {
+		for values := range maps.Values(query) {
+			slices.SortFunc(values, compare)
+		}
+		queries = append(queries, replaceSpaces(query.Encode()))
+	}
+	return slices.Compact(queries)
 }
 
 func computeHMAC(key []byte, text string) []byte {

@@ -79,20 +79,6 @@ func isVersionNumber(qualifier string) bool {
 	return err == nil
 }
 
-// resolveVersionNumber gives an invocation of a published version that version's ID, which the shards know.
-func (h *handler) resolveVersionNumber(ctx context.Context, request *invokeRequest) error {
-	if !isVersionNumber(request.qualifier) {
-		return nil
-	}
-	state, err := loadState(ctx, h.Catalog, request.function)
-	if err != nil {
-		return err
-	}
-	version, err := state.findVersion(request.qualifier)
-	request.qualifier = hex.EncodeToString(version.GetManifest())
-	return err
-}
-
 func (c *call) loadQualifiedVersion() (state functionState, version *wire.Version, number string, err error) {
 	if state, err = c.loadState(); err != nil {
 		return state, nil, "", err

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -97,8 +96,10 @@ func (s *state) issueChange(store kv.ReadWriter, request *wire.Change) outcome {
 	if owner == 0 {
 		maxCount = retainedChangeCount
 	}
-	ids := append(s.changeIDs[owner], s.counters.LastChangeId)
+	s.indexChange(s.counters.LastChangeId)
+	ids := s.changeIDs[owner]
 	for ; len(ids) > maxCount; ids = ids[1:] {
+		delete(s.keyedChangeIDs, getRequestKey(s.changeOwners.rows[ids[0]]))
 		s.changeOwners.delete(store, ids[0])
 		s.deleteChangeIfUnused(store, ids[0])
 	}
@@ -109,19 +110,6 @@ func (s *state) issueChange(store kv.ReadWriter, request *wire.Change) outcome {
 // getOwner returns the key of an ID in changeIDs. The IDs of a revoked token pass to the administrator.
 func (s *state) getOwner(id uint64) (tokenID uint64) {
 	return s.tokens.rows[s.changeOwners.rows[id].TokenId].GetId()
-}
-
-// indexChanges rebuilds changeIDs and fences from the tables.
-func (s *state) indexChanges() {
-	s.changeIDs, s.fences = map[uint64][]uint64{}, map[string]uint64{}
-	for _, id := range slices.Sorted(maps.Keys(s.changeOwners.rows)) {
-		s.changeIDs[s.getOwner(id)] = append(s.changeIDs[s.getOwner(id)], id)
-	}
-	for id, saved := range s.changes.rows {
-		for _, subject := range saved.FencedSubjects {
-			s.fences[subject] = max(s.fences[subject], id)
-		}
-	}
 }
 
 func (s *state) isExpired(id uint64) bool {

@@ -91,18 +91,11 @@ func mergeLabels(function *wire.CatalogFunction, change *wire.LabelChange) (labe
 // findKeyedChange returns the ID that an earlier try with the key of request has got, or zero. A try that was delayed
 // in its gateway makes the whole change a delayed one.
 func (s *state) findKeyedChange(store kv.ReadWriter, request *wire.Change) uint64 {
-	if len(request.RequestKey) == 0 {
-		return 0
+	id := s.keyedChangeIDs[getRequestKey(request)]
+	if issued := s.changeOwners.rows[id]; id != 0 && issued.ArrivalUnixNs == 0 && request.ArrivalUnixNs != 0 {
+		issued = proto.CloneOf(issued)
+		issued.ArrivalUnixNs = request.ArrivalUnixNs
+		s.changeOwners.set(store, id, issued)
 	}
-	for _, id := range slices.Backward(s.changeIDs[s.tokens.rows[request.TokenId].GetId()]) {
-		if issued := s.changeOwners.rows[id]; bytes.Equal(issued.RequestKey, request.RequestKey) && issued.TokenId == request.TokenId {
-			if issued.ArrivalUnixNs == 0 && request.ArrivalUnixNs != 0 {
-				issued = proto.CloneOf(issued)
-				issued.ArrivalUnixNs = request.ArrivalUnixNs
-				s.changeOwners.set(store, id, issued)
-			}
-			return id
-		}
-	}
-	return 0
+	return id
 }

@@ -36,10 +36,7 @@ type state struct {
 	// storeRemovals holds, by name, the committed removals that the store directory may not have yet.
 	storeRemovals table[string, *wire.Change]
 
-	// changeIDs holds the keys of changeOwners in order, by the result of getOwner.
-	changeIDs map[uint64][]uint64
-	// fences holds, by subject, the highest ID whose row in changes fences it.
-	fences map[string]uint64
+	changeIndexes
 	// changedEpochs holds the epoch that changed at each of the latest revisions, the newest last.
 	changedEpochs []uint64
 	// unpropagated holds the functions with a change that not every shard has.
@@ -86,9 +83,8 @@ func newState() *state {
 		heldPrewarms:  newTable[string, *wire.PrewarmRequest]('h'),
 		storeRemovals: newTable[string, *wire.Change]('s'),
 
-		changeIDs:    make(map[uint64][]uint64),
-		fences:       make(map[string]uint64),
-		unpropagated: make(map[string]*wire.CatalogFunction),
+		changeIndexes: newChangeIndexes(),
+		unpropagated:  make(map[string]*wire.CatalogFunction),
 	}
 }
 

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -35,22 +34,20 @@ func (s *state) createToken(store kv.ReadWriter, token *wire.Token, changeID uin
 	if len(s.tokens.rows) >= api.MaxTokenCount {
 		return outcome{err: status.Errorf(codes.FailedPrecondition, "the cluster has %d tokens, which is the limit; revoke one", api.MaxTokenCount)}
 	}
-	tokenCounts := map[string]int{}
-	for _, other := range s.tokens.rows {
-		if bytes.Equal(other.Digest, token.Digest) {
-			return outcome{err: status.Errorf(codes.FailedPrecondition, "token %d has the same secret", other.Id)}
-		}
-		for _, function := range other.Functions {
-			tokenCounts[function]++
-		}
+	if otherID, isTaken := s.tokenIDsByDigest[string(token.Digest)]; isTaken {
+		return outcome{err: status.Errorf(codes.FailedPrecondition, "token %d has the same secret", otherID)}
 	}
 	for _, function := range token.Functions {
-		if tokenCounts[function] >= api.MaxTokensPerFunction {
+		if s.tokenCounts[function] >= api.MaxTokensPerFunction {
 			return outcome{err: status.Errorf(codes.FailedPrecondition, "function %q has %d tokens, which is the limit; revoke one", function, api.MaxTokensPerFunction)}
 		}
 	}
 	token.Id, token.CreatedUnixMs = changeID, unixMs
+	if replaced := s.tokens.rows[token.Id]; replaced != nil { // Commands without a change ID share the ID zero.
+		s.unindexToken(replaced)
+	}
 	s.tokens.set(store, token.Id, token)
+	s.indexToken(token)
 	s.counters.TokenRevision++
 	return outcome{}
 }
@@ -59,8 +56,8 @@ func (s *state) revokeToken(store kv.ReadWriter, tokenID uint64) outcome {
 	if s.tokens.rows[tokenID] == nil {
 		return outcome{err: status.Errorf(codes.NotFound, "token %d does not exist", tokenID)}
 	}
+	s.unindexToken(s.tokens.rows[tokenID])
 	s.tokens.delete(store, tokenID)
-	s.indexChanges()
 	s.counters.TokenRevision++
 	return outcome{}
 }
