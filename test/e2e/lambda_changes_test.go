@@ -16,6 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/lambda/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 var shopName = aws.String("shop")
@@ -198,4 +200,31 @@ func TestRenameOfAHandlerGetsARemedyThatWorks(t *testing.T) {
 	assert.ErrorContains(t, updateCode("main.py"), "both the old handler and the new one")
 	require.NoError(t, errors.Join(updateCode("app.py", "main.py"), updateHandler(), updateCode("main.py")))
 	assert.Equal(t, `"main"`, string(c.invoke(t, "shop", "", "{}").Body))
+}
+
+func TestHandlerGetsTheNumberOfTheVersionThatItCalled(t *testing.T) {
+	c := startManagedCluster(t)
+	c.createShop(t, "a")
+	_, err := c.newAdministratorSDK(http.DefaultClient).CreateAlias(t.Context(), &lambda.CreateAliasInput{FunctionName: shopName, Name: aws.String("live"), FunctionVersion: aws.String("1")})
+	require.NoError(t, err)
+	caller := newPythonDeployment(t, "caller", `import os, urllib.error, urllib.request
+def handler(event, context):
+    url = os.environ["AWS_ENDPOINT_URL_LAMBDA"] + "/2015-03-31/functions/%s/invocations" % event["name"]
+    try:
+        response = urllib.request.urlopen(urllib.request.Request(url, b"{}", {"X-Amz-Invocation-Type": event["type"]}))
+    except urllib.error.HTTPError as error:
+        return error.code
+    return response.headers.get("X-Amz-Executed-Version", response.status)`)
+	caller.AllowInvoke = []string{"shop"}
+	c.deploy(t, caller)
+	call := func(name, invocationType string) string {
+		invocation := c.invoke(t, "caller", "", `{"name": "`+name+`", "type": "`+invocationType+`"}`)
+		require.Empty(t, invocation.FunctionError, "%s", invocation.Body)
+		return string(invocation.Body)
+	}
+	require.Equal(t, "204", call("shop:live", "DryRun"))
+	executedVersion := call("shop:live", "RequestResponse")
+	knownfailure.Expect(t, "a handler's call of an alias gets the version ID as ExecutedVersion", func(t require.TestingT) {
+		require.Equal(t, `"1"`, executedVersion)
+	})
 }
