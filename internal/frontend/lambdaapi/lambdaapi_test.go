@@ -274,9 +274,9 @@ func TestOtherOperationsAreUnknown(t *testing.T) {
 // fakeCatalog has every function but "missing".
 type fakeCatalog struct{ wire.CatalogClient }
 
-func (fakeCatalog) GetVersion(_ context.Context, key *wire.VersionKey, _ ...grpc.CallOption) (*wire.Version, error) {
+func (fakeCatalog) ListVersions(_ context.Context, key *wire.VersionKey, _ ...grpc.CallOption) (*wire.VersionList, error) {
 	if key.Function == "missing" {
 		return nil, status.Error(codes.NotFound, "no such function")
 	}
-	return &wire.Version{}, nil
+	return &wire.VersionList{}, nil
 }
