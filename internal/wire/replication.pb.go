@@ -1716,7 +1716,7 @@ type StoreReport struct {
 	FoundingGroups []uint32 `protobuf:"varint,24,rep,packed,name=founding_groups,json=foundingGroups,proto3" json:"founding_groups,omitempty"`
 	// A replica's state keeps a payload whose file is missing or damaged.
 	LacksPayloads bool `protobuf:"varint,90,opt,name=lacks_payloads,json=lacksPayloads,proto3" json:"lacks_payloads,omitempty"`
-	// The sender has not read all of its records since its start.
+	// The sender has not read all of its records and payloads since its start.
 	HasUnverifiedRecords bool `protobuf:"varint,30,opt,name=has_unverified_records,json=hasUnverifiedRecords,proto3" json:"has_unverified_records,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -2420,9 +2420,11 @@ type ExportGroupRequest struct {
 	// Set by a store. Any replica answers it, with the state that it has applied.
 	Hello *PeerHello `protobuf:"bytes,3,opt,name=hello,proto3" json:"hello,omitempty"`
 	// A state that takes more disk space is refused.
-	MaxBytes      *int64 `protobuf:"varint,20,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxBytes *int64 `protobuf:"varint,20,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
+	// A record may continue in the next SnapshotPart.
+	AcceptsSplitRecords bool `protobuf:"varint,21,opt,name=accepts_split_records,json=acceptsSplitRecords,proto3" json:"accepts_split_records,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ExportGroupRequest) Reset() {
@@ -2474,6 +2476,13 @@ func (x *ExportGroupRequest) GetMaxBytes() int64 {
 		return *x.MaxBytes
 	}
 	return 0
+}
+
+func (x *ExportGroupRequest) GetAcceptsSplitRecords() bool {
+	if x != nil {
+		return x.AcceptsSplitRecords
+	}
+	return false
 }
 
 type RemoveStoreRequest struct {
@@ -3040,11 +3049,12 @@ const file_replication_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
-	"shardCount\"\x85\x01\n" +
+	"shardCount\"\xb9\x01\n" +
 	"\x12ExportGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12)\n" +
 	"\x05hello\x18\x03 \x01(\v2\x13.burst.v1.PeerHelloR\x05hello\x12 \n" +
-	"\tmax_bytes\x18\x14 \x01(\x03H\x00R\bmaxBytes\x88\x01\x01B\f\n" +
+	"\tmax_bytes\x18\x14 \x01(\x03H\x00R\bmaxBytes\x88\x01\x01\x122\n" +
+	"\x15accepts_split_records\x18\x15 \x01(\bR\x13acceptsSplitRecordsB\f\n" +
 	"\n" +
 	"_max_bytes\"A\n" +
 	"\x12RemoveStoreRequest\x12\x12\n" +

@@ -34,12 +34,16 @@ func IsLost(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, errChecksum)
 }
 
+// WriteCounts counts the writes of files, in one or more Stores.
+type WriteCounts struct{ Pending, Succeeded, Failed atomic.Int64 }
+
 // Store is the directory of one replica's payloads. It is safe for concurrent use.
 type Store struct {
 	fileSystem vfs.FS
 	// path is created, with its parent, by the first write.
 	path         string
 	hasDirectory atomic.Bool
+	writes       *WriteCounts
 
 	mutex sync.Mutex
 	uses
@@ -47,7 +51,12 @@ type Store struct {
 
 // NewStore does no I/O. The grandparent of path must exist and be durable.
 func NewStore(fileSystem vfs.FS, path string) *Store {
-	return &Store{fileSystem: fileSystem, path: path, uses: newUses()}
+	return NewCountingStore(fileSystem, path, &WriteCounts{})
+}
+
+// NewCountingStore is NewStore for a Store that adds its writes to writes.
+func NewCountingStore(fileSystem vfs.FS, path string, writes *WriteCounts) *Store {
+	return &Store{fileSystem: fileSystem, path: path, writes: writes, uses: newUses()}
 }
 
 func (s *Store) getPath(payload kv.Payload) string {
@@ -83,6 +92,17 @@ func (s *Store) writeFile(payload kv.Payload, parts [][]byte) error {
 		}
 		checksums = binary.BigEndian.AppendUint64(checksums, hashPart(payload, index, part))
 	}
+	s.writes.Pending.Add(1)
+	defer s.writes.Pending.Add(-1)
+	if err := s.createFile(payload, append(slices.Clip(parts), checksums)); err != nil {
+		s.writes.Failed.Add(1)
+		return err
+	}
+	s.writes.Succeeded.Add(1)
+	return nil
+}
+
+func (s *Store) createFile(payload kv.Payload, parts [][]byte) error {
 	if err := s.createDirectory(); err != nil {
 		return err
 	}
@@ -91,7 +111,7 @@ func (s *Store) writeFile(payload kv.Payload, parts [][]byte) error {
 		return err
 	}
 	offset := 0
-	for _, part := range append(slices.Clip(parts), checksums) {
+	for _, part := range parts {
 		// Unlike Write, WriteAt may not modify its argument.
 		if _, err := file.WriteAt(part, int64(offset)); err != nil {
 			return errors.Join(err, file.Close(), s.fileSystem.Remove(s.getPath(payload)))

@@ -126,7 +126,16 @@ func (s *adminService) ExportGroup(request *wire.ExportGroupRequest, stream wire
 			if part.Header != nil && request.MaxBytes != nil {
 				part.Header.ByteCount = byteCount
 			}
-			return e.sendPart(stream.Context(), part, stream.Send)
+			pieces := []*wire.SnapshotPart{part}
+			if request.AcceptsSplitRecords {
+				pieces = splitPart(part)
+			}
+			for _, piece := range pieces {
+				if err := e.sendPart(stream.Context(), piece, stream.Send); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	})
 }

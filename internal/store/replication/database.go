@@ -19,6 +19,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/store/payload"
 )
 
 const (
@@ -59,6 +61,7 @@ type database struct {
 	chain writeChain
 	// payloadStores maps a group ID to its *payload.Store.
 	payloadStores sync.Map
+	payloadWrites payload.WriteCounts
 	// closeMutex is held shared by users that Run does not wait for, and exclusively after close.
 	closeMutex sync.RWMutex
 }

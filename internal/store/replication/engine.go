@@ -91,6 +91,10 @@ type engine struct {
 	// stalledTicks counts the ticks for which writes were pending and none completed.
 	stalledTicks int
 	delays       delayMeter
+	// payloadStall is the counterpart of stalledTicks for the files of payloads.
+	payloadStall payloadStall
+	// hasUnverifiedPayloads is set from the start until every file has been read, and a collection has followed up on that.
+	hasUnverifiedPayloads bool
 }
 
 func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engine {
@@ -154,8 +158,10 @@ func (e *engine) run() error {
 		e.tasks.Go(func() error { return r.applier.run(e.ctx) })
 	}
 	e.spawn(e.scrub)
-	e.spawn(e.collectPayloads)
-	e.spawn(e.scrubPayloads)
+	e.hasUnverifiedPayloads = true
+	firstScrubDone := make(chan struct{})
+	e.spawn(func() { e.collectPayloads(firstScrubDone) })
+	e.spawn(func() { e.scrubPayloads(firstScrubDone) })
 	e.connectMembers()
 	e.runLoop()
 	for _, r := range e.orderedReplicas {
@@ -226,6 +232,7 @@ func (e *engine) processReplicas() {
 func (e *engine) tick() {
 	e.tickCount++
 	e.tickDelays()
+	e.payloadStall.tick(&e.db.payloadWrites)
 	e.rounds.updateRate()
 	e.tickBulkPacer()
 	e.logPendingAdmission()
@@ -257,7 +264,7 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 	report.DiskSpace, report.HasDeclinedWrites = e.disk.measured, e.tickCount < e.disk.declinedUntilTick
 	report.UnreachableStores, report.LiveStoreIds = e.listUnreachableStores(), e.listLivePeerIDs()
 	report.LacksPayloads = e.lacksPayloads()
-	report.ResultRetentionsNs, report.HasUnverifiedRecords = e.exchangeResultRetentions(), e.db.hasUnverifiedRecords.Load()
+	report.ResultRetentionsNs, report.HasUnverifiedRecords = e.exchangeResultRetentions(), e.db.hasUnverifiedRecords.Load() || e.hasUnverifiedPayloads
 	e.reportRefusedCertificate(report)
 	for _, r := range e.orderedReplicas {
 		if r.getDueFounding() != nil {

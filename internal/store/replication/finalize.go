@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -39,11 +40,12 @@ func (e *engine) submitFinalization(memberVersions map[string]uint32) (version u
 	versions := map[string]uint32{}
 	maps.Copy(versions, memberVersions)
 	for _, entry := range e.directory.Entries {
-		if isExpected(entry) {
-			versions[entry.Name] = e.getSupportedVersion(getStoreID(entry.Name))
+		if isExpected(entry) { // Another process may have other roles under the store's name.
+			storeVersion := e.getSupportedVersion(getStoreID(entry.Name))
+			versions[entry.Name], version = min(storeVersion, cmp.Or(versions[entry.Name], storeVersion)), max(version, storeVersion)
 		}
 	}
-	if version = slices.Max(slices.Collect(maps.Values(versions))); version <= e.directory.ClusterVersion {
+	if version = max(version, slices.Max(slices.Collect(maps.Values(versions)))); version <= e.directory.ClusterVersion {
 		return e.directory.ClusterVersion, nil, nil
 	}
 	var obstacles []string
@@ -51,7 +53,7 @@ func (e *engine) submitFinalization(memberVersions map[string]uint32) (version u
 		if versions[name] == 0 {
 			obstacles = append(obstacles, name+" is down, so start or drain it")
 		} else if versions[name] < version {
-			obstacles = append(obstacles, fmt.Sprintf("%s supports up to %d, so upgrade it", name, versions[name]))
+			obstacles = append(obstacles, fmt.Sprintf("%s supports up to %d, so upgrade it, or `burst forget` it if it is gone", name, versions[name]))
 		}
 	}
 	if len(obstacles) > maxListedObstacleCount {

@@ -54,6 +54,10 @@ func TestStoresRollBackUntilTheUpgradeIsFinalized(t *testing.T) {
 	restartAt(earlier, 0, 1)
 	restartAt(later, 0, 1, 2)
 	waitForFinalization(earlier, "gateway supports up to")
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		_, err := storeadmin.FinalizeUpgrade(t.Context(), routes, map[string]uint32{"store-1": earlier})
+		require.ErrorContains(collect, err, "store-1 supports up to", "a host's process has the name of a store")
+	}, time.Minute, 10*time.Millisecond)
 	restartAt(earlier, 2) // The leader may not have noticed the stop at the first request.
 	c.Stop(2)
 	waitForFinalization(later, "store-2 is down")

@@ -111,13 +111,7 @@ func (l *stableLog) append(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	keptCount := entries[0].GetIndex() - l.baseIndex
-	l.release(l.slots[keptCount:])
-	l.slots = l.slots[:keptCount]
-	l.evictedIndex = min(l.evictedIndex, l.getLast().index)
-	l.configurations = slices.DeleteFunc(l.configurations, func(replicas *wire.ReplicaSet) bool {
-		return replicas.Index <= l.baseIndex || replicas.Index >= entries[0].GetIndex()
-	})
+	l.truncate(entries[0].GetIndex())
 	for _, entry := range entries {
 		l.indexConfiguration(entry)
 		size := entryHeaderSize + len(entry.Data) + countPayloadBytes(entry)
@@ -125,6 +119,17 @@ func (l *stableLog) append(entries []*raftpb.Entry) {
 		l.byteCount += size
 		l.cachedByteCount += size
 	}
+}
+
+// truncate removes the entries from firstIndex on.
+func (l *stableLog) truncate(firstIndex uint64) {
+	keptCount := firstIndex - l.baseIndex
+	l.release(l.slots[keptCount:])
+	l.slots = l.slots[:keptCount]
+	l.evictedIndex = min(l.evictedIndex, l.getLast().index)
+	l.configurations = slices.DeleteFunc(l.configurations, func(replicas *wire.ReplicaSet) bool {
+		return replicas.Index <= l.baseIndex || replicas.Index >= firstIndex
+	})
 }
 
 // release removes slots from the byte counts and from the cache.

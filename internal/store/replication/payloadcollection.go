@@ -25,30 +25,47 @@ const (
 
 // collectPayloads deletes the files that neither the log nor the state names, and repairs those that are missing, until the store
 // stops. That covers completions, expiry, commands that were never committed, moved replicas and crashes alike.
-func (e *engine) collectPayloads() {
-	for {
+//
+// The first complete collection after firstScrubDone has found every missing or damaged file, and ends the verification.
+func (e *engine) collectPayloads(firstScrubDone <-chan struct{}) {
+	for isFollowUpDue := false; ; {
 		var scanTime time.Duration
+		isComplete := true
 		for _, r := range e.orderedReplicas {
-			if err := r.collectPayloads(&scanTime); err != nil && e.ctx.Err() == nil {
+			err := r.collectPayloads(&scanTime)
+			if isComplete = isComplete && err == nil; err != nil && !errors.Is(err, errReplacingState) && e.ctx.Err() == nil {
 				r.logger.Error("the collection of payloads failed", "error", err)
 			}
 		}
-		if !clock.Sleep(e.ctx, max(minCollectionInterval, collectionRestFactor*scanTime)) {
+		if isFollowUpDue && isComplete {
+			isFollowUpDue = false
+			e.postEvent(func() { e.hasUnverifiedPayloads = false })
+		}
+		select {
+		case <-firstScrubDone:
+			isFollowUpDue, firstScrubDone = true, nil
+		case <-time.After(max(minCollectionInterval, collectionRestFactor*scanTime)):
+		case <-e.ctx.Done():
 			return
 		}
 	}
 }
 
+var errReplacingState = errors.New("the replica's state is being replaced")
+
 // collectPayloads reads the log before the state, because an entry leaves the log only after the state has been saved.
 func (r *replica) collectPayloads(scanTime *time.Duration) error {
 	e, files := r.engine, r.payloads.files
 	files.BeginCollection()
-	isLogged, isLost, isReplacing := map[kv.Payload]bool{}, map[kv.Payload]bool{}, false
+	isLogged, isLost, uncommittedIndexes := map[kv.Payload]bool{}, map[kv.Payload]bool{}, map[kv.Payload]uint64{}
 	if err := e.call(func() error {
-		r.processReady()
-		isReplacing = r.pendingInstallCount > 0 || r.nextFetchTick == math.MaxInt
+		if r.processReady(); r.pendingInstallCount > 0 || r.nextFetchTick == math.MaxInt {
+			return errReplacingState
+		}
 		for _, logged := range r.loggedPayloads {
-			isLogged[logged.payload] = true
+			if isLogged[logged.payload] = true; logged.index > r.getCommitted().Index {
+				uncommittedIndexes[logged.payload] = logged.index
+			}
 		}
 		if held := r.payloads.held; held != nil {
 			for _, message := range held.messages {
@@ -59,7 +76,7 @@ func (r *replica) collectPayloads(scanTime *time.Duration) error {
 			isLost[named] = true
 		}
 		return nil
-	}); err != nil || isReplacing {
+	}); err != nil {
 		return err
 	}
 	// The log covers what is not saved yet, and a save here would add to those for which the groups take turns.
@@ -81,9 +98,11 @@ func (r *replica) collectPayloads(scanTime *time.Duration) error {
 			unused = append(unused, named)
 		} else if !isLost[named] {
 			delete(isKept, named)
+			delete(uncommittedIndexes, named)
 		}
 	}
 	r.repairPayloads(isKept, isLost, isLogged)
+	r.repairUncommittedPayloads(uncommittedIndexes)
 	if len(unused) > 0 {
 		// After a power loss, the log and the state must not name a deleted file again.
 		mustSucceed(e.db.LogData(nil, pebble.Sync))
@@ -142,11 +161,12 @@ func describeLostPayloads(name string, report *wire.StoreReport) []string {
 		"If this lasts, start any store that is down. If none is, no replica has them: backups omit them until they expire", name)}
 }
 
-// scrubPayloads verifies every file after the start and then once in each ScrubInterval, until the store stops.
-func (e *engine) scrubPayloads() {
+// scrubPayloads verifies every file after the start and then once in each ScrubInterval, until the store stops. The cluster is not
+// fully replicated before the first pass has ended, so that one takes all of the disk that the commits leave.
+func (e *engine) scrubPayloads(firstScrubDone chan<- struct{}) {
 	limiter := rate.NewLimiter(scrubBytesPerSecond, payload.PartBytes)
-	pace := func(part []byte) error { return limiter.WaitN(e.ctx, len(part)) }
-	for {
+	pace := func(part []byte) error { return e.bulk.waitForTurn(e.ctx, len(part)) }
+	for isFirst := true; ; isFirst = false {
 		for _, r := range e.orderedReplicas {
 			stored, _ := r.payloads.files.List() // The collection reports the error.
 			for _, named := range stored {
@@ -159,6 +179,10 @@ func (e *engine) scrubPayloads() {
 					e.postEvent(func() { r.suspectPayload(named) })
 				}
 			}
+		}
+		if isFirst {
+			close(firstScrubDone)
+			pace = func(part []byte) error { return limiter.WaitN(e.ctx, len(part)) }
 		}
 		if !clock.Sleep(e.ctx, e.config.ScrubInterval) {
 			return

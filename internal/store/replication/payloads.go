@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/payload"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -59,7 +60,7 @@ func (d *database) getPayloadStore(groupID uint32) *payload.Store {
 	store, exists := d.payloadStores.Load(groupID)
 	if !exists {
 		path := d.fileSystem.PathJoin(d.path, payloadDirectoryName, strconv.Itoa(int(groupID)))
-		store, _ = d.payloadStores.LoadOrStore(groupID, payload.NewStore(d.fileSystem, path))
+		store, _ = d.payloadStores.LoadOrStore(groupID, payload.NewCountingStore(d.fileSystem, path, &d.payloadWrites))
 	}
 	return store.(*payload.Store)
 }
@@ -289,7 +290,8 @@ func (r *replica) exportValue(key, value []byte) ([]byte, error) {
 		return value, nil
 	}
 	data, err := r.readPayload(r.engine.ctx, named, 0, payload.CountParts(named))
-	if payload.IsLost(err) && errors.Is(err, errNoOtherCopy) && r.hasRecord(key) {
+	mayOmit := r.engine.config.Endpoint.GetClusterVersion() >= clusterversion.V8 // The previous release refuses an empty value.
+	if mayOmit && payload.IsLost(err) && errors.Is(err, errNoOtherCopy) && r.hasRecord(key) {
 		r.logger.Error("exporting a state without a payload that every replica has lost", "payload", named, "error", err)
 		return nil, nil
 	}

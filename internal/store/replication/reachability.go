@@ -57,20 +57,36 @@ func (p *peer) startProbe() {
 
 func (p *peer) failsProbes() bool { return p.failedProbeCount >= maxFailedProbes }
 
-// isUnreachable reports whether the link counts as failed. It does only if the cluster can go on without one store. After any wider
-// fault, such as a firewall that admits no new connection, the links that exist are all that it has.
+// isUnreachable reports whether the link counts as failed. It does only if the cluster can go on without one of its stores, or without
+// all those that accept no connection. After any wider fault, such as a firewall that admits no new connection, the links that exist are all that it has.
 func (p *peer) isUnreachable() bool {
 	e := p.engine
-	return p.failsProbes() && (e.areConnectedWithout(p.id) || e.areConnectedWithout(e.storeID))
+	if !p.failsProbes() {
+		return false
+	}
+	var undialableIDs []uint64
+	for _, id := range listActiveIDs(e.directory) {
+		for _, store := range e.getReport(id).GetUnreachableStores() {
+			undialableIDs = append(undialableIDs, getStoreID(store.Name))
+		}
+	}
+	return e.areConnectedWithout(p.id) || e.areConnectedWithout(e.storeID) || e.haveQuorumsWithout(undialableIDs) && e.areConnectedWithout(undialableIDs...)
 }
 
 // areConnectedWithout reports whether all other active stores are live and can connect to each other.
-func (e *engine) areConnectedWithout(excludedID uint64) bool {
-	otherIDs := subtract(listActiveIDs(e.directory), []uint64{excludedID})
-	isOther := func(store *wire.Store) bool { return getStoreID(store.Name) != excludedID }
+func (e *engine) areConnectedWithout(excludedIDs ...uint64) bool {
+	otherIDs := subtract(listActiveIDs(e.directory), excludedIDs)
+	isOther := func(store *wire.Store) bool { return !slices.Contains(excludedIDs, getStoreID(store.Name)) }
 	return len(otherIDs) >= replicaCount-1 && !slices.ContainsFunc(otherIDs, func(id uint64) bool {
 		report := e.getReport(id)
 		return report == nil || slices.ContainsFunc(report.UnreachableStores, isOther)
+	})
+}
+
+// haveQuorumsWithout reports whether the other stores hold a majority of every group.
+func (e *engine) haveQuorumsWithout(excludedIDs []uint64) bool {
+	return len(excludedIDs) > 0 && !slices.ContainsFunc(e.orderedReplicas, func(r *replica) bool {
+		return 2*len(subtract(r.getPlacement(), excludedIDs)) <= len(r.getPlacement())
 	})
 }
 

@@ -87,6 +87,8 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 		case !target.hasRoomToLead():
 		case isBelowReserve(e.disk.measured, 0):
 			r.startTransfer(id, "this store's disk lacks space")
+		case e.isDiskStalled():
+			r.startTransfer(id, "this store completes no write")
 		case slices.Contains(fasterVoters, id) && 2*len(fasterVoters) > len(r.replicas.Voters):
 			r.startTransfer(id, "this store is much slower than the others: "+e.delays.describeCause())
 		// For balance, one group moves at a time, so that few requests are disturbed at once.

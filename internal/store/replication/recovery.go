@@ -347,12 +347,17 @@ func (r *replica) discard() {
 
 // replaceState stops Raft, switches to a state without records, and begins a new recovery. The caller queues the returned write.
 func (r *replica) replaceState(state *wire.AppliedState) *logWrite {
-	r.endLeadership()
+	r.stopRaft(state.Replicas)
 	state.Generation = rand.Uint64()
-	r.raw, r.recovery, r.election = nil, newRecovery(state.Replicas), election{}
-	r.softState, r.replicatedIndex = raft.SoftState{}, 0
-	clear(r.emptyAppends)
 	r.hardState = &raftpb.HardState{Term: new(max(r.getTerm(), state.Term))}
 	r.adoptState(state)
 	return &logWrite{replica: r, installed: state, hardState: r.hardState}
+}
+
+// stopRaft begins a new recovery, in which replicas is the newest known configuration.
+func (r *replica) stopRaft(replicas *wire.ReplicaSet) {
+	r.endLeadership()
+	r.raw, r.recovery, r.election = nil, newRecovery(replicas), election{}
+	r.softState, r.replicatedIndex = raft.SoftState{}, 0
+	clear(r.emptyAppends)
 }

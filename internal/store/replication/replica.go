@@ -46,7 +46,7 @@ type replica struct {
 	replicatedIndex   uint64
 	pendingWriteCount int
 	pendingApplyCount int
-	// pendingInstallCount is the number of pending writes that replace the state.
+	// pendingInstallCount is the number of pending writes that replace the state, or drop entries while Raft is stopped.
 	pendingInstallCount int
 	// receivedSnapshot is set while its MsgSnap is being stepped, and cleared if Raft accepts it.
 	receivedSnapshot *wire.AppliedState
@@ -301,6 +301,10 @@ func (r *replica) finishWrite(write *logWrite) {
 	if write.installed != nil {
 		r.pendingInstallCount--
 		r.reset(position{write.installed.Term, write.installed.Index})
+	}
+	if write.firstDroppedIndex != 0 {
+		r.pendingInstallCount--
+		r.truncate(write.firstDroppedIndex)
 	}
 	r.append(write.entries)
 	r.forgetPayloads(write.compactedIndex)

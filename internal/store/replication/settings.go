@@ -107,6 +107,9 @@ func (e *engine) listWarnings() (warnings []string) {
 	isUniform := true
 	for _, entry := range e.directory.Entries {
 		warnings = append(warnings, e.getReport(getStoreID(entry.Name)).GetWarnings()...)
+		if e.getReport(getStoreID(entry.Name)).GetHasUnverifiedRecords() {
+			warnings = append(warnings, entry.Name+" is still verifying its results after its start")
+		}
 		if retention, isKnown := retentions[entry.Name]; isKnown {
 			values = append(values, fmt.Sprintf("%s has %v", entry.Name, retention))
 			isUniform = isUniform && int64(retention) == e.resultRetention.Load()

@@ -56,3 +56,34 @@ func TestSimulationOfConnectionsInOneDirection(t *testing.T) {
 		s.runUntilEveryGroupCommits(nil)
 	})
 }
+
+func TestSimulationOfAZoneThatAcceptsNoConnection(t *testing.T) {
+	runSeeds(t, max(1, *simulationCount/6), func(s *simulation, seed uint64) {
+		s.hasProbes = true
+		for storeCount := []int{6, 9}[seed%2]; len(s.stores) < storeCount; {
+			s.addStore()
+		}
+		s.setMembers(slices.Clone(s.stores))
+		s.assignZones()
+		for _, member := range s.members {
+			s.start(member)
+		}
+		s.settle()
+		s.run(2 * stableTicks)
+		zone := s.zones[s.shuffleMembers()[0].index]
+		isInZone := func(store *simulatedStore) bool { return s.zones[store.index] == zone }
+		others := slices.DeleteFunc(slices.Clone(s.members), isInZone)
+		for _, store := range s.members {
+			if isInZone(store) {
+				s.blockDials(store, others, true, false)
+			}
+		}
+		for _, store := range s.members {
+			if isInZone(store) {
+				s.runUntilEveryGroupCommits(store)
+			}
+		}
+		clear(s.isDialBlocked[:])
+		s.settle()
+	})
+}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/burst-runtime/burst/internal/store/payload"
 )
 
 // A commit waits for its leader's disk, processor and links, whereas nobody waits for a slow follower. So a store hands over its
@@ -107,7 +109,31 @@ func (e *engine) tickDelays() {
 }
 
 // isDiskStalled reports whether the store counts as failed.
-func (e *engine) isDiskStalled() bool { return e.stalledTicks >= diskStallTicks }
+func (e *engine) isDiskStalled() bool {
+	return max(e.stalledTicks, e.payloadStall.stalledTicks) >= diskStallTicks
+}
+
+// payloadStall follows the writes of payloads. They can hang or fail while those of the log succeed, as on a disk without free inodes.
+type payloadStall struct {
+	succeededCount, failedCount int64
+	// retryTicks is the time for which the last failed write still counts as pending, because its caller repeats it.
+	retryTicks int
+	// stalledTicks counts the ticks for which writes were pending and none succeeded.
+	stalledTicks int
+}
+
+func (s *payloadStall) tick(writes *payload.WriteCounts) {
+	succeededCount, failedCount := writes.Succeeded.Load(), writes.Failed.Load()
+	if s.retryTicks--; succeededCount > s.succeededCount {
+		s.retryTicks = 0
+	} else if failedCount > s.failedCount {
+		s.retryTicks = diskStallTicks - 1
+	}
+	if s.stalledTicks++; succeededCount > s.succeededCount || writes.Pending.Load() == 0 && s.retryTicks <= 0 {
+		s.stalledTicks = 0
+	}
+	s.succeededCount, s.failedCount = succeededCount, failedCount
+}
 
 func (p *peer) isMuchFaster() bool {
 	e := p.engine

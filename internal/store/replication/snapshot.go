@@ -72,6 +72,26 @@ func (e *engine) exportState(groupID uint32, send func(*wire.SnapshotPart) error
 	return send(&wire.SnapshotPart{Records: records, IsLast: true})
 }
 
+// splitPart returns part in pieces of snapshotPartBytes, so that a large payload is no single message, which a slow link may take too long for.
+func splitPart(part *wire.SnapshotPart) (pieces []*wire.SnapshotPart) {
+	for len(part.Records) >= 2*snapshotPartBytes {
+		pieces, part.Records = append(pieces, &wire.SnapshotPart{Records: part.Records[:snapshotPartBytes]}), part.Records[snapshotPartBytes:]
+	}
+	return append(pieces, part)
+}
+
+// cutWholeRecords returns the records that data starts with, and the start of one that continues in the next part.
+func cutWholeRecords(data []byte) (records, rest []byte) {
+	for rest = data; ; {
+		_, keySize := protowire.ConsumeBytes(rest)
+		_, valueSize := protowire.ConsumeBytes(rest[max(keySize, 0):])
+		if keySize < 0 || valueSize < 0 {
+			return data[:len(data)-len(rest)], rest
+		}
+		rest = rest[keySize+valueSize:]
+	}
+}
+
 // sendPart paces a part of an exported state by the link and by the commit latency.
 func (e *engine) sendPart(ctx context.Context, part *wire.SnapshotPart, send func(*wire.SnapshotPart) error) error {
 	if len(part.Records) > 0 {
@@ -97,7 +117,7 @@ func (e *engine) fetchState(groupID uint32, source *wire.Store, minIndex uint64)
 	defer timeout.Stop()
 	admission := e.newStateAdmission(groupID)
 	defer admission.release()
-	request := &wire.ExportGroupRequest{Group: groupID, Hello: e.makeHello(source.Name), MaxBytes: new(admission.getMaxBytes())}
+	request := &wire.ExportGroupRequest{Group: groupID, Hello: e.makeHello(source.Name), MaxBytes: new(admission.getMaxBytes()), AcceptsSplitRecords: true}
 	receive, err := e.network.openExport(ctx, e, source.Address, request)
 	if err != nil {
 		return nil, err
@@ -117,13 +137,20 @@ func (e *engine) fetchState(groupID uint32, source *wire.Store, minIndex uint64)
 		return nil, err
 	}
 	header.State.Generation = rand.Uint64()
-	for err == nil && !part.IsLast {
+	for unimported := []byte(nil); err == nil && !part.IsLast; {
 		timeout.Reset(snapshotPartTimeout)
 		if part, err = receive(); err == nil {
 			err = cmp.Or(admission.admitPart(int64(len(part.Records))), e.bulk.waitForTurn(ctx, len(part.Records)))
 		}
 		if err == nil {
-			err = importPart(e.db, header, part.Records)
+			records := part.Records
+			if len(unimported) > 0 {
+				records = append(unimported, records...)
+			}
+			if !part.IsLast {
+				records, unimported = cutWholeRecords(records)
+			}
+			err = importPart(e.db, header, records)
 		}
 	}
 	if err != nil {

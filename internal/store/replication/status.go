@@ -53,7 +53,7 @@ func (e *engine) makeStatus() *wire.StoreClusterStatus {
 				store.Groups = append(store.Groups, r.groupID)
 			}
 		}
-		cluster.FullyReplicated = cluster.FullyReplicated && !report.GetHasRefusedCertificate() && !report.GetLacksPayloads()
+		cluster.FullyReplicated = cluster.FullyReplicated && !report.GetHasRefusedCertificate() && !report.GetLacksPayloads() && !report.GetHasUnverifiedRecords()
 		if id == e.storeID {
 			store.IsDiskStalled = e.isDiskStalled()
 		} else if p := e.peers[id]; p != nil {

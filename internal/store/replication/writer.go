@@ -27,6 +27,8 @@ type logWrite struct {
 	entries   []*raftpb.Entry
 	// truncatesSuffix is set when stored entries follow the last of entries.
 	truncatesSuffix bool
+	// firstDroppedIndex, when not zero, removes the entries from it on.
+	firstDroppedIndex uint64
 	// compactedIndex, when not zero, is the log's new base.
 	compactedIndex uint64
 	// key and value are a record of the whole store. Such a write has no replica, and is synced.
@@ -118,6 +120,9 @@ func (w *logWrite) addTo(batch *pebble.Batch) {
 	}
 	if w.truncatesSuffix {
 		deleteRange(batch, makeLogKey(groupID, w.entries[0].GetIndex()), makeLogKey(groupID, math.MaxUint64))
+	}
+	if w.firstDroppedIndex != 0 {
+		deleteRange(batch, makeLogKey(groupID, w.firstDroppedIndex), makeLogKey(groupID, math.MaxUint64))
 	}
 	for _, entry := range w.entries {
 		writeEntry(batch, groupID, entry)

@@ -1,0 +1,173 @@
+package replication_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/kv"
+	"github.com/burst-runtime/burst/internal/store/payload"
+	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// faultyPayloadFS calls its hooks, which may be nil, before it creates or opens a payload's file.
+type faultyPayloadFS struct {
+	vfs.FS
+	beforeCreate, beforeOpen func() error
+}
+
+func callPayloadHook(hook func() error, name string) error {
+	if hook == nil || !strings.HasPrefix(name, payloadPath+"/") {
+		return nil
+	}
+	return hook()
+}
+
+func (f faultyPayloadFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := callPayloadHook(f.beforeCreate, name); err != nil {
+		return nil, err
+	}
+	return f.FS.Create(name, category)
+}
+
+func (f faultyPayloadFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if err := callPayloadHook(f.beforeOpen, name); err != nil {
+		return nil, err
+	}
+	return f.FS.Open(name, options...)
+}
+
+func TestRestartedStoreIsNotReplicatedBeforeItHasReadItsPayloads(t *testing.T) {
+	t.Parallel()
+	var isRestarted atomic.Bool
+	readsAllowed, allowReads := context.WithCancel(t.Context())
+	defer allowReads()
+	c := startCluster(t, replicationtest.Config{ShardCount: 1}, func(store *replicationtest.Store) {
+		if isRestarted.Load() {
+			store.Config.FileSystem = faultyPayloadFS{FS: store.Config.FileSystem, beforeOpen: func() error { <-readsAllowed.Done(); return nil }}
+		}
+	})
+	named := c.addPayload(payloadKeep)
+	c.waitForPayloads([]kv.Payload{named}, nil)
+	c.WaitFullyReplicated()
+	c.Stop(0)
+	damagePayload(t, c.Disk(0), named)
+	isRestarted.Store(true)
+	c.Restart(0)
+	c.writeAll(1, savedValue)
+	c.WaitForStatus("only the verification is missing", func(status *wire.StoreClusterStatus) bool {
+		for _, group := range status.Groups {
+			if !group.FullyReplicated {
+				return false
+			}
+		}
+		return !status.FullyReplicated && strings.Contains(strings.Join(status.Warnings, " "), "store-0 is still verifying")
+	})
+	allowReads()
+	c.WaitFullyReplicated()
+	require.True(t, hasPayload(c.Disk(0), named))
+}
+
+func TestStoreThatCannotWritePayloadsHandsOverItsGroups(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(context.Context) error{
+		"no free inode": func(context.Context) error { return syscall.ENOSPC },
+		"stalled disk":  func(ctx context.Context) error { <-ctx.Done(); return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var faultyIndex atomic.Int32
+			faultyIndex.Store(-1)
+			fault, endFault := context.WithCancel(t.Context())
+			defer endFault()
+			c := startCluster(t, replicationtest.Config{ShardCount: 1}, func(store *replicationtest.Store) {
+				store.Config.FileSystem = faultyPayloadFS{FS: store.Config.FileSystem, beforeCreate: func() error {
+					if int(faultyIndex.Load()) != store.Index || fault.Err() != nil {
+						return nil
+					}
+					return fail(fault)
+				}}
+			})
+			c.WaitFullyReplicated()
+			group, leader := c.waitForGroup(payloadGroup)
+			faultyIndex.Store(int32(leader))
+			go func() { _ = proposePayload(fault, group, payloadKeep, kv.NewPayload(payload.PartBytes)) }()
+			require.Eventually(t, func() bool {
+				_, index := c.waitForGroup(payloadGroup)
+				return index != leader
+			}, testTimeout, 10*time.Millisecond)
+			named := c.addPayload(payloadKeep)
+			c.WaitForStatus("the store is named", func(status *wire.StoreClusterStatus) bool { return status.Stores[leader].IsDiskStalled })
+			endFault()
+			c.waitForPayloads([]kv.Payload{named}, nil)
+			c.WaitFullyReplicated()
+		})
+	}
+}
+
+func TestDamagedPayloadOfAnEntryThatOnlyOneReplicaHasBlocksNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{ShardCount: 1}, nil)
+	c.writeAll(1, savedValue)
+	c.WaitFullyReplicated()
+	group, leader := c.waitForGroup(payloadGroup)
+	followers := []int{(leader + 1) % 3, (leader + 2) % 3}
+	for _, index := range followers {
+		c.Kill(index)
+	}
+	named := kv.NewPayload(payload.PartBytes + 100)
+	require.Error(t, proposePayload(t.Context(), group, payloadKeep, named))
+	c.Stop(leader)
+	damagePayload(t, c.Disk(leader), named)
+	for _, index := range append(followers, leader) {
+		c.Restart(index)
+	}
+	c.WaitFullyReplicated()
+	c.requireAll(1, savedValue)
+	c.waitForPayloads([]kv.Payload{c.addPayload(payloadKeep)}, []kv.Payload{named})
+}
+
+func TestStateTransferSendsALargePayloadInSmallMessages(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{ShardCount: 1}, useShortLog)
+	var named kv.Payload
+	require.Eventually(t, func() bool {
+		group, _ := c.waitForGroup(payloadGroup)
+		named = kv.NewPayload(3 << 20)
+		return proposePayload(t.Context(), group, payloadKeep, named) == nil
+	}, testTimeout, time.Millisecond)
+	c.writeAll(1, savedValue)
+	c.waitForPayloads([]kv.Payload{named}, nil)
+	c.WaitFullyReplicated()
+	c.Kill(0)
+	c.Wipe(0)
+	c.Restart(0)
+	c.WaitFullyReplicated()
+	require.True(t, hasPayload(c.Disk(0), named))
+
+	endpoint, _ := c.NewClient("reader")
+	var messageSizes []int
+	require.Eventually(t, func() bool {
+		client := wire.NewStoreAdminClient(endpoint.Conn(c.Addresses()[c.Leader(payloadGroup)], transport.ClassBulk))
+		stream, err := client.ExportGroup(t.Context(), &wire.ExportGroupRequest{Group: payloadGroup, AcceptsSplitRecords: true})
+		for messageSizes = nil; err == nil; {
+			var part *wire.SnapshotPart
+			part, err = stream.Recv()
+			messageSizes = append(messageSizes, len(part.GetRecords()))
+		}
+		return errors.Is(err, io.EOF)
+	}, testTimeout, 10*time.Millisecond)
+	require.Less(t, slices.Max(messageSizes), 512<<10)
+	require.Greater(t, len(messageSizes), 10)
+}

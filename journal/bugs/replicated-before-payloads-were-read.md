@@ -1,0 +1,13 @@
+# The status was fully replicated before a restarted store had read its payloads
+
+Found by an independent tester (a model). Two stores returned in turn with one changed byte in the same result's file, and the third then returned empty. The status was fully replicated
+1 s after each start, so each fault was allowed, and the result was lost. The files were read at 32 MiB/s, which is 50 minutes for 100 GB. The same gap for the results of a large database was a known issue, and made `burst verify` stop on a false alarm.
+
+**Cause.** The status counted only damage that had been found.
+
+**Fix.** A store reports itself as unverified until it has read all records and payloads, and one collection has followed up, which also finds the missing files. `fully_replicated`, a drain and the deletion of a damaged
+database wait for that. The first pass over the payloads now runs at the rate that the commits leave, and unpaced on an idle store.
+
+**Cost.** Each step of a rolling restart waits for that pass.
+
+**Test.** `TestRestartedStoreIsNotReplicatedBeforeItHasReadItsPayloads`.
