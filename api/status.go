@@ -157,3 +157,8 @@ const MembershipUnknownProblem = "the gateways, schedulers and hosts are unknown
 type DrainRequest struct {
 	Draining bool `json:"draining"`
 }
+
+// BlocksFinalization reports whether an absent node ran a release that has no version above clusterVersion, and may return to work.
+func (n Node) BlocksFinalization(clusterVersion uint32) bool {
+	return n.SupportedVersion != 0 && n.SupportedVersion <= clusterVersion && !n.Draining
+}

@@ -21,7 +21,8 @@ func newCertCommand() *cobra.Command {
 		Long: `Issue or renew node certificates.
 
 The first use creates the cluster's certificate authority in DIR/authority; keep that off the nodes.
-Copy DIR/nodes/NODE to each node's --cert-dir. After a renewal, send the node SIGHUP.`,
+Copy DIR/nodes/NODE to each node's --cert-dir. A renewal includes the signer that DIR/nodes/NODE has.
+After a renewal, send the node SIGHUP.`,
 		RunE: func(_ *cobra.Command, names []string) error {
 			return issueCertificates(directory, names, validity, addsSigner)
 		},
@@ -49,7 +50,7 @@ func issueCertificates(directory string, names []string, validity time.Duration,
 	}
 	for _, name := range names {
 		nodeDirectory := filepath.Join(directory, "nodes", name)
-		if err = authority.Issue(nodeDirectory, name, validity); err == nil && addsSigner {
+		if err = authority.Issue(nodeDirectory, name, validity); err == nil && (addsSigner || pki.HasSigner(nodeDirectory)) {
 			err = authority.IssueSigner(nodeDirectory, name, validity)
 		}
 		if err != nil {

@@ -63,13 +63,19 @@ func describeUpgrade(status api.Status) string {
 			earlierNames = append(earlierNames, node.Name)
 		}
 	}
-	switch len(earlierNames) {
-	case len(status.Nodes):
+	upgradedCount := len(status.Nodes) - len(earlierNames)
+	if upgradedCount == 0 {
 		return ""
-	case 0:
+	}
+	for _, node := range status.AbsentNodes {
+		if node.BlocksFinalization(status.ClusterVersion) {
+			earlierNames = append(earlierNames, node.Name)
+		}
+	}
+	if len(earlierNames) == 0 {
 		return " (every node is upgraded and can still be rolled back; `burst finalize` ends the upgrade)"
 	}
-	return fmt.Sprintf(" (%d of %d nodes are upgraded; the next is %s)", len(status.Nodes)-len(earlierNames), len(status.Nodes), earlierNames[0])
+	return fmt.Sprintf(" (%d of %d nodes are upgraded; the next is %s)", upgradedCount, upgradedCount+len(earlierNames), earlierNames[0])
 }
 
 func writeZones(w io.Writer, status api.Status) {
@@ -121,10 +127,13 @@ func formatBacklog(status api.Status) string {
 	}
 }
 
-// listProblems also explains a healthy cluster that has too few nodes to lose one.
-func listProblems(status api.Status) []string {
-	if len(status.Problems) == 0 && !status.FullyReplicated {
-		return []string{"surviving the loss of a node needs three stores, and two each of gateways, schedulers and hosts"}
+// listProblems returns the findings for a cluster that has no problem and yet cannot lose a node. They name the cause.
+func listProblems(status api.Status) (problems []string) {
+	if len(status.Problems) > 0 || status.FullyReplicated {
+		return status.Problems
 	}
-	return status.Problems
+	for _, finding := range status.Findings {
+		problems = append(problems, finding.Text)
+	}
+	return problems
 }

@@ -72,8 +72,10 @@ func (g *Gateway) followLogs(w http.ResponseWriter, r *http.Request) error {
 
 func (g *Gateway) mayFollow(r *http.Request) bool {
 	grant, err := g.Tokens.GetBearerGrant(r)
-	lease := g.Lease.State()
-	return err == nil && grant.Check(auth.ReadLogs, r.PathValue("function")) == nil && lease.Valid && !g.Members.View().MemberByEpoch(lease.Epoch).GetDraining()
+	lease, view := g.Lease.State(), g.Members.View()
+	// SIGTERM drains only the host of a process with several roles, which then waits for the gateway's requests too.
+	isDraining := view.MemberByEpoch(lease.Epoch).GetDraining() || view.Member(g.Endpoint.Name()).GetDraining()
+	return err == nil && grant.Check(auth.ReadLogs, r.PathValue("function")) == nil && lease.Valid && !isDraining
 }
 
 // logFollower merges the streams of all hosts.

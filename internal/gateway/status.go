@@ -17,6 +17,7 @@ import (
 	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/gateway/health"
 	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -92,6 +93,12 @@ func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error)
 	}
 	for _, gateway := range view.Gateways() {
 		s.startNodeQuery(gateway.Name, func() error { return s.queryGateway(ctx, gateway) })
+	}
+	for _, member := range slices.Concat(view.Gateways(), view.Schedulers()) {
+		// The queries above report a node that does not answer.
+		s.queries.Go(func() {
+			_, _ = s.queryNodeInfo(ctx, member.Name, s.Endpoint.Conn(member.Address, transport.ClassControl))
+		})
 	}
 	for _, member := range slices.Concat(view.Gateways(), view.Hosts()) {
 		if member.Draining {
@@ -183,7 +190,7 @@ func describeMember(node *api.Node, member *wire.Member) {
 	node.Roles = append(node.Roles, roleNames[member.Role])
 	node.Address, node.URL, node.Zone, node.Draining = member.Address, member.HttpUrl, member.Zone, member.Draining
 	node.Cell, node.Slots = cmp.Or(member.Cell, node.Cell), max(member.Slots, node.Slots)
-	node.SupportedVersion = getSupportedVersion(member)
+	node.SupportedVersion = selectLowerVersion(node.SupportedVersion, getSupportedVersion(member))
 }
 
 // getSupportedVersion gives a registration from before cluster version 6 the version of the last release that made one.
@@ -224,7 +231,7 @@ func (s *statusCollector) addReplication() {
 		}
 		if node := s.nodes[store.Entry.GetName()]; node != nil {
 			node.Draining = node.Draining || store.Entry.State == wire.StoreState_STORE_STATE_DRAINING
-			node.IsInStoreDirectory, node.SupportedVersion = true, cmp.Or(store.SupportedVersion, node.SupportedVersion)
+			node.IsInStoreDirectory, node.SupportedVersion = true, selectLowerVersion(store.SupportedVersion, node.SupportedVersion)
 			node.HasCatalog, node.IsDemoted = slices.Contains(store.Groups, router.CatalogGroup), store.IsDemoted
 			node.Shards = slices.DeleteFunc(slices.Clone(store.Groups), func(id uint32) bool { return id == router.CatalogGroup || id == router.DirectoryGroup })
 			// The view must be of the placement for the zones that the status shows.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -68,9 +69,23 @@ func (s *statusCollector) waitForStore(ctx context.Context) error {
 	return errNoStore
 }
 
+// queryNodeInfo also notes whether the node's certificate has expired.
+func (s *statusCollector) queryNodeInfo(ctx context.Context, name string, conn grpc.ClientConnInterface) (*wire.NodeInfo, error) {
+	info, err := wire.NewNodeClient(conn).GetNodeInfo(ctx, &wire.Empty{})
+	s.update(func() { s.checkCertificateLocked(name, info.GetCertificateExpiryUnix()) })
+	return info, err
+}
+
+// checkCertificateLocked takes an expiry of zero for an unknown one. Open connections outlast it, so nothing else shows it.
+func (s *statusCollector) checkCertificateLocked(name string, expiryUnix int64) {
+	if expiryUnix != 0 && time.Now().Unix() > expiryUnix {
+		s.observation.ExpiredCertificates = append(s.observation.ExpiredCertificates, name)
+	}
+}
+
 func (s *statusCollector) queryStore(ctx context.Context, store *wire.Store) error {
 	conn := s.Endpoint.GetNodeConn(store.Name, store.Address, transport.ClassControl)
-	info, err := wire.NewNodeClient(conn).GetNodeInfo(ctx, &wire.Empty{})
+	info, err := s.queryNodeInfo(ctx, store.Name, conn)
 	if err != nil {
 		return err
 	}
@@ -153,6 +168,7 @@ func (s *statusCollector) queryScheduler(ctx context.Context, scheduler *wire.Me
 		for _, host := range fleet.GetHosts() {
 			if node := s.nodes[host.Name]; node != nil {
 				node.BusyCount, node.IdleCount, node.Fault, node.HasSession = host.BusyCount, host.IdleCount, host.Fault, true
+				s.checkCertificateLocked(host.Name, host.CertificateExpiryUnix)
 				if s.hosts[host.Name] = host; host.LacksAwaitedCopies {
 					s.observation.HostsWithoutCopies = append(s.observation.HostsWithoutCopies, host.Name)
 				}

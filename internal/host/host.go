@@ -293,6 +293,7 @@ func (h *Host) runMaintenance(ctx context.Context) {
 	defer ticker.Stop()
 	var reportedLoad float64
 	var reportedEvictedBytes uint64
+	var reportedExpiry time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -306,6 +307,10 @@ func (h *Host) runMaintenance(ctx context.Context) {
 		reportedLoad = h.reportCPULoadChange(reportedLoad)
 		if evictedBytes := h.swarm.Cache().GetEvictedOwnedBytes(); evictedBytes != reportedEvictedBytes {
 			reportedEvictedBytes = evictedBytes
+			h.sessions.MarkLoadChanged()
+		}
+		if expiry := h.config.Endpoint.GetCertificateExpiry(); !expiry.Equal(reportedExpiry) {
+			reportedExpiry = expiry
 			h.sessions.MarkLoadChanged()
 		}
 	}

@@ -44,7 +44,7 @@ func (h schedulerInterface) GetLoad() *wire.HostLoad {
 		CacheBytes: uint64(cache.GetCapacityBytes()), PlanBytes: uint64(h.versions.GetPlanCapacity()),
 		PeerBytes: h.swarm.GetPeerBytes(), EvictedOwnedBytes: cache.GetEvictedOwnedBytes(), SettledCopiesDigest: h.versions.GetSettledCopiesDigest(),
 	}
-	load.StartQueues = startQueues
+	load.StartQueues, load.CertificateExpiryUnix = startQueues, h.config.Endpoint.GetCertificateExpiry().Unix()
 	load.CpuQueueLength, load.CpuQueueLimit = h.measureCPUQueue(cpuLoad, counts)
 	if err := h.getFault(); err != nil {
 		load.Fault = strings.ToValidUTF8(err.Error(), "\uFFFD")

@@ -23,7 +23,9 @@ type infoServer struct {
 }
 
 func (s infoServer) GetNodeInfo(context.Context, *wire.Empty) (*wire.NodeInfo, error) {
-	return &wire.NodeInfo{Name: s.node.config.Name, HttpUrl: s.node.httpURL, ClusterTimeUnixNs: s.node.clock.Now().UnixNano()}, nil
+	return &wire.NodeInfo{
+		Name: s.node.config.Name, HttpUrl: s.node.httpURL, ClusterTimeUnixNs: s.node.clock.Now().UnixNano(), CertificateExpiryUnix: s.node.endpoint.GetCertificateExpiry().Unix(),
+	}, nil
 }
 
 // synchronizeClock follows the clock of the catalog's leader. A new leader keeps its own offset, so

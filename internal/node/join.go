@@ -69,13 +69,17 @@ func createJoinToken(signer *pki.Signer, spec api.JoinTokenSpec) (any, error) {
 		return nil, problem.New(http.StatusBadRequest, "the validity is %d ms, expected 1s to %v", spec.ValidityMs, api.MaxJoinTokenValidity)
 	}
 	expiry := time.Now().Add(time.Duration(spec.ValidityMs) * time.Millisecond).Truncate(time.Second).UTC()
+	if expiry.After(signer.GetExpiry()) {
+		return nil, problem.New(http.StatusConflict, "the gateway's signer expires at %s, before the token would; renew it with `burst cert issue`, or ask for a shorter validity",
+			signer.GetExpiry().UTC().Format(time.RFC3339))
+	}
 	secret, err := signer.CreateJoinToken(expiry)
 	return api.JoinToken{Secret: secret, ExpiresAt: expiry}, err
 }
 
-// joinIfNeeded gets credentials for Config.JoinToken unless the node has some that have not expired.
+// joinIfNeeded gets credentials for Config.JoinToken unless the node has valid ones.
 func joinIfNeeded(ctx context.Context, config Config, logger *slog.Logger) error {
-	if credentials, err := pki.LoadCredentials(config.CertificateDirectory); config.JoinToken == "" || err == nil && time.Now().Before(credentials.Expiry()) {
+	if config.JoinToken == "" || !pki.NeedsJoin(config.CertificateDirectory, config.JoinToken) {
 		return nil
 	}
 	if len(config.JoinEndpoints) == 0 {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -80,3 +81,6 @@ func (e *Endpoint) newTLSConfig(prefixes ...string) *tls.Config {
 
 // GetCertificateError returns the error of the last reload of the node's certificate.
 func (e *Endpoint) GetCertificateError() error { return e.config.Credentials.GetReloadError() }
+
+// GetCertificateExpiry returns the time from which this node can open and accept no connection.
+func (e *Endpoint) GetCertificateExpiry() time.Time { return e.config.Credentials.Expiry() }

@@ -444,8 +444,10 @@ type HostLoad struct {
 	CpuQueueLength uint32        `protobuf:"varint,31,opt,name=cpu_queue_length,json=cpuQueueLength,proto3" json:"cpu_queue_length,omitempty"`
 	CpuQueueLimit  uint32        `protobuf:"varint,32,opt,name=cpu_queue_limit,json=cpuQueueLimit,proto3" json:"cpu_queue_limit,omitempty"`
 	StartQueues    []*StartQueue `protobuf:"bytes,33,rep,name=start_queues,json=startQueues,proto3" json:"start_queues,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in NodeInfo.
+	CertificateExpiryUnix int64 `protobuf:"varint,90,opt,name=certificate_expiry_unix,json=certificateExpiryUnix,proto3" json:"certificate_expiry_unix,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *HostLoad) Reset() {
@@ -588,6 +590,13 @@ func (x *HostLoad) GetStartQueues() []*StartQueue {
 		return x.StartQueues
 	}
 	return nil
+}
+
+func (x *HostLoad) GetCertificateExpiryUnix() int64 {
+	if x != nil {
+		return x.CertificateExpiryUnix
+	}
+	return 0
 }
 
 // StartQueue counts the runs and reservations of one version that wait for a warm sandbox or a free CPU.
@@ -1220,7 +1229,7 @@ const file_placement_proto_rawDesc = "" +
 	"\ademands\x18\x03 \x03(\v2#.burst.v1.DemandReport.DemandsEntryR\ademands\x1a:\n" +
 	"\fDemandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"\xe8\x04\n" +
+	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"\xa0\x05\n" +
 	"\bHostLoad\x12\x1d\n" +
 	"\n" +
 	"busy_count\x18\x01 \x01(\rR\tbusyCount\x12'\n" +
@@ -1243,7 +1252,8 @@ const file_placement_proto_rawDesc = "" +
 	"\x11free_memory_bytes\x18\x1e \x01(\x04R\x0ffreeMemoryBytes\x12(\n" +
 	"\x10cpu_queue_length\x18\x1f \x01(\rR\x0ecpuQueueLength\x12&\n" +
 	"\x0fcpu_queue_limit\x18  \x01(\rR\rcpuQueueLimit\x127\n" +
-	"\fstart_queues\x18! \x03(\v2\x14.burst.v1.StartQueueR\vstartQueues\"[\n" +
+	"\fstart_queues\x18! \x03(\v2\x14.burst.v1.StartQueueR\vstartQueues\x126\n" +
+	"\x17certificate_expiry_unix\x18Z \x01(\x03R\x15certificateExpiryUnix\"[\n" +
 	"\n" +
 	"StartQueue\x12\x1f\n" +
 	"\vversion_key\x18\x01 \x01(\x06R\n" +

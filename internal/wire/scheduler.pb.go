@@ -1722,8 +1722,10 @@ type HostStatus struct {
 	LacksAwaitedCopies bool `protobuf:"varint,15,opt,name=lacks_awaited_copies,json=lacksAwaitedCopies,proto3" json:"lacks_awaited_copies,omitempty"`
 	// Of the requested version.
 	PrewarmedCount uint32 `protobuf:"varint,80,opt,name=prewarmed_count,json=prewarmedCount,proto3" json:"prewarmed_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in NodeInfo.
+	CertificateExpiryUnix int64 `protobuf:"varint,90,opt,name=certificate_expiry_unix,json=certificateExpiryUnix,proto3" json:"certificate_expiry_unix,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *HostStatus) Reset() {
@@ -1864,6 +1866,13 @@ func (x *HostStatus) GetLacksAwaitedCopies() bool {
 func (x *HostStatus) GetPrewarmedCount() uint32 {
 	if x != nil {
 		return x.PrewarmedCount
+	}
+	return 0
+}
+
+func (x *HostStatus) GetCertificateExpiryUnix() int64 {
+	if x != nil {
+		return x.CertificateExpiryUnix
 	}
 	return 0
 }
@@ -2065,7 +2074,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12'\n" +
 	"\x0fstored_permille\x18\x03 \x01(\rR\x0estoredPermille\"A\n" +
 	"\x12FleetStatusRequest\x12+\n" +
-	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\"\xb7\x04\n" +
+	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\"\xef\x04\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2089,7 +2098,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"cacheBytes\x12\x14\n" +
 	"\x05fault\x18\x0e \x01(\tR\x05fault\x120\n" +
 	"\x14lacks_awaited_copies\x18\x0f \x01(\bR\x12lacksAwaitedCopies\x12'\n" +
-	"\x0fprewarmed_count\x18P \x01(\rR\x0eprewarmedCount\"\x9c\x01\n" +
+	"\x0fprewarmed_count\x18P \x01(\rR\x0eprewarmedCount\x126\n" +
+	"\x17certificate_expiry_unix\x18Z \x01(\x03R\x15certificateExpiryUnix\"\x9c\x01\n" +
 	"\vFleetStatus\x12*\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x14.burst.v1.HostStatusR\x05hosts\x12*\n" +
 	"\x11usable_slot_count\x18\x02 \x01(\rR\x0fusableSlotCount\x125\n" +

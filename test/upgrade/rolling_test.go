@@ -3,7 +3,9 @@
 package upgrade
 
 import (
+	"io"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -11,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/examples"
+	"github.com/burst-runtime/burst/internal/bench/workload"
 	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/localcluster"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -50,4 +54,59 @@ func TestUpgradeAndRollbackNodeByNodeUnderLoad(t *testing.T) {
 			require.Contains(t, string(log), expected)
 		}, waitTimeout, 50*time.Millisecond)
 	}
+}
+
+func TestAbsentNodeOfThePreviousReleaseBlocksTheFinalization(t *testing.T) {
+	t.Parallel()
+	cluster, err := localcluster.Up(t.Context(), localcluster.Options{Directory: t.TempDir(), Binary: previousVersion.getBinary(), Stores: 1, CombineRoles: true, Hosts: 1})
+	require.NoError(t, err)
+	c := adoptCluster(t, cluster)
+	require.NoError(t, c.Stop(t.Context(), "core-0"))
+	require.NoError(t, c.Kill(t.Context(), "host-0"))
+	require.NoError(t, c.RestartWithBinary(t.Context(), "core-0", current.getBinary()))
+	require.Eventually(t, func() bool {
+		status, err := c.client.GetStatus(t.Context())
+		return err == nil && len(status.AbsentNodes) == 1 && status.AbsentNodes[0].Name == "host-0"
+	}, waitTimeout, 50*time.Millisecond)
+	_, err = c.client.FinalizeUpgrade(newContext(t))
+	require.ErrorContains(t, err, "host-0 supports up to")
+	require.NotContains(t, string(current.run(t, c.environment, "status")), "every node is upgraded")
+
+	require.NoError(t, c.client.ForgetNode(newContext(t), "host-0"))
+	c.finalizeUpgrade(t)
+}
+
+// finalizeUpgrade waits until the epochs of the processes that were replaced have ended.
+func (c *testCluster) finalizeUpgrade(t *testing.T) {
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		finalization, err := c.client.FinalizeUpgrade(t.Context())
+		require.NoError(collect, err)
+		require.EqualValues(collect, clusterversion.Latest, finalization.ClusterVersion)
+	}, waitTimeout, 50*time.Millisecond)
+}
+
+// The previous release would refuse a backup that omits a payload.
+func TestBackupOmitsNoPayloadBeforeTheUpgradeIsFinalized(t *testing.T) {
+	t.Parallel()
+	cluster, err := localcluster.Up(t.Context(), localcluster.Options{Directory: t.TempDir(), Binary: previousVersion.getBinary(), Stores: 1, CombineRoles: true, Hosts: 1})
+	require.NoError(t, err)
+	c := adoptCluster(t, cluster)
+	request := c.deployExample(t, previousVersion, examples.Payment, 1).newRequest("large", workload.Event{}, 1<<20)
+	request.IsQueued, request.Delay = true, time.Hour
+	_, err = c.client.Enqueue(newContext(t), request)
+	require.NoError(t, err)
+	for _, node := range []string{"host-0", "core-0"} {
+		require.NoError(t, c.Stop(t.Context(), node))
+		require.NoError(t, c.RestartWithBinary(t.Context(), node, current.getBinary()))
+	}
+	require.Eventually(t, func() bool { _, err := c.client.Backup(t.Context(), io.Discard); return err == nil }, waitTimeout, 50*time.Millisecond)
+	files, err := filepath.Glob(filepath.Join(c.DataDirectory("core-0"), "raft", "payloads", "*", "*"))
+	require.NoError(t, err)
+	require.Len(t, files, 1)
+	require.NoError(t, os.Remove(files[0]))
+	_, err = c.client.Backup(newContext(t), io.Discard)
+	require.Error(t, err)
+
+	c.finalizeUpgrade(t)
+	require.Eventually(t, func() bool { _, err := c.client.Backup(t.Context(), io.Discard); return err == nil }, waitTimeout, 50*time.Millisecond)
 }

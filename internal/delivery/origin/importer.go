@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/durable"
 	"github.com/burst-runtime/burst/internal/retry"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -37,7 +39,9 @@ type Importer struct {
 func NewImporter(config Config) (i *Importer, err error) {
 	i = &Importer{metrics: newMetrics(nil), dataDirectory: config.DataDirectory, stallTimeout: importStallTimeout}
 	if config.URL == "" {
-		i.replica, err = openReplica(filepath.Join(config.DataDirectory, replicaDirectoryName), i.metrics)
+		if err = os.RemoveAll(filepath.Join(config.DataDirectory, checkedBucketFile)); err == nil { // A restore into a bucket may have crashed.
+			i.replica, err = openReplica(filepath.Join(config.DataDirectory, replicaDirectoryName), i.metrics)
+		}
 	} else {
 		config.DataDirectory = "" // It must stay empty if the import fails.
 		i.bucket, err = openBucket(config, i.metrics)
@@ -92,6 +96,10 @@ func (i *Importer) upload(ctx context.Context, chunks []storedChunk, stallTimer 
 		}
 		if err != nil {
 			return i.bucket.reportUploadError(ctx, err)
+		}
+		// Without the record, the store would also start with no --origin, and so without its chunks.
+		if err := durable.WriteFile(filepath.Join(i.dataDirectory, checkedBucketFile), []byte(i.bucket.formatRecord()), 0o600); err != nil {
+			return err
 		}
 		i.isPrepared = true
 	}

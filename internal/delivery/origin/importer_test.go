@@ -74,3 +74,10 @@ func TestImportFailsWhenTheBucketAcceptsNoChunk(t *testing.T) {
 	chunks := chunktest.GenerateSet(1, 1, 100)
 	require.ErrorContains(t, importer.Import(t.Context(), &wire.ChunkBatch{Hashes: chunks.Hashes[0][:], Stored: chunks.Stored}), "accepted no chunk for 200ms")
 }
+
+func TestStoreThatWasRestoredIntoABucketNeedsItsOrigin(t *testing.T) {
+	bucket, directory := origintest.StartMemoryBucket(t), t.TempDir()
+	importChunks(t, bucket, directory, chunktest.GenerateSet(1, 1, 100))
+	_, err := origin.New(origin.Config{DataDirectory: directory})
+	require.ErrorContains(t, err, "--origin is empty, but this store has used the bucket")
+}

@@ -44,6 +44,8 @@ type Observation struct {
 	PrewarmSlots     map[string]uint32
 	// DuplicateNodes describes the processes that wait for the name of another live one.
 	DuplicateNodes []string
+	// ExpiredCertificates names the nodes that can open and accept no new connection, once for each role.
+	ExpiredCertificates []string
 	// SlowGateways names the gateways that fail their health check for being much later than the others.
 	SlowGateways []string
 	// These count the decisions of all gateways in the last minute.
@@ -241,6 +243,8 @@ func (a *assessment) checkRedundancy() {
 	switch {
 	case a.IsMembershipUnknown:
 		cause = "its members are unknown"
+	case len(a.ExpiredCertificates) > 0:
+		cause = "no connection can be opened until these expired certificates are renewed with `burst cert issue`: " + joinNames(slices.Compact(slices.Sorted(slices.Values(a.ExpiredCertificates))))
 	case len(causes) > 0:
 		cause = "that needs " + strings.Join(causes, ", ")
 	case !a.AreGroupsReplicated || a.UnavailableShardCount > 0:

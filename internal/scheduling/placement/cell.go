@@ -440,7 +440,7 @@ func (h *Host) describe(held *holding, now time.Time) *wire.HostStatus {
 	status := &wire.HostStatus{
 		Name: h.Member.Name, Cell: h.cell.name, Slots: h.Member.Slots, Draining: h.IsDraining,
 		BusyCount: h.Load.GetBusyCount(), PeerBytes: h.Load.GetPeerBytes(), CacheBytes: h.Load.GetCacheBytes(), Fault: h.Load.GetFault(),
-		IsEvictingOwnedChunks: now.Sub(h.evictedAt) < evictionNoticePeriod,
+		IsEvictingOwnedChunks: now.Sub(h.evictedAt) < evictionNoticePeriod, CertificateExpiryUnix: h.Load.GetCertificateExpiryUnix(),
 
 		HasVersion: held.isOpen() || held.state == wire.VersionState_VERSION_STATE_STORED, IsVersionArriving: held.isOpening(),
 		StoredPermille: uint32(held.storedPermille), InstalledPermille: uint32(held.installedPermille), PrewarmedCount: uint32(held.prewarmedCount),

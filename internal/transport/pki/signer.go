@@ -48,6 +48,12 @@ func (a *Authority) IssueSigner(directory, name string, validity time.Duration) 
 	return nil
 }
 
+// HasSigner reports whether IssueSigner has written to directory.
+func HasSigner(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, signerKeyFile))
+	return err == nil
+}
+
 // Signer creates join tokens, and redeems those of any signer of its authority.
 type Signer struct {
 	pair      tls.Certificate
@@ -70,6 +76,9 @@ func LoadSigner(directory string) (*Signer, error) {
 	}
 	return s, nil
 }
+
+// GetExpiry returns the time from which the signer's tokens are refused.
+func (s *Signer) GetExpiry() time.Time { return s.pair.Leaf.NotAfter }
 
 func (s *Signer) checkSigner(certificate *x509.Certificate) error {
 	if !certificate.IsCA {
@@ -163,13 +172,35 @@ func (s *Signer) Redeem(request JoinRequest) (JoinResponse, error) {
 	return JoinResponse{Certificate: certificate, Signer: s.pair.Leaf.Raw, Authority: s.authority.Raw}, err
 }
 
-// Join writes new credentials for the node called name into directory. send takes the request to a signer.
-func Join(directory, name, encodedToken string, send func(JoinRequest) (JoinResponse, error)) error {
-	var token joinToken
+func decodeJoinToken(encodedToken string) (token joinToken, _ error) {
 	encoded, hasPrefix := strings.CutPrefix(strings.TrimSpace(encodedToken), joinTokenPrefix)
 	decoded, err := base64.RawURLEncoding.DecodeString(encoded)
 	if !hasPrefix || err != nil || json.Unmarshal(decoded, &token) != nil || len(token.Seed) != ed25519.SeedSize {
-		return errors.New("the join token is malformed or truncated, expected the output of `burst token join`")
+		return token, errors.New("the join token is malformed or truncated, expected the output of `burst token join`")
+	}
+	return token, nil
+}
+
+// NeedsJoin reports whether directory lacks a valid certificate, or has one from an earlier join under another authority than the token's.
+func NeedsJoin(directory, encodedToken string) bool {
+	credentials, err := LoadCredentials(directory)
+	if err != nil || !time.Now().Before(credentials.Expiry()) {
+		return true
+	}
+	token, tokenErr := decodeJoinToken(encodedToken)
+	authority, err := readAuthorityCertificate(directory)
+	if hasJoined := len(credentials.current.Load().Certificate) > 1; !hasJoined || tokenErr != nil || err != nil {
+		return false
+	}
+	hash := sha256.Sum256(authority.Raw)
+	return !bytes.Equal(hash[:], token.AuthorityHash)
+}
+
+// Join writes new credentials for the node called name into directory. send takes the request to a signer.
+func Join(directory, name, encodedToken string, send func(JoinRequest) (JoinResponse, error)) error {
+	token, err := decodeJoinToken(encodedToken)
+	if err != nil {
+		return err
 	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {

@@ -86,3 +86,14 @@ func TestJoinFailsAndWritesNothing(t *testing.T) {
 		require.Empty(t, entries, name)
 	}
 }
+
+func TestJoinedNodeJoinsAgainOnlyForAnotherAuthority(t *testing.T) {
+	signers, issuedDirectory := createSigners(t)
+	otherSigners, _ := createSigners(t)
+	directory, token, otherToken := t.TempDir(), createToken(t, signers[0], time.Minute), createToken(t, otherSigners[0], time.Minute)
+	require.True(t, NeedsJoin(directory, token))
+	require.NoError(t, Join(directory, "host", token, signers[0].Redeem))
+	require.False(t, NeedsJoin(directory, token))
+	require.True(t, NeedsJoin(directory, otherToken))
+	require.False(t, NeedsJoin(issuedDirectory, otherToken), "an operator's certificate is never replaced")
+}
