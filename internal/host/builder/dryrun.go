@@ -24,7 +24,7 @@ const (
 	// settleInterval without a fault shows that a copy has finished resuming.
 	settleInterval = 50 * time.Millisecond
 
-	bootstrapPath  = bundle.RootDirectory + bundle.TaskRoot + "/bootstrap"
+	bootstrapPath  = bundle.TaskRoot + "/bootstrap"
 	goClientModule = "github.com/aws/aws-lambda-go"
 	// The Go client answers malformedClientContext with an error, without calling the handler.
 	malformedClientContext = `{"custom":{"dry":"run"}`
@@ -102,7 +102,11 @@ func (b *build) hasGoClient() bool {
 	if len(b.snapshot.HandlerGates) == 0 {
 		return false
 	}
-	executable, err := os.OpenInRoot(b.directory, bootstrapPath)
+	name, err := bundle.ResolveInRoot(os.DirFS(b.directory), bootstrapPath)
+	if err != nil {
+		return false
+	}
+	executable, err := os.OpenInRoot(b.directory, name)
 	if err != nil {
 		return false
 	}

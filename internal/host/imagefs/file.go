@@ -32,6 +32,22 @@ func (v *Volume) Stat(name string) (fs.FileInfo, error) {
 	return fileInfo{v.manifest.Node(id)}, nil
 }
 
+// Lstat implements fs.ReadLinkFS.
+func (v *Volume) Lstat(name string) (fs.FileInfo, error) { return v.Stat(name) }
+
+// ReadLink implements fs.ReadLinkFS.
+func (v *Volume) ReadLink(name string) (string, error) {
+	id, err := v.findNode("readlink", name)
+	if err != nil {
+		return "", err
+	}
+	node := v.manifest.Node(id)
+	if node.Type() != syscall.S_IFLNK {
+		return "", &fs.PathError{Op: "readlink", Path: name, Err: fs.ErrInvalid}
+	}
+	return node.LinkTarget, nil
+}
+
 // ReadDir implements fs.ReadDirFS. It reads only the manifest.
 func (v *Volume) ReadDir(name string) (entries []fs.DirEntry, err error) {
 	id, err := v.findNode("readdir", name)

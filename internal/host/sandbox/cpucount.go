@@ -45,7 +45,7 @@ func getCPUCount(memoryMB int) int {
 
 // hasCPUFiles is false for a snapshot whose function has seen the host's CPUs.
 func hasCPUFiles(snapshot fs.FS) bool {
-	_, err := fs.Stat(snapshot, bundle.RootDirectory+launcher.CPUInfoPath)
+	_, err := bundle.ResolveInRoot(snapshot, launcher.CPUInfoPath)
 	return err == nil
 }
 

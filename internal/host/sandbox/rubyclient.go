@@ -22,7 +22,11 @@ func hasRubyClient(process *checkpoint.Process, files fs.FS) (bool, error) {
 }
 
 func findRubyClient(files fs.FS) (isFound bool, err error) {
-	err = fs.WalkDir(files, path.Join(bundle.RootDirectory, bundle.TaskRoot), func(name string, _ fs.DirEntry, err error) error {
+	taskRoot, err := bundle.ResolveInRoot(files, bundle.TaskRoot)
+	if err != nil {
+		return false, err
+	}
+	err = fs.WalkDir(files, taskRoot, func(name string, _ fs.DirEntry, err error) error {
 		if isFound = path.Base(name) == rubyClientFile; isFound {
 			return fs.SkipAll
 		}
