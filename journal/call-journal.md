@@ -6,6 +6,8 @@ charged twice after a host's death, and so did a retry after a restore, because 
 **Design.** [The manual](../docs/calls.md) has the contract. The rules are the I/O-free type in `host/calls/journal`. A call costs one commit, parallel calls share one, and answers join the next.
 Answers after the last output are never stored, so a retry deletes nothing: it finds a failure of another round at the callee, and records the step to the next try.
 
+[Replay without causing timeouts](replay-without-causing-timeouts.md) has since changed the rules for tentative writes and withheld answers, and added handlers to the model. The counts below are from before that.
+
 ## Options
 
 `go test ./internal/host/calls/journal -v -seeds 2000` drives the production type with 20 handlers, warm and fresh sandboxes, up to two kills and two retries. These are simulated counts of 40,000 invocations.

@@ -215,8 +215,9 @@ type JournalEntry struct {
 	//	*JournalEntry_NextTry
 	//	*JournalEntry_History
 	//	*JournalEntry_Failure
+	//	*JournalEntry_Closure
 	Kind isJournalEntry_Kind `protobuf_oneof:"kind"`
-	// For write, answer and next_try: the index of the call's entry.
+	// For write, answer, next_try and closure: the index of the call's entry.
 	CallIndex uint32 `protobuf:"varint,10,opt,name=call_index,json=callIndex,proto3" json:"call_index,omitempty"`
 	// For an output: the age of the run's oldest unanswered call.
 	WaitMs uint32 `protobuf:"varint,11,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
@@ -317,6 +318,15 @@ func (x *JournalEntry) GetFailure() *JournalFailure {
 	return nil
 }
 
+func (x *JournalEntry) GetClosure() *Empty {
+	if x != nil {
+		if x, ok := x.Kind.(*JournalEntry_Closure); ok {
+			return x.Closure
+		}
+	}
+	return nil
+}
+
 func (x *JournalEntry) GetCallIndex() uint32 {
 	if x != nil {
 		return x.CallIndex
@@ -368,6 +378,11 @@ type JournalEntry_Failure struct {
 	Failure *JournalFailure `protobuf:"bytes,6,opt,name=failure,proto3,oneof"`
 }
 
+type JournalEntry_Closure struct {
+	// The handler has closed the call's request without an answer. Since cluster version 8.
+	Closure *Empty `protobuf:"bytes,7,opt,name=closure,proto3,oneof"`
+}
+
 func (*JournalEntry_Call) isJournalEntry_Kind() {}
 
 func (*JournalEntry_Write) isJournalEntry_Kind() {}
@@ -380,6 +395,8 @@ func (*JournalEntry_History) isJournalEntry_Kind() {}
 
 func (*JournalEntry_Failure) isJournalEntry_Kind() {}
 
+func (*JournalEntry_Closure) isJournalEntry_Kind() {}
+
 type JournalCall struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
@@ -388,10 +405,12 @@ type JournalCall struct {
 	// The number of calls with this request_hash that were answered before this one.
 	Occurrence uint32 `protobuf:"varint,3,opt,name=occurrence,proto3" json:"occurrence,omitempty"`
 	// The invocation ID follows from these two.
-	FirstTryId    string `protobuf:"bytes,4,opt,name=first_try_id,json=firstTryId,proto3" json:"first_try_id,omitempty"`
-	TryIndex      uint32 `protobuf:"varint,5,opt,name=try_index,json=tryIndex,proto3" json:"try_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstTryId string `protobuf:"bytes,4,opt,name=first_try_id,json=firstTryId,proto3" json:"first_try_id,omitempty"`
+	TryIndex   uint32 `protobuf:"varint,5,opt,name=try_index,json=tryIndex,proto3" json:"try_index,omitempty"`
+	// The journal has an entry for each closure of this call before an output. Since cluster version 8.
+	RecordsClosures bool `protobuf:"varint,6,opt,name=records_closures,json=recordsClosures,proto3" json:"records_closures,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JournalCall) Reset() {
@@ -459,13 +478,26 @@ func (x *JournalCall) GetTryIndex() uint32 {
 	return 0
 }
 
+func (x *JournalCall) GetRecordsClosures() bool {
+	if x != nil {
+		return x.RecordsClosures
+	}
+	return false
+}
+
 // JournalWrite is a network write that may have been the reaction to a missing or failed answer.
 type JournalWrite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	HasCallFailed bool                   `protobuf:"varint,1,opt,name=has_call_failed,json=hasCallFailed,proto3" json:"has_call_failed,omitempty"`
 	CallAgeMs     uint32                 `protobuf:"varint,2,opt,name=call_age_ms,json=callAgeMs,proto3" json:"call_age_ms,omitempty"`
 	// The handler had neither got an answer nor closed its request, so the write may be concurrent work.
-	IsCallOpen    bool `protobuf:"varint,3,opt,name=is_call_open,json=isCallOpen,proto3" json:"is_call_open,omitempty"`
+	IsCallOpen bool `protobuf:"varint,3,opt,name=is_call_open,json=isCallOpen,proto3" json:"is_call_open,omitempty"`
+	// A hash of the destination and the length, and the number of such writes in the run, this one included. Both are
+	// zero for a connection attempt, and before cluster version 8.
+	Fingerprint      uint32 `protobuf:"varint,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	FingerprintCount uint32 `protobuf:"varint,5,opt,name=fingerprint_count,json=fingerprintCount,proto3" json:"fingerprint_count,omitempty"`
+	// The sandbox had just received something from the network. Since cluster version 8.
+	FollowsInput  bool `protobuf:"varint,6,opt,name=follows_input,json=followsInput,proto3" json:"follows_input,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +549,27 @@ func (x *JournalWrite) GetCallAgeMs() uint32 {
 func (x *JournalWrite) GetIsCallOpen() bool {
 	if x != nil {
 		return x.IsCallOpen
+	}
+	return false
+}
+
+func (x *JournalWrite) GetFingerprint() uint32 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *JournalWrite) GetFingerprintCount() uint32 {
+	if x != nil {
+		return x.FingerprintCount
+	}
+	return 0
+}
+
+func (x *JournalWrite) GetFollowsInput() bool {
+	if x != nil {
+		return x.FollowsInput
 	}
 	return false
 }
@@ -741,21 +794,22 @@ const file_journal_proto_rawDesc = "" +
 	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\";\n" +
 	"\aJournal\x120\n" +
-	"\aentries\x18\x01 \x03(\v2\x16.burst.v1.JournalEntryR\aentries\"\x97\x03\n" +
+	"\aentries\x18\x01 \x03(\v2\x16.burst.v1.JournalEntryR\aentries\"\xc4\x03\n" +
 	"\fJournalEntry\x12+\n" +
 	"\x04call\x18\x01 \x01(\v2\x15.burst.v1.JournalCallH\x00R\x04call\x12.\n" +
 	"\x05write\x18\x02 \x01(\v2\x16.burst.v1.JournalWriteH\x00R\x05write\x121\n" +
 	"\x06answer\x18\x03 \x01(\v2\x17.burst.v1.JournalAnswerH\x00R\x06answer\x12,\n" +
 	"\bnext_try\x18\x04 \x01(\v2\x0f.burst.v1.EmptyH\x00R\anextTry\x124\n" +
 	"\ahistory\x18\x05 \x01(\v2\x18.burst.v1.JournalHistoryH\x00R\ahistory\x124\n" +
-	"\afailure\x18\x06 \x01(\v2\x18.burst.v1.JournalFailureH\x00R\afailure\x12\x1d\n" +
+	"\afailure\x18\x06 \x01(\v2\x18.burst.v1.JournalFailureH\x00R\afailure\x12+\n" +
+	"\aclosure\x18\a \x01(\v2\x0f.burst.v1.EmptyH\x00R\aclosure\x12\x1d\n" +
 	"\n" +
 	"call_index\x18\n" +
 	" \x01(\rR\tcallIndex\x12\x17\n" +
 	"\await_ms\x18\v \x01(\rR\x06waitMs\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\f \x01(\rR\telapsedMsB\x06\n" +
-	"\x04kind\"\xab\x01\n" +
+	"\x04kind\"\xd6\x01\n" +
 	"\vJournalCall\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12!\n" +
 	"\frequest_hash\x18\x02 \x01(\fR\vrequestHash\x12\x1e\n" +
@@ -764,12 +818,16 @@ const file_journal_proto_rawDesc = "" +
 	"occurrence\x12 \n" +
 	"\ffirst_try_id\x18\x04 \x01(\tR\n" +
 	"firstTryId\x12\x1b\n" +
-	"\ttry_index\x18\x05 \x01(\rR\btryIndex\"x\n" +
+	"\ttry_index\x18\x05 \x01(\rR\btryIndex\x12)\n" +
+	"\x10records_closures\x18\x06 \x01(\bR\x0frecordsClosures\"\xec\x01\n" +
 	"\fJournalWrite\x12&\n" +
 	"\x0fhas_call_failed\x18\x01 \x01(\bR\rhasCallFailed\x12\x1e\n" +
 	"\vcall_age_ms\x18\x02 \x01(\rR\tcallAgeMs\x12 \n" +
 	"\fis_call_open\x18\x03 \x01(\bR\n" +
-	"isCallOpen\"\xa6\x01\n" +
+	"isCallOpen\x12 \n" +
+	"\vfingerprint\x18\x04 \x01(\rR\vfingerprint\x12+\n" +
+	"\x11fingerprint_count\x18\x05 \x01(\rR\x10fingerprintCount\x12#\n" +
+	"\rfollows_input\x18\x06 \x01(\bR\ffollowsInput\"\xa6\x01\n" +
 	"\rJournalAnswer\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12%\n" +
@@ -825,15 +883,16 @@ var file_journal_proto_depIdxs = []int32{
 	10, // 6: burst.v1.JournalEntry.next_try:type_name -> burst.v1.Empty
 	7,  // 7: burst.v1.JournalEntry.history:type_name -> burst.v1.JournalHistory
 	8,  // 8: burst.v1.JournalEntry.failure:type_name -> burst.v1.JournalFailure
-	0,  // 9: burst.v1.Journals.AppendJournal:input_type -> burst.v1.AppendJournalRequest
-	1,  // 10: burst.v1.Journals.ReadJournal:input_type -> burst.v1.ReadJournalRequest
-	10, // 11: burst.v1.Journals.AppendJournal:output_type -> burst.v1.Empty
-	2,  // 12: burst.v1.Journals.ReadJournal:output_type -> burst.v1.Journal
-	11, // [11:13] is the sub-list for method output_type
-	9,  // [9:11] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 9: burst.v1.JournalEntry.closure:type_name -> burst.v1.Empty
+	0,  // 10: burst.v1.Journals.AppendJournal:input_type -> burst.v1.AppendJournalRequest
+	1,  // 11: burst.v1.Journals.ReadJournal:input_type -> burst.v1.ReadJournalRequest
+	10, // 12: burst.v1.Journals.AppendJournal:output_type -> burst.v1.Empty
+	2,  // 13: burst.v1.Journals.ReadJournal:output_type -> burst.v1.Journal
+	12, // [12:14] is the sub-list for method output_type
+	10, // [10:12] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_journal_proto_init() }
@@ -849,6 +908,7 @@ func file_journal_proto_init() {
 		(*JournalEntry_NextTry)(nil),
 		(*JournalEntry_History)(nil),
 		(*JournalEntry_Failure)(nil),
+		(*JournalEntry_Closure)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

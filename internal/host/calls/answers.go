@@ -27,7 +27,7 @@ func (c *caller) answerCall(ctx context.Context, w http.ResponseWriter, request 
 		recorded := encodeAnswer(request, state)
 		answer := &answerWriter{caller: c, key: waitKey{request.Function, id}, statusWriter: statusWriter{ResponseWriter: w, onStatus: func(int) {
 			if ctx.Err() == nil && !receipt.FromContext(ctx).IsUnread() {
-				c.updateJournal(func(j *journal.Journal) { j.RecordAnswer(call, recorded) })
+				c.updateJournal(func(j *journal.Journal) { j.RecordAnswer(call, recorded, time.Now()) })
 				onAnswer()
 			}
 		}}}

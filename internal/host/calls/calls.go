@@ -53,7 +53,8 @@ type Server struct {
 	invoker  *invoker.Invoker
 	journals journalStore
 	// getHandlerTime asks the host at address.
-	getHandlerTime func(ctx context.Context, address string, request *wire.HandlerTimeRequest) (*wire.HandlerTime, error)
+	getHandlerTime    func(ctx context.Context, address string, request *wire.HandlerTimeRequest) (*wire.HandlerTime, error)
+	getClusterVersion func() uint32
 	// isNeeded is closed by connect.
 	isNeeded chan struct{}
 	connect  func()
@@ -63,7 +64,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{router: config.Router, ledger: ledgerclient.New(config.Endpoint, config.Router, invoker.DecisionTimeout), isNeeded: make(chan struct{})}
 	s.invoker = invoker.New(invoker.Config{Router: config.Router, Ledger: s.ledger, Clock: config.Clock})
-	s.journals = s.invoker
+	s.journals, s.getClusterVersion = s.invoker, config.Endpoint.GetClusterVersion
 	s.getHandlerTime = func(ctx context.Context, address string, request *wire.HandlerTimeRequest) (*wire.HandlerTime, error) {
 		return wire.NewHostClient(config.Endpoint.Conn(address, transport.ClassControl)).GetHandlerTime(ctx, request)
 	}
@@ -86,19 +87,25 @@ type Caller interface {
 	http.Handler
 	// LoadJournal precedes the handler, which must start from the snapshot if isReplay is set.
 	LoadJournal(ctx context.Context) (isReplay bool, err error)
+	// GetFinalFailure follows LoadJournal. Unless it returns nil, the handler must not run, and that is the result.
+	GetFinalFailure() *wire.JournalFailure
 	// StartClock follows LoadJournal and precedes the handler. getProgress reads the run's clock, and expire makes the run time out.
 	StartClock(getProgress func() time.Duration, expire func())
 	// BeforeNetworkWrite returns nil once bytes of the sandbox may leave the host.
-	BeforeNetworkWrite() error
+	BeforeNetworkWrite(journal.Write) error
 	// These two are those of journal.Journal.
 	EndsWithWrite() bool
 	MayHaveCompensated() bool
 	// GetLoss returns how long the calls have waited for the platform.
 	GetLoss() runclock.CallLoss
-	// MeasureFinalLoss is GetLoss once the handler has ended. It asks about the unanswered calls, which may take reportTimeout.
+	// MeasureFinalLoss is the part of GetLoss that a rerun can avoid, once the handler has failed. It asks about the unanswered
+	// calls, which may take reportTimeout.
 	MeasureFinalLoss() runclock.CallLoss
 	// MaySendRetry reports whether an SDK in the sandbox may still repeat a request of this run.
 	MaySendRetry() bool
+	// Restart follows the handler. If that has reacted to a withheld answer, it closes the Caller, and returns the one with which
+	// the handler must run again in a new sandbox. Otherwise it returns nil.
+	Restart() Caller
 	// Close ends the open calls.
 	Close()
 	// CheckResult follows Close, and takes the handler's failure or nil. The Divergence is nil if the result may be saved.
@@ -139,8 +146,13 @@ func (s *Server) NewCaller(release *wire.ReleaseRequest) Caller {
 		return nil
 	}
 	s.connect()
+	return s.newCaller(release)
+}
+
+func (s *Server) newCaller(release *wire.ReleaseRequest) *caller {
 	c := &caller{
-		Server: s, recorder: recorder{journal: journal.New(nil)}, function: release.Run.Function, run: release.Run, release: release,
+		Server: s, recorder: recorder{journal: journal.New(nil), openRequests: map[*openRequest]struct{}{}},
+		function: release.Run.Function, run: release.Run, release: release,
 		config: release.Version.Config, depth: release.CallDepth, payloadBytes: semaphore.NewWeighted(maxPayloadBytes), series: map[requestHash]*series{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -247,13 +259,13 @@ func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, reques
 		}
 		try.end(isAborted)
 	}()
-	call, err := c.recordCall(ctx, request, hash, uint32(try.index))
+	opened, err := c.recordCall(ctx, request, hash, uint32(try.index))
 	if err == nil {
-		err = c.answerCall(ctx, w, request, call, func() {
+		defer c.updateJournal(func(*journal.Journal) { c.endRequestLocked(opened) })
+		err = c.answerCall(ctx, w, request, opened.call, func() {
 			try.markAnswered()
 			onAnswer()
 		})
-		c.updateJournal(func(j *journal.Journal) { j.AbandonCall(call) })
 	}
 	hasReturned = true
 	return err

@@ -135,7 +135,7 @@ func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
 func runWithCallContext(t *testing.T, callContext *wire.CallContext, test func(*testing.T, *fakeCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fakeCluster{acceptedAt: map[string]time.Time{}, nonces: map[string]uint64{}, callContext: callContext}
-		f.server = &Server{invoker: invoker.New(invoker.Config{Router: f, Ledger: f}), journals: &f.journals, getHandlerTime: f.getHandlerTime, connect: func() {}}
+		f.server = &Server{invoker: invoker.New(invoker.Config{Router: f, Ledger: f}), journals: &f.journals, getHandlerTime: f.getHandlerTime, getClusterVersion: getLatestVersion, connect: func() {}}
 		test(t, f)
 	})
 }

@@ -57,7 +57,7 @@ type legacyChain struct {
 
 func newLegacyChain(saved map[string]outcome, round uint32, callIDs ...string) *legacyChain {
 	c := &legacyChain{saved: saved, rounds: map[string]uint64{}, round: round, callIDs: callIDs}
-	c.server = &Server{invoker: invoker.New(invoker.Config{Router: c, Ledger: c}), journals: &c.journals, connect: func() {}}
+	c.server = &Server{invoker: invoker.New(invoker.Config{Router: c, Ledger: c}), journals: &c.journals, getClusterVersion: getLatestVersion, connect: func() {}}
 	return c
 }
 

@@ -197,7 +197,7 @@ func TestEachCallOfATreeHasOneRequestID(t *testing.T) {
 					m.payloads[depth] = append(m.payloads[depth], fmt.Sprint(random.IntN(2)))
 				}
 			}
-			m.server = &Server{invoker: invoker.New(invoker.Config{Router: m, Ledger: m}), journals: &m.journals, connect: func() {}}
+			m.server = &Server{invoker: invoker.New(invoker.Config{Router: m, Ledger: m}), journals: &m.journals, getClusterVersion: getLatestVersion, connect: func() {}}
 			root := &wire.ReleaseRequest{Run: &wire.RunID{Function: "shop", InvocationId: "order-1"}, ArrivalUnixNs: 1, CallContext: &wire.CallContext{}}
 			for result := m.runRound("", root); result.FunctionError != ""; result = m.runRound("", root) {
 				// The journal of a reordered run can make every retry diverge.

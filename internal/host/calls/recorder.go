@@ -2,9 +2,7 @@ package calls
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"math"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -12,22 +10,19 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/frontend/invoker"
 	"github.com/burst-runtime/burst/internal/frontend/lambdaapi"
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
+	"github.com/burst-runtime/burst/internal/host/calls/receipt"
 	"github.com/burst-runtime/burst/internal/wire"
 )
-
-// ErrorTypeReplayDiverged is the function error of a run that has omitted a recorded output.
-const ErrorTypeReplayDiverged = "Platform.ReplayDiverged"
 
 const (
 	// journalTimeout bounds a read before the handler, and a commit after it.
 	journalTimeout = time.Minute
-	// maxListedCallCount bounds the body of ErrorTypeReplayDiverged.
-	maxListedCallCount = 1000
 	// untilChanged is a delay that only a change of the journal ends.
-	untilChanged time.Duration = math.MaxInt64
+	untilChanged = journal.Forever
 )
 
 // recorder connects the journal.Journal of one run to its shard.
@@ -41,9 +36,35 @@ type recorder struct {
 	appendErr error
 	// loadedCount is above committedCount while the entries are those of an earlier try.
 	loadedCount, committedCount int
+	// openRequests holds the requests of recorded calls until the journal knows of their end.
+	openRequests map[*openRequest]struct{}
+	// finalFailure is that of the loaded journal, or nil.
+	finalFailure *wire.JournalFailure
 	// waitCount numbers the waits of beginJournalWait.
 	waitCount            atomic.Uint64
 	hasWritten, isClosed atomic.Bool
+}
+
+type openRequest struct {
+	call    *journal.Call
+	receipt *receipt.Receipt
+}
+
+func (r *recorder) endRequestLocked(request *openRequest) {
+	if _, isOpen := r.openRequests[request]; isOpen {
+		delete(r.openRequests, request)
+		r.journal.AbandonCall(request.call, time.Now())
+		r.announceChangeLocked()
+	}
+}
+
+// abandonClosedRequestsLocked precedes each output, which can otherwise overtake the closure that has caused it.
+func (r *recorder) abandonClosedRequestsLocked() {
+	for request := range r.openRequests {
+		if request.call.MayHaveTimeout(time.Now()) && request.receipt.IsUnread() {
+			r.endRequestLocked(request)
+		}
+	}
 }
 
 func (r *recorder) readJournal(read func(*journal.Journal)) {
@@ -102,6 +123,9 @@ func (r *recorder) waitForJournal(ctx context.Context, getDelay func(*journal.Jo
 }
 
 func (c *caller) LoadJournal(ctx context.Context) (isReplay bool, err error) {
+	if c.loadedCount > 0 { // after Restart
+		return true, nil
+	}
 	// An earlier try has no journal if it has added no entry, or if its result has expired.
 	ids := []string{c.run.InvocationId}
 	if firstTryID := c.release.CallContext.GetRequestId(); firstTryID != "" {
@@ -119,19 +143,43 @@ func (c *caller) LoadJournal(ctx context.Context) (isReplay bool, err error) {
 		if err != nil {
 			return false, fmt.Errorf("read the journal of invocation %q: %w", id, err)
 		} else if len(stored.Entries) > 0 {
-			if c.journal, c.loadedCount = journal.New(stored.Entries), len(stored.Entries); id == c.run.InvocationId {
+			if c.followJournal(journal.New(stored.Entries)); id == c.run.InvocationId {
 				c.committedCount = c.loadedCount
 			}
-			// New calls keep their payloads while they wait for the recorded ones, which must still find room.
-			c.payloadBytes = semaphore.NewWeighted(max(maxPayloadBytes, int64(c.config.MemoryMb)<<20))
 			return true, nil
 		}
 	}
 	return false, nil
 }
 
+func (c *caller) followJournal(j *journal.Journal) {
+	c.journal, c.loadedCount, c.finalFailure = j, len(j.ListEntries()), j.FindFinalFailure()
+	// New calls keep their payloads while they wait for the recorded ones, which must still find room.
+	c.payloadBytes = semaphore.NewWeighted(max(maxPayloadBytes, int64(c.config.MemoryMb)<<20))
+}
+
+func (c *caller) GetFinalFailure() *wire.JournalFailure { return c.finalFailure }
+
+func (c *caller) Restart() Caller {
+	var next *caller
+	c.updateJournal(func(j *journal.Journal) {
+		c.abandonClosedRequestsLocked()
+		if j.EndRun(time.Now()); j.NeedsRestart() {
+			next = c.newCaller(c.release)
+			next.followJournal(j.Restart())
+			next.committedCount = c.committedCount
+		}
+	})
+	if next == nil {
+		return nil
+	}
+	c.Close()
+	return next
+}
+
 func (c *caller) StartClock(getProgress func() time.Duration, expire func()) {
-	c.getProgress, c.expire, c.journal.StartedAt = getProgress, expire, time.Now()
+	c.getProgress, c.expire = getProgress, expire
+	c.journal.StartedAt, c.journal.MayRecordV8 = time.Now(), c.getClusterVersion() >= clusterversion.V8
 }
 
 // waitForReplay returns once mayProceed, which is true unless the run has yet to repeat outputs. The handler never sees
@@ -140,33 +188,39 @@ func (c *caller) waitForReplay(ctx context.Context, mayProceed func(*journal.Jou
 	return c.waitForJournal(ctx, func(j *journal.Journal) time.Duration {
 		if mayProceed(j) {
 			return 0
-		} else if remainingTime := j.GetReplayTimeout() - c.getProgress(); remainingTime > 0 {
-			return max(remainingTime, minRetryDelay)
+		} else if !j.MustEnd() && j.HasDiverged() {
+			if remainingTime := j.GetReplayTimeout() - c.getProgress(); remainingTime > 0 {
+				return max(remainingTime, minRetryDelay)
+			}
 		}
 		c.expire()
 		return untilChanged
 	})
 }
 
-// recordCall waits while the call is new and the run has yet to repeat other outputs.
-func (c *caller) recordCall(ctx context.Context, request *lambdaapi.NestedCall, hash requestHash, occurrence uint32) (call *journal.Call, err error) {
+// recordCall waits while the call is new and the run has yet to repeat other outputs. endRequestLocked must follow a success.
+func (c *caller) recordCall(ctx context.Context, request *lambdaapi.NestedCall, hash requestHash, occurrence uint32) (opened *openRequest, err error) {
 	draft, err := c.draftCall(ctx, request, hash, occurrence)
 	if err != nil {
 		return nil, err
 	}
 	waitErr := c.waitForReplay(ctx, func(j *journal.Journal) bool {
-		if call, err = j.BeginCall(draft, journal.GetHistory(ctx), time.Now()); call == nil && err == nil {
-			return false
+		c.abandonClosedRequestsLocked()
+		var call *journal.Call
+		if call, err = j.BeginCall(draft, journal.GetHistory(ctx), time.Now()); call == nil {
+			return err != nil
 		}
+		opened = &openRequest{call, receipt.FromContext(ctx)}
+		c.openRequests[opened] = struct{}{}
 		c.announceChangeLocked()
 		return true
 	})
 	if err != nil {
 		return nil, request.RejectCall(err)
-	} else if call == nil { // The handler's own timeout has ended the wait.
+	} else if opened == nil { // The handler's own timeout has ended the wait.
 		c.updateJournal((*journal.Journal).HoldWrites)
 	}
-	return call, waitErr
+	return opened, waitErr
 }
 
 // commitJournal returns once the first entryCount entries have committed. One append is in flight at a time, and
@@ -193,18 +247,20 @@ func (c *caller) beginJournalWait() *wait {
 	return c.stalls.beginWait(c.function+"/journal/"+strconv.FormatUint(c.waitCount.Add(1), 10), c.run.InvocationId, true, 0)
 }
 
-// withholdAnswer stops the run's clock only for a probe, which a handler without any timer can meet.
+// withholdAnswer stops the run's clock, because the same wait may not have counted in the recorded run.
 func (c *caller) withholdAnswer(ctx context.Context, call *journal.Call) error {
-	var probe *wait
+	var endWait func()
 	err := c.waitForJournal(ctx, func(j *journal.Journal) time.Duration {
-		delay := j.GetProbeDelay(call, time.Now())
-		if delay > 0 && probe == nil {
-			probe = c.beginJournalWait()
+		delay := j.WithholdAnswer(call, time.Now())
+		if j.MustEnd() {
+			c.expire()
+		} else if delay > 0 && endWait == nil {
+			endWait = c.stalls.beginWithheldWait()
 		}
-		return max(delay, j.GetAnswerDelay(call, time.Now()))
+		return delay
 	})
-	if probe != nil {
-		probe.settle(nil)
+	if endWait != nil {
+		endWait()
 	}
 	return err
 }
@@ -242,10 +298,18 @@ func (c *caller) startAppend(entryCount int) (appended <-chan struct{}, err erro
 	return r.appended, nil
 }
 
-func (c *caller) BeforeNetworkWrite() error {
+func (c *caller) BeforeNetworkWrite(write journal.Write) error {
 	var entryCount int
-	c.updateJournal(func(j *journal.Journal) { entryCount = j.BeginWrite(time.Now()) })
-	err := c.waitForReplay(c.ctx, (*journal.Journal).MayWrite)
+	hasBegun := false
+	err := c.waitForReplay(c.ctx, func(j *journal.Journal) bool {
+		if c.abandonClosedRequestsLocked(); !j.AdmitWrite(write, time.Now()) {
+			return false
+		} else if !hasBegun {
+			entryCount, hasBegun = j.BeginWrite(write, time.Now()), true
+			c.announceChangeLocked()
+		}
+		return j.MayWrite()
+	})
 	if err != nil {
 		return err
 	}
@@ -260,67 +324,5 @@ func (c *caller) BeforeNetworkWrite() error {
 func (c *caller) EndsWithWrite() bool { return c.checkJournal((*journal.Journal).EndsWithWrite) }
 
 func (c *caller) MayHaveCompensated() bool {
-	return c.checkJournal((*journal.Journal).MayHaveCompensated)
-}
-
-func (c *caller) CheckResult(ctx context.Context, failure *wire.JournalFailure) (divergence *Divergence, err error) {
-	c.updateJournal(func(j *journal.Journal) {
-		if j.HasDiverged() {
-			divergence = describeDivergence(j, failure, c.hasWritten.Load())
-		} else if failure != nil && len(failure.Body) <= wire.SmallPayloadBytes {
-			j.RecordFailure(failure)
-		}
-	})
-	if entryCount := c.countEntries(); entryCount > c.loadedCount {
-		ctx, cancel := context.WithTimeout(ctx, journalTimeout)
-		defer cancel()
-		err = c.commitJournal(ctx, entryCount)
-	}
-	return divergence, err
-}
-
-// Divergence describes a run that has omitted a recorded output.
-type Divergence struct {
-	// Failure replaces the run's result.
-	Failure *wire.JournalFailure
-	Message string
-}
-
-// errorObject is a function error in Lambda's format.
-type errorObject struct {
-	Type    string `json:"errorType"`
-	Message string `json:"errorMessage"`
-	// EarlierError is the body of an earlier run's failure.
-	EarlierError string       `json:"earlier_error,omitempty"`
-	Calls        []listedCall `json:"calls,omitempty"`
-}
-
-type listedCall struct {
-	Function   string `json:"function"`
-	ID         string `json:"id"`
-	IsRepeated bool   `json:"repeated"`
-}
-
-// describeDivergence takes the run's own failure, or nil. An earlier failure no longer describes the invocation if hasWritten is set.
-func describeDivergence(j *journal.Journal, failure *wire.JournalFailure, hasWritten bool) *Divergence {
-	omitted, isWrite := j.GetFirstOmission()
-	omission := fmt.Sprintf("call %s of function %s", invoker.FormatRepeatID(omitted.FirstTryID, omitted.TryIndex), omitted.Function)
-	if isWrite {
-		omission = "a network write that it made when " + omission + " had failed or was unanswered"
-	}
-	calls := j.ListCalls()
-	message := fmt.Sprintf("an earlier run has made %d calls, and this run has not repeated %s; a handler must make the same calls with the same payloads in every run", len(calls), omission)
-	if failure != nil {
-		message += "; this run ended with " + failure.FunctionError + failure.HttpError
-	}
-	earlier := j.GetEarlierFailure()
-	if earlier != nil && !hasWritten {
-		return &Divergence{earlier, message}
-	}
-	object := errorObject{Type: ErrorTypeReplayDiverged, Message: message, EarlierError: string(earlier.GetBody())}
-	for _, call := range calls[:min(len(calls), maxListedCallCount)] {
-		object.Calls = append(object.Calls, listedCall{call.Function, invoker.FormatRepeatID(call.FirstTryID, call.TryIndex), j.IsRepeated(call)})
-	}
-	body, _ := json.Marshal(object) // strings and booleans always encode
-	return &Divergence{&wire.JournalFailure{FunctionError: ErrorTypeReplayDiverged, Body: body}, message}
+	return c.checkJournal(func(j *journal.Journal) bool { return j.MayHaveCompensated(time.Now()) })
 }

@@ -16,9 +16,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+var anyWrite = journal.Write{Destination: "database:5432", ByteCount: 100, SinceInput: time.Hour}
+
+func getLatestVersion() uint32 { return clusterversion.Latest }
 
 type fakeJournals struct {
 	commitTime time.Duration
@@ -78,7 +83,7 @@ func TestRerunDoesNotConfirmWhatAnEarlierRunHasUndone(t *testing.T) {
 		holdID, payID := sendPayload(t, run, "hold", time.Hour), sendPayload(t, run, "pay", time.Hour)
 		require.Empty(t, sendPayload(t, run, "mail", time.Hour))
 		time.AfterFunc(time.Hour, run.Close)
-		require.Error(t, run.BeforeNetworkWrite())
+		require.Error(t, run.BeforeNetworkWrite(anyWrite))
 		var saved errorObject
 		require.NoError(t, json.Unmarshal(finishRun(t, run, nil).Failure.Body, &saved))
 		require.Equal(t, ErrorTypeReplayDiverged, saved.Type)
@@ -120,10 +125,10 @@ func TestWriteAfterAnAbandonedNewCallIsHeld(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
 		require.NotEmpty(t, sendPayload(t, f.startRun(t, 0, nil), "pay at 10:00", time.Hour))
 		run := f.startRun(t, 0, nil)
-		require.NoError(t, run.BeforeNetworkWrite())
+		require.NoError(t, run.BeforeNetworkWrite(anyWrite))
 		require.Empty(t, sendPayload(t, run, "pay at 10:01", time.Second))
 		time.AfterFunc(time.Hour, run.Close)
-		require.Error(t, run.BeforeNetworkWrite())
+		require.Error(t, run.BeforeNetworkWrite(anyWrite))
 	})
 }
 
@@ -133,46 +138,69 @@ func TestWriteIsHeldOnceANewCallHasWaitedForAPlausibleTimeout(t *testing.T) {
 		run := f.startRun(t, 0, nil)
 		go sendPayload(t, run, "pay at 10:01", time.Hour)
 		time.Sleep(400 * time.Millisecond)
-		require.NoError(t, run.BeforeNetworkWrite())
+		require.NoError(t, run.BeforeNetworkWrite(anyWrite))
 		time.Sleep(200 * time.Millisecond)
 		time.AfterFunc(time.Minute, run.Close)
-		require.Error(t, run.BeforeNetworkWrite())
+		require.Error(t, run.BeforeNetworkWrite(anyWrite))
 	})
 }
 
 func TestProbeOfAConcurrentWriteStopsTheClockAndDoesNotDiverge(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
 		first := f.startRun(t, 0, nil)
-		time.AfterFunc(calleeTime/2, func() { assert.NoError(t, first.BeforeNetworkWrite()) })
+		time.AfterFunc(calleeTime/2, func() { assert.NoError(t, first.BeforeNetworkWrite(anyWrite)) })
 		id := sendPayload(t, first, "pay", time.Hour)
 		run := f.startRun(t, 0, nil)
 		require.Equal(t, id, sendPayload(t, run, "pay", time.Hour))
 		require.Greater(t, run.GetLoss().Total, calleeTime/2)
-		require.NoError(t, run.BeforeNetworkWrite())
+		require.NoError(t, run.BeforeNetworkWrite(anyWrite))
 		require.Nil(t, finishRun(t, run, nil))
 	})
 }
 
-// The first run holds a seat, fails to charge over the network, and releases the seat.
-func TestRunAfterACompensationEitherWritesNothingOrReportsItsDivergence(t *testing.T) {
-	for _, isFinal := range []bool{false, true} {
+// compensate holds a seat, fails to charge over the network, and releases the seat.
+func compensate(t *testing.T, run Caller) {
+	sendPayload(t, run, "hold", time.Hour)
+	require.NoError(t, run.BeforeNetworkWrite(anyWrite))
+	require.False(t, run.MayHaveCompensated())
+	sendPayload(t, run, "release", time.Hour)
+	require.True(t, run.MayHaveCompensated())
+}
+
+func TestRunAfterACompensationWithoutAFinalErrorReportsItsDivergence(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		first := f.startRun(t, 0, nil)
+		compensate(t, first)
+		require.Nil(t, finishRun(t, first, &wire.JournalFailure{FunctionError: "PaymentFailed", Body: []byte("status 503")}))
+
+		run := f.startRun(t, 1, nil)
+		require.Nil(t, run.GetFinalFailure())
+		sendPayload(t, run, "hold", time.Hour)
+		require.NoError(t, run.BeforeNetworkWrite(anyWrite))
+		saved := finishRun(t, run, nil).Failure
+		require.Equal(t, ErrorTypeReplayDiverged, saved.FunctionError)
+		require.Contains(t, string(saved.Body), "status 503")
+	})
+}
+
+func TestFinalErrorOfAnySizeIsTheResultOfEveryLaterRun(t *testing.T) {
+	for _, paddingBytes := range []int{0, 2 << 20} {
 		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
 			first := f.startRun(t, 0, nil)
-			sendPayload(t, first, "hold", time.Hour)
-			require.NoError(t, first.BeforeNetworkWrite())
-			require.False(t, first.MayHaveCompensated())
-			sendPayload(t, first, "release", time.Hour)
-			require.True(t, first.MayHaveCompensated())
-			failure := &wire.JournalFailure{FunctionError: "PaymentFailed", Body: []byte("status 503"), IsFinal: isFinal}
-			require.Nil(t, finishRun(t, first, failure))
-
-			run := f.startRun(t, 1, nil)
-			sendPayload(t, run, "hold", time.Hour)
-			time.AfterFunc(time.Hour, run.Close)
-			require.Equal(t, isFinal, run.BeforeNetworkWrite() != nil)
-			saved := finishRun(t, run, nil).Failure
-			require.Equal(t, isFinal, saved == failure)
-			require.Contains(t, string(saved.Body), "status 503")
+			require.Empty(t, sendPayload(t, first, "optional", calleeTime/2))
+			compensate(t, first)
+			body := []byte("status 503" + strings.Repeat("\x00", paddingBytes))
+			require.Nil(t, finishRun(t, first, &wire.JournalFailure{FunctionError: "PaymentFailed", Body: body, IsFinal: true}))
+			// An earlier release has let a later run fill a cache.
+			f.journals.entries["order-1"] = append(f.journals.entries["order-1"], &wire.JournalEntry{Kind: &wire.JournalEntry_Call{Call: &wire.JournalCall{}}})
+			for range 2 {
+				run := f.startRun(t, 1, nil)
+				failure := run.GetFinalFailure()
+				require.Equal(t, "PaymentFailed", failure.GetFunctionError())
+				require.Contains(t, string(failure.Body), "status 503")
+				require.LessOrEqual(t, len(failure.Body), wire.SmallPayloadBytes)
+				require.Nil(t, finishRun(t, run, failure))
+			}
 		})
 	}
 }
@@ -206,7 +234,7 @@ func TestRetryRepeatsAFailedCallUnlessAWriteHasFollowed(t *testing.T) {
 			first := f.startRun(t, 0, nil)
 			failedID := f.invokeFailingCallee(t, first)
 			if hasWritten {
-				require.NoError(t, first.BeforeNetworkWrite())
+				require.NoError(t, first.BeforeNetworkWrite(anyWrite))
 			}
 			require.Equal(t, hasWritten, first.EndsWithWrite())
 			failure := &wire.JournalFailure{FunctionError: "Declined"}
@@ -227,7 +255,7 @@ func TestNothingLeavesBeforeItsEntryHasCommitted(t *testing.T) {
 		run := f.startRun(t, 0, nil)
 		require.Empty(t, sendPayload(t, run, "pay", time.Hour))
 		require.Empty(t, f.listAcceptedIDs())
-		require.Error(t, run.BeforeNetworkWrite())
+		require.Error(t, run.BeforeNetworkWrite(anyWrite))
 		run.Close()
 		_, err := run.CheckResult(t.Context(), nil)
 		require.ErrorIs(t, err, f.journals.appendErr)
@@ -240,7 +268,7 @@ func TestEachCallCostsAtMostOneCommit(t *testing.T) {
 		run := f.startRun(t, 0, nil)
 		for _, payload := range []string{"hold", "pay", "mail"} {
 			sendPayload(t, run, payload, time.Hour)
-			require.NoError(t, run.BeforeNetworkWrite())
+			require.NoError(t, run.BeforeNetworkWrite(anyWrite))
 		}
 		require.Equal(t, 3, f.journals.appendCount)
 		var group sync.WaitGroup

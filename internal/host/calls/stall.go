@@ -2,9 +2,12 @@ package calls
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/frontend/invoker"
+	"github.com/burst-runtime/burst/internal/host/calls/journal"
 	"github.com/burst-runtime/burst/internal/host/runclock"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -26,6 +29,8 @@ type stallMeter struct {
 	account runclock.Calls
 	// waits holds the latest try of each unanswered call.
 	waits map[waitKey]*wait
+	// withheld holds the waits for withheld answers, which every rerun would have too.
+	withheld []*runclock.Wait
 }
 
 // waitKey has the suffix "/state" or "/part" in function for a read of a state or of a part of a result, which needs no admission.
@@ -40,6 +45,8 @@ type wait struct {
 	abandonOnce sync.Once
 
 	account *runclock.Wait
+	// earlierAccounts are those of the call's abandoned tries.
+	earlierAccounts []*runclock.Wait
 	// reportTimer is nil if the wait has no callee, or has ended.
 	reportTimer *time.Timer
 	// hostAddress is where the callee ran at the last report, or empty.
@@ -57,8 +64,10 @@ func (m *stallMeter) beginWait(function, id string, isAsync bool, newCalleeTimeo
 	}
 	startedAt := time.Now()
 	w := &wait{meter: m, key: waitKey{function, id}, isAsync: isAsync, account: m.account.BeginWait(startedAt)}
-	if m.waits[w.key] == nil {
+	if earlier := m.waits[w.key]; earlier == nil {
 		w.account.MarkCalleeNew(newCalleeTimeout)
+	} else {
+		w.earlierAccounts = append(earlier.earlierAccounts, earlier.account) //nolint:gocritic // earlier is replaced
 	}
 	m.waits[w.key] = w
 	if !isAsync {
@@ -81,6 +90,20 @@ func (m *stallMeter) beginPayloadWait() (settleWait func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	account := m.account.BeginDeferredWait(time.Now())
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.account.EndWait(account, time.Now())
+	}
+}
+
+// beginWithheldWait stops the run's clock until the returned function is called.
+func (m *stallMeter) beginWithheldWait() (endWait func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	account := m.account.BeginWait(time.Now())
+	account.MarkWithheld()
+	m.withheld = append(m.withheld, account)
 	return func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -144,6 +167,13 @@ func (c *caller) GetLoss() runclock.CallLoss {
 }
 
 func (c *caller) MeasureFinalLoss() runclock.CallLoss {
+	var superseded []waitKey
+	c.updateJournal(func(j *journal.Journal) {
+		c.abandonClosedRequestsLocked()
+		for _, call := range j.ListSupersededCalls(time.Now()) {
+			superseded = append(superseded, waitKey{call.Function, invoker.FormatRepeatID(call.FirstTryID, call.TryIndex)})
+		}
+	})
 	var group sync.WaitGroup
 	c.stalls.mu.Lock()
 	for _, w := range c.stalls.waits {
@@ -152,7 +182,28 @@ func (c *caller) MeasureFinalLoss() runclock.CallLoss {
 	}
 	c.stalls.mu.Unlock()
 	group.Wait()
-	return c.GetLoss()
+	return c.stalls.forgetCalls(superseded)
+}
+
+// forgetCalls returns the loss that a rerun can avoid. That leaves out the calls with keys, which are no longer awaited either.
+func (m *stallMeter) forgetCalls(keys []waitKey) runclock.CallLoss {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	accounts := slices.Clone(m.withheld)
+	for _, key := range keys {
+		if w := m.waits[key]; w != nil {
+			accounts = append(append(accounts, w.account), w.earlierAccounts...)
+			delete(m.waits, key)
+		}
+	}
+	for _, account := range accounts {
+		m.account.EndWait(account, time.Now())
+	}
+	loss := m.account.GetLoss(time.Now())
+	for _, account := range accounts {
+		loss = loss.Subtract(account)
+	}
+	return loss
 }
 
 // updateProgress asks the callee's shard only while its host is unknown.

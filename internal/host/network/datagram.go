@@ -108,7 +108,7 @@ func hasDatagram(conn *net.UDPConn) (isReady bool) {
 
 func (r *datagramRelay) send(inner *net.UDPConn, client netip.AddrPort, allowed rule, datagram []byte) error {
 	key, forwarder := flowKey{client, allowed.listenAddress}, r.forwarder
-	if err := forwarder.hooks.callBeforeWrite(); err != nil {
+	if err := forwarder.hooks.callBeforeWrite(allowed.destination, max(len(datagram), 1)); err != nil {
 		return err
 	}
 	if isOpen, err := r.writeToFlow(key, nil, datagram); isOpen || err != nil {
@@ -197,7 +197,7 @@ func (r *datagramRelay) relayReplies(inner *net.UDPConn, key flowKey, outer net.
 		byteCount, err := unix.Read(int(fd), buffer[:])
 		if err == nil {
 			_, _ = inner.WriteToUDPAddrPort(buffer[:byteCount], key.client)
-			r.forwarder.hooks.recordInput()
+			r.forwarder.hooks.recordServerInput()
 		}
 		r.reportClosedPort(key, err)
 		return !errors.Is(err, unix.EAGAIN)

@@ -122,7 +122,7 @@ func (f *forwarder) stop() {
 func (f *forwarder) forward(allowed rule, acceptInner func(dialErr error) *net.TCPConn, releaseSlot func()) {
 	epoch, _ := f.pool.getLease()
 	var outer net.Conn
-	_ = f.hooks.callBeforeWrite() // A connection has no effect, and its first write gets the same error.
+	_ = f.hooks.callBeforeWrite(allowed.destination, 0) // A connection has no effect, and its first write gets the same error.
 	err := f.waitForLease(epoch)
 	if err == nil {
 		outer, err = f.dial(f.dialCtx, "tcp", allowed)
@@ -138,7 +138,7 @@ func (f *forwarder) forward(allowed rule, acceptInner func(dialErr error) *net.T
 		outer.Close()
 	default:
 		_ = inner.SetReadBuffer(innerReadBufferBytes) // fails only once it is closed
-		c := f.newConnection(inner, outer.(*net.TCPConn), releaseSlot)
+		c := f.newConnection(inner, outer.(*net.TCPConn), allowed.destination, releaseSlot)
 		defer f.addConnection(c)()
 		c.relay(func() error { return f.waitForLease(epoch) }, func() { f.expandReceiveBuffer(c) })
 	}
@@ -164,11 +164,11 @@ func (f *forwarder) expandReceiveBuffer(c *connection) {
 	})
 }
 
-func (f *forwarder) newConnection(inner, outer *net.TCPConn, releaseSlot func()) *connection {
+func (f *forwarder) newConnection(inner, outer *net.TCPConn, destination string, releaseSlot func()) *connection {
 	return &connection{
 		inner: inner, outer: outer, releaseSlot: releaseSlot, isOrphaned: make(chan struct{}),
-		innerRelay: &relaySocket{TCPConn: inner, onWrite: f.hooks.recordInput},
-		outerRelay: &relaySocket{TCPConn: outer, beforeWrite: f.hooks.callBeforeWrite},
+		innerRelay: &relaySocket{TCPConn: inner, onWrite: f.hooks.recordServerInput},
+		outerRelay: &relaySocket{TCPConn: outer, beforeWrite: func(byteCount int) error { return f.hooks.callBeforeWrite(destination, byteCount) }},
 	}
 }
 
@@ -213,7 +213,7 @@ func copyStream(destination, source *relaySocket, waitToSend func() error) error
 			return errors.Join(errSourceFailed, readErr)
 		}
 		if byteCount > 0 && destination.beforeWrite != nil && !isTLSAlert(buffer[:byteCount]) {
-			if err := destination.beforeWrite(); err != nil {
+			if err := destination.beforeWrite(byteCount); err != nil {
 				return errWriteRefused
 			}
 		}

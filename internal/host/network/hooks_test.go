@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -20,15 +21,20 @@ func TestBeforeWriteDecidesWhetherBytesLeaveTheHost(t *testing.T) {
 	})
 	private := openNetwork(t, openPool(t), server.String())
 
-	private.SetBeforeWrite(func() error { return errors.New("not committed") })
+	private.SetBeforeWrite(func(string, int, time.Duration) error { return errors.New("not committed") })
 	_, err := exchange(t, private, server, "dropped")
 	require.ErrorIs(t, err, unix.ECONNRESET)
 	assert.Empty(t, <-received)
 
-	hookCalls := make(chan struct{}, 3)
-	private.SetBeforeWrite(func() error { hookCalls <- struct{}{}; return nil })
+	hookCalls := make(chan int, 3)
+	private.SetBeforeWrite(func(destination string, byteCount int, _ time.Duration) error {
+		assert.Equal(t, server.String(), destination)
+		hookCalls <- byteCount
+		return nil
+	})
 	reply, err := exchange(t, private, server, "forwarded")
 	require.NoError(t, err)
 	assert.Equal(t, "forwarded", reply)
 	assert.Len(t, hookCalls, 2, "the connection and the request count, and neither the reply nor the end of the stream is a write")
+	assert.Equal(t, []int{0, len("forwarded")}, []int{<-hookCalls, <-hookCalls})
 }

@@ -25,9 +25,9 @@ const minRetryInterval, maxRetryInterval = 20 * time.Millisecond, time.Second
 // relaySocket is a socket that one direction of a relay reads and the other writes. See journal/bugs/egress-reset-as-eof.md.
 type relaySocket struct {
 	*net.TCPConn
-	beforeWrite  func() error // may be nil; copyStream calls it
-	onWrite      func()       // may be nil; copyStream and abort call it before and after they send anything
-	writeTimeout atomic.Int64 // a time.Duration; 0 is no timeout
+	beforeWrite  func(byteCount int) error // may be nil; copyStream calls it
+	onWrite      func()                    // may be nil; copyStream and abort call it before and after they send anything
+	writeTimeout atomic.Int64              // a time.Duration; 0 is no timeout
 
 	writeMu  sync.Mutex // held during a write
 	writeErr error

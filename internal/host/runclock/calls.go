@@ -71,7 +71,14 @@ type Wait struct {
 	hasEnded          bool
 	// minInterval is set by MarkCalleeNew.
 	minInterval time.Duration
+	isWithheld  bool
+	// finalLoss is set by EndWait, and isAbandonedLoss if it is a part of Calls.abandoned.
+	finalLoss       time.Duration
+	isAbandonedLoss bool
 }
+
+// MarkWithheld must directly follow BeginWait. The journal bounds the wait for a withheld answer, so it never counts as blocked.
+func (w *Wait) MarkWithheld() { w.isWithheld = true }
 
 // MarkCalleeNew must directly follow BeginWait. A callee that this wait starts has no earlier progress, so its result is exact
 // without a report, and reports only keep the caller's timeout from being late.
@@ -144,7 +151,7 @@ func (c *Calls) EndWait(w *Wait, now time.Time) {
 	loss, unknown := w.getLoss(now)
 	loss -= unknown
 	c.settled = max(c.settled, w.initialLoss+loss-CallOverhead)
-	if !w.abandonedAt.IsZero() && loss > w.progress+unknown {
+	if w.finalLoss, w.isAbandonedLoss = loss, !w.abandonedAt.IsZero() && !w.isWithheld && loss > w.progress+unknown; w.isAbandonedLoss {
 		c.abandoned += loss
 	}
 }
@@ -169,9 +176,17 @@ func (c *Calls) GetLoss(now time.Time) CallLoss {
 		loss, unknown := w.getLoss(now)
 		loss += w.initialLoss - CallOverhead
 		total, certainTotal, cycleTime = max(total, loss), max(certainTotal, loss-unknown), max(cycleTime, unknown-maxUnknownTime)
-		if w.abandonedAt.IsZero() {
+		if w.abandonedAt.IsZero() && !w.isWithheld {
 			blocked = max(blocked, now.Sub(w.advancedAt))
 		}
 	}
 	return CallLoss{Total: max(total-cycleTime, certainTotal), Unknown: total - certainTotal, Abandoned: c.abandoned, Blocked: c.abandoned + blocked}
+}
+
+// Subtract returns the loss without that of w, which has ended.
+func (l CallLoss) Subtract(w *Wait) CallLoss {
+	if l.Total = max(0, l.Total-w.finalLoss); w.isAbandonedLoss {
+		l.Abandoned, l.Blocked = l.Abandoned-w.finalLoss, l.Blocked-w.finalLoss
+	}
+	return l
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/host/calls"
+	"github.com/burst-runtime/burst/internal/host/calls/journal"
 	"github.com/burst-runtime/burst/internal/host/runclock"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/slots"
@@ -39,6 +40,8 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	sandbox, err := t.waitForCallerSandbox(ctx, r, slot, caller)
 	if err != nil {
 		return handlerResult{}, err
+	} else if caller != nil && caller.GetFinalFailure() != nil {
+		return r.repeatFailure(caller.GetFinalFailure()), nil
 	}
 	restoredAt, initialStall, initialSuspension := time.Now(), sandbox.StallTime(), t.suspension.advance()
 	initialNetworkSetup := sandbox.GetNetworkSetupTime()
@@ -66,11 +69,11 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 			t.observeStage("restored_to_handler", deliveredAt.Sub(restoredAt))
 		},
 	}
-	invocation.BeforeNetworkWrite = func() error {
+	invocation.BeforeNetworkWrite = func(destination string, byteCount int, sinceInput time.Duration) error {
 		if clock.recordWrite(); caller == nil {
 			return nil
 		}
-		return caller.BeforeNetworkWrite()
+		return caller.BeforeNetworkWrite(journal.Write{Destination: destination, ByteCount: byteCount, SinceInput: sinceInput})
 	}
 	// abandonedLoss is from before a timeout, which abandons the open calls too.
 	var abandonedLoss atomic.Int64

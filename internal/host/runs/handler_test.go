@@ -33,7 +33,7 @@ func (r failingRun) getOutcome(t *testing.T) (outcome *wire.CompleteRequest) {
 		request.Version.Config.TimeoutMs = uint32(cmp.Or(r.timeout, time.Hour).Milliseconds())
 		f.release(request)
 		if r.writesBeforeLoss {
-			require.NoError(t, f.invocations[0].BeforeNetworkWrite())
+			require.NoError(t, f.invocations[0].BeforeNetworkWrite("database:5432", 1, 0))
 		}
 		f.update(func() {
 			f.pageStall, f.networkSetup = r.pageStall, r.networkSetup
@@ -47,7 +47,7 @@ func (r failingRun) getOutcome(t *testing.T) (outcome *wire.CompleteRequest) {
 		time.Sleep(r.pause)
 		f.Tick()
 		if r.writesAfterLoss {
-			require.NoError(t, f.invocations[0].BeforeNetworkWrite())
+			require.NoError(t, f.invocations[0].BeforeNetworkWrite("database:5432", 1, 0))
 		}
 		go f.Run(t.Context())
 		finishRuns()
@@ -150,4 +150,30 @@ func TestTimeoutIsProvisionalOnlyIfLostTimeMayHaveCounted(t *testing.T) {
 		run.functionError = runtimeapi.ErrorTypeTimeout
 		require.Equal(t, isSaved, run.isSaved(t), "%+v", run)
 	}
+}
+
+func TestFinalFailureOfAnEarlierRunIsSavedWithoutARun(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		f.caller = &fakeCaller{finalFailure: &wire.JournalFailure{FunctionError: "PaymentFailed", Body: []byte("status 503"), IsFinal: true}}
+		f.release(newRequest("a"))
+		finishRuns()
+		require.Empty(t, f.invocations)
+		require.True(t, f.outcomes[0].IsFinal)
+		require.Equal(t, []string{"PaymentFailed", "status 503"}, []string{f.outcomes[0].Result.FunctionError, string(f.outcomes[0].Result.Body)})
+		require.Zero(t, f.pool.GetCounts().Busy())
+	})
+}
+
+func TestRestartRunsTheHandlerAgainWithinItsAttempt(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		next := &fakeCaller{}
+		f.caller = &fakeCaller{next: next}
+		f.release(newRequest("a"))
+		finishRuns()
+		finishRuns()
+		require.Len(t, f.invocations, 2)
+		require.Same(t, next, f.invocations[1].Calls)
+		require.Len(t, f.outcomes, 1)
+		require.False(t, f.outcomes[0].Result.Reused)
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/host/calls"
+	"github.com/burst-runtime/burst/internal/host/calls/journal"
 	"github.com/burst-runtime/burst/internal/host/runclock"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/urlresponse"
@@ -23,10 +24,15 @@ type fakeCaller struct {
 	openLoss                                 time.Duration
 	maySendRetry, hasCompensated, hasWritten bool
 	unanswered                               []*wire.AwaitedCall
+	finalFailure                             *wire.JournalFailure
+	next                                     calls.Caller
 }
 
+func (c *fakeCaller) Restart() calls.Caller { return c.next }
+
 func (*fakeCaller) LoadJournal(context.Context) (bool, error) { return false, nil }
-func (*fakeCaller) BeforeNetworkWrite() error                 { return nil }
+func (c *fakeCaller) GetFinalFailure() *wire.JournalFailure   { return c.finalFailure }
+func (*fakeCaller) BeforeNetworkWrite(journal.Write) error    { return nil }
 func (*fakeCaller) StartClock(func() time.Duration, func())   {}
 func (c *fakeCaller) MayHaveCompensated() bool                { return c.hasCompensated }
 func (c *fakeCaller) EndsWithWrite() bool                     { return c.hasWritten }

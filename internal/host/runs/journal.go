@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/burst-runtime/burst/internal/host/calls"
+	"github.com/burst-runtime/burst/internal/host/runclock"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/slots"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -15,11 +18,14 @@ import (
 var errJournalUnavailable = errors.New("the run has not started")
 
 // waitForCallerSandbox gives a replay a sandbox without the state of other invocations. caller may be nil.
+// It returns no sandbox after a final failure.
 func (t *Table[S]) waitForCallerSandbox(ctx context.Context, r *run, slot *slots.Claim[S], caller calls.Caller) (sandbox S, err error) {
 	isReplay := false
 	if caller != nil {
 		if isReplay, err = caller.LoadJournal(ctx); err != nil {
 			return sandbox, fmt.Errorf("%w: %w", errJournalUnavailable, err)
+		} else if caller.GetFinalFailure() != nil {
+			return sandbox, nil
 		}
 	}
 	if sandbox, err = t.waitForSandbox(ctx, r, slot); err != nil || !isReplay || !r.isReused {
@@ -28,6 +34,17 @@ func (t *Table[S]) waitForCallerSandbox(ctx context.Context, r *run, slot *slots
 		return sandbox, errEpochEnded
 	}
 	return t.waitForSandbox(ctx, r, slot)
+}
+
+// repeatFailure returns the result of a run whose handler is not called.
+func (r *run) repeatFailure(failure *wire.JournalFailure) handlerResult {
+	clock := &handlerClock{startedAt: time.Now()}
+	clock.finalReport.Store(&runclock.Report{})
+	r.clock.Store(clock)
+	return handlerResult{httpError: failure.HttpError, isFinal: true, Result: runtimeapi.Result{
+		FunctionError: failure.FunctionError, Body: failure.Body, EnteredAt: clock.startedAt,
+		LogTail: []byte("the handler has not run, because the error of an earlier run is final\n"),
+	}}
 }
 
 // closeCaller replaces a result that contradicts the journal. It returns runErr, or another cause of a rerun.

@@ -18,6 +18,7 @@ const (
 	leasePollInterval = 20 * time.Millisecond
 	// restoreTimeout ends a run whose sandbox never starts, so that it moves to another host.
 	restoreTimeout = time.Minute
+	restartNotice  = "the handler runs again, because it may have timed out on an answer that the replay had withheld\n"
 )
 
 // run is an assignment from its release until its outcome has committed.
@@ -67,6 +68,16 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 		}
 		caller = t.config.NewCaller(request)
 		result, err = t.invokeHandler(ctx, r, request, slot, caller, output.Append)
+	}
+	for caller != nil && !result.hasSandboxFailed {
+		next := caller.Restart()
+		if next == nil {
+			break
+		}
+		if caller, result, err = next, (handlerResult{}), errEpochEnded; slot.ReplaceSandbox() {
+			output.Append([]byte(restartNotice))
+			result, err = t.invokeHandler(ctx, r, request, slot, caller, output.Append)
+		}
 	}
 	if caller != nil {
 		err = closeCaller(ctx, caller, &result, err)

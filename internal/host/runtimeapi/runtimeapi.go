@@ -58,7 +58,7 @@ type Invocation struct {
 	// Calls, if set, serves the handler's requests to Lambda's Invoke API.
 	Calls http.Handler
 	// BeforeNetworkWrite, if set, is for network.Network.SetBeforeWrite.
-	BeforeNetworkWrite func() error
+	BeforeNetworkWrite func(destination string, byteCount int, sinceInput time.Duration) error
 
 	// MayReturnEarly lets Invoke return a result while the process goes on working; see Result.BecameIdle.
 	MayReturnEarly bool

@@ -8,8 +8,7 @@
 //   - A new call waits until the run has repeated every recorded output, unless it fills a cache (history.go).
 //   - A run that has not repeated every recorded output has diverged, and its result is not saved.
 //
-// A write beside an open call is tentative: a run that gets the time to repeat it, and does not, shows that it was
-// concurrent work.
+// An output beside an open call is concurrent work or the reaction to a timer, and a probe finds out which (probe.go).
 //
 // Answers after the last output are never recorded, because nothing depends on them. A retry can therefore repeat
 // the calls that failed last.
@@ -29,11 +28,11 @@ const (
 	MaxCallCount = 10_000
 	// maxBodyBytes bounds the sum of the recorded bodies.
 	maxBodyBytes = 1 << 20
+	// maxClosureCount bounds the closures of a call that are told apart.
+	maxClosureCount = 32
 	// minTimeout is the age of an open call below which a write counts as concurrent work, and not as the reaction to a timer.
 	minTimeout = 100 * time.Millisecond
-	// A further write is an output once the call's age has grown by outputAgeFactor, so that concurrent work does not hide that reaction.
-	outputAgeFactor = 3
-	// An answer is withheld for twice the time that the recorded run took for the missing output, plus withholdingMargin.
+	// withholdingMargin is added to the time that the recorded run took for a missing output.
 	withholdingMargin = time.Second
 	// Writes are held once a new call has waited for minCallTimeout, because they may react to the handler's own timer.
 	minCallTimeout = 500 * time.Millisecond
@@ -61,14 +60,36 @@ type Call struct {
 
 	// index and answerIndex are positions in Journal.entries. The latter is math.MaxInt without such an entry.
 	index, answerIndex int
-	// unrepeatedWrites holds the indexes of the call's write entries that this run has yet to repeat.
-	unrepeatedWrites []int
+	// unrepeatedWrites holds the call's write entries that this run has yet to repeat.
+	unrepeatedWrites []recordedWrite
+	// recordedClosureCount is math.MaxInt if an earlier release has recorded that there were closures.
+	recordedClosureCount int
+	recordsClosures      bool
+	// These two are set if an earlier run on this host has shown that no timer on this call caused the recorded writes, or calls.
+	skipsWriteProbes, skipsCallProbe bool
 
 	// The fields below describe this run.
-	startedAt               time.Time
-	isAnswered, isAbandoned bool
+	startedAt, answeredAt time.Time
+	// timedOutAt is the time of the late write, or else of the last closure.
+	timedOutAt time.Time
+	isAnswered bool
+	// requestCount is the number of open requests, and retryCount that of the closures which a request has followed.
+	requestCount, closureCount, retryCount int
 	// outputAge is the age of the call from which the next write is an output.
 	outputAge time.Duration
+	// outputCountAtEnd is Journal.outputCount at the call's answer or last closure.
+	outputCountAtEnd int
+	// isProbed is set once a probe has withheld the answer. The other two are set by an output that may have reacted to that.
+	isProbed, hasLateCall, hasLateWrite bool
+}
+
+func (c *Call) isClosed() bool { return !c.isAnswered && c.requestCount == 0 }
+
+func (c *Call) hasRecordedAnswer() bool { return c.answerIndex != math.MaxInt }
+
+// MayHaveTimeout reports whether the call has been unanswered for long enough to meet a handler's timer.
+func (c *Call) MayHaveTimeout(now time.Time) bool {
+	return !c.isAnswered && now.Sub(c.startedAt) >= minTimeout
 }
 
 // HasFailed reports whether the call has an answer other than a success or an acceptance.
@@ -82,10 +103,12 @@ func (c *Call) HasFailed() bool {
 type Journal struct {
 	// StartedAt is when the run's handler has got its sandbox.
 	StartedAt time.Time
+	// MayRecordV8 allows the entries and fields of cluster version 8.
+	MayRecordV8 bool
 
 	entries []*wire.JournalEntry
-	// pendingAnswers become entries with the next output.
-	pendingAnswers []*wire.JournalEntry
+	// pendingEntries are answers and closures, which are recorded with the next output.
+	pendingEntries []*wire.JournalEntry
 	bodyBytes      int
 	calls          map[callKey]*Call
 	callsByIndex   map[uint32]*Call
@@ -96,32 +119,39 @@ type Journal struct {
 	// overtakenCount is zero until the run departs from the record, for example by an answer before an output that had
 	// preceded it. Then writes wait for the outputs among the first overtakenCount entries.
 	overtakenCount int
-	// holdsWritesAt is zero until a new call has waited.
-	holdsWritesAt time.Time
+	// These two are zero until a new call has waited.
+	newCallAt, holdsWritesAt time.Time
 	// lastCalls holds this run's latest call of each function.
 	lastCalls map[string]*wire.JournalCall
 	// These two describe this run.
 	endsWithWrite, hasWrittenBetweenCalls bool
 	// writeEntryCount is the number of entries up to the last write that this run has added.
 	writeEntryCount int
+	// writeCounts counts this run's writes by their fingerprint.
+	writeCounts map[uint32]uint32
+	lastWriteAt time.Time
+	// outputCount counts this run's calls and writes, and lastCall is its latest call.
+	outputCount int
+	lastCall    *Call
+	// isReordered is set once the run has made calls of one function in another order than the recorded run.
+	isReordered           bool
+	mustEnd, needsRestart bool
 }
 
 // New returns the state of a run that follows entries.
 func New(entries []*wire.JournalEntry) *Journal {
-	j := &Journal{calls: map[callKey]*Call{}, callsByIndex: map[uint32]*Call{}, lastCalls: map[string]*wire.JournalCall{}}
+	j := &Journal{calls: map[callKey]*Call{}, callsByIndex: map[uint32]*Call{}, lastCalls: map[string]*wire.JournalCall{}, writeCounts: map[uint32]uint32{}}
 	for index, entry := range entries {
 		j.addEntry(entry)
 		j.bodyBytes += len(entry.GetAnswer().GetBody()) + len(entry.GetFailure().GetBody())
 		if entry.GetCall() != nil || entry.GetWrite() != nil {
 			j.unrepeated = append(j.unrepeated, index)
 		}
-		if entry.GetWrite() != nil {
-			call := j.callsByIndex[entry.CallIndex]
-			call.unrepeatedWrites = append(call.unrepeatedWrites, index)
+		if call := j.callsByIndex[entry.CallIndex]; entry.GetWrite() != nil {
+			call.addRecordedWrite(index, entry.GetWrite())
+		} else if entry.GetClosure() != nil && call.recordedClosureCount < maxClosureCount {
+			call.recordedClosureCount++
 		}
-	}
-	if j.GetEarlierFailure().GetIsFinal() {
-		j.HoldWrites()
 	}
 	return j
 }
@@ -135,6 +165,7 @@ func (j *Journal) addEntry(entry *wire.JournalEntry) {
 		call = &Call{
 			Function: recorded.Function, FirstTryID: recorded.FirstTryId, TryIndex: int(recorded.TryIndex),
 			SuccessCount: j.CountSuccesses(recorded.RequestHash, recorded.Occurrence), index: index, answerIndex: math.MaxInt,
+			recordsClosures: recorded.RecordsClosures,
 		}
 		j.calls[callKey{string(recorded.RequestHash), recorded.Occurrence}], j.callsByIndex[uint32(index)] = call, call
 	case *wire.JournalEntry_Answer:
@@ -145,10 +176,10 @@ func (j *Journal) addEntry(entry *wire.JournalEntry) {
 }
 
 func (j *Journal) addOutput(entry *wire.JournalEntry, now time.Time) {
-	for _, answer := range j.pendingAnswers {
-		j.addEntry(answer)
+	for _, pending := range j.pendingEntries {
+		j.addEntry(pending)
 	}
-	j.pendingAnswers, entry.ElapsedMs = nil, uint32(now.Sub(j.StartedAt).Milliseconds())
+	j.pendingEntries, entry.ElapsedMs = nil, uint32(now.Sub(j.StartedAt).Milliseconds())
 	if oldest := slices.IndexFunc(j.unsettled, func(call *Call) bool { return !call.isAnswered }); oldest >= 0 {
 		entry.WaitMs = uint32(now.Sub(j.unsettled[oldest].startedAt).Milliseconds())
 	}
@@ -156,7 +187,7 @@ func (j *Journal) addOutput(entry *wire.JournalEntry, now time.Time) {
 }
 
 func (j *Journal) markRepeated(index int) {
-	if position, isFound := slices.BinarySearch(j.unrepeated, index); isFound {
+	if position, isFound := slices.BinarySearch(j.unrepeated, index); isFound && !j.mustEnd {
 		j.unrepeated = slices.Delete(j.unrepeated, position, position+1)
 	}
 }
@@ -184,26 +215,38 @@ func (j *Journal) CountSuccesses(requestHash []byte, occurrence uint32) int {
 // BeginCall returns the recorded call with the hash and occurrence of draft, or records draft. The call may be
 // submitted once all entries have committed. It is nil, without an error, while it must wait for other outputs.
 //
-// history, which may be nil, belongs to the run's sandbox.
+// history, which may be nil, belongs to the run's sandbox. RecordAnswer or AbandonCall must follow each returned call.
 func (j *Journal) BeginCall(draft *wire.JournalCall, history *History, now time.Time) (call *Call, err error) {
-	if call = j.FindCall(draft.RequestHash, draft.Occurrence); call == nil {
+	if j.mustEnd {
+		return nil, nil
+	} else if call = j.FindCall(draft.RequestHash, draft.Occurrence); call == nil {
 		if len(j.calls) >= MaxCallCount {
 			return nil, ErrFull
+		} else if !j.admitNewCall(now) {
+			return nil, nil
 		} else if j.HasDiverged() && !j.isCacheFill(draft) {
 			j.scheduleWriteHold(draft, now)
 			return nil, nil
 		}
 		j.addHistory(history)
+		draft.RecordsClosures = j.MayRecordV8
 		j.addOutput(&wire.JournalEntry{Kind: &wire.JournalEntry_Call{Call: draft}}, now)
 		call = j.FindCall(draft.RequestHash, draft.Occurrence)
+	} else if call.startedAt.IsZero() && !j.admitRecordedCall(now) {
+		return nil, nil
 	}
 	if call.startedAt.IsZero() {
 		call.startedAt, call.outputAge, j.unsettled = now, minTimeout, append(j.unsettled, call)
 		j.markRepeated(call.index)
+		j.detectReordering(call)
+		j.outputCount, j.lastCall = j.outputCount+1, call
 		history.addCall(draft, j.lastCalls[draft.Function])
 		j.hasWrittenBetweenCalls = j.hasWrittenBetweenCalls || j.endsWithWrite && len(j.lastCalls) > 0
 		j.lastCalls[draft.Function], j.endsWithWrite = draft, false
+	} else if call.isClosed() {
+		call.outputAge = minTimeout
 	}
+	call.requestCount, call.retryCount = call.requestCount+1, call.closureCount
 	return call, nil
 }
 
@@ -211,11 +254,23 @@ func (j *Journal) BeginCall(draft *wire.JournalCall, history *History, now time.
 func (j *Journal) scheduleWriteHold(draft *wire.JournalCall, now time.Time) {
 	holdsWritesAt := now.Add(minCallTimeout)
 	if !j.hasUnrepeatedCall(draft.Function) {
-		holdsWritesAt = holdsWritesAt.Add(withholdingMargin + time.Duration(j.entries[j.unrepeated[len(j.unrepeated)-1]].ElapsedMs)*time.Millisecond)
+		holdsWritesAt = holdsWritesAt.Add(withholdingMargin + toDuration(j.entries[j.unrepeated[len(j.unrepeated)-1]].ElapsedMs))
+	}
+	if j.newCallAt.IsZero() {
+		j.newCallAt = now
 	}
 	if j.holdsWritesAt.IsZero() || holdsWritesAt.Before(j.holdsWritesAt) {
 		j.holdsWritesAt = holdsWritesAt
 	}
+}
+
+// mayReactToNewCall reports whether write may follow a timer on a new call, which has waited for a recorded one that is overdue.
+func (j *Journal) mayReactToNewCall(write Write, now time.Time) bool {
+	if j.newCallAt.IsZero() || !j.HasDiverged() || !j.interruptsRequest(write, now) || now.Sub(j.newCallAt) < minCallTimeout {
+		return false
+	}
+	last := j.entries[j.unrepeated[len(j.unrepeated)-1]]
+	return last.GetCall() != nil && now.Sub(j.StartedAt) > toDuration(last.ElapsedMs)+maxTimerJitter
 }
 
 func (j *Journal) hasUnrepeatedCall(function string) bool {
@@ -223,45 +278,27 @@ func (j *Journal) hasUnrepeatedCall(function string) bool {
 }
 
 // AbandonCall notes that the handler has closed a request of call.
-func (j *Journal) AbandonCall(call *Call) {
-	if !call.isAnswered && !call.isAbandoned {
-		call.isAbandoned, call.outputAge = true, 0
+func (j *Journal) AbandonCall(call *Call, now time.Time) {
+	if call.requestCount--; call.isAnswered {
+		return
 	}
-}
-
-// findAwaitedOutput returns the last unrepeated output that was recorded while call was unanswered, and is not tentative.
-func (j *Journal) findAwaitedOutput(call *Call) (index int, isFound bool) {
-	position, _ := slices.BinarySearch(j.unrepeated, call.answerIndex)
-	for _, index = range slices.Backward(j.unrepeated[:position]) {
-		if !j.isTentative(index) {
-			return index, index > call.index && !call.isAnswered
+	if call.outputCountAtEnd = j.outputCount; !call.hasLateWrite {
+		call.timedOutAt = now
+	}
+	if call.closureCount < maxClosureCount {
+		if call.closureCount++; j.MayRecordV8 && call.recordsClosures && call.closureCount > call.recordedClosureCount {
+			j.pendingEntries = append(j.pendingEntries, &wire.JournalEntry{Kind: &wire.JournalEntry_Closure{Closure: &wire.Empty{}}, CallIndex: uint32(call.index)})
 		}
 	}
-	return 0, false
-}
-
-func (j *Journal) isTentative(index int) bool { return j.entries[index].GetWrite().GetIsCallOpen() }
-
-// GetProbeDelay returns how long the answer of call is withheld to find out whether a timer has caused its tentative
-// writes. Such a timer is no longer than the age that the recorded run had then.
-func (j *Journal) GetProbeDelay(call *Call, now time.Time) (delay time.Duration) {
-	for _, index := range call.unrepeatedWrites {
-		if j.isTentative(index) {
-			delay = max(delay, time.Duration(j.entries[index].ElapsedMs)*time.Millisecond+withholdingMargin-now.Sub(call.startedAt))
-		}
+	if !call.isClosed() { // The retry has overtaken the end of this request.
+		call.retryCount = call.closureCount
+		return
 	}
-	return delay
-}
-
-// GetAnswerDelay returns how long the answer of call is withheld, unless further outputs are repeated. An earlier run may
-// have made those because its timer expired, and this one then does the same. But a pool of workers that starts
-// its calls in another order needs an answer first, so the delay is bounded, and passes once in a run.
-func (j *Journal) GetAnswerDelay(call *Call, now time.Time) time.Duration {
-	index, isFound := j.findAwaitedOutput(call)
-	if !isFound || j.overtakenCount > 0 {
-		return 0
+	call.outputAge = 0
+	// The recorded run has ended here too, and no answer will end the tentative writes.
+	if !call.hasRecordedAnswer() && !call.hasLateWrite && call.closureCount == call.recordedClosureCount {
+		j.markWritesRepeated(call, func(write recordedWrite) bool { return write.IsCallOpen || j.hasMadeWrite(write.JournalWrite) })
 	}
-	return max(0, 2*time.Duration(j.entries[index].WaitMs)*time.Millisecond+withholdingMargin-now.Sub(call.startedAt))
 }
 
 // SkipTry makes call go on to the try after tryIndex, which may be submitted once all entries have committed.
@@ -271,86 +308,25 @@ func (j *Journal) SkipTry(call *Call, tryIndex int) {
 	}
 }
 
-// RecordAnswer must follow both delays, and precede the first byte that the handler gets. It takes over answer.
-func (j *Journal) RecordAnswer(call *Call, answer *wire.JournalAnswer) {
+// RecordAnswer must follow WithholdAnswer, and precede the first byte that the handler gets. It takes over answer.
+func (j *Journal) RecordAnswer(call *Call, answer *wire.JournalAnswer, now time.Time) {
 	if call.isAnswered {
 		return
 	}
-	call.unrepeatedWrites = slices.DeleteFunc(call.unrepeatedWrites, func(index int) bool {
-		if j.isTentative(index) {
-			j.markRepeated(index)
-		}
-		return j.isTentative(index)
-	})
-	if index, isFound := j.findAwaitedOutput(call); isFound {
+	j.markWritesRepeated(call, call.isTentative)
+	if index, isFound := j.findAwaitedOutput(call); isFound && call.wasGivenUp() {
 		j.overtakenCount = max(j.overtakenCount, index+1)
 	}
+	call.answeredAt, call.outputCountAtEnd = now, j.outputCount
 	// A success whose body was omitted runs again once its result has expired, and can then fail.
 	if call.Answer == nil || call.Answer.FunctionError != answer.FunctionError {
 		if j.bodyBytes+len(answer.Body) > maxBodyBytes {
 			answer.Body, answer.IsBodyOmitted = nil, true
 		}
 		call.Answer, j.bodyBytes = answer, j.bodyBytes+len(answer.Body)
-		j.pendingAnswers = append(j.pendingAnswers, &wire.JournalEntry{Kind: &wire.JournalEntry_Answer{Answer: answer}, CallIndex: uint32(call.index)})
+		j.pendingEntries = append(j.pendingEntries, &wire.JournalEntry{Kind: &wire.JournalEntry_Answer{Answer: answer}, CallIndex: uint32(call.index)})
 	}
 	if call.isAnswered, call.outputAge = true, 0; !call.HasFailed() {
 		j.unsettled = slices.DeleteFunc(j.unsettled, func(other *Call) bool { return other == call })
 	}
-}
-
-// BeginWrite notes a network write. It may leave once MayWrite is true and the first entryCount entries have committed.
-func (j *Journal) BeginWrite(now time.Time) (entryCount int) {
-	if j.endsWithWrite = true; !j.holdsWritesAt.IsZero() && !now.Before(j.holdsWritesAt) {
-		j.HoldWrites()
-	}
-	for _, call := range j.unsettled {
-		age := now.Sub(call.startedAt)
-		if !j.repeatWrite(call, age) {
-			if age < call.outputAge {
-				continue
-			}
-			write := &wire.JournalWrite{HasCallFailed: call.isAnswered, CallAgeMs: uint32(age.Milliseconds()), IsCallOpen: !call.isAnswered && !call.isAbandoned}
-			j.addOutput(&wire.JournalEntry{Kind: &wire.JournalEntry_Write{Write: write}, CallIndex: uint32(call.index)}, now)
-			j.writeEntryCount = len(j.entries)
-		}
-		call.outputAge = max(outputAgeFactor*age, minTimeout)
-	}
-	j.unsettled = slices.DeleteFunc(j.unsettled, func(call *Call) bool { return call.isAnswered })
-	return j.writeEntryCount
-}
-
-// repeatWrite compares the ages, because a timer expires at a similar one in every run.
-func (j *Journal) repeatWrite(call *Call, age time.Duration) (isRepeated bool) {
-	position := slices.IndexFunc(call.unrepeatedWrites, func(index int) bool {
-		recorded := j.entries[index].GetWrite()
-		return recorded.HasCallFailed == call.isAnswered && (call.isAnswered || 2*age >= time.Duration(recorded.CallAgeMs)*time.Millisecond)
-	})
-	if position < 0 {
-		return false
-	}
-	// After the handler has closed its request, no answer ends the call's tentative writes.
-	end := position + 1
-	for call.isAbandoned && end < len(call.unrepeatedWrites) && j.isTentative(call.unrepeatedWrites[end-1]) {
-		end++
-	}
-	for _, index := range call.unrepeatedWrites[position:end] {
-		j.markRepeated(index)
-	}
-	call.unrepeatedWrites = slices.Delete(call.unrepeatedWrites, position, end)
-	return true
-}
-
-// MayWrite is false while a write could act on an answer that an earlier run had given up on.
-func (j *Journal) MayWrite() bool { return !j.HasDiverged() || j.unrepeated[0] >= j.overtakenCount }
-
-// HoldWrites makes the run's writes wait until it has repeated every output.
-func (j *Journal) HoldWrites() { j.overtakenCount = len(j.entries) }
-
-// EndsWithWrite reports whether this run has written to the network, and made no call since.
-func (j *Journal) EndsWithWrite() bool { return j.endsWithWrite }
-
-// MayHaveCompensated reports whether this run has made a call, a write, and then only calls that succeeded. If it fails
-// then, a network request has probably failed, and the last calls have undone the first. Another run would repeat that request.
-func (j *Journal) MayHaveCompensated() bool {
-	return j.hasWrittenBetweenCalls && !j.endsWithWrite && len(j.unsettled) == 0
 }

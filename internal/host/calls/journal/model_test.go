@@ -3,10 +3,12 @@ package journal
 import (
 	"flag"
 	"fmt"
+	"iter"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/wire"
@@ -154,23 +156,39 @@ var modelHandlers = []modelHandler{
 	{"open timeout, answer before a release by egress", wrong, buildCheckout(withOpenTimeout(byCall), withCleanup(byEgress), byCall)},
 }
 
+const shortKillTime = 30 * tick
+
 type outcomeCounts [wrong + 1]int
 
-func countOutcomes(handler modelHandler, variant rules) (counts outcomeCounts) {
+func countOutcomes(handle func(*run) bool, maxKillTime time.Duration, variant rules) (counts outcomeCounts) {
 	for seed := range *seedCount {
-		counts[executeInvocation(handler.handle, variant, seed)]++
+		counts[executeInvocation(handle, maxKillTime, variant, seed)]++
 	}
 	return counts
 }
 
+// runHandlers yields every handler with its outcomes.
+func runHandlers(variant rules) iter.Seq2[modelHandler, outcomeCounts] {
+	return func(yield func(modelHandler, outcomeCounts) bool) {
+		for index, handler := range slices.Concat(modelHandlers, timedHandlers) {
+			maxKillTime := shortKillTime
+			if index >= len(modelHandlers) {
+				maxKillTime = timedKillTime
+			}
+			if !yield(handler, countOutcomes(handler.handle, maxKillTime, variant)) {
+				return
+			}
+		}
+	}
+}
+
 func TestNoResultContradictsARecordedCall(t *testing.T) {
 	t.Parallel()
-	for _, handler := range modelHandlers {
-		counts := countOutcomes(handler, rules{})
+	for handler, counts := range runHandlers(rules{}) {
 		t.Logf("%s: confirmed, failed, diverged and wrong: %v", handler.name, counts)
-		require.Positive(t, counts[confirmed], handler.name)
+		assert.Positive(t, counts[confirmed], handler.name)
 		for worse := handler.expectation + 1; worse <= wrong; worse++ {
-			require.Zero(t, counts[worse], "%s: %v", handler.name, counts)
+			assert.Zero(t, counts[worse], "%s: %v", handler.name, counts)
 		}
 	}
 }
@@ -182,9 +200,9 @@ func isOtherCallee(j *Journal, draft *wire.JournalCall) bool {
 func TestEveryOtherRuleIsWrongOrDivergesMore(t *testing.T) {
 	t.Parallel()
 	sumOutcomes := func(t *testing.T, variant rules) (sums outcomeCounts) {
-		for _, handler := range modelHandlers {
+		for handler, counts := range runHandlers(variant) {
 			if handler.expectation != wrong {
-				for index, count := range countOutcomes(handler, variant) {
+				for index, count := range counts {
 					sums[index] += count
 				}
 			}
@@ -216,6 +234,8 @@ func TestEveryOtherRuleIsWrongOrDivergesMore(t *testing.T) {
 		"writes are no outputs":           {ignoresWrites: true},
 		"early writes are outputs":        {recordsEarlyWrites: true},
 		"tentative writes are not probed": {hasNoProbe: true},
+		"writes have no fingerprint":      {hasNoFingerprints: true},
+		"a reaction to a probe passes":    {admitsEveryOutput: true},
 		"writes are never held":           {holdsNoWrite: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -223,5 +243,15 @@ func TestEveryOtherRuleIsWrongOrDivergesMore(t *testing.T) {
 			counts := sumOutcomes(t, variant)
 			require.True(t, counts[wrong] > 0 || counts[diverged] > production[diverged])
 		})
+	}
+}
+
+// Until an upgrade is finalized, journals have neither closures nor fingerprints.
+func TestEntriesOfThePreviousVersionGiveNoNewWrongResult(t *testing.T) {
+	t.Parallel()
+	for _, handler := range modelHandlers {
+		if handler.expectation != wrong {
+			require.Zero(t, countOutcomes(handler.handle, shortKillTime, rules{isBeforeV8: true})[wrong], handler.name)
+		}
 	}
 }

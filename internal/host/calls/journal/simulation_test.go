@@ -25,17 +25,18 @@ const (
 type rules struct {
 	// admitsCall lets a new call pass during a replay.
 	admitsCall func(j *Journal, draft *wire.JournalCall) bool
-	// isWithheld replaces Journal.GetAnswerDelay.
+	// isWithheld replaces Journal.WithholdAnswer, apart from its probes for writes.
 	isWithheld                                                  func(j *Journal, call *Call) bool
 	hasNoJournal, hasNoHistory, skipsCachedCalls                bool
 	ignoresWrites, recordsEarlyWrites, holdsNoWrite, hasNoProbe bool
+	hasNoFingerprints, admitsEveryOutput, isBeforeV8            bool
 }
 
 type sandbox struct {
 	history History
 	// hasCache and counter are the handler's global variables.
-	hasCache bool
-	counter  int
+	hasCache, hasConnection bool
+	counter                 int
 }
 
 // invocation is one try of a call.
@@ -63,8 +64,10 @@ type world struct {
 	failingOperation string
 	paymentTime      time.Duration
 	round            int
-	entries          []*wire.JournalEntry
-	invocations      map[string]*invocation
+	// runCount includes the current run.
+	runCount    int
+	entries     []*wire.JournalEntry
+	invocations map[string]*invocation
 	// effects holds the operation of each idempotency key.
 	effects map[string]string
 }
@@ -108,10 +111,12 @@ func (w *world) advanceTime() {
 	}
 }
 
-// startOperation takes a request of the form "FUNCTION OPERATION ARGUMENTS".
+// startOperation takes a request of the form "FUNCTION OPERATION ARGUMENTS". A last argument such as "takes=2s" fixes its duration.
 func (w *world) startOperation(request, key string) *invocation {
 	operation, result, duration := strings.Fields(request)[1], &invocation{round: w.round}, tick*time.Duration(1+w.random.IntN(3))
-	if operation == "charge" {
+	if text, hasDuration := strings.CutPrefix(request[strings.LastIndexByte(request, ' ')+1:], "takes="); hasDuration {
+		duration, _ = time.ParseDuration(text)
+	} else if operation == "charge" {
 		duration, w.paymentTime = max(duration, w.paymentTime), 0
 	}
 	w.startThread(nil, func() {
@@ -130,6 +135,8 @@ type run struct {
 	*world
 	*sandbox
 	journal *Journal
+	// inputAt is the time of the last reply from the network.
+	inputAt time.Time
 }
 
 // commit can be cut short by a kill, before or after the entries are stored.
@@ -170,12 +177,17 @@ func (r *run) callWithTimeout(request string, timeout time.Duration) (hasSucceed
 		return false
 	}
 	isDeliverable := func() bool {
-		if !r.hasNoProbe && r.journal.GetProbeDelay(call, r.now) > 0 {
-			return false
+		if r.hasNoProbe {
+			call.skipsWriteProbes = true
+		} else if r.admitsEveryOutput {
+			defer func() { call.isProbed = false }()
 		} else if r.isWithheld != nil {
-			return !r.isWithheld(r.journal, call)
+			call.isProbed = true
+			return !r.isWithheld(r.journal, call) && !slices.ContainsFunc(r.journal.listProbes(call), func(p probe) bool {
+				return p.write != nil && r.now.Sub(call.startedAt) < p.getEndAge()
+			})
 		}
-		return r.journal.GetAnswerDelay(call, r.now) == 0
+		return r.journal.WithholdAnswer(call, r.now) == 0
 	}
 	for {
 		try := &invocation{round: r.round, isDone: true, hasFailed: call.HasFailed()}
@@ -187,7 +199,7 @@ func (r *run) callWithTimeout(request string, timeout time.Duration) (hasSucceed
 		}
 		switch answer := (&wire.JournalAnswer{Status: int32(wire.InvocationStatus_INVOCATION_STATUS_COMPLETED)}); {
 		case !waitInTime(func() bool { return try.isDone && isDeliverable() }):
-			r.journal.AbandonCall(call)
+			r.journal.AbandonCall(call, r.now)
 			return false
 		case try.hasFailed && try.round != r.round:
 			r.journal.SkipTry(call, call.TryIndex)
@@ -195,31 +207,62 @@ func (r *run) callWithTimeout(request string, timeout time.Duration) (hasSucceed
 			if try.hasFailed {
 				answer.FunctionError = "Error"
 			}
-			r.journal.RecordAnswer(call, answer)
+			r.journal.RecordAnswer(call, answer, r.now)
 			return !try.hasFailed
 		}
 	}
 }
 
+// callWithRetries repeats its request after each timeout and a random backoff, as an SDK does.
+func (r *run) callWithRetries(request string, timeout time.Duration, tryCount int) (hasSucceeded bool) {
+	for ; tryCount > 0 && !hasSucceeded; tryCount-- {
+		if hasSucceeded = r.callWithTimeout(request, timeout); !hasSucceeded && tryCount > 1 {
+			r.sleep(tick * time.Duration(r.random.IntN(20)))
+		}
+	}
+	return hasSucceeded
+}
+
+// query sends statement to a database. A sandbox connects once, so a rerun writes more than a warm first run.
+func (r *run) query(statement string, latency time.Duration) {
+	if !r.hasConnection {
+		r.hasConnection = true
+		r.write("")
+		r.write("handshake")
+	}
+	r.write(statement)
+	r.sleep(latency)
+	r.inputAt = r.now.Add(time.Nanosecond) // after the write of the same tick
+}
+
 // sendBytes is a network write that needs no reply.
-func (r *run) sendBytes() {
+func (r *run) sendBytes() { r.write("bytes") }
+
+// write takes no text for a connection attempt.
+func (r *run) write(text string) {
 	if r.ignoresWrites {
 		return
 	}
+	write := Write{ByteCount: len(text), SinceInput: r.now.Sub(r.inputAt)}
+	if r.hasNoFingerprints {
+		defer clear(r.journal.writeCounts)
+	}
+	r.waitUntil(func() bool { return r.journal.AdmitWrite(write, r.now) })
 	now := r.now
 	if r.recordsEarlyWrites {
 		now = now.Add(minTimeout)
 	}
-	entryCount := r.journal.BeginWrite(now)
+	entryCount := r.journal.BeginWrite(write, now)
 	r.waitUntil(func() bool { return r.holdsNoWrite || r.journal.MayWrite() })
 	r.commit(entryCount)
 }
 
 // sendRequest performs an operation by egress.
 func (r *run) sendRequest(request string) (hasSucceeded bool) {
-	r.sendBytes()
+	r.write(request)
 	result := r.startOperation(request, request)
 	r.waitUntil(func() bool { return result.isDone })
+	r.inputAt = r.now
 	return !result.hasFailed
 }
 
@@ -252,8 +295,13 @@ func (w *world) executeRun(handler func(*run) bool, box *sandbox, killTime time.
 	if w.hasNoJournal {
 		w.entries = nil
 	}
-	r := &run{world: w, sandbox: box, journal: New(w.entries)}
-	if r.journal.StartedAt = w.now; w.skipsCachedCalls {
+	return w.followJournal(New(w.entries), handler, box, killTime)
+}
+
+func (w *world) followJournal(j *Journal, handler func(*run) bool, box *sandbox, killTime time.Duration) outcome {
+	w.runCount++
+	r := &run{world: w, sandbox: box, journal: j}
+	if j.StartedAt, j.MayRecordV8 = w.now, !w.isBeforeV8; w.skipsCachedCalls {
 		r.journal.unrepeated = slices.DeleteFunc(r.journal.unrepeated, func(index int) bool {
 			call := w.entries[index].GetCall()
 			return call != nil && slices.Contains(w.entries[0].GetHistory().GetRequestHashes(), shortenHash(call))
@@ -261,9 +309,11 @@ func (w *world) executeRun(handler func(*run) bool, box *sandbox, killTime time.
 	}
 	result, startedAt := killed, w.now
 	w.startThread(r, func() { result = map[bool]outcome{true: confirmed, false: failed}[handler(r)] })
-	for result == killed && w.now.Sub(startedAt) < min(killTime, runTimeout) {
+	for result == killed && w.now.Sub(startedAt) < min(killTime, runTimeout) && !j.MustEnd() {
 		w.advanceTime()
 	}
+	isKilled := result == killed && killTime < runTimeout && !j.MustEnd()
+	j.EndRun(w.now)
 	for _, current := range w.threads {
 		if current.run == r {
 			current.stop()
@@ -273,8 +323,10 @@ func (w *world) executeRun(handler func(*run) bool, box *sandbox, killTime time.
 		w.advanceTime()
 	}
 	switch {
-	case result == killed && killTime < runTimeout:
+	case isKilled:
 		return killed
+	case j.NeedsRestart():
+		return w.followJournal(j.Restart(), handler, new(sandbox), killTime)
 	case r.journal.HasDiverged():
 		return diverged
 	case result == confirmed:
@@ -285,7 +337,7 @@ func (w *world) executeRun(handler func(*run) bool, box *sandbox, killTime time.
 }
 
 // executeInvocation draws a sandbox, a failure, a payment time, up to two kills and up to two retries from seed.
-func executeInvocation(handler func(*run) bool, variant rules, seed uint64) outcome {
+func executeInvocation(handler func(*run) bool, maxKillTime time.Duration, variant rules, seed uint64) outcome {
 	scenario := rand.New(rand.NewPCG(seed, 0))
 	newWorld := func(order string) *world {
 		return &world{
@@ -301,7 +353,7 @@ func executeInvocation(handler func(*run) bool, variant rules, seed uint64) outc
 	w, retryCount := newWorld("order"), 2*scenario.IntN(2)
 	var killTimes []time.Duration
 	for range 1 + scenario.IntN(2) {
-		killTimes = append(killTimes, time.Duration(1+scenario.IntN(30))*tick)
+		killTimes = append(killTimes, time.Duration(1+scenario.IntN(int(maxKillTime/tick)))*tick)
 	}
 	result := killed
 	for runCount := 0; result != confirmed && w.round <= retryCount; runCount, box = runCount+1, new(sandbox) {

@@ -1,0 +1,57 @@
+# Replay without causing timeouts
+
+**Problem.** An independent tester (a model) gave handlers their own timers, SDK retries and a database whose latency differs between runs. Reruns then [released paid seats](bugs/probe-releases-a-paid-seat.md),
+[diverged after an optional call](bugs/rerun-diverges-after-a-timed-out-call.md) or [a slow query](bugs/rerun-diverges-on-query-latency.md), and [never ended](bugs/rerun-suspended-in-its-probe.md).
+[The journal](call-journal.md) matched writes by their age and withheld answers for recorded times. Its model had no handler with both a timer and concurrent work.
+
+**The ambiguity.** A write beside an open call is concurrent work, or a release after `Promise.race`. The host sees opaque bytes. If the rerun gets the answer at once, it confirms a released seat.
+If it waits to see whether a timer expires, it can expire one that never had. Time cannot be removed from this, because timers are what is being detected. The aim was that time decides only between a right result and an error.
+
+## Design
+
+1. **Closures are entries.** A write after a closure is matched by its position, and only the first one is recorded. A closure that the rerun's SDK follows with a retry was not final, so its writes are tentative.
+2. **A write has a fingerprint:** its destination, its length, and its count among such writes. Once the rerun has made it, the probe ends at the recorded age, which no timer of the recorded run was below.
+3. **A recorded call beside an open call is probed like a write.** After a silent probe, writes are no longer held. They still are after a call that was given up on.
+4. **A reaction to a probe has no effect.** An unrecorded closure, or a late write that nothing explains, holds all outputs. If the probe has by then ruled out a timer, the host restarts the handler in a new sandbox without that probe. Otherwise the run diverges.
+5. **A withheld answer stops the clock,** is never a blocked call, and makes no error provisional.
+
+The restart is in the host's memory, uses no attempt, and needs no entry. Until `burst finalize`, hosts write neither closures nor fingerprints, and such calls keep the old matching, with rules 4 and 5 as far as they apply.
+
+## Options
+
+`go test ./internal/host/calls/journal -v -seeds 2000`, simulated: 51 handlers, 31 of them new, and 102,000 invocations. 4,154 divergences are those of the earlier handlers, most of which are nondeterministic on purpose.
+
+| Rule | Diverged | Wrong |
+| --- | --- | --- |
+| The previous rules | 7,969 | 2,030 |
+| **Chosen** | **4,969** | **0** |
+| Without rule 2 | 5,404 | 364 |
+| Without rule 4 | 4,982 | 1,251 |
+| No probe for writes | 4,563 | 2,341 |
+| An answer waits for the calls before it without a bound, and rule 4 covers only writes | 4,985 | 238 |
+
+The 22 new handlers whose payment is always in time confirm every order. The two undos that no host can see are unchanged, at 487 and 82 of 2,000.
+
+Not built:
+
+- **Match every write by its position.** A cold rerun has more writes than a warm first run, for its connections and handshakes. The count is reached before the timer, and the release is skipped.
+- **End the probe as soon as the fingerprint is seen.** A cold handshake has the same one as that of a release over a second connection. Waiting for the recorded age costs little and catches this.
+- **Deliver every answer at its recorded age.** It does not reproduce a timer over several steps whose database is now faster, and a rerun would take as long as the first run's queues.
+
+## Wrong guesses
+
+- The first version called every late write with another fingerprint a reaction. Handlers without any timer then diverged in 48 to 70 of 2,000, because a cold sandbox starts its branch late. While a timer is not ruled out, such a write now
+  counts only if it interrupts a request: the run's last write has had no reply for 250 ms, so another thread has made it.
+- The first restart skipped all probes of the call. With a metrics write beside a timer that did expire, the restarted run skipped the release call too, and sent the mail: 745 wrong of 2,000. It now skips only the kind that was pending.
+- A recorded call was allowed to end a probe after an unrecorded closure. It can be the release that another timer had caused, so it now waits.
+- The first two were found by reading, after the model had passed. Each has a handler in the model now.
+
+## Costs and limits
+
+- **Two timers.** One over several steps has expired in the first run, and a shorter SDK timeout ends the probe for it. The rerun used to repeat the failure, and now saves `Platform.ReplayDiverged`, in 406 of 2,000.
+  The same run could be one whose timer had never expired, so this is the price of rule 4.
+- **A new call with a timer** waits for a slow branch to repeat its recorded call. If another thread writes meanwhile, the run diverges: 3 of 2,000, where 99 were wrong.
+- **Open: a timer that leaves its call open, after long earlier steps, beside a write that only the first run made.** The release interrupts nothing and comes within the recorded run's age, exactly like the first write of a cold branch.
+  395 of 2,000 are wrong, as before. Holding such writes makes handlers without a timer diverge, and restarting skips a release whose length has changed. `TestProbeForAWriteOfAWarmSandboxCausesNoRelease` is an expected failure.
+- A release beyond 0.5 s after the recorded run's age passes only if its first write has the recorded fingerprint. The previous rules allowed 1 s for any write.
+- Each output polls the sockets of the calls that have been open for 100 ms, so that it cannot overtake a closure.
