@@ -26,6 +26,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/clock"
 )
 
 const (
@@ -148,26 +149,44 @@ func (c *Client) send(ctx context.Context, method, endpoint, path string, header
 	return response, err
 }
 
-// sendIdempotent tries each endpoint at most once, until one responds with anything but a temporary
-// failure. Every request but a GET is an administrative change.
-func (c *Client) sendIdempotent(ctx context.Context, method, path string, body []byte) (response *http.Response, err error) {
-	send := c.send
+// sendIdempotent tries each endpoint until one responds with anything but a temporary failure. Every request but a GET is an
+// administrative change. An endpoint may be a load balancer, so after a lost response a change is repeated for networkRetryWindow,
+// and any other request once.
+func (c *Client) sendIdempotent(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
+	send, tries := c.send, &change{issuer: c, sender: c}
 	isDiskLoss := method == http.MethodPost && strings.HasPrefix(path, "/v1/nodes/") && strings.HasSuffix(path, diskLostSuffix)
 	if method != http.MethodGet && path != acceptLossPath && path != finalizePath && !isDiskLoss && !isInvocationPath(path) && path != api.JoinTokensPath {
-		send = (&change{issuer: c, sender: c}).send
+		send = tries.send
 	}
 	nextEndpoint := c.newRotation()
-	for range c.endpoints {
-		if response != nil {
-			response.Body.Close()
+	var firstLossTime time.Time
+	for tryCount := 1; ; tryCount++ {
+		response, err := send(ctx, method, nextEndpoint(), path, nil, bytes.NewReader(body))
+		if err == nil && isTemporaryStatus(response.StatusCode) {
+			err = decodeResponse(response, nil)
+		} else if !isTemporaryError(err) {
+			return response, err
 		}
-		response, err = send(ctx, method, nextEndpoint(), path, nil, bytes.NewReader(body))
-		isTemporary := isTemporaryError(err) || err == nil && isTemporaryStatus(response.StatusCode)
-		if !isTemporary || ctx.Err() != nil {
-			break
+		if firstLossTime.IsZero() && isResponseLost(err) {
+			firstLossTime = time.Now()
 		}
+		repeatsLoss := !firstLossTime.IsZero() && (tryCount == 1 || tries.id != 0 && time.Since(firstLossTime) < networkRetryWindow)
+		if tryCount < len(c.endpoints) && ctx.Err() == nil || repeatsLoss && clock.Sleep(ctx, networkRetryDelay) {
+			continue
+		}
+		if tries.id != 0 {
+			err = fmt.Errorf("%w; change %d may have taken effect, so check before you make it again", err, tries.id)
+		}
+		return nil, err
 	}
-	return response, err
+}
+
+// isResponseLost reports whether a temporary error is anything but a gateway's own answer or a failure to connect.
+func isResponseLost(err error) bool {
+	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem {
+		return problem.Status != http.StatusServiceUnavailable
+	}
+	return !isConnectError(err)
 }
 
 func isNetworkError(err error) bool {

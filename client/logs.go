@@ -22,9 +22,7 @@ func (c *Client) FollowLogs(ctx context.Context, function string, receive func(a
 			notice = "following again; the lines since the connection ended are missing"
 		} else if err == nil {
 			err = readProblem(response)
-			if response.Body.Close(); !isFirst && isTemporaryStatus(response.StatusCode) {
-				continue
-			}
+			response.Body.Close()
 		} else if !isFirst {
 			continue
 		}

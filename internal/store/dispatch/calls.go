@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"crypto/sha256"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/urlresponse"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -41,6 +43,13 @@ func (c *call) buildReplies(state *wire.InvocationState) *wire.LedgerReplies {
 		// The result was saved before large bodies were stored in parts.
 		state = proto.CloneOf(state)
 		state.Result.Body = nil
+	}
+	if state.Result != nil && strings.HasPrefix(c.Key.InvocationID, urlresponse.IDPrefix) {
+		// The gateway answers a URL's request with the CORS settings of the current version, whichever version has run.
+		if generation := c.leader.ledger.GetVersion(c.Key.Function).GetGeneration(); generation != state.Generation {
+			state = proto.CloneOf(state)
+			state.Generation = generation
+		}
 	}
 	return &wire.LedgerReplies{Replies: []*wire.LedgerReply{{CallId: c.message.Id, State: state}}}
 }
