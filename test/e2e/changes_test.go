@@ -27,8 +27,10 @@ type lossyTransport struct {
 	failureCount int
 	// isDelivered loses the responses to those tries, and not the requests.
 	isDelivered bool
-	request     *http.Request
-	body        []byte
+	// answersUnavailable fails them with 503, after which a client gives up sooner than after a dropped connection.
+	answersUnavailable bool
+	request            *http.Request
+	body               []byte
 }
 
 func (l *lossyTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -47,6 +49,9 @@ func (l *lossyTransport) RoundTrip(request *http.Request) (*http.Response, error
 		if response, err := http.DefaultTransport.RoundTrip(l.copyRequest(request.Context(), bytes.NewReader(body))); err == nil {
 			response.Body.Close()
 		}
+	}
+	if l.answersUnavailable {
+		return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody, Request: request}, nil
 	}
 	return nil, errors.New("the test has dropped the connection")
 }
@@ -116,7 +121,7 @@ func TestDelayedAndRepeatedChangesDoNotUndoLaterOnes(t *testing.T) {
 		{"delete", func(gateways *client.Client) error { return gateways.DeleteFunction(ctx, "echo") }, deploy},
 	} {
 		for outcome, transport := range map[string]*lossyTransport{
-			"abandoned": {failureCount: 10}, "request lost": {failureCount: 1}, "response lost": {failureCount: 1, isDelivered: true},
+			"abandoned": {failureCount: 10, answersUnavailable: true}, "request lost": {failureCount: 1}, "response lost": {failureCount: 1, isDelivered: true},
 		} {
 			t.Run(test.name+"/"+outcome, func(t *testing.T) {
 				err := test.earlier(c.newLossyClient(t, transport))
