@@ -33,7 +33,7 @@ func TestJavaHandlers(t *testing.T) {
 	classes, directory := t.TempDir(), t.TempDir()
 	jarPath := filepath.Join(directory, "lib/shop.jar")
 	require.NoError(t, os.Mkdir(filepath.Dir(jarPath), 0o755))
-	runCommand(t, exec.CommandContext(t.Context(), "javac", "-d", classes, "testdata/java/Context.java", "testdata/java/Handlers.java"))
+	runCommand(t, exec.CommandContext(t.Context(), "javac", "-d", classes, "testdata/java/Context.java", "testdata/java/RequestHandler.java", "testdata/java/Handlers.java"))
 	runCommand(t, exec.CommandContext(t.Context(), "jar", "--create", "--file", jarPath, "-C", classes, "."))
 	runCommand(t, c.newCommand(t, "runtime", "add", "java17", "--from-machine"))
 
@@ -42,10 +42,10 @@ func TestJavaHandlers(t *testing.T) {
 	version := c.deploy(t, deployment)
 	assert.Equal(t, []string{"java17", api.SnapshotFull}, []string{version.Config.Runtime, version.SnapshotMode})
 	const seats = `"seats":{"friday":[{"row":"é\u0001\"","number":7,"tier":"FLOOR"}]},"extra":[1,2.5,9007199254740993,null,{"a":true}],"time":"2030-01-02T03:04:05Z"`
-	c.requireDistinctAnswers(t, version, `{`+seats+`, "TotalCents": 100, "note": "n", "unknown": []}`, `{"order":{`+seats+`,"totalCents":107,"note":"n"},"hasTime":true,"token":"`)
+	c.requireDistinctAnswers(t, version, `{`+seats+`, "totalCents": 100, "TotalCents": 1, "note": "n", "unknown": []}`, `{"order":{`+seats+`,"totalCents":107},"hasTime":true,"token":"`)
 
 	for event, expectedType := range map[string]string{
-		"{}": "java.lang.IllegalStateException", `{"totalCents": 1.5}`: "Runtime.UnmarshalError", `{"seats": []}`: "Runtime.UnmarshalError", `{"a": 1,}`: "Runtime.UnmarshalError",
+		"{}": "java.lang.IllegalStateException", `{"totalCents": "x"}`: "Runtime.UnmarshalError", `{"seats": [1, 2]}`: "Runtime.UnmarshalError", `{"a": 1,}`: "Runtime.UnmarshalError",
 	} {
 		assert.Equal(t, expectedType, c.invoke(t, "checkout", "", event).FunctionError, event)
 	}

@@ -22,7 +22,7 @@ public final class Bootstrap {
       ClassLoader loader = createLoader(new File(System.getenv("LAMBDA_TASK_ROOT")));
       Thread.currentThread().setContextClassLoader(loader);
       handler = new Handler(loader, System.getenv("_HANDLER"));
-      Json.format(Binder.toJson(Json.parse("{\"key\":[1,\"a\"]}"))); // Every copy would load these classes.
+      Json.format(Results.toJson(Binder.fromJson(Json.parse("{\"key\":[1,\"a\"]}"), Object.class, Map.of()))); // Every copy would load these classes.
     } catch (Throwable error) {
       client.post("/init/error", reportError(error));
       Runtime.getRuntime().halt(1);

@@ -1,7 +1,5 @@
 package burst;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.lang.reflect.Type;
@@ -38,7 +36,7 @@ final class Context {
         case "getMemoryLimitInMB":
           return Integer.parseInt(System.getenv("AWS_LAMBDA_FUNCTION_MEMORY_SIZE"));
         case "getLogger":
-          return createProxy(method.getReturnType(), Context::log);
+          return createProxy(method.getReturnType(), Logger::log);
         case "getClientContext":
           String encoded = event.getHeader("Lambda-Runtime-Client-Context");
           return encoded == null ? null : createView(method.getReturnType(), Json.parse(encoded));
@@ -46,12 +44,6 @@ final class Context {
           return null;
       }
     });
-  }
-
-  private static Object log(Method method, Object[] arguments) {
-    String message = arguments[0] instanceof byte[] ? new String((byte[]) arguments[0], UTF_8) : String.valueOf(arguments[0]);
-    System.out.print(message.endsWith("\n") ? message : message + "\n");
-    return null;
   }
 
   /** Answers the getters of ClientContext and Client from the members of a JSON object. */
@@ -67,7 +59,7 @@ final class Context {
     });
   }
 
-  private static Object createProxy(Class<?> type, BiFunction<Method, Object[], Object> implementation) {
+  static Object createProxy(Class<?> type, BiFunction<Method, Object[], Object> implementation) {
     return Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (proxy, method, arguments) -> {
       if (method.getDeclaringClass() != Object.class) {
         return implementation.apply(method, arguments);

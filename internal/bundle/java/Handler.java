@@ -11,34 +11,33 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Map;
 
 /** The method that CLASS or CLASS::METHOD names, with the instance on which it is called. */
 final class Handler {
   private static final String TRACE_PROPERTY = "com.amazonaws.xray.traceHeader";
+  private static final String CUSTOM_SERIALIZER_RESOURCE = "META-INF/services/com.amazonaws.services.lambda.runtime.CustomPojoSerializer";
 
   private final Method method;
   private final Object instance;
   private final Type[] parameterTypes;
   private final Map<Type, Type> typeArguments;
+  /** The declared class of the result or of its elements. Null if the method takes a stream, because Lambda then ignores its result. */
+  private final Class<?> resultType;
 
   Handler(ClassLoader loader, String name) throws Exception {
     String[] parts = name.split("::", 2);
-    String methodName = parts.length == 2 ? parts[1] : "handleRequest";
+    Logger.install(loader);
     Class<?> type = Class.forName(parts[0], true, loader);
-    // Lambda prefers the overload with the most parameters, and then one that takes the context.
-    method = Arrays.stream(type.getMethods())
-        .filter(candidate -> candidate.getName().equals(methodName))
-        .max(Comparator.comparing((Method candidate) -> !candidate.isBridge())
-            .thenComparing(Method::getParameterCount)
-            .thenComparing(candidate -> Arrays.stream(candidate.getParameterTypes()).anyMatch(Context::isContextType))
-            .thenComparing(Method::toString))
-        .orElseThrow(() -> new PlatformError("Runtime.HandlerNotFound", "class " + parts[0] + " has no public method " + methodName, null));
+    method = parts.length == 2 ? HandlerMethods.selectOverload(type, parts[1]) : HandlerMethods.findInterfaceMethod(type);
     method.trySetAccessible();
     parameterTypes = method.getGenericParameterTypes();
     typeArguments = Binder.collectTypeArguments(type, Map.of());
+    boolean takesStream = parameterTypes.length > 0 && (parameterTypes[0] == InputStream.class || parameterTypes[0] == OutputStream.class);
+    resultType = takesStream ? null : Binder.getElementClass(method.getGenericReturnType(), typeArguments);
+    if (!takesStream) {
+      checkMapping(loader);
+    }
     instance = Modifier.isStatic(method.getModifiers()) ? null : type.getConstructor().newInstance();
     for (Class<?> parameter : method.getParameterTypes()) {
       if (Context.isContextType(parameter)) {
@@ -47,8 +46,24 @@ final class Handler {
     }
   }
 
+  /** Fails the deploy of a handler whose events or results Lambda would convert differently, or not at all. */
+  private void checkMapping(ClassLoader loader) throws PlatformError {
+    boolean takesEvent = parameterTypes.length > 0 && !Context.isContextType(parameterTypes[0]);
+    Class<?> eventType = takesEvent ? Binder.getRawType(parameterTypes[0], typeArguments) : Object.class;
+    if (loader.getResource(CUSTOM_SERIALIZER_RESOURCE) != null) {
+      throw new PlatformError("Runtime.UnsupportedHandler", "a CustomPojoSerializer is not supported; call it in a RequestStreamHandler, or remove " + CUSTOM_SERIALIZER_RESOURCE, null);
+    } else if (AwsEvents.isUnsupportedEvent(eventType)) {
+      throw new PlatformError("Runtime.UnsupportedHandler", "an event of " + eventType + " is not supported; take a Map, a class of your own or an InputStream", null);
+    } else if (AwsEvents.isUnsupportedResult(resultType)) {
+      throw new PlatformError("Runtime.UnsupportedHandler", "a result of " + resultType + " is not supported; return a Map or a class of your own", null);
+    } else if (!Beans.isPlatformClass(eventType) && !Scalars.isScalar(eventType)) {
+      Beans.listMutators(eventType); // fails for conflicting setters
+    }
+  }
+
   /** Returns the encoded result for one event. */
   byte[] invoke(Client.Reply event) throws Exception {
+    Logger.setRequestId(event.getHeader("Lambda-Runtime-Aws-Request-Id"));
     String traceId = event.getHeader("Lambda-Runtime-Trace-Id");
     if (traceId == null) {
       System.clearProperty(TRACE_PROPERTY);
@@ -71,7 +86,7 @@ final class Handler {
     }
     Object result = method.invoke(instance, arguments);
     try {
-      return output != null ? output.toByteArray() : Json.format(Binder.toJson(result));
+      return output != null ? output.toByteArray() : Json.format(resultType == null ? null : Results.toJson(result, resultType));
     } catch (Exception | StackOverflowError error) {
       throw new PlatformError("Runtime.MarshalError", "Unable to marshal response", error);
     }
@@ -80,7 +95,7 @@ final class Handler {
   private Object decodeEvent(byte[] body, Type type) throws PlatformError {
     try {
       String text = body.length == 0 ? "{}" : UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString();
-      return Binder.fromJson(Json.parse(text), type, typeArguments);
+      return Binder.fromJson(Json.parse(text.startsWith("\uFEFF") ? text.substring(1) : text), type, typeArguments);
     } catch (Exception | StackOverflowError error) {
       throw new PlatformError("Runtime.UnmarshalError", "Unable to unmarshal input", error);
     }

@@ -2,7 +2,6 @@ package burst;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +22,7 @@ final class Json {
     this.text = text;
   }
 
-  /** Returns each number as a BigDecimal. */
+  /** Returns each number as a Numeral. */
   static Object parse(String text) {
     Json parser = new Json(text);
     Object value = parser.parseValue();
@@ -65,7 +64,7 @@ final class Json {
       throw createError("a value");
     }
     index = number.end();
-    return new BigDecimal(number.group());
+    return new Numeral(number.group());
   }
 
   private String parseString() {
@@ -108,6 +107,20 @@ final class Json {
 
   private IllegalArgumentException createError(String expected) {
     return new IllegalArgumentException("expected " + expected + " at index " + index + " of the JSON text");
+  }
+
+  /** A number as it was written, which decides its type if the handler declares none. */
+  static final class Numeral {
+    private final String text;
+
+    private Numeral(String text) {
+      this.text = text;
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
   }
 
   static byte[] format(Object value) {

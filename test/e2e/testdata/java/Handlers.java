@@ -1,6 +1,7 @@
 package shop;
 
 import com.amazonaws.services.lambda.runtime.Context;
+import com.amazonaws.services.lambda.runtime.RequestHandler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -11,10 +12,6 @@ import java.util.UUID;
 
 /** A handler with typed events, and one with streams. */
 public class Handlers {
-  public interface RequestHandler<I, O> {
-    O handleRequest(I input, Context context);
-  }
-
   /** Its method has only type variables, which a subclass binds. */
   public abstract static class Base<I, O> implements RequestHandler<I, O> {
     @Override
