@@ -833,6 +833,9 @@ type CellSummary struct {
 	IsSilent bool `protobuf:"varint,31,opt,name=is_silent,json=isSilent,proto3" json:"is_silent,omitempty"`
 	// The distinct CPU feature sets of the hosts.
 	CpuFeatures []uint64 `protobuf:"fixed64,9,rep,packed,name=cpu_features,json=cpuFeatures,proto3" json:"cpu_features,omitempty"`
+	// The slots and the distinct CPU feature sets of the draining hosts, which the fields above leave out. Only accepted calls may use them.
+	DrainingSlots       uint32   `protobuf:"varint,32,opt,name=draining_slots,json=drainingSlots,proto3" json:"draining_slots,omitempty"`
+	DrainingCpuFeatures []uint64 `protobuf:"fixed64,33,rep,packed,name=draining_cpu_features,json=drainingCpuFeatures,proto3" json:"draining_cpu_features,omitempty"`
 	// Changes since the previous summary of this stream, by the first eight bytes of the manifest hash.
 	Warmth map[uint64]Warmth `protobuf:"bytes,10,rep,name=warmth,proto3" json:"warmth,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=burst.v1.Warmth"`
 	// The numbers of sandboxes that have changed since the previous summary of this stream, by function.
@@ -927,6 +930,20 @@ func (x *CellSummary) GetCpuFeatures() []uint64 {
 	return nil
 }
 
+func (x *CellSummary) GetDrainingSlots() uint32 {
+	if x != nil {
+		return x.DrainingSlots
+	}
+	return 0
+}
+
+func (x *CellSummary) GetDrainingCpuFeatures() []uint64 {
+	if x != nil {
+		return x.DrainingCpuFeatures
+	}
+	return nil
+}
+
 func (x *CellSummary) GetWarmth() map[uint64]Warmth {
 	if x != nil {
 		return x.Warmth
@@ -1005,8 +1022,10 @@ type HostReport struct {
 	SettledCreditIds []uint64          `protobuf:"fixed64,4,rep,packed,name=settled_credit_ids,json=settledCreditIds,proto3" json:"settled_credit_ids,omitempty"`
 	PrefetchResults  []*PrefetchResult `protobuf:"bytes,5,rep,name=prefetch_results,json=prefetchResults,proto3" json:"prefetch_results,omitempty"`
 	MemoryEstimates  []*MemoryEstimate `protobuf:"bytes,6,rep,name=memory_estimates,json=memoryEstimates,proto3" json:"memory_estimates,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Asks the active scheduler for its whole plan, because another scheduler may have changed the host's.
+	NeedsPlan     bool `protobuf:"varint,7,opt,name=needs_plan,json=needsPlan,proto3" json:"needs_plan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostReport) Reset() {
@@ -1079,6 +1098,13 @@ func (x *HostReport) GetMemoryEstimates() []*MemoryEstimate {
 		return x.MemoryEstimates
 	}
 	return nil
+}
+
+func (x *HostReport) GetNeedsPlan() bool {
+	if x != nil {
+		return x.NeedsPlan
+	}
+	return false
 }
 
 // Reservation starts the restore for a credit.
@@ -1547,8 +1573,10 @@ func (x *ReadinessRequest) GetVersion() *Version {
 }
 
 type Readiness struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hosts         []*HostReadiness       `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hosts []*HostReadiness       `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// One for each cell for which the scheduler is active.
+	Cells         []*CellReadiness `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1590,6 +1618,76 @@ func (x *Readiness) GetHosts() []*HostReadiness {
 	return nil
 }
 
+func (x *Readiness) GetCells() []*CellReadiness {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+type CellReadiness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hosts of the cell, by name.
+	HostNames []string `protobuf:"bytes,1,rep,name=host_names,json=hostNames,proto3" json:"host_names,omitempty"`
+	// Further arrivals that the function's share admits on those hosts, which may be fewer than they have room for.
+	AdmittedCount uint32 `protobuf:"varint,2,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
+	// The function's runs in progress.
+	BusyCount     uint32 `protobuf:"varint,3,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellReadiness) Reset() {
+	*x = CellReadiness{}
+	mi := &file_scheduler_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellReadiness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellReadiness) ProtoMessage() {}
+
+func (x *CellReadiness) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellReadiness.ProtoReflect.Descriptor instead.
+func (*CellReadiness) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CellReadiness) GetHostNames() []string {
+	if x != nil {
+		return x.HostNames
+	}
+	return nil
+}
+
+func (x *CellReadiness) GetAdmittedCount() uint32 {
+	if x != nil {
+		return x.AdmittedCount
+	}
+	return 0
+}
+
+func (x *CellReadiness) GetBusyCount() uint32 {
+	if x != nil {
+		return x.BusyCount
+	}
+	return 0
+}
+
 type HostReadiness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1603,7 +1701,7 @@ type HostReadiness struct {
 
 func (x *HostReadiness) Reset() {
 	*x = HostReadiness{}
-	mi := &file_scheduler_proto_msgTypes[19]
+	mi := &file_scheduler_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1713,7 @@ func (x *HostReadiness) String() string {
 func (*HostReadiness) ProtoMessage() {}
 
 func (x *HostReadiness) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[19]
+	mi := &file_scheduler_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1726,7 @@ func (x *HostReadiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostReadiness.ProtoReflect.Descriptor instead.
 func (*HostReadiness) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{19}
+	return file_scheduler_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HostReadiness) GetName() string {
@@ -1662,7 +1760,7 @@ type FleetStatusRequest struct {
 
 func (x *FleetStatusRequest) Reset() {
 	*x = FleetStatusRequest{}
-	mi := &file_scheduler_proto_msgTypes[20]
+	mi := &file_scheduler_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1772,7 @@ func (x *FleetStatusRequest) String() string {
 func (*FleetStatusRequest) ProtoMessage() {}
 
 func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[20]
+	mi := &file_scheduler_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1785,7 @@ func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatusRequest.ProtoReflect.Descriptor instead.
 func (*FleetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{20}
+	return file_scheduler_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FleetStatusRequest) GetVersion() *Version {
@@ -1730,7 +1828,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_scheduler_proto_msgTypes[21]
+	mi := &file_scheduler_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1840,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[21]
+	mi := &file_scheduler_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1853,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{21}
+	return file_scheduler_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HostStatus) GetName() string {
@@ -1890,7 +1988,7 @@ type FleetStatus struct {
 
 func (x *FleetStatus) Reset() {
 	*x = FleetStatus{}
-	mi := &file_scheduler_proto_msgTypes[22]
+	mi := &file_scheduler_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2000,7 @@ func (x *FleetStatus) String() string {
 func (*FleetStatus) ProtoMessage() {}
 
 func (x *FleetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[22]
+	mi := &file_scheduler_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2013,7 @@ func (x *FleetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatus.ProtoReflect.Descriptor instead.
 func (*FleetStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{22}
+	return file_scheduler_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FleetStatus) GetHosts() []*HostStatus {
@@ -1998,7 +2096,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\areturns\x18\x02 \x03(\v2\x16.burst.v1.CreditReturnR\areturns\"r\n" +
 	"\fPlacerUpdate\x12-\n" +
 	"\x06grants\x18\x01 \x03(\v2\x15.burst.v1.CreditGrantR\x06grants\x123\n" +
-	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"\x97\x04\n" +
+	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"\xf2\x04\n" +
 	"\vCellSummary\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1d\n" +
 	"\n" +
@@ -2010,7 +2108,9 @@ const file_scheduler_proto_rawDesc = "" +
 	"startCount\x12$\n" +
 	"\x0eis_nearly_full\x18\x06 \x01(\bR\fisNearlyFull\x12\x1b\n" +
 	"\tis_silent\x18\x1f \x01(\bR\bisSilent\x12!\n" +
-	"\fcpu_features\x18\t \x03(\x06R\vcpuFeatures\x129\n" +
+	"\fcpu_features\x18\t \x03(\x06R\vcpuFeatures\x12%\n" +
+	"\x0edraining_slots\x18  \x01(\rR\rdrainingSlots\x122\n" +
+	"\x15draining_cpu_features\x18! \x03(\x06R\x13drainingCpuFeatures\x129\n" +
 	"\x06warmth\x18\n" +
 	" \x03(\v2!.burst.v1.CellSummary.WarmthEntryR\x06warmth\x12O\n" +
 	"\x0esandbox_counts\x18\x1e \x03(\v2(.burst.v1.CellSummary.SandboxCountsEntryR\rsandboxCounts\x1aK\n" +
@@ -2022,7 +2122,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"B\n" +
 	"\x0eMemoryEstimate\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xcb\x02\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xea\x02\n" +
 	"\n" +
 	"HostReport\x12(\n" +
 	"\x06member\x18\x01 \x01(\v2\x10.burst.v1.MemberR\x06member\x12&\n" +
@@ -2030,7 +2130,9 @@ const file_scheduler_proto_rawDesc = "" +
 	"\bversions\x18\x03 \x03(\v2\x17.burst.v1.VersionReportR\bversions\x12,\n" +
 	"\x12settled_credit_ids\x18\x04 \x03(\x06R\x10settledCreditIds\x12C\n" +
 	"\x10prefetch_results\x18\x05 \x03(\v2\x18.burst.v1.PrefetchResultR\x0fprefetchResults\x12C\n" +
-	"\x10memory_estimates\x18\x06 \x03(\v2\x18.burst.v1.MemoryEstimateR\x0fmemoryEstimates\"\xdc\x01\n" +
+	"\x10memory_estimates\x18\x06 \x03(\v2\x18.burst.v1.MemoryEstimateR\x0fmemoryEstimates\x12\x1d\n" +
+	"\n" +
+	"needs_plan\x18\a \x01(\bR\tneedsPlan\"\xdc\x01\n" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x14\n" +
@@ -2066,9 +2168,16 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0ePreseedRequest\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\"?\n" +
 	"\x10ReadinessRequest\x12+\n" +
-	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\":\n" +
+	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\"i\n" +
 	"\tReadiness\x12-\n" +
-	"\x05hosts\x18\x01 \x03(\v2\x17.burst.v1.HostReadinessR\x05hosts\"q\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x17.burst.v1.HostReadinessR\x05hosts\x12-\n" +
+	"\x05cells\x18\x02 \x03(\v2\x17.burst.v1.CellReadinessR\x05cells\"t\n" +
+	"\rCellReadiness\x12\x1d\n" +
+	"\n" +
+	"host_names\x18\x01 \x03(\tR\thostNames\x12%\n" +
+	"\x0eadmitted_count\x18\x02 \x01(\rR\radmittedCount\x12\x1d\n" +
+	"\n" +
+	"busy_count\x18\x03 \x01(\rR\tbusyCount\"q\n" +
 	"\rHostReadiness\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12'\n" +
@@ -2137,7 +2246,7 @@ func file_scheduler_proto_rawDescGZIP() []byte {
 }
 
 var file_scheduler_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_scheduler_proto_goTypes = []any{
 	(Priority)(0),               // 0: burst.v1.Priority
 	(RestoreRole)(0),            // 1: burst.v1.RestoreRole
@@ -2161,68 +2270,70 @@ var file_scheduler_proto_goTypes = []any{
 	(*PreseedRequest)(nil),      // 19: burst.v1.PreseedRequest
 	(*ReadinessRequest)(nil),    // 20: burst.v1.ReadinessRequest
 	(*Readiness)(nil),           // 21: burst.v1.Readiness
-	(*HostReadiness)(nil),       // 22: burst.v1.HostReadiness
-	(*FleetStatusRequest)(nil),  // 23: burst.v1.FleetStatusRequest
-	(*HostStatus)(nil),          // 24: burst.v1.HostStatus
-	(*FleetStatus)(nil),         // 25: burst.v1.FleetStatus
-	nil,                         // 26: burst.v1.CellSummary.WarmthEntry
-	nil,                         // 27: burst.v1.CellSummary.SandboxCountsEntry
-	(*Version)(nil),             // 28: burst.v1.Version
-	(*BacklogPosition)(nil),     // 29: burst.v1.BacklogPosition
-	(*Member)(nil),              // 30: burst.v1.Member
-	(*HostLoad)(nil),            // 31: burst.v1.HostLoad
-	(*VersionReport)(nil),       // 32: burst.v1.VersionReport
-	(*PrefetchResult)(nil),      // 33: burst.v1.PrefetchResult
-	(*PlanEntry)(nil),           // 34: burst.v1.PlanEntry
-	(*Prefetch)(nil),            // 35: burst.v1.Prefetch
-	(*Empty)(nil),               // 36: burst.v1.Empty
+	(*CellReadiness)(nil),       // 22: burst.v1.CellReadiness
+	(*HostReadiness)(nil),       // 23: burst.v1.HostReadiness
+	(*FleetStatusRequest)(nil),  // 24: burst.v1.FleetStatusRequest
+	(*HostStatus)(nil),          // 25: burst.v1.HostStatus
+	(*FleetStatus)(nil),         // 26: burst.v1.FleetStatus
+	nil,                         // 27: burst.v1.CellSummary.WarmthEntry
+	nil,                         // 28: burst.v1.CellSummary.SandboxCountsEntry
+	(*Version)(nil),             // 29: burst.v1.Version
+	(*BacklogPosition)(nil),     // 30: burst.v1.BacklogPosition
+	(*Member)(nil),              // 31: burst.v1.Member
+	(*HostLoad)(nil),            // 32: burst.v1.HostLoad
+	(*VersionReport)(nil),       // 33: burst.v1.VersionReport
+	(*PrefetchResult)(nil),      // 34: burst.v1.PrefetchResult
+	(*PlanEntry)(nil),           // 35: burst.v1.PlanEntry
+	(*Prefetch)(nil),            // 36: burst.v1.Prefetch
+	(*Empty)(nil),               // 37: burst.v1.Empty
 }
 var file_scheduler_proto_depIdxs = []int32{
-	28, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
-	29, // 1: burst.v1.PlaceRequest.backlog_position:type_name -> burst.v1.BacklogPosition
+	29, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
+	30, // 1: burst.v1.PlaceRequest.backlog_position:type_name -> burst.v1.BacklogPosition
 	4,  // 2: burst.v1.PlaceResponse.credit:type_name -> burst.v1.Credit
-	28, // 3: burst.v1.CreditRequest.version:type_name -> burst.v1.Version
+	29, // 3: burst.v1.CreditRequest.version:type_name -> burst.v1.Version
 	0,  // 4: burst.v1.CreditRequest.priority:type_name -> burst.v1.Priority
 	1,  // 5: burst.v1.CreditRequest.restore_role:type_name -> burst.v1.RestoreRole
-	29, // 6: burst.v1.CreditRequest.backlog_position:type_name -> burst.v1.BacklogPosition
+	30, // 6: burst.v1.CreditRequest.backlog_position:type_name -> burst.v1.BacklogPosition
 	4,  // 7: burst.v1.CreditGrant.credits:type_name -> burst.v1.Credit
 	6,  // 8: burst.v1.PlacerMessage.requests:type_name -> burst.v1.CreditRequest
 	8,  // 9: burst.v1.PlacerMessage.returns:type_name -> burst.v1.CreditReturn
 	7,  // 10: burst.v1.PlacerUpdate.grants:type_name -> burst.v1.CreditGrant
 	11, // 11: burst.v1.PlacerUpdate.summaries:type_name -> burst.v1.CellSummary
-	26, // 12: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
-	27, // 13: burst.v1.CellSummary.sandbox_counts:type_name -> burst.v1.CellSummary.SandboxCountsEntry
-	30, // 14: burst.v1.HostReport.member:type_name -> burst.v1.Member
-	31, // 15: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
-	32, // 16: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
-	33, // 17: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
+	27, // 12: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
+	28, // 13: burst.v1.CellSummary.sandbox_counts:type_name -> burst.v1.CellSummary.SandboxCountsEntry
+	31, // 14: burst.v1.HostReport.member:type_name -> burst.v1.Member
+	32, // 15: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
+	33, // 16: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
+	34, // 17: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
 	12, // 18: burst.v1.HostReport.memory_estimates:type_name -> burst.v1.MemoryEstimate
-	28, // 19: burst.v1.Reservation.version:type_name -> burst.v1.Version
+	29, // 19: burst.v1.Reservation.version:type_name -> burst.v1.Version
 	14, // 20: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
-	34, // 21: burst.v1.HostCommands.plan:type_name -> burst.v1.PlanEntry
-	35, // 22: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
+	35, // 21: burst.v1.HostCommands.plan:type_name -> burst.v1.PlanEntry
+	36, // 22: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
 	16, // 23: burst.v1.HostCommands.evictions:type_name -> burst.v1.Eviction
-	28, // 24: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
-	28, // 25: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
-	28, // 26: burst.v1.ReadinessRequest.version:type_name -> burst.v1.Version
-	22, // 27: burst.v1.Readiness.hosts:type_name -> burst.v1.HostReadiness
-	28, // 28: burst.v1.FleetStatusRequest.version:type_name -> burst.v1.Version
-	24, // 29: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
-	22, // 30: burst.v1.FleetStatus.readiness:type_name -> burst.v1.HostReadiness
-	2,  // 31: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
-	17, // 32: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
-	19, // 33: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
-	23, // 34: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
-	20, // 35: burst.v1.Scheduler.GetReadiness:input_type -> burst.v1.ReadinessRequest
-	18, // 36: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
-	36, // 37: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
-	25, // 38: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
-	21, // 39: burst.v1.Scheduler.GetReadiness:output_type -> burst.v1.Readiness
-	36, // [36:40] is the sub-list for method output_type
-	32, // [32:36] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	29, // 24: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
+	29, // 25: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
+	29, // 26: burst.v1.ReadinessRequest.version:type_name -> burst.v1.Version
+	23, // 27: burst.v1.Readiness.hosts:type_name -> burst.v1.HostReadiness
+	22, // 28: burst.v1.Readiness.cells:type_name -> burst.v1.CellReadiness
+	29, // 29: burst.v1.FleetStatusRequest.version:type_name -> burst.v1.Version
+	25, // 30: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
+	23, // 31: burst.v1.FleetStatus.readiness:type_name -> burst.v1.HostReadiness
+	2,  // 32: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
+	17, // 33: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
+	19, // 34: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
+	24, // 35: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
+	20, // 36: burst.v1.Scheduler.GetReadiness:input_type -> burst.v1.ReadinessRequest
+	18, // 37: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
+	37, // 38: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
+	26, // 39: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
+	21, // 40: burst.v1.Scheduler.GetReadiness:output_type -> burst.v1.Readiness
+	37, // [37:41] is the sub-list for method output_type
+	33, // [33:37] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
@@ -2239,7 +2350,7 @@ func file_scheduler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_scheduler_proto_rawDesc), len(file_scheduler_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -126,6 +126,26 @@ func (c *Client) Flush() {
 	}
 }
 
+func (c *Client) setActiveEpoch(epoch uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.activeEpoch != epoch {
+		c.activeEpoch = epoch
+		c.requestPlanLocked()
+	}
+}
+
+// requestPlanLocked follows each event after which another scheduler than the active one may have written the host's plan
+// last. A scheduler sends only differences unless it is asked, or the stream is new, or it has just become active.
+func (c *Client) requestPlanLocked() {
+	for s := range c.streams {
+		if s.schedulerEpoch == c.activeEpoch {
+			s.pending.NeedsPlan = true
+			s.scheduleReportLocked(time.Now())
+		}
+	}
+}
+
 // streamKey identifies a stream by the epochs of its two ends.
 type streamKey struct {
 	hostEpoch, schedulerEpoch uint64
@@ -144,7 +164,7 @@ func (c *Client) Run(ctx context.Context) error {
 		if self != nil {
 			for index, scheduler := range view.SchedulersFor(self.Cell) {
 				if index == 0 {
-					c.update(func() { c.activeEpoch = scheduler.Epoch })
+					c.setActiveEpoch(scheduler.Epoch)
 				}
 				expected[streamKey{self.Epoch, scheduler.Epoch}] = func(ctx context.Context) {
 					c.config.Endpoint.KeepStream(ctx, scheduler.Address, wire.HostReportsService, transport.StreamOptions{IsLossless: true},

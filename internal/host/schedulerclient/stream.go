@@ -128,6 +128,11 @@ func (s *schedulerStream) executeCommands(commands *wire.HostCommands) {
 			}
 		}
 		host.UpdatePlan(update)
+		s.client.update(func() {
+			if s.schedulerEpoch != s.client.activeEpoch {
+				s.client.requestPlanLocked()
+			}
+		})
 	}
 }
 

@@ -225,6 +225,11 @@ func (h *Host) ApplyReport(report *wire.HostReport, now time.Time) {
 	if h.IsEligible() != wasEligible || h.Load.PlanBytes != previous.GetPlanBytes() {
 		h.handleEligibilityChange()
 	}
+	if report.NeedsPlan {
+		h.isReset = false
+		h.markStale()
+		h.cell.planner.OnChange()
+	}
 	h.newRestoreCount = 0
 	h.recordLoad(now)
 	for _, state := range report.Versions {
@@ -466,4 +471,14 @@ func (h *Host) SumOverRuns(getValue func(*wire.Version) int64) (total int64) {
 		}
 	}
 	return total
+}
+
+// MayRunCallerOf reports whether one of the host's runs may call the function callee.
+func (h *Host) MayRunCallerOf(callee string) bool {
+	for v, held := range h.holdings {
+		if held.busyCount > 0 && (v.descriptor == nil && !v.makesNoCalls || slices.Contains(v.descriptor.GetConfig().GetAllowInvoke(), callee)) {
+			return true
+		}
+	}
+	return false
 }

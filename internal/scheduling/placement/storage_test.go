@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -154,4 +155,15 @@ func TestStagedVersionIsStoredWithTheCurrentOneUntilItIsDropped(t *testing.T) {
 		require.Len(t, f.listHosts(current, stored), 10)
 		require.Len(t, f.listHosts(staged, stored), 10*len(others))
 	}
+}
+
+func TestHostThatAsksGetsItsWholePlanAgain(t *testing.T) {
+	f := newFixture(1, 2, 3)
+	f.deploy(3)
+	h, former := f.hosts[0], newVersion("former", 0)
+	expected := maps.Clone(h.plan)
+	h.Send(&wire.HostCommands{Plan: []*wire.PlanEntry{{}, {Version: former, Level: stored}}})
+	h.ApplyReport(&wire.HostReport{Load: h.hostLoad, NeedsPlan: true}, f.now)
+	f.advance(0)
+	require.Equal(t, expected, h.plan)
 }

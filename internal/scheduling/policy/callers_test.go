@@ -206,3 +206,36 @@ func TestExcludedHostIsNotUsedWhileAnotherCellHasOne(t *testing.T) {
 	request = &wire.PlaceRequest{Version: version, Accepted: true, ExcludedAddresses: []string{w.hosts[0].member.Address, w.hosts[1].member.Address}}
 	require.Equal(t, map[uint64]int{1: 1}, w.submitAll(request, 1).hostCounts)
 }
+
+func TestDrainingHostTakesTheCallsOfItsOwnRuns(t *testing.T) {
+	for name, size := range map[string]struct{ cellCount, hostsPerCell, calleeCap int }{
+		"last host": {1, 1, 0}, "last host, capped callee": {1, 1, 5}, "full host": {1, 2, 0}, "full cell": {2, 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, size.cellCount, size.hostsPerCell, 16)
+			draining, shop := w.hosts[0], newCallerVersion("shop", "payment")
+			draining.member.Draining, draining.runningCounts[shop] = true, 1
+			for index, s := range w.schedulers {
+				s.cells["cell-0"].SetDraining(draining.sessions[index], true)
+			}
+			w.publishVersions(shop)
+			for _, h := range w.hosts[1:] {
+				h.runningCounts[newTestVersion("report")] = 16
+			}
+			w.reportAll()
+			payment, mail := newTestVersion("payment"), newTestVersion("mail")
+			payment.Config.MaxConcurrency = uint32(size.calleeCap)
+			require.Zero(t, w.submitAll(&wire.PlaceRequest{Version: payment}, 1).acceptedCount)
+			require.Zero(t, w.submitAll(&wire.PlaceRequest{Version: payment, Accepted: true}, 1).acceptedCount)
+			// A shard repeats a refused placement, and each try samples one of the cells without a free slot.
+			for try := 0; w.countRuns(payment) == 0; try++ {
+				require.Less(t, try, 20)
+				w.submitAll(&wire.PlaceRequest{Version: payment, Accepted: true, CallDepth: 1}, 1)
+				w.submitAll(&wire.PlaceRequest{Version: mail, Accepted: true, CallDepth: 1}, 1)
+				w.advanceTime(2 * QueueTimeout)
+			}
+			require.Equal(t, 1, draining.runningCounts[payment])
+			require.Zero(t, w.countRuns(mail), "no run of the draining host may call it")
+		})
+	}
+}

@@ -56,7 +56,22 @@ func (e *cellEstimate) getStartsPerHost() float64 {
 }
 
 func (e *cellEstimate) canRun(v *wire.Version) bool {
-	return slices.ContainsFunc(e.summary.GetCpuFeatures(), func(features uint64) bool { return placement.HasCPUFeatures(features, v) })
+	return hasSuitableFeatures(e.summary.GetCpuFeatures(), v)
+}
+
+func hasSuitableFeatures(featureSets []uint64, v *wire.Version) bool {
+	return slices.ContainsFunc(featureSets, func(features uint64) bool { return placement.HasCPUFeatures(features, v) })
+}
+
+// countEligibleSlots returns the slots, free or not, that the cell may give to the invocations of p.
+func (e *cellEstimate) countEligibleSlots(p *pool) (count int) {
+	if e.canRun(p.latest.Version) {
+		count = int(e.summary.Slots)
+	}
+	if isAcceptedCall(p.key.priority, p.key.callDepth) && hasSuitableFeatures(e.summary.GetDrainingCpuFeatures(), p.latest.Version) {
+		count += int(e.summary.DrainingSlots)
+	}
+	return count
 }
 
 type candidate struct {
@@ -97,8 +112,8 @@ func (f *Fleet) chooseCell(p *pool, mayBeFull bool, now time.Time) *cellEstimate
 	}
 	if len(f.candidates) == 0 {
 		for _, cell := range routes {
-			if mayBeFull && cell.canRun(version) {
-				f.candidates = append(f.candidates, candidate{cell: cell, weight: int(cell.summary.Slots)})
+			if mayBeFull {
+				f.candidates = append(f.candidates, candidate{cell: cell, weight: cell.countEligibleSlots(p)})
 			}
 		}
 		return f.sampleCandidate(wire.Warmth_WARMTH_COLD).cell

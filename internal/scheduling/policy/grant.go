@@ -59,7 +59,7 @@ type grant struct {
 	cycle []*function
 	// chainCharges is the memory of each level of calls that a credit may lead to.
 	chainCharges []int64
-	// usesDrainingHosts is set for a call for which the other hosts have no room, because its callers fill them.
+	// usesDrainingHosts is set for a call for which the other hosts have no room.
 	usesDrainingHosts bool
 }
 
@@ -153,9 +153,8 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 		hasOtherHost := len(request.ExcludedAddresses) == 0 || isReuseOnly(request) || g.hasOtherHost()
 		g.addCredits(v, neededCount, func(h *Host) bool { return !hasOtherHost || !g.isExcluded(h) }, nil)
 	}
-	if len(g.answer.Credits) == 0 && isAcceptedCall(request.Priority, request.CallDepth) && c.shares.hasLostRoomForCallees(request, c.total.slots) {
-		g.usesDrainingHosts = true
-		g.addCredits(v, neededCount, func(h *Host) bool { return !g.isExcluded(h) }, nil)
+	if len(g.answer.Credits) == 0 && isAcceptedCall(request.Priority, request.CallDepth) {
+		g.addCreditsOfDrainingHosts(v, neededCount)
 	}
 	g.enforceSandboxCap(neededCount - len(g.answer.Credits))
 	if len(g.answer.Credits) < neededCount && !g.answer.AwaitsSandbox {
@@ -186,6 +185,18 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 		c.shares.recordGrant(f, len(g.answer.Credits), now)
 	}
 	return g.answer
+}
+
+// addCreditsOfDrainingHosts uses a draining host if one of its own runs may be waiting for the call, and any host if
+// callers fill the others. A host without callers therefore drains even in a full cell.
+func (g *grant) addCreditsOfDrainingHosts(v *placement.Version, count int) {
+	hasLostRoom := g.total.slots > 0 && g.shares.hasLostRoomForCallees(g.request, g.total.slots)
+	isAllowed := func(h *Host) bool {
+		return !g.isExcluded(h) && (hasLostRoom || h.IsDraining && h.MayRunCallerOf(g.request.Version.Function))
+	}
+	if g.usesDrainingHosts = slices.ContainsFunc(g.hosts, isAllowed); g.usesDrainingHosts {
+		g.addCredits(v, count, isAllowed, nil)
+	}
 }
 
 func (g *grant) isExcluded(h *Host) bool {

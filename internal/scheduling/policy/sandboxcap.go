@@ -123,7 +123,7 @@ func (f *Fleet) findRestoringCell(p *pool, mayBeFull bool) *cellEstimate {
 	hasRoom := func(cell *cellEstimate) bool {
 		return cell.summary.FreeSlots > 0 && !slices.Contains(p.refusedCells, cell.name)
 	}
-	cells := slices.DeleteFunc(slices.Clone(f.listPermittedCells(p)), func(cell *cellEstimate) bool { return !cell.canRun(version) })
+	cells := slices.DeleteFunc(slices.Clone(f.listPermittedCells(p)), func(cell *cellEstimate) bool { return cell.countEligibleSlots(p) == 0 })
 	if len(cells) == 0 || !mayBeFull && !slices.ContainsFunc(cells, hasRoom) {
 		return nil
 	}

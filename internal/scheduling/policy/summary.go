@@ -48,8 +48,12 @@ func (c *Cell) summarize(warmth map[placement.VersionKey]wire.Warmth, sandboxCou
 	}
 	for _, h := range c.hosts {
 		summary.StartCount += uint32(h.CountRestores())
-		if h.getCapacity().slots > 0 && !slices.Contains(summary.CpuFeatures, h.Member.CpuFeatures) {
-			summary.CpuFeatures = append(summary.CpuFeatures, h.Member.CpuFeatures)
+		slots, featureSets := h.getCapacityIgnoringDrain().slots, &summary.CpuFeatures
+		if h.IsDraining {
+			summary.DrainingSlots, featureSets = summary.DrainingSlots+uint32(slots), &summary.DrainingCpuFeatures
+		}
+		if slots > 0 && !slices.Contains(*featureSets, h.Member.CpuFeatures) {
+			*featureSets = append(*featureSets, h.Member.CpuFeatures)
 		}
 	}
 	return summary
