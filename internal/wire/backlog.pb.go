@@ -607,11 +607,10 @@ type WatermarkRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Shard       uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	SenderShard uint32                 `protobuf:"varint,2,opt,name=sender_shard,json=senderShard,proto3" json:"sender_shard,omitempty"`
-	SenderTerm  uint64                 `protobuf:"varint,3,opt,name=sender_term,json=senderTerm,proto3" json:"sender_term,omitempty"`
 	// The receiver's watermarks that the sender waits for. The receiver reports each one when it has reached it, during its term.
-	Awaited []*Watermark `protobuf:"bytes,4,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	Awaited []*Watermark `protobuf:"bytes,3,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	// The sender's watermarks that the receiver has waited for. Each ends that wait.
-	Reports       []*Watermark `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`
+	Reports       []*Watermark `protobuf:"bytes,4,rep,name=reports,proto3" json:"reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,13 +655,6 @@ func (x *WatermarkRequest) GetShard() uint32 {
 func (x *WatermarkRequest) GetSenderShard() uint32 {
 	if x != nil {
 		return x.SenderShard
-	}
-	return 0
-}
-
-func (x *WatermarkRequest) GetSenderTerm() uint64 {
-	if x != nil {
-		return x.SenderTerm
 	}
 	return 0
 }
@@ -852,14 +844,12 @@ const file_backlog_proto_rawDesc = "" +
 	"\tWatermark\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12,\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x16.burst.v1.BacklogClassR\x05class\x12\x17\n" +
-	"\aunix_ns\x18\x03 \x01(\x03R\x06unixNs\"\xca\x01\n" +
+	"\aunix_ns\x18\x03 \x01(\x03R\x06unixNs\"\xa9\x01\n" +
 	"\x10WatermarkRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
-	"\fsender_shard\x18\x02 \x01(\rR\vsenderShard\x12\x1f\n" +
-	"\vsender_term\x18\x03 \x01(\x04R\n" +
-	"senderTerm\x12-\n" +
-	"\aawaited\x18\x04 \x03(\v2\x13.burst.v1.WatermarkR\aawaited\x12-\n" +
-	"\areports\x18\x05 \x03(\v2\x13.burst.v1.WatermarkR\areports\"V\n" +
+	"\fsender_shard\x18\x02 \x01(\rR\vsenderShard\x12-\n" +
+	"\aawaited\x18\x03 \x03(\v2\x13.burst.v1.WatermarkR\aawaited\x12-\n" +
+	"\areports\x18\x04 \x03(\v2\x13.burst.v1.WatermarkR\areports\"V\n" +
 	"\x11WatermarkResponse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12-\n" +
 	"\areports\x18\x02 \x03(\v2\x13.burst.v1.WatermarkR\areports*a\n" +

@@ -45,27 +45,42 @@ func (c *Cell) requestForBacklog(request *wire.CreditRequest, reply func(*wire.C
 		isAnswered = true
 		reply(answer)
 	}, now.Add(timeout)})
-	if c.serveBacklogs(now); !isAnswered {
+	// The other queues have been served since the last change of the capacity.
+	if c.grantToBacklogs([]*backlogQueue{queue}, now); len(queue.requests) == 0 {
+		c.backlogs = slices.Delete(c.backlogs, index, index+1)
+	}
+	if !isAnswered {
 		reply(&wire.CreditGrant{RequestId: request.Id, IsQueued: true})
 	}
 }
 
-// serveBacklogs gives each free slot to the function that has fewest, and to waiting requests before events.
-func (c *Cell) serveBacklogs(now time.Time) {
-	for open := slices.Clone(c.backlogs); len(open) > 0 && c.total.freeSlots > 0; {
-		next := slices.MinFunc(open, func(a, b *backlogQueue) int {
-			return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.function.busyCount, b.function.busyCount),
-				cmp.Compare(a.requests[0].request.BacklogPosition.DueUnixNs, b.requests[0].request.BacklogPosition.DueUnixNs))
-		})
-		first := next.requests[0]
+// compareBacklogs puts waiting requests before events, and then the function that has fewest slots first.
+func compareBacklogs(a, b *backlogQueue) int {
+	return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.function.busyCount, b.function.busyCount),
+		cmp.Compare(a.requests[0].request.BacklogPosition.DueUnixNs, b.requests[0].request.BacklogPosition.DueUnixNs))
+}
+
+// grantToBacklogs gives each free slot to the first of the queues that can use it. It modifies open, which must be sorted.
+func (c *Cell) grantToBacklogs(open []*backlogQueue, now time.Time) {
+	for len(open) > 0 && c.total.freeSlots > 0 {
+		next, first := open[0], open[0].requests[0]
+		open = open[1:]
 		answer := c.grantCredits(first.request, now)
-		if len(answer.Credits) > 0 {
-			next.requests = next.requests[1:]
-			first.reply(answer)
+		if len(answer.Credits) == 0 {
+			continue
 		}
-		if len(answer.Credits) == 0 || len(next.requests) == 0 {
-			open = slices.DeleteFunc(open, func(queue *backlogQueue) bool { return queue == next })
+		next.requests = next.requests[1:]
+		if first.reply(answer); len(next.requests) > 0 {
+			index, _ := slices.BinarySearchFunc(open, next, compareBacklogs)
+			open = slices.Insert(open, index, next)
 		}
+	}
+}
+
+func (c *Cell) serveBacklogs(now time.Time) {
+	if c.total.freeSlots > 0 {
+		slices.SortFunc(c.backlogs, compareBacklogs)
+		c.grantToBacklogs(slices.Clone(c.backlogs), now)
 	}
 	c.backlogs = slices.DeleteFunc(c.backlogs, func(queue *backlogQueue) bool {
 		queue.requests = slices.DeleteFunc(queue.requests, func(q queuedRequest) bool {

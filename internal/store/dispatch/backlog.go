@@ -4,6 +4,10 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
@@ -47,17 +51,25 @@ func (l *leader) ReserveEventStart(isLate bool) time.Duration {
 
 func (l *leader) ReserveEventEnding() time.Duration { return l.service.pacer.reserveEnding(l.Now()) }
 
-func (l *leader) AwaitBacklogProgress(request *wire.BacklogProgressRequest, done func(*wire.BacklogProgress)) {
+func (l *leader) ExchangeWatermarks(request *wire.WatermarkRequest, done func(*wire.WatermarkResponse)) {
 	go func() {
-		progress := callShard(l, request.Shard, coordinator.MaxShardWait, wire.LedgerClient.AwaitBacklogProgress, request)
-		l.post(func() { done(progress) })
+		var response *wire.WatermarkResponse
+		if l.GetClusterVersion() >= clusterversion.V8 {
+			response = callShard(l, request.Shard, coordinator.MaxShardWait, wire.LedgerClient.ExchangeWatermarks, request)
+		} else {
+			response = l.pollWatermarks(request)
+		}
+		l.post(func() { done(response) })
 	}()
 }
 
-func (s *server) AwaitBacklogProgress(ctx context.Context, request *wire.BacklogProgressRequest) (*wire.BacklogProgress, error) {
+func (s *server) ExchangeWatermarks(ctx context.Context, request *wire.WatermarkRequest) (*wire.WatermarkResponse, error) {
 	l, err := s.service.getLeader(request.Shard)
 	if err != nil {
 		return nil, err
 	}
-	return askLeader(ctx, l, func(reply func(*wire.BacklogProgress)) { l.coordinator.AwaitBacklogProgress(request, reply) })
+	if request.SenderShard < 1 || int(request.SenderShard) > l.GetShardCount() {
+		return nil, status.Errorf(codes.InvalidArgument, "sender_shard is %d, and the cluster has %d shards", request.SenderShard, l.GetShardCount())
+	}
+	return askLeader(ctx, l, func(reply func(*wire.WatermarkResponse)) { reply(l.coordinator.ExchangeWatermarks(request)) })
 }

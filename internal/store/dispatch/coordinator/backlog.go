@@ -46,8 +46,8 @@ type BacklogEnvironment interface {
 	ReserveEventStart(isLate bool) time.Duration
 	// ReserveEventEnding returns the time after which the error of one more queued event may be proposed.
 	ReserveEventEnding() time.Duration
-	// AwaitBacklogProgress passes nil to done if request.Shard did not answer.
-	AwaitBacklogProgress(request *wire.BacklogProgressRequest, done func(*wire.BacklogProgress))
+	// ExchangeWatermarks passes nil to done if request.Shard did not answer within MaxShardWait.
+	ExchangeWatermarks(request *wire.WatermarkRequest, done func(*wire.WatermarkResponse))
 	// CancelRun asks a host to end an assignment. The request may be lost.
 	CancelRun(slot *wire.LedgerSlot, run *wire.RunID)
 }
@@ -187,7 +187,11 @@ func (c *Coordinator) ObserveFunction(function string) {
 	for _, partition := range c.config.Ledger.ListPartitions(function) {
 		c.servePartition(c.getPartition(partition))
 	}
+	if order := c.dueOrders[dueOrderKey{function, backlogEvent}]; order != nil { // The function may no longer be serial.
+		c.reportWatermarks(order)
+	}
 	if queue := c.queues[function]; queue != nil {
+		queue.isThrottled = false
 		c.serveQueue(queue)
 	}
 	c.startSchedule(function)

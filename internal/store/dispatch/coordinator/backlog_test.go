@@ -47,18 +47,20 @@ func (l *simLeader) ListBacklogItems(partition ledger.Partition, after ledger.Ba
 	})
 }
 
-// AwaitBacklogProgress repeats the call for a second, as the router does.
-func (l *simLeader) AwaitBacklogProgress(request *wire.BacklogProgressRequest, done func(*wire.BacklogProgress)) {
+// ExchangeWatermarks repeats the call for a second, as the router does.
+func (l *simLeader) ExchangeWatermarks(request *wire.WatermarkRequest, done func(*wire.WatermarkResponse)) {
 	deadline := l.world.now + MaxShardWait
 	var callShard func()
 	callShard = func() {
-		callFromLeader(l, func(reply func(*wire.BacklogProgress)) {
-			l.world.shards[request.Shard-1].routeRequest(func(peer *simLeader) { peer.coordinator.AwaitBacklogProgress(request, reply) })
-		}, func(progress *wire.BacklogProgress) {
-			if progress == nil && l.world.now < deadline {
+		callFromLeader(l, func(reply func(*wire.WatermarkResponse)) {
+			if request.Shard != l.world.unreachableShard {
+				l.world.shards[request.Shard-1].routeRequest(func(peer *simLeader) { reply(peer.coordinator.ExchangeWatermarks(request)) })
+			}
+		}, func(response *wire.WatermarkResponse) {
+			if response == nil && l.world.now < deadline {
 				callShard()
 			} else {
-				done(progress)
+				done(response)
 			}
 		})
 	}

@@ -107,15 +107,16 @@ type Coordinator struct {
 	// maxQueueLength is the constant of that name, which a simulation lowers.
 	maxQueueLength int
 	permitSequence uint64
-	// permitDemands is the state of the caps that this shard owns.
-	permitDemands map[permitDemandKey]permitDemand
 
 	partitions map[ledger.Partition]*partition
 	// headLength is the constant of that name, which a simulation lowers.
 	headLength int
-	endings    endingBudget
+	dueOrders  map[dueOrderKey]*dueOrder
+	// peers is keyed by shard.
+	peers   map[uint32]*peerShard
+	endings endingBudget
 	// These bound the work for the backlogs of all functions together.
-	eventStarts, blockPolls, requestSlotPolls, eventSlotPolls throttle
+	eventStarts, blockPolls, requestSlotPolls, eventSlotPolls, callPermitPolls, eventPermitPolls throttle
 	// schedules is keyed by function.
 	schedules map[string]*scheduleWalk
 
@@ -174,9 +175,10 @@ func New(config Config) *Coordinator {
 		resultSizes: map[string]resultSizes{},
 
 		maxQueueLength: maxQueueLength,
-		permitDemands:  map[permitDemandKey]permitDemand{},
 		anonymousBytes: map[string]int{},
 		partitions:     map[ledger.Partition]*partition{},
+		dueOrders:      map[dueOrderKey]*dueOrder{},
+		peers:          map[uint32]*peerShard{},
 		headLength:     headLength,
 		schedules:      map[string]*scheduleWalk{},
 	}

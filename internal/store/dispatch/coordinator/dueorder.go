@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/store/ledger"
@@ -9,112 +8,137 @@ import (
 )
 
 // The owner of a cap and the schedulers can only order the records that have reached them. A shard therefore selects a record
-// only once no shard has an earlier one that has not started. It asks a shard when its last watermark no longer shows that.
-// journal/durable-queue.md has the reasons.
+// only once no shard has an earlier one that has not started. It asks a shard when its last watermark no longer shows that,
+// and that shard reports when it does (watermarks.go). A serial function, whose cap is 1, has no tolerance, overtakes no shard,
+// and waits until the earlier events have ended. journal/durable-queue.md has the reasons.
 const (
 	// maxOvertaking is the tolerance for a function that runs concurrently. It lets one round of requests cover many records.
 	maxOvertaking = 250 * time.Millisecond
-	// progressWaitTimeout is how long a request waits for the watermark, so that a slow shard does not appear silent.
-	progressWaitTimeout = 100 * time.Millisecond
-	// MaxShardWait is how long the other shards wait for one that is silent or blocked before they overtake its records.
+	// MaxShardWait is how long such a function waits for a shard that is silent or blocked before it overtakes that shard's records.
 	MaxShardWait = time.Second
 )
 
-// dueOrder is a partition's state of the order between shards.
+type dueOrderKey struct {
+	function string
+	class    wire.BacklogClass
+}
+
+// dueOrder is the state of the order between shards for the partitions of one function and class, whatever their epoch.
 type dueOrder struct {
+	dueOrderKey
 	// peers is indexed by the shard's number less one.
-	peers           []peerProgress
-	progressWaiters []*progressWaiter
-	// blockedSince is zero unless isShardBlocked was true at the last servePartition.
-	blockedSince time.Time
+	peers []peerProgress
+	// unfinished has the due time of each event that has left the backlog, and has neither a result nor a retry.
+	unfinished map[*invocation]int64
 }
 
-// peerProgress is what the last request to another shard has returned.
+// peerProgress is the state of a dueOrder toward one other shard.
 type peerProgress struct {
+	// watermarkUnixNs is the highest that the peer has reported.
 	watermarkUnixNs int64
-	isRequesting    bool
-	// isSilent is set after a request without an answer. That shard's records are overtaken until it answers again.
-	isSilent bool
+	// awaitedUnixNs is the peer's watermark that this shard waits for, and watchedUnixNs this shard's that the peer waits for.
+	// Each is zero if there is none.
+	awaitedUnixNs, watchedUnixNs int64
+	// These are set while the dueOrder is in peerShard.waits and peerShard.unsent.
+	isInWaits, isUnsent bool
 }
 
-type progressWaiter struct {
-	dueUnixNs int64
-	reply     func(*wire.BacklogProgress)
+func (c *Coordinator) getDueOrder(function string, class wire.BacklogClass) *dueOrder {
+	key := dueOrderKey{function, class}
+	if c.dueOrders[key] == nil {
+		c.dueOrders[key] = &dueOrder{dueOrderKey: key, peers: make([]peerProgress, c.env.GetShardCount()), unfinished: map[*invocation]int64{}}
+	}
+	return c.dueOrders[key]
+}
+
+// findPartition returns nil unless the leader has a partition of the current epoch.
+func (c *Coordinator) findPartition(key dueOrderKey) *partition {
+	return c.partitions[ledger.Partition{Function: key.function, Class: key.class, Epoch: c.config.Ledger.GetBacklogAccount(key.function).GetEpoch()}]
+}
+
+func (c *Coordinator) serveDueOrder(order *dueOrder) {
+	if p := c.findPartition(order.dueOrderKey); p != nil {
+		c.servePartition(p)
+	} else {
+		c.reportWatermarks(order)
+	}
+}
+
+func (c *Coordinator) isSerial(function string) bool {
+	return c.config.Ledger.GetVersion(function).GetConfig().GetMaxConcurrency() == 1
 }
 
 // isInDueOrder reports whether a record of p may be selected. If not, servePartition is called when that may have changed.
 func (c *Coordinator) isInDueOrder(p *partition, dueUnixNs int64) bool {
-	if c.config.Ledger.GetVersion(p.Function).GetConfig().GetMaxConcurrency() != 1 {
+	order, isSerial := c.getDueOrder(p.Function, p.Class), c.isSerial(p.Function)
+	if !isSerial {
 		dueUnixNs -= int64(maxOvertaking)
 	}
-	if p.peers == nil {
-		p.peers = make([]peerProgress, c.env.GetShardCount())
-	}
-	isInOrder := p.getEarliestStartingDue() >= dueUnixNs
-	for index := range p.peers {
-		if peer, shard := &p.peers[index], uint32(index+1); shard != c.config.Shard && peer.watermarkUnixNs < dueUnixNs {
-			isInOrder = isInOrder && peer.isSilent
-			c.requestProgress(p, peer, &wire.BacklogProgressRequest{Shard: shard, Function: p.Function, Class: p.Class, DueUnixNs: dueUnixNs})
+	isInOrder := min(p.getEarliestStartingDue(), c.getEarliestUnfinishedDue(order)) >= dueUnixNs
+	for index := range order.peers {
+		if shard := uint32(index + 1); shard != c.config.Shard && order.peers[index].watermarkUnixNs < dueUnixNs {
+			peer := c.getPeer(shard)
+			isInOrder = isInOrder && peer.isSilent && !isSerial
+			c.awaitWatermark(peer, order, dueUnixNs)
 		}
 	}
 	return isInOrder
 }
 
-func (c *Coordinator) requestProgress(p *partition, peer *peerProgress, request *wire.BacklogProgressRequest) {
-	if peer.isRequesting {
-		return
-	}
-	peer.isRequesting = true
-	c.env.AwaitBacklogProgress(request, func(progress *wire.BacklogProgress) {
-		*peer = peerProgress{watermarkUnixNs: progress.GetWatermarkUnixNs(), isSilent: progress == nil}
-		c.servePartition(p)
-	})
-}
-
-// AwaitBacklogProgress replies with this shard's watermark once that has reached request.DueUnixNs, or after progressWaitTimeout.
-func (c *Coordinator) AwaitBacklogProgress(request *wire.BacklogProgressRequest, reply func(*wire.BacklogProgress)) {
-	p := c.partitions[ledger.Partition{Function: request.Function, Class: request.Class, Epoch: c.config.Ledger.GetBacklogAccount(request.Function).GetEpoch()}]
-	if progress := c.measureProgress(p, request.DueUnixNs); progress.WatermarkUnixNs >= request.DueUnixNs {
-		reply(progress)
-		return
-	}
-	waiter := &progressWaiter{request.DueUnixNs, reply}
-	p.progressWaiters = append(p.progressWaiters, waiter)
-	c.env.StartTimer(progressWaitTimeout, func() {
-		if index := slices.Index(p.progressWaiters, waiter); index >= 0 {
-			p.progressWaiters = slices.Delete(p.progressWaiters, index, index+1)
-			reply(c.measureProgress(p, request.DueUnixNs))
+// getEarliestUnfinishedDue returns noDueTime unless the function is serial. An event can be without its permit and unfinished,
+// when it is suspended or has lost its host during a pause.
+func (c *Coordinator) getEarliestUnfinishedDue(order *dueOrder) int64 {
+	unixNs := noDueTime
+	if len(order.unfinished) > 0 && c.isSerial(order.function) {
+		for _, dueUnixNs := range order.unfinished {
+			unixNs = min(unixNs, dueUnixNs)
 		}
-	})
+	}
+	return unixNs
 }
 
-// measureProgress takes a p that may be nil. Later arrivals are not due before now, and dueUnixNs has passed on the asking shard's clock.
-func (c *Coordinator) measureProgress(p *partition, dueUnixNs int64) *wire.BacklogProgress {
-	watermark := max(dueUnixNs, c.env.GetClusterTime().UnixNano())
-	if p != nil {
-		watermark = min(watermark, p.getEarliestDue())
+// trackUnfinished follows a change of the state of inv.
+func (c *Coordinator) trackUnfinished(inv *invocation) {
+	record := inv.record
+	if record.GetBacklogPosition().GetClass() != backlogEvent || ledger.IsInBacklog(record) {
+		return
 	}
-	if p != nil && !p.isComplete {
-		watermark = min(watermark, p.scannedTo.DueUnixNs)
+	order := c.getDueOrder(inv.key.Function, backlogEvent)
+	if inv.state != stateRemoved && record.RetryCount == 0 {
+		order.unfinished[inv] = record.BacklogPosition.DueUnixNs
+	} else if _, isTracked := order.unfinished[inv]; isTracked {
+		if delete(order.unfinished, inv); c.isSerial(order.function) {
+			c.env.StartTimer(0, func() { c.serveDueOrder(order) })
+		}
 	}
-	if p != nil && !p.blockedSince.IsZero() && c.env.Now().Sub(p.blockedSince) >= MaxShardWait {
-		watermark = max(watermark, dueUnixNs) // A later one would be cached beyond the end of the block.
-	}
-	return &wire.BacklogProgress{WatermarkUnixNs: watermark}
 }
 
+// MeasureWatermark returns this shard's watermark for a shard that awaits one. Later arrivals are not due before now, and the
+// awaited time has passed on the asking shard's clock.
+func (c *Coordinator) MeasureWatermark(awaited *wire.Watermark) *wire.Watermark {
+	key, unixNs := dueOrderKey{awaited.Function, awaited.Class}, max(awaited.UnixNs, c.env.GetClusterTime().UnixNano())
+	if order := c.dueOrders[key]; order != nil {
+		unixNs = min(unixNs, c.getEarliestUnfinishedDue(order))
+	}
+	if p := c.findPartition(key); p != nil {
+		if unixNs = min(unixNs, p.getEarliestDue()); !p.isComplete {
+			unixNs = min(unixNs, p.scannedTo.DueUnixNs)
+		}
+		if !p.blockedSince.IsZero() && c.env.Now().Sub(p.blockedSince) >= MaxShardWait && !c.isSerial(p.Function) && c.isShardBlocked(p) {
+			unixNs = max(unixNs, awaited.UnixNs) // A later one would be cached beyond the end of the block.
+		}
+	}
+	return &wire.Watermark{Function: awaited.Function, Class: awaited.Class, UnixNs: unixNs}
+}
+
+// reportProgress follows a change of p.
 func (c *Coordinator) reportProgress(p *partition) {
 	if len(p.head) == 0 || !c.isShardBlocked(p) {
 		p.blockedSince = time.Time{}
 	} else if p.blockedSince.IsZero() {
 		p.blockedSince = c.env.Now()
 	}
-	p.progressWaiters = slices.DeleteFunc(p.progressWaiters, func(waiter *progressWaiter) bool {
-		progress := c.measureProgress(p, waiter.dueUnixNs)
-		isReached := progress.WatermarkUnixNs >= waiter.dueUnixNs
-		if isReached {
-			waiter.reply(progress)
-		}
-		return isReached
-	})
+	if order := c.dueOrders[dueOrderKey{p.Function, p.Class}]; order != nil {
+		c.reportWatermarks(order)
+	}
 }

@@ -67,26 +67,34 @@ func TestDueOrderSurvivesChangesOfLeader(t *testing.T) {
 	}
 }
 
+var shardStops = map[string]func(*simShard) (restoreShard func()){
+	"no leader": func(shard *simShard) func() {
+		shard.getCurrentLeader().isStopped = true
+		return func() { shard.replaceLeader(0) }
+	},
+	"waiting retries": func(shard *simShard) func() {
+		queue := shard.getCurrentLeader().coordinator.getQueue(testFunction)
+		queue.delayedCount += maxDelayedCount
+		return func() { queue.delayedCount -= maxDelayedCount }
+	},
+	"no link": func(shard *simShard) func() {
+		shard.world.unreachableShard = shard.id
+		return func() { shard.world.unreachableShard = 0 }
+	},
+}
+
+// findShardWithoutCap returns one that does not own the cap of testFunction.
+func (w *world) findShardWithoutCap() *simShard {
+	return w.shards[int(w.findShard(ledger.Key{Function: testFunction}).id)%len(w.shards)]
+}
+
 func TestShardThatCannotStartEventsDelaysOnlyItsOwn(t *testing.T) {
 	t.Parallel()
-	for cause, stopShard := range map[string]func(*simShard) (restoreShard func()){
-		"no leader": func(shard *simShard) func() {
-			shard.getCurrentLeader().isStopped = true
-			return func() { shard.replaceLeader(0) }
-		},
-		"waiting retries": func(shard *simShard) func() {
-			queue := shard.getCurrentLeader().coordinator.getQueue(testFunction)
-			queue.delayedCount += maxDelayedCount
-			return func() { queue.delayedCount -= maxDelayedCount }
-		},
-	} {
-		for _, maxConcurrency := range []uint32{0, 1} {
+	for cause, stopShard := range shardStops {
+		for _, maxConcurrency := range []uint32{0, 2} {
 			w := newQuietWorld(t, worldConfig{shardCount: 4, hostCount: 1, slotCount: 4}, maxConcurrency, 10*time.Millisecond)
 			resumeFunction, otherCount := queueEventsDuringPause(w, maxConcurrency, 60, 400*time.Millisecond), 0
-			shard := w.shards[0]
-			if shard == w.findShard(ledger.Key{Function: testFunction}) { // It owns the cap.
-				shard = w.shards[1]
-			}
+			shard := w.findShardWithoutCap()
 			for key := range w.checker.histories {
 				if w.findShard(key) != shard {
 					otherCount++
@@ -95,11 +103,100 @@ func TestShardThatCannotStartEventsDelaysOnlyItsOwn(t *testing.T) {
 			restoreShard := stopShard(shard)
 			resumeFunction()
 			w.advanceTime(10 * time.Second)
-			require.Len(t, w.checker.promotions, otherCount, "%s, max concurrency %d", cause, maxConcurrency)
+			expectedCount := otherCount
+			if cause == "no link" { // The shard itself reaches the others.
+				expectedCount = 60
+			}
+			require.Len(t, w.checker.promotions, expectedCount, "%s, max concurrency %d", cause, maxConcurrency)
 			restoreShard()
 			w.advanceTime(time.Minute)
 			require.Len(t, w.checker.promotions, 60, "%s, max concurrency %d", cause, maxConcurrency)
 		}
+	}
+}
+
+func TestSerialQueueWaitsForAShardThatCannotStartEvents(t *testing.T) {
+	t.Parallel()
+	for cause, stopShard := range shardStops {
+		t.Run(cause, func(t *testing.T) {
+			w := newQuietWorld(t, worldConfig{shardCount: 4, hostCount: 1, slotCount: 4}, 1, 10*time.Millisecond)
+			resumeFunction := queueEventsDuringPause(w, 1, 60, 400*time.Millisecond)
+			restoreShard := stopShard(w.findShardWithoutCap())
+			resumeFunction()
+			w.advanceTime(10 * time.Second)
+			restoreShard()
+			w.advanceTime(10 * time.Second)
+			require.Len(t, w.checker.promotions, 60)
+			require.Zero(t, measureOvertaking(w.checker.promotions))
+		})
+	}
+}
+
+// Each event gives up its permit without having ended: it is suspended, or its host is lost during a pause.
+func TestSerialQueueStartsNoEventBeforeTheLastHasEnded(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		w := newQuietWorld(t, worldConfig{seed: seed, shardCount: 4, hostCount: 1, slotCount: 4, maxAttempts: 100}, 1, 100*time.Millisecond)
+		w.deployHandlers(map[string]*simHandler{testFunction: buildCaller(1, listCalls("stock", 1)).setTimer(false), "stock": buildCaller(0)})
+		w.runTimes = map[string]time.Duration{"stock": time.Second}
+		catalog := &simCatalog{world: w, version: w.shards[0].committed.ledger.GetVersion(testFunction)}
+		w.queueShare = 1
+		var events []*history
+		for range 12 {
+			events = append(events, w.checker.histories[w.submitRoot(testFunction).key])
+		}
+		for range 6 {
+			w.advanceTime(w.drawDelay(3 * time.Second))
+			catalog.setPaused(true)
+			w.crashHost(0, 0, 0)
+			w.advanceTime(time.Second)
+			w.shards[w.random.IntN(len(w.shards))].replaceLeader(w.drawDelay(100 * time.Millisecond))
+			catalog.setPaused(false)
+		}
+		w.advanceTime(time.Minute)
+		for index, event := range events[1:] {
+			require.GreaterOrEqual(t, time.Duration(event.record.PromotionUnixNs), events[index].completionTime, "seed %d, event %d", seed, index+1)
+		}
+	}
+}
+
+func TestWorkForWaitingBacklogsDoesNotGrowWithTheFunctions(t *testing.T) {
+	t.Parallel()
+	const functionCount, eventCount, shardCount, measuredTime = 200, 12, 4, 10 * time.Second
+	for name, test := range map[string]struct {
+		maxConcurrency uint32
+		slotCount      int
+	}{"watermarks": {1, 1000}, "permits": {2, 1000}, "slots": {0, 10}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, worldConfig{shardCount: shardCount, hostCount: 1, slotCount: test.slotCount, maxAttempts: 3}, NewMetrics(nil))
+			w.drawRunTime = func() time.Duration { return time.Hour }
+			w.deployVersion(buildVersion(testFunction, 1, 2))
+			w.queueShare = 1
+			for _, function := range listFunctionNames(functionCount) {
+				w.deployVersion(buildVersion(function, 1, test.maxConcurrency))
+				w.advanceTime(10 * time.Millisecond)
+				for index := range eventCount {
+					w.sendRequest(ledger.Key{Function: function, InvocationID: fmt.Sprint(index)}, smallEvent, false)
+					w.advanceTime(time.Millisecond)
+				}
+			}
+			w.advanceTime(measuredTime)
+			callCount, stepCount := w.callCount, w.eventCount
+			w.advanceTime(measuredTime)
+			// A request for permits can cause a recall from each holder.
+			maxCallCount := 4 * shardCount * int(measuredTime/pollSpacing)
+			require.Less(t, w.callCount-callCount, maxCallCount)
+			require.Less(t, w.eventCount-stepCount, 6*maxCallCount)
+
+			// A function whose events are short does not wait for the polls of all the others.
+			if test.maxConcurrency > 0 {
+				w.runTimes = map[string]time.Duration{testFunction: 50 * time.Millisecond}
+				requests := w.submitEvents(100, smallEvent)
+				w.advanceTime(5 * time.Second)
+				require.Equal(t, map[string]int{"": len(requests)}, w.countErrors(requests))
+			}
+		})
 	}
 }
 

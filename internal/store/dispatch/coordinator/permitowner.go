@@ -20,11 +20,6 @@ type permitDemand struct {
 	expiresAt time.Time
 }
 
-type permitDemandKey struct {
-	function string
-	shard    uint32
-}
-
 // uncommittedAccount is what the owner of a cap knows beyond the ledger's account. Concurrent requests share it, so that they
 // neither count on the same idle permit nor recall one that is known to be idle.
 type uncommittedAccount struct {
@@ -57,7 +52,7 @@ type permitRecall struct {
 // GrantPermits answers a shard's request for permits of a function whose cap this shard owns. The
 // ledger computes the grant; the checks here order the shards, and avoid recalls and commits that cannot help.
 func (c *Coordinator) GrantPermits(request *wire.AcquirePermitsRequest, reply func(*wire.PermitGrant)) {
-	maps.DeleteFunc(c.permitDemands, func(_ permitDemandKey, demand permitDemand) bool { return c.env.Now().After(demand.expiresAt) })
+	maps.DeleteFunc(c.getQueue(request.Function).demands, func(_ uint32, demand permitDemand) bool { return c.env.Now().After(demand.expiresAt) })
 	recall := &permitRecall{request: request, holdings: c.getExpectedHoldings(request.Function), reply: reply}
 	// Every shard with a queue polls the owner, so only the one that is next causes recalls.
 	if _, isSufficient := c.countGrantable(recall); !isSufficient && c.countPrecedingDemand(request, 0) == 0 {
@@ -76,8 +71,8 @@ func (c *Coordinator) countPrecedingDemand(request *wire.AcquirePermitsRequest, 
 	if index < len(request.Ranks) {
 		rank = request.Ranks[index]
 	}
-	for key, demand := range c.permitDemands {
-		if key.function == request.Function && key.shard != request.Holding.GetShard() {
+	for shard, demand := range c.getQueue(request.Function).demands {
+		if shard != request.Holding.GetShard() {
 			precedingCount, _ := slices.BinarySearchFunc(demand.ranks, rank, compareRanks)
 			count += precedingCount
 		}
@@ -122,9 +117,9 @@ func (c *Coordinator) maybeDecideGrant(recall *permitRecall) {
 		return
 	}
 	recall.reply = nil
-	key := permitDemandKey{request.Function, request.Holding.GetShard()}
-	if delete(c.permitDemands, key); grantableCount < len(request.Ranks) {
-		c.permitDemands[key] = permitDemand{request.Ranks[grantableCount:], c.env.Now().Add(permitDemandLifetime)}
+	demands, shard := c.getQueue(request.Function).demands, request.Holding.GetShard()
+	if delete(demands, shard); grantableCount < len(request.Ranks) {
+		demands[shard] = permitDemand{request.Ranks[grantableCount:], c.env.Now().Add(permitDemandLifetime)}
 	}
 	demandedCount := c.countPrecedingDemand(request, len(request.Ranks))
 	isCapReached := demandedCount > 0 || recall.usedCount+request.NeededCount > request.MaxConcurrency

@@ -37,6 +37,11 @@ type permitPool struct {
 	isGrantVoid  bool
 	isBackingOff bool
 	retryDelay   time.Duration
+	// isThrottled follows isBackingOff, as throttleAcquisition describes. pollThrottle is the one in which the pool last waited
+	// for a turn, until that turn. deniedSince is the first denial since the last grant, and pollTime that of the pool's own timer.
+	isThrottled           bool
+	pollThrottle          *throttle
+	deniedSince, pollTime time.Time
 	// capReachedAt is the time of the owner's last answer if that has found the cap reached, and otherwise zero.
 	capReachedAt time.Time
 	// hasSentRanks is set while the owner may keep permits for the ranks of the last request. The next one replaces them.
@@ -103,7 +108,7 @@ func (c *Coordinator) acquirePermits(queue *functionQueue) {
 			queue.usableCount = max(queue.usableCount, grantedCount)
 		}
 		if grantedCount > usedCount {
-			queue.retryDelay = 0
+			queue.retryDelay, queue.deniedSince = 0, time.Time{}
 		}
 		if queue.hasSentRanks = len(ranks) > 0 && grantedCount < neededCount; grantedCount < neededCount {
 			c.delayNextAcquisition(queue)
@@ -113,15 +118,51 @@ func (c *Coordinator) acquirePermits(queue *functionQueue) {
 }
 
 func (c *Coordinator) delayNextAcquisition(queue *functionQueue) {
-	queue.isBackingOff = true
+	if queue.isBackingOff = true; queue.deniedSince.IsZero() {
+		queue.deniedSince = c.env.Now()
+	}
+	usedCount, isLongWait := queue.usedCount, queue.retryDelay == maxPermitRetryDelay
 	c.env.StartTimer(queue.retryDelay, func() {
 		queue.isBackingOff = false
 		if len(queue.waiters) == 0 {
 			queue.retryDelay = 0
+		} else if isLongWait && queue.usedCount >= usedCount && queue.waiters[0].rank != arrivalRank {
+			c.throttleAcquisition(queue)
 		}
 		c.serveQueue(queue)
 	})
 	queue.retryDelay = min(queue.retryDelay+permitRetryStep, maxPermitRetryDelay)
+}
+
+// throttleAcquisition holds the next request until the pool's turn among the shard's functions, or until its wait has doubled. The
+// first bounds the requests of any number of functions, and the second keeps a function with short runs from waiting for all of them.
+func (c *Coordinator) throttleAcquisition(queue *functionQueue) {
+	queue.isThrottled = true
+	resume := func() {
+		queue.isThrottled = false
+		c.serveQueue(queue)
+	}
+	polls := &c.callPermitPolls
+	if queue.waiters[0].rank.Class == classBacklogEvent {
+		polls = &c.eventPermitPolls
+	}
+	if queue.pollThrottle != polls {
+		queue.pollThrottle = polls
+		c.schedulePoll(polls, queue.function, 0, func() {
+			queue.pollThrottle = nil
+			resume()
+		})
+	}
+	delay := c.env.Now().Sub(cmp.Or(queue.deniedSince, c.env.Now()))
+	if pollTime := c.env.Now().Add(delay); queue.pollTime.IsZero() || pollTime.Before(queue.pollTime) {
+		queue.pollTime = pollTime
+		c.env.StartTimer(delay, func() {
+			if queue.pollTime.Equal(pollTime) {
+				queue.pollTime = time.Time{}
+				resume()
+			}
+		})
+	}
 }
 
 // RecallPermits gives up a function's idle permits and returns the statement of what remains. While a request to the

@@ -45,7 +45,8 @@ type partition struct {
 	// promoting has the due times of the records whose promotion is being committed.
 	promoting   []int64
 	endingCount int
-	dueOrder
+	// blockedSince is zero unless isShardBlocked was true at the last servePartition.
+	blockedSince time.Time
 	// wakeTime is when the earliest timer expires, or zero.
 	wakeTime time.Time
 	// startTurn and endingTurn are the partition's claims on the pacing of events.

@@ -34,8 +34,9 @@ var arrivalRank = &wire.QueueRank{Class: classArrival}
 type functionQueue struct {
 	permitPool
 	function string
-	// uncommitted is used only in the shard that owns the cap.
+	// These two are used only in the shard that owns the cap. demands is keyed by shard.
 	uncommitted uncommittedAccount
+	demands     map[uint32]permitDemand
 	// waiters is sorted by invocation.rank. A call keeps its position while its acceptance commits.
 	waiters []*invocation
 	// length counts the invocations with counterLength, and depthLengths those of each call depth.
@@ -48,7 +49,7 @@ type functionQueue struct {
 func (c *Coordinator) getQueue(function string) *functionQueue {
 	queue := c.queues[function]
 	if queue == nil {
-		queue = &functionQueue{function: function, depthLengths: map[uint32]int{}}
+		queue = &functionQueue{function: function, demands: map[uint32]permitDemand{}, depthLengths: map[uint32]int{}}
 		c.queues[function] = queue
 	}
 	return queue
@@ -82,7 +83,9 @@ func (q *functionQueue) countPrecedingWaiters(rank *wire.QueueRank) int {
 func (c *Coordinator) joinQueue(inv *invocation, rank *wire.QueueRank) {
 	queue := c.getQueue(inv.key.Function)
 	inv.rank = rank
-	queue.waiters = slices.Insert(queue.waiters, queue.countPrecedingWaiters(rank), inv)
+	if queue.waiters = slices.Insert(queue.waiters, queue.countPrecedingWaiters(rank), inv); len(queue.waiters) == 1 || queue.waiters[0] == inv && queue.waiters[1].rank.Class != rank.Class {
+		queue.isThrottled, queue.deniedSince = false, time.Time{}
+	}
 	c.serveQueue(queue)
 }
 
@@ -95,7 +98,7 @@ func (c *Coordinator) leaveQueue(inv *invocation) {
 	case inv.hasPermit:
 		queue := c.queues[inv.key.Function]
 		inv.hasPermit = false
-		queue.usedCount--
+		queue.usedCount, queue.isThrottled = queue.usedCount-1, false
 		c.serveQueue(queue)
 	}
 }
@@ -121,7 +124,7 @@ func (c *Coordinator) serveQueue(queue *functionQueue) {
 			c.placeArrival(inv)
 		}
 	}
-	if (len(queue.waiters) > 0 || queue.hasSentRanks) && queue.acquisition == nil && !queue.isBackingOff {
+	if (len(queue.waiters) > 0 || queue.hasSentRanks) && queue.acquisition == nil && !queue.isBackingOff && !queue.isThrottled {
 		c.acquirePermits(queue)
 	}
 }

@@ -255,6 +255,7 @@ func (l *simLeader) ReserveBytes(function string, eventBytes int, isNested bool)
 
 // callFromLeader is callRemote for a caller that may stop.
 func callFromLeader[T any](l *simLeader, serve func(reply func(*T)), done func(*T)) {
+	l.world.callCount++
 	callRemote(l.world, simCallTimeout, serve, func(response *T) {
 		if !l.isStopped {
 			done(response)

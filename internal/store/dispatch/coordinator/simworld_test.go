@@ -49,6 +49,10 @@ type world struct {
 	// schedulerDelay and commitDelay are added to every placement and every commit.
 	schedulerDelay, commitDelay time.Duration
 	placeCount                  int
+	// callCount counts the leaders' calls of other nodes.
+	callCount int
+	// No request for watermarks reaches unreachableShard.
+	unreachableShard uint32
 	// lateStartCount counts the reservations for events that risk expiry.
 	lateStartCount int
 	// endingInterval is the pace of the errors of queued events.

@@ -64,6 +64,7 @@ func (inv *invocation) isInState(state invocationState, record *wire.LedgerRecor
 
 func (c *Coordinator) setState(inv *invocation, state invocationState) {
 	inv.state = state
+	c.trackUnfinished(inv)
 	if counter := inv.selectCounter(); counter != inv.counter {
 		c.addToCounter(inv, -1)
 		inv.counter = counter
