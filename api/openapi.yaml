@@ -17,7 +17,7 @@ paths:
       summary: List invocations by arrival, newest first
       parameters:
         - {name: failed, in: query, schema: {type: boolean, default: false}}
-        - {name: since, in: query, description: The greatest time since arrival., schema: {type: string, examples: [10m]}}
+        - {name: since, in: query, description: "The greatest time since the arrival, or with `failed` since the failure.", schema: {type: string, examples: [10m]}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: cursor, in: query, description: The previous page's next_cursor., schema: {type: string}}
       responses:

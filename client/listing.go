@@ -13,7 +13,7 @@ import (
 // ListOptions selects invocations. The zero value selects the newest api.DefaultListLimit.
 type ListOptions struct {
 	OnlyFailed bool
-	// Since is the greatest time since an invocation's arrival.
+	// Since is the greatest time since an invocation's arrival, or with OnlyFailed since its failure.
 	Since time.Duration
 	// Limit is at most api.MaxListLimit.
 	Limit int

@@ -146,11 +146,11 @@ groups:
             ) or increase(burst_invocations_total[5m])
           )
       - record: function:burst_invocation_failures:increase5m
-        expr: sum by (function) (function_outcome:burst_invocations:increase5m{outcome!="success"})
+        expr: sum by (function) (function_outcome:burst_invocations:increase5m{outcome!~"success|cancelled"})
       - record: function:burst_invocation_failures:ratio5m
         expr: |
           function:burst_invocation_failures:increase5m
-            / sum by (function) (function_outcome:burst_invocations:increase5m)
+            / sum by (function) (function_outcome:burst_invocations:increase5m{outcome!="cancelled"})
       - alert: BurstFunctionFailing
         expr: function:burst_invocation_failures:ratio5m > 0.5 and function:burst_invocation_failures:increase5m >= 3
         labels: {severity: critical}

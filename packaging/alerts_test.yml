@@ -55,6 +55,8 @@ tests:
       - {series: 'burst_invocations_total{instance="store-0", function="rare", outcome="function_error"}', values: _x34 3x5}
       - {series: 'burst_invocations_total{instance="store-0", function="fixed", outcome="function_error"}', values: 50x40}
       - {series: 'burst_invocations_total{instance="store-0", function="fixed", outcome="success"}', values: 0+1x40}
+      - {series: 'burst_invocations_total{instance="store-0", function="fixed", outcome="cancelled"}', values: 0+100x40}
+      - {series: 'burst_invocations_total{instance="store-0", function="flaky", outcome="cancelled"}', values: 0+100000x40}
       - {series: 'up{job="burst", instance="store-0"}', values: 1x40}
     alert_rule_test:
       - alertname: BurstFunctionFailing

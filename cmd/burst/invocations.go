@@ -37,7 +37,7 @@ func newInvocationsCommand() *cobra.Command {
 		}),
 	}
 	command.Flags().BoolVar(&options.OnlyFailed, "failed", false, "list only invocations whose result is an error")
-	command.Flags().DurationVar(&options.Since, "since", 0, "list only invocations that arrived within this time, such as 10m")
+	command.Flags().DurationVar(&options.Since, "since", 0, "list only invocations that arrived, or with --failed that failed, within this time, such as 10m")
 	command.Flags().Uint32Var(&limit, "limit", api.MaxListLimit, "the most invocations to list; 0 is no limit")
 	return command
 }

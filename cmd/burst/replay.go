@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -30,7 +32,8 @@ type replayDocument struct {
 }
 
 func newReplayCommand() *cobra.Command {
-	var options client.ListOptions
+	var since time.Duration
+	var includesFailed, includesCancelled bool
 	command := &cobra.Command{
 		Use:   "replay NAME [ID...]",
 		Short: "Submit the events of failed invocations again, once each",
@@ -41,17 +44,23 @@ A replay that fails is a failed invocation of its own.`,
 		Example: "  burst replay send-ticket --failed --since 10m",
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			function, ids := arguments[0], arguments[1:]
-			if options.OnlyFailed == (len(ids) > 0) || !options.OnlyFailed && options.Since != 0 {
-				return errors.New("expected either invocation IDs, or --failed with an optional --since")
+			isByList := includesFailed || includesCancelled
+			if isByList == (len(ids) > 0) || !isByList && since != 0 {
+				return errors.New("expected either invocation IDs, or --failed or --cancelled with an optional --since")
 			}
-			if options.OnlyFailed {
+			if isByList {
 				// The list is complete before the first replay, which may fail and join it.
-				failed, _, err := listInvocations(ctx, c, function, options, 0)
+				failed, _, err := listInvocations(ctx, c, function, client.ListOptions{OnlyFailed: true, Since: since}, 0)
 				if err != nil {
 					return err
 				}
 				for _, invocation := range slices.Backward(failed) {
-					ids = append(ids, invocation.ID)
+					if isCancelled := invocation.ErrorType == api.ErrorCancelled; isCancelled && includesCancelled || !isCancelled && includesFailed {
+						ids = append(ids, invocation.ID)
+					}
+				}
+				if omittedCount := len(failed) - len(ids); omittedCount > 0 && !includesCancelled {
+					fmt.Fprintf(os.Stderr, "Cancelled invocations left out: %d. --cancelled replays them.\n", omittedCount)
 				}
 			}
 			replays, replayErr := replayInvocations(ctx, c, function, ids)
@@ -63,8 +72,9 @@ A replay that fails is a failed invocation of its own.`,
 			}), replayErr)
 		}),
 	}
-	command.Flags().BoolVar(&options.OnlyFailed, "failed", false, "replay every invocation whose result is an error")
-	command.Flags().DurationVar(&options.Since, "since", 0, "only those that arrived within this time, such as 10m")
+	command.Flags().BoolVar(&includesFailed, "failed", false, "replay every invocation whose result is an error other than a cancellation")
+	command.Flags().BoolVar(&includesCancelled, "cancelled", false, "replay every cancelled invocation")
+	command.Flags().DurationVar(&since, "since", 0, "only those that got that result within this time, such as 10m")
 	return command
 }
 

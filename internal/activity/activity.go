@@ -26,9 +26,11 @@ const (
 	outcomeFunctionError
 	outcomeAttemptsExhausted
 	outcomeHTTPError
+	// outcomeCancelled is neither a success nor a failure of the function.
+	outcomeCancelled
 )
 
-var outcomeLabels = [...]string{"success", "function_error", "attempts_exhausted", "http_error"}
+var outcomeLabels = [...]string{"success", "function_error", "attempts_exhausted", "http_error", "cancelled"}
 
 func classifyResult(result *wire.Result) outcome {
 	switch result.GetFunctionError() {
@@ -39,6 +41,8 @@ func classifyResult(result *wire.Result) outcome {
 		return outcomeSuccess
 	case api.ErrorAttemptsExhausted:
 		return outcomeAttemptsExhausted
+	case api.ErrorCancelled:
+		return outcomeCancelled
 	default:
 		return outcomeFunctionError
 	}
@@ -104,7 +108,7 @@ func (t *Table) Record(function string, state *wire.InvocationState, clusterTime
 	e.recordVersion(state.Manifest, kind, e.lastResultTime.Sub(t.creationTime))
 	if kind == outcomeSuccess {
 		e.lastSuccessTime = e.lastResultTime
-	} else {
+	} else if kind != outcomeCancelled {
 		e.lastFailureTime, e.lastErrorType = e.lastResultTime, cmp.Or(result.FunctionError, result.HttpError)
 	}
 	if started := result.GetStartedUnixNs(); started != 0 {

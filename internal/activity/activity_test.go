@@ -8,8 +8,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/common/expfmt"
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -100,4 +102,17 @@ func TestEstimatesStayWithinTheDurations(t *testing.T) {
 	summaries.Add(table.ReportRecent())
 	estimate, _ := summaries["f"].EstimateDuration(0.99)
 	require.InDelta(t, 42, estimate.Seconds(), 0.5)
+}
+
+func TestCancellationIsNoFailure(t *testing.T) {
+	table := NewTable()
+	recordResult(table, "release-hold", "", time.Millisecond)
+	recordResult(table, "release-hold", api.ErrorCancelled, time.Millisecond)
+	recent := table.ReportRecent().Functions[0]
+	require.EqualValues(t, 1, recent.SuccessCount)
+	require.Zero(t, recent.FailureCount+recent.Versions["01"].FailureCount)
+	exposition, err := testutil.CollectAndFormat(table, expfmt.TypeTextPlain, "burst_invocations_total")
+	require.NoError(t, err)
+	require.Contains(t, string(exposition), `{function="release-hold",outcome="cancelled"} 1`)
+	require.NotContains(t, string(exposition), "function_error")
 }

@@ -38,7 +38,7 @@ func (e *entry) recordVersion(manifest []byte, kind outcome, age time.Duration) 
 	version.lastResultTime = e.lastResultTime
 	if current := version.recent.GetCurrent(age); kind == outcomeSuccess {
 		current.successCount++
-	} else {
+	} else if kind != outcomeCancelled {
 		current.failureCount++
 	}
 }

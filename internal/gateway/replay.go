@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/burst-runtime/burst/internal/frontend/invoker"
 	"github.com/burst-runtime/burst/internal/frontend/problem"
@@ -108,7 +109,7 @@ func (g *Gateway) submitReplay(w http.ResponseWriter, r *http.Request, failed *w
 	submit.Body, submit.ContentLength = io.NopCloser(bytes.NewReader(failed.Event)), int64(len(failed.Event))
 	state, err := g.decideRequest(w, submit, invoker.Request{
 		Function: function, ID: id, ClientContext: failed.ClientContext, IsAsync: failed.IsAsync, CallContext: failed.CallContext, IsQueued: failed.WasQueued,
-		Qualifier: failed.Qualifier,
+		Qualifier: failed.Qualifier, Delay: max(0, time.Unix(0, failed.DueUnixNs).Sub(g.Clock.Now())),
 	})
 	if err != nil {
 		return err

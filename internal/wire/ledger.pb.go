@@ -1086,7 +1086,7 @@ type ListInvocationsRequest struct {
 	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Function   string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
 	OnlyFailed bool                   `protobuf:"varint,3,opt,name=only_failed,json=onlyFailed,proto3" json:"only_failed,omitempty"`
-	// The earliest arrival to list. A failure is also listed if it was saved since then.
+	// The earliest arrival to list. With only_failed, a failure is also listed if it was saved since then.
 	SinceUnixNs int64 `protobuf:"varint,4,opt,name=since_unix_ns,json=sinceUnixNs,proto3" json:"since_unix_ns,omitempty"`
 	// The last entry of the previous page.
 	After         *InvocationSummary `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`

@@ -140,6 +140,24 @@ def handler(event, context):
 		require.Zero(t, runs.get("old"))
 	})
 
+	t.Run("a failure is listed by its own time, and a cancelled event is replayed on request at its due time", func(t *testing.T) {
+		cluster.deploy(t, runs.newDeployment(t, "release-hold"))
+		cluster.enqueue(t, "release-hold", "hold", time.Hour)
+		acceptanceTime := time.Now()
+		time.Sleep(time.Second) // The period below must begin after the arrival, whatever the time that a request takes.
+		run(t, "cancel release-hold hold")
+		require.Eventually(t, func() bool {
+			period := time.Since(acceptanceTime) - time.Second/2
+			return strings.Contains(run(t, "invocations release-hold --failed --since "+period.String()), api.ErrorCancelled)
+		}, waitTimeout, pollInterval)
+		require.Empty(t, decodeJSON[[]struct{ ID string }](t, run(t, "replay release-hold --failed --json")))
+		replayID := decodeJSON[[]struct{ ID string }](t, run(t, "replay release-hold --cancelled --json"))[0].ID
+		run(t, "update release-hold --max-concurrency 1") // An event that is due would then end before the next one starts.
+		cluster.enqueue(t, "release-hold", "next", 0)
+		require.Empty(t, cluster.waitForInvocation(t, "release-hold", "next").FunctionError)
+		require.Zero(t, runs.get(replayID))
+	})
+
 	t.Run("the quota refuses, and a cancellation frees it", func(t *testing.T) {
 		run(t, "update mail --queue-quota 1")
 		acceptedCount := 0

@@ -58,7 +58,7 @@ func (l *Ledger) applyCancellations(state kv.ReadWriter, commandVersion uint32, 
 		record := cancelled[index].Record
 		cancelled[index].Result = l.applyComplete(state, commandVersion, &wire.LedgerCommand_Complete{
 			Run:    &wire.RunID{Function: function, InvocationId: record.InvocationId, Assignment: record.Assignment},
-			Result: BuildErrorResult(record, api.ErrorCancelled, DescribeCancellation(record)),
+			Result: BuildErrorResult(record, api.ErrorCancelled, DescribeCancellation(record)), FailureUnixNs: entry.ReceivedUnixNs,
 		}).Result
 	}
 	if includesWaiting {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/settinglimits"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -16,15 +17,15 @@ type resultLayout struct {
 	usesParts bool
 	// countsUsage counts the bytes for the function too.
 	countsUsage bool
-	// keepsEvent saves the event, and tracksReplay sets its is_replayed.
-	keepsEvent, tracksReplay bool
+	// keepsEvent saves the event, tracksReplay sets its is_replayed, and keepsDueTime its due_unix_ns.
+	keepsEvent, tracksReplay, keepsDueTime bool
 }
 
 func getResultLayout(version uint32, complete *wire.LedgerCommand_Complete) resultLayout {
 	if version == 0 {
-		return resultLayout{complete.UseParts, complete.CountsUsage, complete.KeepsEvent, complete.TracksReplay}
+		return resultLayout{complete.UseParts, complete.CountsUsage, complete.KeepsEvent, complete.TracksReplay, false}
 	}
-	return resultLayout{usesParts: true, countsUsage: true, keepsEvent: IsFailure(complete.Result), tracksReplay: true}
+	return resultLayout{usesParts: true, countsUsage: true, keepsEvent: IsFailure(complete.Result), tracksReplay: true, keepsDueTime: version >= clusterversion.V8}
 }
 
 // convertRetry translates a command of cluster version 3.

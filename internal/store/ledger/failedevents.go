@@ -19,7 +19,7 @@ func IsFailure(result *wire.Result) bool {
 }
 
 // keepFailedEvent must precede the deletion of the record's event.
-func (w *bucketWriter) keepFailedEvent(record *wire.LedgerRecord, tracksReplay bool) {
+func (w *bucketWriter) keepFailedEvent(record *wire.LedgerRecord, layout resultLayout) {
 	event, _ := ReadEvent(w.state, GetRecordKey(record)) // every record has one
 	if IsInBacklog(record) {
 		event, _ = w.state.Get(encodeBacklogKey(backlogEvents, GetRecordKey(record)))
@@ -36,7 +36,10 @@ func (w *bucketWriter) keepFailedEvent(record *wire.LedgerRecord, tracksReplay b
 	}
 	failed.EventPayload = record.EventPayload
 	w.keepPayload(record.EventPayload)
-	if tracksReplay {
+	if dueUnixNs := record.BacklogPosition.GetDueUnixNs(); layout.keepsDueTime && dueUnixNs > record.ArrivalUnixNs {
+		failed.DueUnixNs = dueUnixNs
+	}
+	if layout.tracksReplay {
 		failed.IsReplayed = new(false)
 	}
 	w.set(encodeFailedEventKey(w.bucketID, GetRecordKey(record)), encodeMessage(failed))

@@ -161,13 +161,13 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, version uint32, complete *wi
 	layout := getResultLayout(version, complete)
 	if layout.usesParts {
 		w.saveInParts(key, result)
-		w.addToListing(record, complete.Result)
+		w.addToListing(record, complete)
 	} else {
 		state.Set(encodeResultKey(w.bucketID, key), encodeMessage(result))
 		addBodyReference(result, w.bucketID)
 	}
 	if layout.keepsEvent {
-		w.keepFailedEvent(record, layout.tracksReplay)
+		w.keepFailedEvent(record, layout)
 	}
 	if layout.countsUsage {
 		l.addUsage(state, usageKey{w.bucketID, key.Function}, w.byteCount)

@@ -28,14 +28,15 @@ func appendListingPosition(prefix []byte, arrivalUnixNs int64, invocationID stri
 	return append(binary.BigEndian.AppendUint64(slices.Clip(prefix), uint64(math.MaxInt64-max(0, arrivalUnixNs))), invocationID...)
 }
 
-func (w *bucketWriter) addToListing(record *wire.LedgerRecord, result *wire.Result) {
-	errorType := cmp.Or(result.GetFunctionError(), result.GetHttpError())
+func (w *bucketWriter) addToListing(record *wire.LedgerRecord, complete *wire.LedgerCommand_Complete) {
+	errorType := cmp.Or(complete.Result.GetFunctionError(), complete.Result.GetHttpError())
 	key := appendListingPosition(encodeListingPrefix(w.bucketID, record.Function, errorType != ""), record.ArrivalUnixNs, record.InvocationId)
-	w.set(key, encodeMessage(&wire.InvocationSummary{Manifest: record.Version.GetManifest(), FunctionError: errorType}))
+	w.set(key, encodeMessage(&wire.InvocationSummary{Manifest: record.Version.GetManifest(), FunctionError: errorType, FailureUnixNs: complete.FailureUnixNs}))
 }
 
 // ListInvocations returns the first request.Limit matches in the order of wire.CompareSummaries. It reads the
 // function's unfinished records, and at most request.Limit successes and as many failures from each bucket.
+// With OnlyFailed it also passes over the failures before request.SinceUnixNs, because an early arrival may have failed late.
 func (l *Ledger) ListInvocations(state kv.Reader, request *wire.ListInvocationsRequest) ([]*wire.InvocationSummary, error) {
 	// The records are read first, so an invocation that finishes meanwhile is found twice, and never missed.
 	queued := l.listBacklogSummaries(state, request)
@@ -80,9 +81,13 @@ func listUnfinished(state kv.Reader, request *wire.ListInvocationsRequest) (summ
 }
 
 func listFinished(state kv.Reader, prefix []byte, request *wire.ListInvocationsRequest) (summaries []*wire.InvocationSummary, err error) {
-	start, end := prefix, appendListingPosition(prefix, request.SinceUnixNs, "\xff")
+	earliestArrival := request.SinceUnixNs
+	if request.OnlyFailed {
+		earliestArrival = 0
+	}
+	start, end := prefix, appendListingPosition(prefix, earliestArrival, "\xff")
 	if after := request.After; after != nil {
-		if after.ArrivalUnixNs < request.SinceUnixNs {
+		if after.ArrivalUnixNs < earliestArrival {
 			return nil, nil
 		}
 		start = appendListingPosition(prefix, after.ArrivalUnixNs, after.InvocationId+"\x00")
@@ -90,8 +95,10 @@ func listFinished(state kv.Reader, prefix []byte, request *wire.ListInvocationsR
 	err = scanRange(state, start, end, func(key []byte, summary *wire.InvocationSummary) bool {
 		position := key[len(prefix):]
 		summary.ArrivalUnixNs = math.MaxInt64 - int64(binary.BigEndian.Uint64(position))
-		summary.InvocationId = string(position[arrivalKeyBytes:])
-		summaries = append(summaries, summary)
+		if max(summary.ArrivalUnixNs, summary.FailureUnixNs) >= request.SinceUnixNs {
+			summary.InvocationId = string(position[arrivalKeyBytes:])
+			summaries = append(summaries, summary)
+		}
 		return len(summaries) < int(request.Limit)
 	})
 	return summaries, err

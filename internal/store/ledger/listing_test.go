@@ -30,7 +30,7 @@ func addInvocation(shard *ledger.Ledger, state ledgertest.State, function string
 	if !summary.IsUnfinished {
 		shard.Apply(state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_Complete_{Complete: &wire.LedgerCommand_Complete{
 			Run:    &wire.RunID{Function: function, InvocationId: summary.InvocationId, Assignment: 1},
-			Result: &wire.Result{FunctionError: summary.FunctionError}, UseParts: true,
+			Result: &wire.Result{FunctionError: summary.FunctionError}, UseParts: true, FailureUnixNs: summary.FailureUnixNs,
 		}}})
 	}
 }
@@ -52,8 +52,12 @@ func TestPagesListEveryMatchOnceInOrder(t *testing.T) {
 			if !summary.IsUnfinished {
 				summary.FunctionError = rapid.SampledFrom([]string{"", "KeyError"}).Draw(t, "error")
 			}
+			if summary.FunctionError != "" {
+				summary.FailureUnixNs = rapid.Int64Range(0, 5).Draw(t, "failure time")
+			}
 			addInvocation(shard, state, function, summary)
-			if function == request.Function && summary.ArrivalUnixNs >= request.SinceUnixNs && (!request.OnlyFailed || summary.FunctionError != "") {
+			isRecent := summary.ArrivalUnixNs >= request.SinceUnixNs || request.OnlyFailed && summary.FailureUnixNs >= request.SinceUnixNs
+			if function == request.Function && isRecent && (!request.OnlyFailed || summary.FunctionError != "") {
 				expected = append(expected, summary)
 			}
 			if index == 10 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -348,6 +349,9 @@ func (c *Coordinator) buildFinalError(record *wire.LedgerRecord, errorType, mess
 
 func (c *Coordinator) buildComplete(record *wire.LedgerRecord, result *wire.Result) *wire.LedgerCommand {
 	complete := &wire.LedgerCommand_Complete{Run: c.buildRunID(record), Result: result}
+	if ledger.IsFailure(result) && c.env.GetClusterVersion() >= clusterversion.V8 {
+		complete.FailureUnixNs = c.env.GetClusterTime().UnixNano()
+	}
 	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Complete_{Complete: complete}}
 }
 

@@ -189,9 +189,10 @@ func New(config Config) *Coordinator {
 	return c
 }
 
-// CopyTotals sets the totals of this term in status.
+// CopyTotals sets the totals of this term, and the present demand for slots, in status.
 func (c *Coordinator) CopyTotals(status *wire.ShardStatus) {
 	status.AcceptedCount, status.RefusedCount, status.CompletedCount = c.acceptedCount, c.refusedCount, c.completedCount
+	status.SlotDemands = c.describeSlotDemands()
 }
 
 // observeOutcome follows the ledger after a move or a completion. Callbacks may run out of log

@@ -29,6 +29,7 @@ type Metrics struct {
 	successes           prometheus.Counter
 	functionErrors      prometheus.Counter
 	platformErrors      prometheus.Counter
+	cancellations       prometheus.Counter
 	rerunDelay          prometheus.Histogram
 	startLatency        prometheus.Histogram
 }
@@ -60,6 +61,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		successes:           completions.WithLabelValues("success"),
 		functionErrors:      completions.WithLabelValues("function_error"),
 		platformErrors:      completions.WithLabelValues("attempts_exhausted"),
+		cancellations:       completions.WithLabelValues("cancelled"),
 		rerunDelay:          newHistogram("burst_ledger_rerun_delay_seconds", "Time from learning of a failed run until a host runs the invocation again.", LatencyBuckets),
 		startLatency:        newHistogram("burst_ledger_start_latency_seconds", "Time from arrival at a gateway to a handler's entry.", startLatencyBuckets),
 	}
@@ -74,6 +76,8 @@ func (m *Metrics) observeCompletion(state *wire.InvocationState) {
 		m.successes.Inc()
 	case api.ErrorAttemptsExhausted:
 		m.platformErrors.Inc()
+	case api.ErrorCancelled:
+		m.cancellations.Inc()
 	default:
 		m.functionErrors.Inc()
 	}
