@@ -256,14 +256,16 @@ func (s *Service) measureSpace() (space *wire.StoreSpace, shardBytes map[*shard]
 // measureFunctions adds the functions that are near their share of availableBytes to space.
 func (s *Service) measureFunctions(space *wire.StoreSpace, availableBytes int64) {
 	space.FunctionBytes, space.QueuedBytes = map[string]int64{}, map[string]int64{}
-	for _, value := range s.shards.Range {
-		value.(*shard).ledger.AddFunctionBytes(space.FunctionBytes)
-		value.(*shard).ledger.AddBacklogBytes(space.QueuedBytes)
-	}
-	// Without available space, every function is beyond its share. Only the large ones then have a limit of their own.
+	// Without available space, results have no shares, so that the calls of every function can use the margin.
 	minBytes := int64(minCallQuotaBytes)
 	if availableBytes > 0 {
 		minBytes = availableBytes * reportedShareFactor
+	}
+	for _, value := range s.shards.Range {
+		replica := value.(*shard).ledger
+		if replica.AddBacklogBytes(space.QueuedBytes); availableBytes > 0 {
+			replica.AddFunctionBytes(space.FunctionBytes)
+		}
 	}
 	maps.DeleteFunc(space.QueuedBytes, func(function string, byteCount int64) bool { return byteCount+space.FunctionBytes[function] < minBytes })
 	maps.DeleteFunc(space.FunctionBytes, func(function string, byteCount int64) bool { return byteCount+space.QueuedBytes[function] < minBytes })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
@@ -119,6 +120,15 @@ func TestBacklogCountsInItsFunctionsShareAndCanAlwaysDrain(t *testing.T) {
 		require.Empty(t, l.GetSpaceShortage("mail", coordinator.SpaceForCall))
 		require.Empty(t, l.GetSpaceShortage("shop", coordinator.SpaceForArrival))
 	}
+	replica.ledger.Apply(state, &wire.LedgerCommand{Version: clusterversion.Latest, Kind: &wire.LedgerCommand_Complete_{Complete: &wire.LedgerCommand_Complete{
+		Run: &wire.RunID{Function: "mail", InvocationId: "1"}, Result: &wire.Result{Body: make([]byte, minCallQuotaBytes)},
+	}}})
+	replica.service.config.GetDiskSpace = func() *wire.StoreSpace { return &wire.StoreSpace{FreeBytes: freeBytes, MarginBytes: freeBytes} }
+	space, _ := replica.service.measureSpace()
+	replica.service.spaceVerdict.Store(evaluateSpace(map[string]*wire.StoreSpace{"a": space}))
+	require.NotEmpty(t, l.GetSpaceShortage("mail", coordinator.SpaceForQueuedCall))
+	require.Empty(t, l.GetSpaceShortage("mail", coordinator.SpaceForCall), "the margin is for accepted work")
+
 	loaded := ledger.New()
 	require.NoError(t, loaded.Load(state))
 	require.Equal(t, replica.ledger.CountBacklogBytes(), loaded.CountBacklogBytes())

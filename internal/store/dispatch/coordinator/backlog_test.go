@@ -85,6 +85,9 @@ type backlogChecker struct {
 // checkBacklogCommit returns true if the other checks do not apply to the command.
 func (c *checker) checkBacklogCommit(command *wire.LedgerCommand, outcome ledger.Outcome) bool {
 	record, w := outcome.Record, c.world
+	for _, cancelled := range outcome.CancelledRecords {
+		c.noteCancellation(ledger.GetRecordKey(cancelled.Record), cancelled.Result)
+	}
 	if record != nil && c.isPaused[record.Function] && record.Slot != nil && record.Slot.ReservationId == command.GetMove().GetSlot().GetReservationId() &&
 		record.Assignment == command.GetMove().Run.Assignment+1 && c.getHistory(ledger.GetRecordKey(record)).isWaiting {
 		w.failf("%v got a slot during a pause", record)
@@ -115,14 +118,21 @@ func (c *checker) checkBacklogCommit(command *wire.LedgerCommand, outcome ledger
 		}
 		past.result = outcome.Result
 	case outcome.IsNewResult && strings.Contains(string(outcome.Result.State.Result.Body), "the invocation was cancelled"):
-		past := c.getHistory(ledger.GetRunKey(command.GetComplete().Run))
-		if past.result, past.isCancelled = outcome.Result, true; !past.isWaiting {
-			c.unfinishedCounts[past.counted]--
-		}
+		c.noteCancellation(ledger.GetRunKey(command.GetComplete().Run), outcome.Result)
 	default:
 		return ledger.IsInBacklog(record)
 	}
 	return true
+}
+
+func (c *checker) noteCancellation(key ledger.Key, result *wire.LedgerResult) {
+	past := c.getHistory(key)
+	if past.result != nil {
+		c.world.failf("%v was cancelled after its result", past.record)
+	}
+	if past.result, past.isCancelled = result, true; !past.isWaiting {
+		c.unfinishedCounts[past.counted]--
+	}
 }
 
 // cancelQueue is the gateway. Once a shard has answered, it may promote nothing that it had acknowledged before the request.
@@ -155,14 +165,37 @@ type simCatalog struct {
 	version  *wire.Version
 	isPaused bool
 	// canary may be nil.
-	canary *wire.Version
+	canary        *wire.Version
+	cancellations *wire.Cancellations
+}
+
+// cancelWithNextChange returns the check that follows the acknowledgement of that change.
+func (s *simCatalog) cancelWithNextChange(includesRunning bool) (checkCancelled func()) {
+	w, function := s.world, s.version.Function
+	if s.cancellations = (&wire.Cancellations{WaitingSequence: s.sequence + 1, RunningSequence: s.cancellations.GetRunningSequence()}); includesRunning {
+		s.cancellations.RunningSequence = s.sequence + 1
+	}
+	var covered []ledger.Key
+	for key, past := range w.checker.histories {
+		if past.isAcknowledged && key.Function == function {
+			covered = append(covered, key)
+		}
+	}
+	return func() {
+		for _, key := range covered {
+			past := w.checker.getHistory(key)
+			if w.checker.isCancelled[key] = true; includesRunning && past.result == nil && !ledger.IsInBacklog(past.record) {
+				w.failf("%v is unfinished after its cancellation", past.record)
+			}
+		}
+	}
 }
 
 func (s *simCatalog) propagate(done func()) {
 	s.sequence++
 	checker, version, isPaused := s.world.checker, s.version, s.isPaused
 	checker.isPaused[version.Function] = checker.isPaused[version.Function] && isPaused
-	routing, generations := &wire.FunctionRouting{Sequence: s.sequence, IsPaused: isPaused}, []uint64{version.Generation}
+	routing, generations := &wire.FunctionRouting{Sequence: s.sequence, IsPaused: isPaused, Cancellations: s.cancellations}, []uint64{version.Generation}
 	if s.canary != nil {
 		routing.Versions, routing.Canary = []*wire.Version{s.canary}, &wire.Canary{Manifest: s.canary.Manifest, BasisPoints: 3000}
 		generations = append(generations, s.canary.Generation)
@@ -188,8 +221,12 @@ func (s *simCatalog) makeRandomChanges(caps []uint32) {
 		s.canary = buildVersion(s.version.Function, 1000+s.sequence, 0)
 		s.canary.Config = s.version.Config
 	}
+	checkCancelled := func() {}
+	if w.drawChance(0.15) {
+		checkCancelled = s.cancelWithNextChange(w.drawChance(0.5))
+	}
 	s.propagate(func() {
-		if w.now < simLoadTime || s.isPaused {
+		if checkCancelled(); w.now < simLoadTime || s.isPaused {
 			w.schedule(w.drawDelay(time.Second), func() { s.makeRandomChanges(caps) })
 		}
 	})

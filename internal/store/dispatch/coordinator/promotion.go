@@ -144,7 +144,7 @@ func (c *Coordinator) servePartition(p *partition) {
 	switch {
 	case len(p.head)+len(p.selected) > 0:
 		c.wakePartition(p, c.computeWakeDelay(p, now))
-	case p.isComplete && p.endingCount == 0 && c.isCancelled(p) && c.partitions[p.Partition] == p:
+	case p.isComplete && p.endingCount+len(p.promoting) == 0 && c.isCancelled(p) && c.partitions[p.Partition] == p:
 		delete(c.partitions, p.Partition)
 	}
 }

@@ -142,6 +142,18 @@ func TestErrorsOfBacklogsArePacedAndFewAtATime(t *testing.T) {
 	}
 }
 
+func TestRecordEndsIfItsCancellationPrecedesItsPromotionInTheLog(t *testing.T) {
+	t.Parallel()
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 4}, 0, time.Millisecond)
+	w.queueShare, w.schedulerDelay = 1, 100*time.Millisecond
+	requests := w.submitEvents(1, smallEvent)
+	w.advanceTime(w.schedulerDelay / 2)
+	w.commitDelay = w.schedulerDelay
+	w.cancelQueue(&wire.CancelRequest{Function: testFunction})
+	w.advanceTime(time.Second)
+	require.Equal(t, map[string]int{CancelledError: 1}, w.countErrors(requests))
+}
+
 func listFunctionNames(count int) (names []string) {
 	for index := range count {
 		names = append(names, fmt.Sprint("worker-", index))

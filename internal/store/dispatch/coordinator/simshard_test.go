@@ -99,17 +99,12 @@ func (s *simShard) routeRequest(serve func(*simLeader)) {
 	}
 }
 
-func (s *simShard) commitWithRetries(command *wire.LedgerCommand, done func()) {
+func (s *simShard) commitWithRetries(entry *wire.SetFunctionRequest, done func()) {
 	callRemote(s.world, simCallTimeout, func(reply func(*wire.Empty)) {
-		s.routeRequest(func(l *simLeader) {
-			l.Propose(command, func(ledger.Outcome) {
-				l.coordinator.ObserveFunction(command.GetSetFunction().GetVersion().GetFunction())
-				reply(&wire.Empty{})
-			})
-		})
+		s.routeRequest(func(l *simLeader) { l.coordinator.SetFunction(entry, func() { reply(&wire.Empty{}) }) })
 	}, func(response *wire.Empty) {
 		if response == nil {
-			s.commitWithRetries(command, done)
+			s.commitWithRetries(entry, done)
 			return
 		}
 		done()

@@ -225,8 +225,7 @@ func (w *world) setFunction(entry *wire.SetFunctionRequest, done func()) {
 	entry.ReceivedUnixNs = int64(w.now)
 	pendingCount := len(w.shards)
 	for _, shard := range w.shards {
-		command := &wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: entry}}
-		shard.commitWithRetries(command, func() {
+		shard.commitWithRetries(entry, func() {
 			if pendingCount--; pendingCount == 0 {
 				done()
 			}
