@@ -97,7 +97,7 @@ type Status struct {
 // SlotCounts compares the slots of the hosts that take work with those that the cluster needs.
 type SlotCounts struct {
 	Total uint64 `json:"total"`
-	// Demand counts the unfinished invocations, and Prewarm the sandboxes that prewarms hold or will within 30 minutes.
+	// Demand counts the invocations that run or could start, and Prewarm the sandboxes that prewarms hold or will within 30 minutes.
 	Demand  uint64 `json:"demand"`
 	Prewarm uint64 `json:"prewarm"`
 	// Needed is the sum, over the functions, of the larger of those two.

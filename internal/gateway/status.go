@@ -121,7 +121,7 @@ func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error)
 	s.queryCacheShortage(ctx)
 	s.addReplication()
 	s.addAbsentNodes()
-	s.observation.UnfinishedCounts, s.observation.PrewarmSlots = s.unfinishedCounts, s.selectRoster().GetPrewarmSlots()
+	s.observation.PrewarmSlots = s.selectRoster().GetPrewarmSlots()
 	if missingCount := len(view.Hosts()) - len(s.hosts); missingCount > 0 {
 		s.addConditions(api.ConditionHostsUnreported, fmt.Sprintf("%d hosts have no session with a scheduler", missingCount))
 	}

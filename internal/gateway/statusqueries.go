@@ -196,6 +196,7 @@ func (s *statusCollector) queryShard(ctx context.Context, shard uint32) {
 		s.unfinishedCounts[function] += uint64(count)
 	}
 	s.addBacklogsLocked(backlog.Backlogs)
+	s.observation.AddSlotDemands(backlog)
 	if backlog.SpaceShortage != "" {
 		s.observation.SpaceProblems = append(s.observation.SpaceProblems, "new invocations are refused: "+backlog.SpaceShortage)
 	}

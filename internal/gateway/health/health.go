@@ -11,6 +11,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/activity"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
@@ -39,9 +40,9 @@ type Observation struct {
 	OverflowingCells []string
 	// HostsWithoutCopies names the hosts that have yet to store the home copies which replace lost ones.
 	HostsWithoutCopies []string
-	// UnfinishedCounts and PrewarmSlots are keyed by function.
-	UnfinishedCounts map[string]uint64
-	PrewarmSlots     map[string]uint32
+	// SlotDemands and PrewarmSlots are keyed by function.
+	SlotDemands  map[string]*wire.SlotDemand
+	PrewarmSlots map[string]uint32
 	// DuplicateNodes describes the processes that wait for the name of another live one.
 	DuplicateNodes []string
 	// ExpiredCertificates names the nodes that can open and accept no new connection, once for each role.
