@@ -77,6 +77,7 @@ type Cache struct {
 	queue   *writeQueue
 
 	evictedOwnedBytes atomic.Uint64
+	writeBack         writeBack
 
 	// diskMu is held while the logs are modified, and guards pins. It is taken before the queue's mutex.
 	diskMu sync.Mutex
@@ -95,6 +96,7 @@ func Open(config Config) (c *Cache, err error) {
 		segmentBytes, openLog = maxSegmentBytes, chunklog.OpenIndexed
 	}
 	c = &Cache{config: config, pins: pins{generation: 1, oldestGeneration: 1}, queue: newWriteQueue(int(min(segmentBytes, maxBatchBytes)))}
+	c.writeBack.appended = make(chan struct{}, 1)
 	for class, name := range logNames {
 		if c.logs[class], err = openLog(filepath.Join(config.Directory, name), segmentBytes); err != nil {
 			return nil, errors.Join(err, c.close())
@@ -129,8 +131,11 @@ func (c *Cache) GetCapacityBytes() int64 { return c.config.CapacityBytes }
 
 // Run writes queued chunks until ctx ends, then closes the cache.
 func (c *Cache) Run(ctx context.Context) error {
+	var writingBack sync.WaitGroup
+	writingBack.Go(func() { c.runWriteBack(ctx) })
 	c.writeQueued(ctx)
 	c.queue.setStalled(true)
+	writingBack.Wait()
 	return c.close()
 }
 

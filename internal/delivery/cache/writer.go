@@ -85,6 +85,7 @@ func (c *Cache) writeBatch() (isEmpty bool, err error) {
 		}
 	}
 	c.queue.removeBatch(batch)
+	sendSignal(c.writeBack.appended)
 	return len(batch) == 0, nil
 }
 

@@ -164,7 +164,7 @@ func (l *Log) indexSegment(loaded *segment, file segmentFile) (err error) {
 		// The damage may be in the last record's length, so the search begins with its content.
 		err = errors.Join(err, resyncRecords(file, last.offset, loaded.size, visit))
 	}
-	l.size += loaded.size
+	l.size, loaded.writtenBackSize = l.size+loaded.size, loaded.size
 	if isUnreadable(err) {
 		loaded.hasIOError.Store(true)
 		return nil

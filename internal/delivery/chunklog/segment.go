@@ -25,7 +25,7 @@ const (
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-// segment is one file of records. Log.indexMu guards size, liveBytes, syncedSize and hashes.
+// segment is one file of records. Log.indexMu guards size, liveBytes, syncedSize, writtenBackSize and hashes.
 type segment struct {
 	id         uint64
 	file       *os.File
@@ -33,6 +33,8 @@ type segment struct {
 	size       int64
 	liveBytes  int64
 	syncedSize int64
+	// writtenBackSize is the end of what WriteBack has covered, or of what an earlier process wrote.
+	writtenBackSize int64
 	// hashes lists every record of the file, including removed and superseded ones.
 	hashes []chunk.Hash
 	// hasIOError is SegmentInfo.HasIOError.

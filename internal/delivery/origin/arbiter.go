@@ -12,6 +12,7 @@ import (
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -89,17 +90,20 @@ func (a *arbiter) areTwoRunning(ctx context.Context, stores []*wire.Store) bool 
 	}
 	runningCount := 0
 	for _, store := range stores {
-		_, err, _ := a.probes.Do(store.Address, func() (any, error) {
-			ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
-			defer cancel(nil)
-			go cancelAfterScheduledTime(ctx, cancel, ownerProbeTimeout)
-			return nil, a.config.Endpoint.ProbeConnection(ctx, store.Address)
-		})
+		_, err, _ := a.probes.Do(store.Address, func() (any, error) { return nil, probeConnection(ctx, a.config.Endpoint, store.Address) })
 		if err == nil {
 			runningCount++
 		}
 	}
 	return runningCount >= 2
+}
+
+// probeConnection outlasts ctx, because other callers share its result.
+func probeConnection(ctx context.Context, endpoint *transport.Endpoint, address string) error {
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cancel(nil)
+	go cancelAfterScheduledTime(ctx, cancel, ownerProbeTimeout)
+	return endpoint.ProbeConnection(ctx, address)
 }
 
 func (a *arbiter) decideLocally(c claim) (verdict, []string) {

@@ -39,7 +39,7 @@ const (
 //
 // The first reader of a chunk becomes its holder, and later readers are redirected to the holders. A
 // second read needs a report that every holder is lost, or that they are silent and a search found
-// nothing. A further read needs every holder lost, which no timeout establishes, and a search too,
+// nothing. A further read needs every holder lost, which no timeout of a reader establishes (relay.go), and a search too,
 // because hosts that read the chunk from a holder are not recorded.
 type budget struct {
 	chunks *simplelru.LRU[chunk.Hash, *chunkState]

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
-	"github.com/burst-runtime/burst/internal/transport"
-	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // maxSearchedHostCount and hostSearchTimeout bound one search for a chunk. The next search continues with the following hosts.
@@ -50,10 +48,8 @@ func (r *hostRepairer) searchHosts(ctx context.Context, hash chunk.Hash) []byte 
 	defer cancel()
 	hosts := r.service.config.ListHosts()
 	for count := 0; count < min(len(hosts), maxSearchedHostCount) && ctx.Err() == nil; count++ {
-		conn := r.service.config.Endpoint.Conn(hosts[r.hostIndex%len(hosts)].Address, transport.ClassBulk)
-		batch, err := wire.NewHostCacheClient(conn).ReadCachedChunk(ctx, &wire.HashList{Hashes: hash[:]})
-		if err == nil && len(batch.Stored) == 1 && chunk.Verify(hash, batch.Stored[0]) == nil {
-			return batch.Stored[0]
+		if stored, err := readCachedChunk(ctx, r.service.config.Endpoint, hosts[r.hostIndex%len(hosts)].Address, hash); err == nil {
+			return stored
 		}
 		r.hostIndex++
 	}

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/exchange"
@@ -111,6 +112,7 @@ type Service struct {
 	backend backend
 	counts  *readCounts
 	arbiter *arbiter
+	relay   holderRelay
 	auditor *auditor
 }
 
@@ -124,7 +126,7 @@ func New(config Config) (*Service, error) {
 	if err := checkLocation(config); err != nil {
 		return nil, fmt.Errorf("open origin: %w", err)
 	}
-	s := &Service{config: config, metrics: newMetrics(config.Metrics), arbiter: newArbiter(config)}
+	s := &Service{config: config, metrics: newMetrics(config.Metrics), arbiter: newArbiter(config), relay: holderRelay{endpoint: config.Endpoint}}
 	s.counts = loadReadCounts(filepath.Join(config.DataDirectory, "origin-read-counts"), config)
 	s.auditor = newAuditor(s)
 	handler := newServer(s)
@@ -170,6 +172,17 @@ func (s *Service) answerClaim(ctx context.Context, buffer []byte, c claim) *wire
 		return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_UNAVAILABLE}
 	}
 	decision, holders, revoke := s.arbiter.decide(ctx, c)
+	if decision == redirectToHolders && isDeadEnd(c, holders) {
+		stored, lostHolders := s.relay.readFromHolders(ctx, c.hash, holders)
+		if stored != nil {
+			return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_OK, Stored: stored}
+		}
+		if len(lostHolders) > 0 {
+			c.report = proto.CloneOf(c.report)
+			c.report.LostHolders = append(c.report.LostHolders, lostHolders...)
+			decision, holders, revoke = s.arbiter.decide(ctx, c)
+		}
+	}
 	s.metrics.verdicts[decision].Inc()
 	switch decision {
 	case redirectToHolders:

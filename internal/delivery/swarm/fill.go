@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -158,6 +159,8 @@ func (n *Node) fillFrom(ctx context.Context, version chunk.Hash, hashes []chunk.
 	}
 	for start := 0; start < len(hashes) && ctx.Err() == nil; start += fillRoundCount {
 		for _, batch := range n.listBatches(hashes, start, min(start+fillRoundCount, len(hashes))) {
+			for priority == fillAhead && n.cache.IsDiskBehind() && clock.Sleep(ctx, paceInterval) {
+			}
 			n.fills.waitForTurn(ctx, priority)
 			if n.cache.WaitForRoom(ctx) != nil || pendingCount.Acquire(ctx, int64(len(batch))) != nil {
 				break

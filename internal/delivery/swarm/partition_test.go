@@ -131,3 +131,33 @@ func TestSlowOriginIsNotUnreachable(t *testing.T) {
 	require.Equal(t, arrival{stored: deployed.Stored[0]}, <-requestAtLevel(host, deployed.id, tree.TopLevel))
 	require.Zero(t, f.getMetric(host, refusalsMetric))
 }
+
+func TestChunksOfAHolderThatNoPeerReachesAreStillFetched(t *testing.T) {
+	for name, isReachedByStores := range map[string]bool{"the stores relay": true, "the stores cannot connect either": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, fleetConfig{hostCount: 3})
+			holder, others, deployed := f.hosts[0], f.hosts[1:], f.deploy(1, 32, 4<<10)
+			// The holder reads alone, before and after it loses its disk, which spends the budget of every chunk.
+			for range 2 {
+				holder.stop()
+				holder.directory = t.TempDir()
+				f.startHost(holder)
+				f.publishView(f.hosts[:1], f.hosts[:1])
+				f.runReads(f.hosts[:1], deployed, subscribeAll)
+			}
+			spentBytes := f.origin.GetReadBytes(deployed.id)
+			require.EqualValues(t, 2*deployed.StoredBytes, spentBytes)
+			for _, other := range others {
+				other.endpoint.SetIsolatedFrom(holder.member.Address, true)
+			}
+			for _, store := range f.origin.Nodes {
+				store.Endpoint.SetIsolatedFrom(holder.member.Address, !isReachedByStores)
+			}
+			f.publishView(others, f.hosts)
+			f.runReads(others, deployed, subscribeAll)
+			if isReachedByStores {
+				require.Equal(t, spentBytes, f.origin.GetReadBytes(deployed.id))
+			}
+		})
+	}
+}
