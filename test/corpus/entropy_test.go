@@ -33,13 +33,13 @@ import os, pickle, random
 from random import random as draw
 class Holder:
     get_bytes = os.urandom
-KEY = pickle.loads(pickle.dumps(Holder().get_bytes))(16)
+get_unpickled_bytes = pickle.loads(pickle.dumps(Holder().get_bytes))
 random.seed(42)
 generators = [random.Random(7), random.Random("text"), random.Random(), pickle.loads(pickle.dumps(random.Random(1_700_000_000)))]
 generators[2].seed(2**80)
 def handler(event, context):
     assert draw is random.random and draw.__self__ is random.randrange.__self__ and type(random.getrandbits) is type(len)
-    return [draw(), len(Holder().get_bytes(3)), *(generator.random() for generator in generators)]`), defaultStepCount)
+    return [draw(), len(Holder().get_bytes(3)), len(get_unpickled_bytes(16)), *(generator.random() for generator in generators)]`), defaultStepCount)
 }
 
 func TestPythonCopiesRunForkHooksAndKeepTheirThreads(t *testing.T) {

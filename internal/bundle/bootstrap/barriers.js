@@ -39,10 +39,23 @@ function reachBarrier(kind, location, description) {
   }
 }
 
+/** Signals the host, which observes this system call until the snapshot. */
+const sendMark = (name) => void existsSync(`/var/runtime/${name}`);
+
+/** Returns the result of call, whose native draws are announced or renewed. The host reports any other one as a barrier. */
+function classifyDraws(call) {
+  sendMark("begin-classified-call");
+  try {
+    return call();
+  } finally {
+    sendMark("end-classified-call");
+  }
+}
+
 /** In an early run, tells the host whether a read of the wall clock is a barrier from here on. */
 function setClockObservation(isActive) {
   if (MODE === "early") {
-    existsSync(`/var/runtime/${isActive ? "resume" : "pause"}-clock-observation`);
+    sendMark(`${isActive ? "resume" : "pause"}-clock-observation`);
   }
 }
 
@@ -72,4 +85,4 @@ function takeBarriers() {
   return barriers.splice(0);
 }
 
-module.exports = { earlyRun, MODE, openWorkerChannel, reachBarrier, readClockUnobserved, setClockObservation, takeBarriers };
+module.exports = { classifyDraws, earlyRun, MODE, openWorkerChannel, reachBarrier, readClockUnobserved, sendMark, setClockObservation, takeBarriers };

@@ -2,7 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
+import functools
 import os
+import re
 import sys
 from _thread import allocate_lock, get_ident  # gevent replaces these
 from collections.abc import Callable, Iterator
@@ -14,7 +17,10 @@ MODE = os.environ.get("BURST_SNAPSHOT_MODE", "full")
 
 _LIBRARY_PREFIX = os.path.dirname(os.__file__) + "/"
 _TASK_PREFIX = os.environ.get("LAMBDA_TASK_ROOT", "") + "/"
-_PLATFORM_PREFIXES = (_LIBRARY_PREFIX, os.path.dirname(__file__), "<frozen ")
+_BOOTSTRAP_DIRECTORY = os.path.dirname(__file__)
+_DRAWING_NAME = re.compile(r"rand|uuid|choice|uniform")
+
+_check_access = os.access  # the function may replace it
 
 # The barriers that precede the snapshot, by their kind and innermost frame.
 passed_barriers: dict[tuple[str, str], Barrier] = {}
@@ -29,9 +35,24 @@ _restore_lock = allocate_lock()
 _snapshot_thread_id = 0
 
 
+@functools.cache
+def _is_platform_file(path: str) -> bool:
+    if not path.startswith(_LIBRARY_PREFIX):
+        return path.startswith("<frozen ") or path.rpartition("/")[0] == _BOOTSTRAP_DIRECTORY
+    name = path.removeprefix(_LIBRARY_PREFIX).partition("/")[0].removesuffix(".py")
+    if sys.version_info >= (3, 10):
+        return name in sys.stdlib_module_names
+    return name.isidentifier() and name != "sitecustomize"  # site-packages is no identifier
+
+
 def is_platform_frame(frame: FrameType) -> bool:
     """Report whether frame is in the standard library or the bootstrap."""
-    return frame.f_code.co_filename.startswith(_PLATFORM_PREFIXES)
+    return _is_platform_file(frame.f_code.co_filename)
+
+
+def is_import_frame(frame: FrameType) -> bool:
+    """Report whether frame is in the import system. It is the innermost frame while a compiled module initializes."""
+    return frame.f_code.co_filename.startswith("<frozen importlib")
 
 
 def iterate_frames() -> Iterator[FrameType]:
@@ -45,7 +66,7 @@ def iterate_frames() -> Iterator[FrameType]:
 def find_caller() -> FrameType | None:
     """Return the innermost frame of the function's code or libraries."""
     frame: FrameType | None = sys._getframe(1)
-    while frame is not None and frame.f_code.co_filename.startswith(_PLATFORM_PREFIXES):
+    while frame is not None and is_platform_frame(frame):
         frame = frame.f_back
     return frame
 
@@ -68,20 +89,47 @@ def matches_site(frame: FrameType, sites: tuple[str, ...]) -> bool:
     return any(f"/{site}" in name if site.endswith(("/", ".py")) else name.endswith(f"/{site}") for site in sites)
 
 
+def _is_listed_draw(frame: FrameType, sites: tuple[str, ...]) -> bool:
+    """A listed file may also call a function that it was given, so its code must name one that draws."""
+    function_sites = tuple(site for site in sites if ":" in site)
+    names_draw = any(map(_DRAWING_NAME.search, frame.f_code.co_names))
+    return matches_site(frame, sites if names_draw else function_sites)
+
+
 def is_listed_call(sites: tuple[str, ...]) -> bool:
-    """Report whether one of sites, or an import of the standard library, has made this call through platform code."""
+    """Report whether one of sites, or the body of a standard module, has made this call through platform code."""
     for frame in iterate_frames():
-        if frame.f_code.co_name == "_find_and_load" or matches_site(frame, sites):
+        if is_import_frame(frame):
+            if frame.f_code.co_name == "_find_and_load":
+                return f"{frame.f_locals['name']}:<compiled>" in sites
+        elif _is_listed_draw(frame, sites):
             return True
-        if not is_platform_frame(frame):
+        elif not is_platform_frame(frame):
             break
+        elif frame.f_code.co_name == "<module>":
+            return frame.f_globals.get("__name__") != "__main__"
     return False
+
+
+def send_mark(name: str) -> None:
+    """Signal the host, which observes this system call until the snapshot."""
+    _check_access(f"/var/runtime/{name}", os.F_OK)
+
+
+@contextlib.contextmanager
+def classify_draws() -> Iterator[None]:
+    """Mark this thread's native draws as announced or renewed. The host reports any other one as a barrier."""
+    send_mark("begin-classified-call")
+    try:
+        yield
+    finally:
+        send_mark("end-classified-call")
 
 
 def set_clock_observation(is_active: bool) -> None:
     """In an early run, tell the host whether a read of the wall clock is a barrier from here on."""
     if MODE == "early":
-        os.access(f"/var/runtime/{'resume' if is_active else 'pause'}-clock-observation", os.F_OK)
+        send_mark(f"{'resume' if is_active else 'pause'}-clock-observation")
 
 
 def add_barrier(kind: str, location: str, description: str) -> None:

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 import burst_barriers
 import burst_sites
+from burst_barriers import classify_draws
 from burst_patches import Forwarder, observe_calls, replace_attribute, undo_steps
 
 _MAX_ATOMIC_DRAW_BYTES = 256  # getrandom(2) never returns a part of this many
@@ -103,10 +104,11 @@ def _record_seeding(generator: Any, is_from_entropy: bool) -> None:
 def _track_random(random: ModuleType) -> None:
     shared = random._inst
     set_seed, get_state, set_state = random.Random.seed, random.Random.getstate, random.Random.setstate
+    seed_from_entropy = classify_draws()(set_seed)
 
     def seed(self: object, a: object = None, version: int = 2) -> None:
         if burst_barriers.is_tracking:
-            set_seed(self, a, version)
+            (seed_from_entropy if a is None else set_seed)(self, a, version)
             _record_seeding(self, a is None)
         if not burst_barriers.is_tracking:  # the report may have missed that seeding
             burst_barriers.wait_if_reported()
@@ -127,6 +129,9 @@ def _track_random(random: ModuleType) -> None:
         replace_attribute(random, method.__name__, getattr(shared, method.__name__))
     for name in _DRAW_METHODS:
         observe_calls(random, name, functools.partial(_announce_generator_draw, shared))
+    if sys.version_info < (3, 11):  # __new__ draws a seed, which __init__ then replaces
+        random.Random.__new__ = staticmethod(classify_draws()(random.Random.__new__))
+        undo_steps.append(lambda: delattr(random.Random, "__new__"))
     if random._urandom is not os.urandom:
         replace_attribute(random, "_urandom", os.urandom)
     undo_steps.append(lambda: list(map(_remove_draw_observers, list(_generators.values()))))
@@ -149,24 +154,35 @@ def _describe_generator(generator: object) -> TrackedGenerator:
     )
 
 
+def _observe_draws(owner: object, name: str, function: Callable[..., object] | None = None) -> None:
+    """Announce each call of owner's function name, and run function in its place if one is given."""
+    classified = classify_draws()(function or getattr(owner, name))
+
+    def draw(*args: object, **kwargs: object) -> object:
+        announce_draw()
+        return classified(*args, **kwargs)
+
+    replace_attribute(owner, name, draw)
+
+
 def _track_functions(module: ModuleType) -> None:
     for path in burst_sites.DRAWING_FUNCTIONS[module.__name__]:
         class_name, _, name = path.rpartition(".")
-        observe_calls(getattr(module, class_name) if class_name else module, name, announce_draw)
+        _observe_draws(getattr(module, class_name) if class_name else module, name)
 
 
 def track_entropy() -> None:
     """Observe the kernel's generator. It must precede the function's imports."""
     urandom, getrandom = os.urandom, getattr(os, "getrandom", os.urandom)
 
-    def draw(size: int, /) -> bytes:
-        announce_draw()
+    def read_entropy(size: int, /) -> bytes:
         # os.getrandom bypasses the C library's function, at each call of which the host stops the process.
         return getrandom(size) if type(size) is int and 0 < size <= _MAX_ATOMIC_DRAW_BYTES else urandom(size)
 
-    replace_attribute(os, "urandom", draw)
+    _observe_draws(os, "urandom", read_entropy)
     if getrandom is not urandom:
-        observe_calls(os, "getrandom", announce_draw)
+        _observe_draws(os, "getrandom")
+    burst_barriers.send_mark("begin-draw-observation")
 
 
 TRACKERS: dict[str, Callable[[ModuleType], None]] = {

@@ -10,7 +10,7 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
-from burst_barriers import is_platform_frame
+from burst_barriers import is_import_frame, is_platform_frame
 from burst_patches import find_instances, find_library_objects, replace_attribute
 
 _LOOP_PAUSE_TIMEOUT_SECONDS = 1
@@ -28,7 +28,8 @@ def track_fork_hooks() -> None:
 
     def register_and_keep(**hooks: Any) -> None:
         register(**hooks)
-        if not is_platform_frame(sys._getframe(1)):
+        caller = sys._getframe(1)
+        if is_import_frame(caller) or not is_platform_frame(caller):
             _before_hooks.extend(filter(None, [hooks.get("before")]))
             _child_hooks.extend(filter(None, [hooks.get("after_in_child")]))
 

@@ -23,7 +23,7 @@ from burst_sites import HARMLESS_CALLERS
 
 _GENERATOR_CLASSES = ("MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64")
 
-_get_random_bytes = os.urandom  # before it is observed
+_get_random_bytes = burst_barriers.classify_draws()(os.urandom)  # before it is observed
 _thread_state = _thread._local()  # new_lock and held_lock
 _drawn_entropies: set[int] = set()
 # The interpreter's inline caches refer to these without owning them.

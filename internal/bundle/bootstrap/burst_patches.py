@@ -16,6 +16,8 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any, cast
 
+from burst_barriers import classify_draws
+
 undo_steps: list[Callable[[], object]] = []
 
 
@@ -104,7 +106,9 @@ class _ImportObserver:
         return spec
 
     def _execute(self, exec_module: Callable[[ModuleType], None], module: ModuleType) -> None:
-        exec_module(module)
+        # The module random seeds its shared generator, which its tracker then takes over.
+        with classify_draws() if module.__name__ == "random" else contextlib.nullcontext():
+            exec_module(module)
         self.track_module(module)
 
     def track_module(self, module: ModuleType) -> None:

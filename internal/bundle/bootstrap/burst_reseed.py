@@ -11,7 +11,7 @@ from typing import Any
 
 import burst_draws
 import burst_numpy
-from burst_barriers import add_barrier
+from burst_barriers import add_barrier, classify_draws
 from burst_client import Client
 from burst_draws import TrackedGenerator
 from burst_patches import find_library_objects
@@ -57,8 +57,9 @@ def prepare_reseeders(client: Client) -> list[Reseeder]:
             add_barrier("draw", seeding.location, "a random value from the generator that is seeded here")
 
     reseeders = _find_library_reseeders() + _create_reseeders(variable)
-    for reseed in reseeders:
-        reseed()  # does the libraries' one-time setup, and drops cached values
+    with classify_draws():
+        for reseed in reseeders:
+            reseed()  # does the libraries' one-time setup, and drops cached values
     # The host replaces these in each copy, where threads and signal handlers run before the reseeders.
     spans = [generator.state_span for generator in variable if generator.state_span]
     client.post_json(b"/init/generators", spans[:_MAX_GENERATOR_COUNT])

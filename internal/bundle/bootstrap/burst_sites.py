@@ -1,7 +1,8 @@
 """The library call sites that are no barrier. docs/randomness.md lists them.
 
 A site is DIRECTORY/, FILE or FILE:FUNCTION, at any depth of the package. It matches a call that it makes directly or
-through the standard library, but not one that a callback of the function makes.
+through the standard library, but not one that a callback of the function makes. MODULE:<compiled> matches the
+initialization of a compiled module, which has no frame.
 """
 
 from __future__ import annotations
@@ -11,8 +12,7 @@ HARMLESS_DRAWS = (
     # A name in the sandbox's private /tmp. The generator is replaced at a new process ID.
     "tempfile.py",
     # The seed of NumPy's shared generator.
-    "numpy/random/__init__.py:<module>",
-    "numpy/random/_pickle.py:<module>",
+    "numpy.random.mtrand:<compiled>",
     # The counter and the process value of ObjectId. The latter is replaced at a new process ID.
     "bson/objectid.py:ObjectId",
     "bson/objectid.py:_random_bytes",

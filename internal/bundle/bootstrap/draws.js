@@ -5,12 +5,12 @@ const crypto = require("node:crypto");
 const { syncBuiltinESMExports } = require("node:module");
 const { isMainThread } = require("node:worker_threads");
 
-const { MODE, openWorkerChannel, reachBarrier } = require("./barriers.js");
-const { addSource, captureFrames, describeCallSite, isFunctionFrame, matchesSite } = require("./frames.js");
+const { classifyDraws, MODE, openWorkerChannel, reachBarrier, sendMark } = require("./barriers.js");
+const { addSource, captureFrames, describeCallSite, getCalleeName, isFunctionFrame, matchesSite } = require("./frames.js");
 const { isInitializing, observer, waitUntilRestored } = require("./generators.js");
 const { observeCalls, removePatches, runObserver, undoSteps } = require("./patches.js");
 const { classifyCall, MIN_POOL_BYTES, trackBuffer, trackReset } = require("./pools.js");
-const { DRAW_HELPERS, HARMLESS_DRAWS, PER_REQUEST_DRAWS, PRIVATE_POOLS } = require("./sites.js");
+const { DRAW_HELPERS, DRAWING_NAME, HARMLESS_DRAWS, PER_REQUEST_DRAWS, PRIVATE_POOLS } = require("./sites.js");
 
 const CLASSIFIED_FRAME_COUNT = 4;
 // A stack trace takes about 20 µs. A function with more calls is itself a barrier.
@@ -18,8 +18,14 @@ const MAX_DRAW_COUNT = 200_000;
 const MAX_CLOCK_READ_COUNT = 5000;
 const UID_POOL_LENGTH = 512;
 const HARMLESS_SITES = MODE === "full" ? [...HARMLESS_DRAWS, ...PER_REQUEST_DRAWS] : HARMLESS_DRAWS;
+const HARMLESS_CALLS = HARMLESS_SITES.filter((site) => site instanceof RegExp);
 
 let isObservingUID = false;
+
+/** A listed package may also call a function that it was given, as NestJS does with `useFactory: randomUUID`. */
+function isHarmlessCaller(frame) {
+  return matchesSite(frame, DRAWING_NAME.test(getCalleeName(frame)) ? HARMLESS_SITES : HARMLESS_CALLS);
+}
 
 /** bytes is the buffer that the draw fills, or its length. */
 function announceDraw(bytes) {
@@ -38,7 +44,7 @@ function announceDraw(bytes) {
     isObservingUID = true; // its pool is a string
     observeCalls(String.prototype, "substring", (text) => text?.length === UID_POOL_LENGTH && /^[\da-f]+$/.test(text) && isInitializing() && announceDraw(0));
   }
-  if ((isPool && !isSlicedPool) || caller === undefined || !matchesSite(caller, HARMLESS_SITES)) {
+  if ((isPool && !isSlicedPool) || caller === undefined || !isHarmlessCaller(caller)) {
     reachBarrier("draw", describeCallSite(frames), "a random value");
   }
 }
@@ -78,9 +84,37 @@ function createPoolObserver(maxCallCount, options) {
   return (result) => isMainThread && ++callCount <= maxCallCount && trackPool(result, options);
 }
 
+/** Makes a call that has been announced. If it is asynchronous, it draws on the thread pool until its callback or its promise. */
+function applyClassified(draw, receiver, args) {
+  if (!isInitializing()) {
+    return Reflect.apply(draw, receiver, args);
+  }
+  const callback = args.at(-1);
+  const isAsynchronous = typeof callback === "function" || receiver === crypto.webcrypto.subtle;
+  let isPending = isAsynchronous;
+  const endJob = () => {
+    void (isPending && sendMark("end-classified-job"));
+    isPending = false;
+  };
+  if (typeof callback === "function") {
+    args[args.length - 1] = function (...results) {
+      endJob();
+      return Reflect.apply(callback, this, results);
+    };
+  }
+  void (isAsynchronous && sendMark("begin-classified-job"));
+  try {
+    const result = classifyDraws(() => Reflect.apply(draw, receiver, args));
+    return result instanceof Promise ? result.finally(endJob) : result;
+  } catch (error) {
+    endJob();
+    throw error;
+  }
+}
+
 function observeDraws(owner, names, options = {}) {
   for (const name of names.filter((key) => key in owner)) {
-    observeCalls(owner, name, createDrawObserver(name, options.hasBytes), createPoolObserver(MAX_DRAW_COUNT, options));
+    observeCalls(owner, name, createDrawObserver(name, options.hasBytes), createPoolObserver(MAX_DRAW_COUNT, options), applyClassified);
   }
 }
 
@@ -105,6 +139,7 @@ function trackDraws() {
   observer.onWorker = openWorkerChannel;
   undoSteps.push(() => (observer.onDraw = observer.onWorker = undefined));
   syncBuiltinESMExports();
+  sendMark("begin-draw-observation");
 }
 
 module.exports = { trackDraws };

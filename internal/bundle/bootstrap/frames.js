@@ -75,9 +75,15 @@ function matchesSite(frame, sites) {
   return sites.some((site) => (typeof site === "string" ? packagePath.startsWith(site) : site.test(`${before.slice(-200)}@@${after.slice(0, 200)}`)));
 }
 
+/** Returns the name by which frame calls a function, as in `crypto.randomUUID()` or `(0, uid_1.uid)(21)`, or "". */
+function getCalleeName(frame) {
+  const { before, after } = addSource(frame);
+  return /^([\w$]+)(?:\?\.)?\(/.exec(after)?.[1] ?? (after.startsWith("(") ? /([\w$]+)(?:["']\])?\)?(?:\?\.)?$/.exec(before.slice(-100))?.[1] : undefined) ?? "";
+}
+
 function releaseSources() {
   sources.clear();
   descriptions.clear();
 }
 
-module.exports = { addSource, captureFrames, describeCallSite, isFunctionFrame, matchesSite, releaseSources };
+module.exports = { addSource, captureFrames, describeCallSite, getCalleeName, isFunctionFrame, matchesSite, releaseSources };

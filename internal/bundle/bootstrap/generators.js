@@ -7,6 +7,8 @@ const { syncBuiltinESMExports } = require("node:module");
 const vm = require("node:vm");
 const workerThreads = require("node:worker_threads");
 
+const { classifyDraws } = require("./barriers.js");
+
 // Node.js draws this many values for crypto.randomInt and crypto.randomUUID at a time.
 const RANDOM_INT_CACHE_SIZE = 1024;
 const UUID_CACHE_SIZE = 128;
@@ -38,12 +40,14 @@ function generateInt32() {
   return output;
 }
 
+const seedState = () => randomFillSync(state);
+
 // V8's own generator cannot be reseeded, so this one replaces it.
 Math.random = function random() {
   observer.onDraw?.();
   if (stateRestoreCount !== restoreCount[0]) {
     stateRestoreCount = restoreCount[0];
-    randomFillSync(state);
+    void (isInitializing() ? classifyDraws(seedState) : seedState());
   }
   return ((generateInt32() >>> 5) * 2 ** 26 + (generateInt32() >>> 6)) / 2 ** 53;
 };

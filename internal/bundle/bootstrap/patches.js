@@ -16,12 +16,12 @@ function runObserver(observer, ...args) {
   }
 }
 
-/** Until removePatches, passes the receiver and the arguments of each call to before, and its result to after. */
-function observeCalls(owner, name, before, after) {
+/** Until removePatches, passes the receiver and the arguments of each call to before, and its result to after. apply makes the call. */
+function observeCalls(owner, name, before, after, apply = Reflect.apply) {
   const original = owner[name];
   const wrapper = function (...args) {
     runObserver(before, this, args);
-    const result = Reflect.apply(original, this, args);
+    const result = apply(original, this, args);
     runObserver(after, result);
     return result;
   };

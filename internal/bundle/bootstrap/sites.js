@@ -4,6 +4,9 @@
 // at its position, and so works in a minified bundle.
 "use strict";
 
+/** A draw in a listed path is harmless only if the call names such a function, and is thus no callback. */
+const DRAWING_NAME = /random|uu?id|^v4/i;
+
 /** Their caller decides whether a draw is harmless. */
 const DRAW_HELPERS = ["uuid/", "uid/", "@nestjs/common/utils/", "@smithy/uuid/", /\(\)=>crypto\.@@randomUUID\(\):\(\)=>/, /\{return [\w$]+\.@@getRandomValues\(Buffer\.alloc\([\w$]+\)\)\}/];
 
@@ -52,4 +55,4 @@ const PRIVATE_POOLS = ["next/dist/compiled/next-server/"];
 /** These read the clock or the process ID while they load, and put neither in a request or a seed. */
 const HARMLESS_CLOCK_IMPORTS = ["lodash/", "pino/"];
 
-module.exports = { DRAW_HELPERS, HARMLESS_CLOCK_IMPORTS, HARMLESS_DRAWS, PER_REQUEST_DRAWS, PRIVATE_POOLS };
+module.exports = { DRAW_HELPERS, DRAWING_NAME, HARMLESS_CLOCK_IMPORTS, HARMLESS_DRAWS, PER_REQUEST_DRAWS, PRIVATE_POOLS };

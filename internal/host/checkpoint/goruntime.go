@@ -48,6 +48,11 @@ func (c *capture) prepareGoRuntime() error {
 		seed := address + 8*generatorSeedWord
 		c.process.RandomSeeds = append(c.process.RandomSeeds, Range{seed, seed + 8*seedWords})
 	}
+	for _, address := range generators[globalCount:] {
+		// m.cheaprand follows a thread's generator. It orders the cases of select, and some libraries link to it.
+		cheapState := address + 8*generatorWords
+		c.process.RandomSeeds = append(c.process.RandomSeeds, Range{cheapState, cheapState + 8})
+	}
 	return nil
 }
 

@@ -26,6 +26,21 @@ var harmlessGoFunction = regexp.MustCompile(`^(` + strings.Join([]string{
 	`math/big\.`,
 }, "|") + `)`)
 
+// goDrawHelper matches the packages outside the standard library whose caller decides whether a draw is harmless.
+var goDrawHelper = regexp.MustCompile(`^(github\.com/aws/(smithy-go|aws-sdk-go-v2/internal)/rand|golang\.org/x/exp/rand)\.`)
+
+// harmlessOpenSSLFunction matches the functions whose draws from OpenSSL's generator, and those of their callees, reach no answer.
+var harmlessOpenSSLFunction = regexp.MustCompile(`^(` + strings.Join([]string{
+	// Values of one TLS connection, and the keys of a context's session tickets.
+	`SSL_`, `_ZN4node6crypto13SecureContext4InitE`,
+	// Blinding, and the bases of a primality test, as when a private key is loaded. A new key is drawn outside these.
+	`BN_BLINDING_`, `EC_POINTs?_`, `BN_check_prime`, `BN_is_prime`, `RSA_check_key`, `EVP_PKEY_(\w+_)?check`,
+	// These seed a generator, and return no value.
+	`RAND_(add|poll|seed|status)$`,
+	// V8 seeds its own generators, whose only visible values are those of the Math.random that the bootstrap replaces.
+	`_ZN2v84base21RandomNumberGeneratorC`,
+}, "|") + `)`)
+
 // harmlessNativeDraw describes draws by native code that reach no answer, or whose generator reseeds itself in a copy.
 type harmlessNativeDraw struct {
 	// file matches the name of the caller's file, and text is in that file.

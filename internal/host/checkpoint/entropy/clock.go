@@ -1,8 +1,6 @@
 package entropy
 
 import (
-	"bytes"
-	"debug/elf"
 	"errors"
 	"io"
 	"path"
@@ -20,34 +18,16 @@ import (
 // An early snapshot must precede the first read of the wall clock. A bootstrap stops before the reads that it can see, and the
 // tracker finds all others at their system calls. See journal/interpreter-barriers.md.
 
-// A bootstrap passes these paths to access(2) around the code whose reads count.
-const (
-	resumeClockPath = "/var/runtime/resume-clock-observation\x00"
-	pauseClockPath  = "/var/runtime/pause-clock-observation\x00"
-)
-
-var (
-	// openSSLGeneratorFunction reads the clock to reseed by age.
-	openSSLGeneratorFunction = regexp.MustCompile(`^(EVP_)?RAND_`)
-	// icuClockFunction gives Node.js no time, since V8 reads the clock by itself. ICU prepares calendars and time zones with it.
-	icuClockFunction = regexp.MustCompile(`^uprv_get(Raw)?UTCtime`)
-)
+// icuClockFunction gives Node.js no time, since V8 reads the clock by itself. ICU prepares calendars and time zones with it.
+var icuClockFunction = regexp.MustCompile(`^uprv_get(Raw)?UTCtime`)
 
 // installClockFilters stops the process at its reads of the wall clock. The vDSO's functions must make system calls.
 func (t *Tracker) installClockFilters(thread *tracee.Thread, inject Injector) error {
-	err := t.installFilter(thread, inject, seccomp.BuildTraceFilter(seccomp.AnyArgument, unix.SYS_ACCESS, unix.SYS_GETTIMEOFDAY, unix.SYS_TIME))
+	err := t.installFilter(thread, inject, seccomp.BuildTraceFilter(seccomp.AnyArgument, unix.SYS_GETTIMEOFDAY, unix.SYS_TIME))
 	for _, clock := range []int{unix.CLOCK_REALTIME, unix.CLOCK_REALTIME_COARSE, unix.CLOCK_TAI} {
 		err = errors.Join(err, t.installFilter(thread, inject, seccomp.BuildTraceFilter(clock, unix.SYS_CLOCK_GETTIME)))
 	}
 	return err
-}
-
-func (o *libcObserver) recordAccess(memory io.ReaderAt, pathAddress uint64) {
-	if content := readBytes(memory, pathAddress, len(resumeClockPath)); string(content) == resumeClockPath {
-		o.observesClock = true
-	} else if bytes.HasPrefix(content, []byte(pauseClockPath)) {
-		o.observesClock = false
-	}
 }
 
 func (o *libcObserver) recordClockRead(memory io.ReaderAt, registers unix.PtraceRegs) {
@@ -68,25 +48,7 @@ func (o *libcObserver) recordClockRead(memory io.ReaderAt, registers unix.Ptrace
 
 func (o *libcObserver) isHarmlessClockRead(frames []nativeFrame) bool {
 	isInNode := slices.ContainsFunc(frames, func(frame nativeFrame) bool { return nodeFile.MatchString(frame.mapping.Pathname) })
-	return slices.ContainsFunc(frames, func(frame nativeFrame) bool {
-		name := o.listClockFunctions(frame.mapping)[frame.function]
-		return openSSLGeneratorFunction.MatchString(name) || isInNode && icuClockFunction.MatchString(name)
-	})
-}
-
-// listClockFunctions returns, by address, the names in mapping that isHarmlessClockRead looks for.
-func (o *libcObserver) listClockFunctions(mapping *procfs.ProcMap) map[uint64]string {
-	names, isKnown := o.clockFunctions[mapping.StartAddr]
-	if !isKnown {
-		names = map[uint64]string{}
-		for _, symbol := range readSymbols(o.pid, mapping, elf.STT_FUNC) {
-			if openSSLGeneratorFunction.MatchString(symbol.Name) || icuClockFunction.MatchString(symbol.Name) {
-				names[symbol.Value] = symbol.Name
-			}
-		}
-		o.clockFunctions[mapping.StartAddr] = names
-	}
-	return names
+	return o.hasFunction(frames, openSSLGeneratorFunction) || isInNode && o.hasFunction(frames, icuClockFunction)
 }
 
 func (o *libcObserver) reportClockRead(findings *Findings) {

@@ -84,13 +84,19 @@ func (o *goObserver) handleHit(memory io.ReaderAt, index int, registers unix.Ptr
 	}
 }
 
+// isHarmless searches the callers up to the first one that may keep the value, such as a callback of a listed package.
 func (o *goObserver) isHarmless(stack goStack) bool {
-	return len(stack.frames) == 0 || slices.ContainsFunc(stack.callers, func(name string) bool {
+	for _, name := range stack.callers {
 		if _, isKnown := o.isHarmlessFunction[name]; !isKnown {
 			o.isHarmlessFunction[name] = harmlessGoFunction.MatchString(name)
 		}
-		return o.isHarmlessFunction[name]
-	})
+		if o.isHarmlessFunction[name] {
+			return true
+		} else if slices.ContainsFunc(stack.frames, func(call frame) bool { return call.function.Name == name }) && !goDrawHelper.MatchString(name) {
+			return false
+		}
+	}
+	return len(stack.frames) == 0
 }
 
 // recordDraw returns nil if the draw is harmless, or initializes a library's variable that each copy renews.

@@ -58,8 +58,9 @@ type libcObserver struct {
 	// observesClock is set between a bootstrap's two paths. clockReader names the first read there.
 	observesClock bool
 	clockReader   string
-	// clockFunctions has the results of listClockFunctions, by the start of a mapping.
-	clockFunctions map[uintptr]map[uint64]string
+	marks         drawMarks
+	// knownFunctions has the results of listKnownFunctions, by the start of a mapping.
+	knownFunctions map[uintptr]map[uint64]string
 	// vm is nil until a Java virtual machine reads a random device.
 	vm *hotSpot
 }
@@ -67,7 +68,7 @@ type libcObserver struct {
 func newLibcObserver(pid int, entryPoint uint64) *libcObserver {
 	return &libcObserver{
 		pid: pid, startedAt: time.Now(), breakpoints: breakpoints{entryPoint}, sites: map[nativeCall]nativeSite{}, allowedCounts: map[int]int{}, resolverCode: map[uintptr][]Span{},
-		clockFunctions: map[uintptr]map[uint64]string{}, sqliteFunctions: map[uint64][]uint64{}, unwinder: unwinder{pid: pid, tables: map[Span]dwarf.FrameDescriptionEntries{}},
+		marks: drawMarks{callDepths: map[uint64]int{}}, knownFunctions: map[uintptr]map[uint64]string{}, sqliteFunctions: map[uint64][]uint64{}, unwinder: unwinder{pid: pid, tables: map[Span]dwarf.FrameDescriptionEntries{}},
 	}
 }
 

@@ -19,7 +19,7 @@ const deviceLocation = "a read of /dev/urandom"
 
 var (
 	nodeFile = regexp.MustCompile(`/(node|nodejs|libnode\.so[.\d]*)$`)
-	// interpreterFile matches the code whose calls of getrandom a bootstrap reports.
+	// interpreterFile matches the code whose draws are harmless until a bootstrap begins to observe them.
 	interpreterFile = regexp.MustCompile(`^/var/lang/bin/|/(node|nodejs|python[.\d]*t?|lib(python|node|uv)[-.\d][^/]*|_random\.[^/]*so)$`)
 )
 
@@ -33,6 +33,8 @@ type nativeCall struct {
 type nativeSite struct {
 	location      string
 	isInterpreter bool
+	// isClassified is set for a draw that is harmless or reported if the process has a bootstrap.
+	isClassified bool
 	// allowlistIndex is that of its entry in harmlessNativeDraws, or -1.
 	allowlistIndex int
 }
@@ -51,7 +53,11 @@ func (o *libcObserver) recordCall(memory io.ReaderAt, call nativeCall, registers
 			return
 		}
 	}
-	if !slices.Contains(o.unlistedSites, site) && (site.isInterpreter || !o.isCalledByResolver(memory, registers)) {
+	site.isClassified = o.marks.isInClassifiedCall(registers) || site.isInterpreter && !o.marks.hasBegun
+	if slices.Contains(o.unlistedSites, site) {
+		return
+	}
+	if site.isClassified || !o.isCalledByResolver(memory, registers) && (!site.isInterpreter || !o.isSeedingOpenSSL(memory, registers, call.returnAddress)) {
 		o.addSite(site)
 	}
 }
@@ -82,18 +88,26 @@ func (o *libcObserver) describeCall(call nativeCall) nativeSite {
 	mapping := findCode(mappings, call.returnAddress)
 	if mapping == nil || mapping.Inode == 0 {
 		return nativeSite{location: "generated code", allowlistIndex: -1}
-	} else if !call.readsDevice && interpreterFile.MatchString(mapping.Pathname) && call.byteCount != hashSeedBytes {
-		return nativeSite{location: path.Base(mapping.Pathname), isInterpreter: true, allowlistIndex: -1}
 	}
 	fileName := path.Base(mapping.Pathname)
-	site := nativeSite{isInterpreter: !call.readsDevice && interpreterFile.MatchString(mapping.Pathname)}
+	site := nativeSite{isInterpreter: !call.readsDevice && interpreterFile.MatchString(mapping.Pathname), allowlistIndex: -1}
+	if site.isInterpreter && nodeFile.MatchString(mapping.Pathname) { // it may contain OpenSSL, and is too large for a search
+		site.location, o.openSSLCode = fileName, append(o.openSSLCode, mapping)
+		return site
+	}
 	site.allowlistIndex = slices.IndexFunc(harmlessNativeDraws, func(entry harmlessNativeDraw) bool {
-		return (entry.byteCount == 0 || entry.byteCount == call.byteCount) && entry.file.MatchString(fileName) &&
+		// An interpreter draws for the function too, so a library that it contains explains none of its draws.
+		return (!site.isInterpreter || entry.file != anyFile || entry.isOpenSSLSeed) &&
+			(entry.byteCount == 0 || entry.byteCount == call.byteCount) && entry.file.MatchString(fileName) &&
 			slices.ContainsFunc(mappings, func(loaded *procfs.ProcMap) bool { return strings.HasSuffix(loaded.Pathname, entry.loadedFile) }) &&
 			(entry.text == "" || containsText(o.pid, mapping, entry.text))
 	})
 	if site.allowlistIndex >= 0 && harmlessNativeDraws[site.allowlistIndex].isOpenSSLSeed {
 		o.openSSLCode = append(o.openSSLCode, mapping)
+	}
+	if site.isInterpreter && call.byteCount != hashSeedBytes {
+		site.location = fileName
+		return site
 	}
 	function := deviceLocation
 	if IsRubyInterpreter(fileName) && !call.readsDevice {
@@ -131,7 +145,7 @@ func (o *libcObserver) findCaller(memory io.ReaderAt, registers unix.PtraceRegs)
 // reportDraws adds a barrier for each call site that is not harmless.
 func (o *libcObserver) reportDraws(hasBootstrap bool, findings *Findings) {
 	for _, site := range o.unlistedSites {
-		if !site.isInterpreter || !hasBootstrap {
+		if !site.isClassified || !hasBootstrap {
 			findings.addBarrier(site.location, randomValue)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"debug/elf"
 	"encoding/binary"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/prometheus/procfs"
@@ -39,6 +40,34 @@ func readSymbols(pid int, mapping *procfs.ProcMap, symbolType elf.SymType) (symb
 		}
 	}
 	return symbols
+}
+
+// listKnownFunctions returns, by address, the names in mapping that hasFunction may look for.
+func (o *libcObserver) listKnownFunctions(mapping *procfs.ProcMap) map[uint64]string {
+	names, isKnown := o.knownFunctions[mapping.StartAddr]
+	if !isKnown {
+		names = map[uint64]string{}
+		for _, symbol := range readSymbols(o.pid, mapping, elf.STT_FUNC) {
+			if openSSLGeneratorFunction.MatchString(symbol.Name) || harmlessOpenSSLFunction.MatchString(symbol.Name) || icuClockFunction.MatchString(symbol.Name) {
+				names[symbol.Value] = symbol.Name
+			}
+		}
+		o.knownFunctions[mapping.StartAddr] = names
+	}
+	return names
+}
+
+// hasFunction reports whether a call of a function that matches name is in progress in the files of frames.
+func (o *libcObserver) hasFunction(frames []nativeFrame, name *regexp.Regexp) bool {
+	matches := func(mapping *procfs.ProcMap, address uint64) bool {
+		return contains(mapping, address) && name.MatchString(o.listKnownFunctions(mapping)[address])
+	}
+	for index, frame := range frames {
+		if matches(frame.mapping, frame.function) || index > 0 && matches(frames[index-1].mapping, frame.callee) {
+			return true
+		}
+	}
+	return false
 }
 
 // getLoadBias panics if file has no executable segment.

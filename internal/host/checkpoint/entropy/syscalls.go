@@ -28,7 +28,7 @@ const (
 type Injector func(thread *tracee.Thread, number int, args ...uint64) (result uint64, _ error)
 
 func buildDrawFilter() []bpf.Instruction {
-	return seccomp.BuildTraceFilter(seccomp.AnyArgument, unix.SYS_GETRANDOM, unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_CONNECT)
+	return seccomp.BuildTraceFilter(seccomp.AnyArgument, unix.SYS_GETRANDOM, unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_CONNECT, unix.SYS_ACCESS)
 }
 
 func buildDescriptorFilter(descriptor uint64) []bpf.Instruction {
@@ -87,7 +87,7 @@ func (t *Tracker) HandleSyscallEntry(thread *tracee.Thread, inject Injector) err
 		}
 	case unix.SYS_ACCESS:
 		if libc, isLibc := t.observer.(*libcObserver); isLibc && !t.isSubprocess(thread) {
-			libc.recordAccess(memory, registers.Rdi)
+			libc.recordAccess(memory, registers)
 		}
 	case unix.SYS_CLOCK_GETTIME, unix.SYS_GETTIMEOFDAY, unix.SYS_TIME:
 		if libc, isLibc := t.observer.(*libcObserver); isLibc && !t.isSubprocess(thread) {

@@ -1,6 +1,7 @@
 package entropy
 
 import (
+	"bytes"
 	"debug/elf"
 	"encoding/binary"
 	"io"
@@ -18,6 +19,8 @@ const framePointerRegister, stackPointerRegister = 6, 7
 type nativeFrame struct {
 	// function is the address of the calling function, or 0 if its file has no unwinding table for it.
 	function uint64
+	// callee is the function that this frame has called, or 0 if it is unknown. After a tail call, it has no frame of its own.
+	callee uint64
 	// address is in the instruction that is running.
 	address uint64
 	mapping *procfs.ProcMap
@@ -48,7 +51,7 @@ func (u *unwinder) listFrames(memory io.ReaderAt, registers unix.PtraceRegs, isI
 		mapping := u.findCode(address)
 		if mapping == nil {
 			break
-		} else if frames = append(frames, nativeFrame{address: address, mapping: mapping}); !isInside(mapping) {
+		} else if frames = append(frames, nativeFrame{address: address, callee: findCallee(memory, address+1), mapping: mapping}); !isInside(mapping) {
 			return frames, true
 		}
 		entry, err := u.getTable(memory, mapping).FDEForPC(address)
@@ -68,6 +71,26 @@ func (u *unwinder) listFrames(memory io.ReaderAt, registers unix.PtraceRegs, isI
 		address, values[stackPointerRegister] = readWord(memory, base+uint64(rules.Regs[rules.RetAddrReg].Offset))-1, base
 	}
 	return frames, false
+}
+
+// findCallee decodes the call before returnAddress if it is direct, or through the global offset table or its stubs.
+func findCallee(memory io.ReaderAt, returnAddress uint64) uint64 {
+	const callBytes, stubBytes = 6, 16
+	addDisplacement := func(end uint64, encoded []byte) uint64 {
+		return end + uint64(int32(binary.LittleEndian.Uint32(encoded)))
+	}
+	call := readBytes(memory, returnAddress-callBytes, callBytes)
+	target := addDisplacement(returnAddress, call[2:])
+	if call[0] == 0xff && call[1] == 0x15 { // call [rip+displacement]
+		return readWord(memory, target)
+	} else if call[1] != 0xe8 {
+		return 0
+	}
+	stub := bytes.TrimPrefix(bytes.TrimPrefix(readBytes(memory, target, stubBytes), []byte{0xf3, 0x0f, 0x1e, 0xfa}), []byte{0xf2}) // endbr64, bnd
+	if displacement, isJump := bytes.CutPrefix(stub, []byte{0xff, 0x25}); isJump {                                                 // jmp [rip+displacement]
+		return readWord(memory, addDisplacement(target+uint64(stubBytes-len(displacement)+4), displacement))
+	}
+	return target
 }
 
 func (u *unwinder) getTable(memory io.ReaderAt, mapping *procfs.ProcMap) dwarf.FrameDescriptionEntries {
