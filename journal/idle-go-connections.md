@@ -48,3 +48,5 @@ loads of 300 MB stay `full`. Asking the server would be exact, but the host woul
 Two cases remain in every language. A view or policy can make a custom setting while it is read: the statement is an ordinary `SELECT`, and PostgreSQL
 lists no custom settings. HTTP authentication can be bound to a connection (NTLM). Servers close idle connections, so that fails on Lambda
 without a fault too, and a client that repeats its authentication at a 401 works in a copy.
+
+`lib/pq`, and go-redis with TLS, have since become barriers: see [reopened-connections](reopened-connections.md).

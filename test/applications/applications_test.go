@@ -36,9 +36,11 @@ const (
 
 // fallbackModes has the applications whose mode is not full.
 var fallbackModes = map[string]string{
-	"python/asyncpg_aiohttp":  api.SnapshotEarly,
-	"nodejs/drizzle_postgres": api.SnapshotEarly,
-	"nodejs/faker_chance":     api.SnapshotEarly,
+	"golang/sql_pq":            api.SnapshotExec,
+	"python/asyncpg_aiohttp":   api.SnapshotEarly,
+	"python/cryptography_keys": api.SnapshotExec,
+	"nodejs/drizzle_postgres":  api.SnapshotEarly,
+	"nodejs/faker_chance":      api.SnapshotEarly,
 }
 
 // answer is what every application returns, possibly as the body of an HTTP response.

@@ -124,9 +124,9 @@ func TestOnlyIdleConnectionsOfGoPoolsKeepAFullSnapshot(t *testing.T) {
 	for name, client := range map[string]struct{ handler, url, cause string }{
 		"pgxpool":                      {"pgxpool", postgres, ""},
 		"database/sql with pgx":        {"sql_pgx", postgres, ""},
-		"database/sql with pq":         {"sql_pq", postgres, ""},
+		"database/sql with pq":         {"sql_pq", postgres, connection},
 		"go-redis":                     {"redis", redis + "?pool_size=8", ""},
-		"go-redis with TLS":            {"redis", redisTLS + "?pool_size=2", ""},
+		"go-redis with TLS":            {"redis", redisTLS + "?pool_size=2", connection},
 		"HTTP/1":                       {"http", http1.URL, ""},
 		"HTTP/1 with TLS":              {"http", https1.URL, ""},
 		"HTTP/2":                       {"http", http2.URL, ""},

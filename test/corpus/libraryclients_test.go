@@ -243,21 +243,6 @@ const query = async () => (await client.query(%q)).rows[0].value;`, statements[0
 	})
 }
 
-func TestSandboxReconnectsAfterPostgresHasRefusedIt(t *testing.T) {
-	t.Parallel()
-	started := startServers(t)
-	for _, f := range []*function{
-		started.newPythonFunction(t, pythonIdleClients["psycopg"]), started.newPythonFunction(t, pythonIdleClients["psycopg2"]),
-		started.newNodeFunction(t, nodeIdleClients["pg.Client"]),
-	} {
-		restored := f.deployAs(barrier.Full).restore()
-		started.execute("alter role app nologin")
-		require.Contains(t, string(restored.invoke("0").Body), "not permitted to log in")
-		started.execute("alter role app login")
-		require.JSONEq(t, `["ok", "ok"]`, restored.call("0"))
-	}
-}
-
 // Each source defines draw, whose results must differ between copies.
 func TestListedDrawsKeepAFullSnapshot(t *testing.T) {
 	t.Parallel()

@@ -26,7 +26,7 @@ from burst_context import LambdaContext
 from burst_dry_run import run_dry
 from burst_json import decode_json, encode_json
 from burst_logging import configure_logging, flush_output, log_error
-from burst_postgres import failed_sessions, retry_failed_sessions
+from burst_postgres import list_suspended_ports, resume_sessions
 from burst_preparation import prepare_libraries
 from burst_snapshot import prepare_snapshot, start_tracking
 
@@ -103,8 +103,6 @@ def call_handler(handler: Handler, head: bytes, body: bytes) -> bytes:
         context = LambdaContext(_request_id, head)
     except (ValueError, AttributeError, RecursionError) as error:
         raise PlatformError("Runtime.UnmarshalError", f"Unable to unmarshal input: {error}") from None
-    if failed_sessions:
-        retry_failed_sessions()
     _entered_ns = time_ns()
     result = run_dry(handler, event, context) if b"\r\nBurst-Dry-Run: " in head else handler(event, context)
     if isinstance(result, bytes):
@@ -181,10 +179,11 @@ def run_hooks(client: Client, hooks: list[snapshot_restore_py.Hook], error_type:
         exit_with_error(client, report_error(error, error_type))
 
 
-def wait_for_restore(client: Client, has_remaining_work: bool) -> None:
-    """Take the snapshot, and return in each copy. Without remaining work, the copy has asked for its first event."""
+def wait_for_restore(client: Client, has_remaining_work: bool) -> bool:
+    """Take the snapshot, and return in each copy whether it has asked for its first event."""
     global _start_error_path
     restore_steps = prepare_snapshot(client)
+    has_remaining_work |= bool(list_suspended_ports())
     flush_output()
     # A collection writes to every tracked object, which would copy the whole
     # heap into each sandbox. Frozen objects are not visited.
@@ -205,6 +204,8 @@ def wait_for_restore(client: Client, has_remaining_work: bool) -> None:
     if has_remaining_work:
         client.send(format_post(b"/restore/hooks", b""))  # from here on, a delay is the function's
         client.receive_reply()
+        run_hooks(client, [(resume_sessions, (), {})], "Runtime.AfterRestoreError")
+    return not has_remaining_work
 
 
 def finish_initialization(client: Client) -> None:
@@ -215,8 +216,7 @@ def finish_initialization(client: Client) -> None:
         after_restore = [(hook, (), {}) for hook in burst_fork.begin_fork()] + after_restore
     if burst_barriers.is_tracking:  # a fork hook may have reached a barrier
         burst_early.stop_observing()
-        wait_for_restore(client, has_remaining_work=bool(after_restore))
-        if not after_restore:
+        if wait_for_restore(client, has_remaining_work=bool(after_restore)):
             return
     run_hooks(client, after_restore, "Runtime.AfterRestoreError")
     client.send(INVOCATION_NEXT)

@@ -79,7 +79,7 @@ def _observe_audit_event(event: str, args: tuple[Any, ...]) -> None:
         reach_barrier("file", "an open file in /tmp")
 
 
-def start_observing(client: Client, wait_for_restore: Callable[[], None]) -> None:
+def start_observing(client: Client, wait_for_restore: Callable[[], object]) -> None:
     """Call wait_for_restore before the first barrier that the deployer has not accepted."""
 
     def stop_at_barrier(barrier: Barrier) -> None:

@@ -1,4 +1,4 @@
-"""Suspends the idle connections of psycopg and psycopg2. A copy reconnects each one at its first use.
+"""Suspends the idle connections of psycopg and psycopg2. A copy reconnects each one before its hooks.
 
 This works below SQLAlchemy, Django and the drivers' pools, which keep their connection objects. The server tells
 whether a session has state. Its settings are restored; any other state leaves the connection open, as a barrier.
@@ -25,6 +25,7 @@ from burst_patches import find_library_objects, observe_calls, set_type_attribut
 
 # The values of PQstatus, PQtransactionStatus and PQresultStatus.
 _CONNECTION_OK, _IDLE, _IN_TRANSACTION, _TUPLES_OK = 0, 0, 2, 2
+_DEFAULT_PORT, _MAX_MESSAGE_BYTES = 5432, 256
 _POOL_FILL_TIMEOUT_SECONDS, _POLL_INTERVAL_SECONDS = 10, 0.01
 _PSYCOPG2_STATEMENT_METHODS = ("callproc", "copy_expert", "copy_from", "copy_to", "execute", "executemany")
 _PSYCOPG2_CONNECTION_METHODS = (
@@ -33,8 +34,6 @@ _PSYCOPG2_CONNECTION_METHODS = (
 )
 
 _sessions: weakref.WeakKeyDictionary[Any, _Session] = weakref.WeakKeyDictionary()
-# A fresh process would fail its initialization without these, and the next invocation would connect again.
-failed_sessions: set[_Session] = set()
 
 
 @functools.cache
@@ -50,7 +49,8 @@ def _load_libpq(path: str) -> Any:
 
     libpq = CDLL(path)
     libpq.PQexec.restype = type("Result", (c_void_p,), {})  # ctypes converts no subclass to an int
-    libpq.PQgetvalue.restype = libpq.PQerrorMessage.restype = libpq.PQpass.restype = c_char_p
+    libpq.PQgetCancel.restype = libpq.PQexec.restype
+    libpq.PQgetvalue.restype = libpq.PQerrorMessage.restype = libpq.PQpass.restype = libpq.PQport.restype = c_char_p
     return libpq
 
 
@@ -63,10 +63,14 @@ class _Session:
         self.lock = RLock()
         self.has_hidden_state = False  # state that the server does not list
         self.has_only_queries = True  # in the current transaction
+        self.words: set[str] = set()  # by which its statements may have run stored code
         self.setup_sql: bytes | None = None  # while it is suspended
+        self.port = 0  # of the server, once it is suspended
+        self.cancel_handle: object = None  # a PGcancel, once it has been resumed
 
     def record_statement(self, text: str) -> None:
         self.has_hidden_state |= bool(re.search(_read_rules()["hidden_state_pattern"], text, re.IGNORECASE))
+        self.words.update(map("".join, re.findall(_read_rules()["word_pattern"], text.lower())))
         self.has_only_queries &= bool(re.fullmatch(r"(?i)\s*(copy|select|show|table|values|with)\b[^;]*;?\s*", text))
 
     def _get_handle(self) -> tuple[Any, Any]:
@@ -81,13 +85,14 @@ class _Session:
         path = module.__file__ if is_compiled else sys.modules["psycopg.pq._pq_ctypes"].pq._name
         return _load_libpq(path), c_void_p(connection.pgconn.pgconn_ptr)
 
-    def _query_value(self, sql: bytes) -> bytes | None:
+    def _query_row(self, sql: bytes) -> list[bytes]:
+        """Return no values if sql fails or has no rows."""
         libpq, handle = self._get_handle()
         result = libpq.PQexec(handle, sql)
         has_row = libpq.PQresultStatus(result) == _TUPLES_OK and libpq.PQntuples(result) > 0
-        value = libpq.PQgetvalue(result, 0, 0) if has_row else None
+        row = [libpq.PQgetvalue(result, 0, index) for index in range(libpq.PQnfields(result))] if has_row else []
         libpq.PQclear(result)
-        return value
+        return row
 
     def suspend(self) -> bool:
         """Close the socket without libpq's knowledge, unless the session has state."""
@@ -98,46 +103,57 @@ class _Session:
         has_token = re.search(rules["token_pattern"].encode(), libpq.PQpass(handle) or b"")
         if not is_idle or self.has_hidden_state or has_token:
             return False
-        if (setup_sql := self._query_value(rules["setup_query"].encode())) is None:
+        if not (row := self._query_row(rules["setup_query"].encode())) or self.words.intersection(json.loads(row[1])):
             return False
+        setup_sql = row[0]
         if status == _IN_TRANSACTION:
-            if (begin_sql := self._query_value(rules["begin_query"].encode())) is None:
+            if not (row := self._query_row(rules["begin_query"].encode())):
                 return False
-            setup_sql = b"begin; %b; commit; %b; select 1" % (setup_sql, begin_sql)
+            setup_sql = b"begin; %b; commit; %b; select 1" % (setup_sql, row[0])
         near_end, far_end = socket.socketpair()
         with near_end, far_end:
             os.dup2(near_end.fileno(), libpq.PQsocket(handle), inheritable=False)
-        self.setup_sql = setup_sql
+        self.setup_sql, self.port = setup_sql, int(libpq.PQport(handle) or _DEFAULT_PORT)
         return True
 
     def resume(self) -> None:
         """Reconnect if the session is suspended, or raise the driver's OperationalError."""
         connection: Any = self.get_connection()
         with self.lock:
-            failed_sessions.discard(self)
             if self.setup_sql is None or connection is None or not self._get_handle()[1]:
                 return
             libpq, handle = self._get_handle()
             libpq.PQreset(handle)
-            if libpq.PQstatus(handle) != _CONNECTION_OK or self._query_value(self.setup_sql) is None:
-                failed_sessions.add(self)
+            if libpq.PQstatus(handle) != _CONNECTION_OK or not self._query_row(self.setup_sql):
                 raise connection.OperationalError(libpq.PQerrorMessage(handle).decode(errors="replace"))
             libpq.PQsetnonblocking(handle, hasattr(connection, "pgconn"))
-            self.setup_sql = None
+            self.setup_sql, self.cancel_handle = None, libpq.PQgetCancel(handle)
+            for name in ("close", "wait") if hasattr(connection, "pgconn") else ():
+                vars(connection).pop(name, None)
+
+    def cancel(self) -> None:
+        """Cancel the statement of a resumed session, or raise the driver's OperationalError."""
+        from ctypes import create_string_buffer
+
+        connection: Any = self.get_connection()
+        message = create_string_buffer(_MAX_MESSAGE_BYTES)
+        if not self._get_handle()[0].PQcancel(self.cancel_handle, message, len(message)):
+            raise connection.OperationalError(message.value.decode(errors="replace"))
 
 
 def _get_session(connection: Any) -> _Session:
     return _sessions.get(connection) or _sessions.setdefault(connection, _Session(connection))
 
 
-def _record_statement(cursor: Any, statement: Any = None, *_args: object) -> None:
+def _record_statement(cursor: Any, statement: Any = None, *_args: object, is_call: bool = False) -> None:
     if burst_barriers.is_tracking:
         session = _get_session(cursor.connection)
         if hasattr(statement, "as_string"):
             statement = statement.as_string(cursor)
         session.has_only_queries |= cursor.connection.info.transaction_status == _IDLE
         session.has_hidden_state |= not isinstance(statement, (str, bytes))
-        session.record_statement(statement.decode("latin-1") if isinstance(statement, bytes) else str(statement))
+        text = statement.decode("latin-1") if isinstance(statement, bytes) else str(statement)
+        session.record_statement(text + "(" * is_call)
 
 
 def _track_psycopg(psycopg: ModuleType) -> None:
@@ -147,25 +163,28 @@ def _track_psycopg(psycopg: ModuleType) -> None:
 
 
 def _suspend_psycopg(connection: Any) -> None:
-    """Every operation on the socket passes through wait, with the connection's lock."""
-    session, prepared, wait = _get_session(connection), connection._prepared, connection.wait
+    """Another thread may run before the copy has reconnected. Every operation on the socket passes through wait."""
+    session, prepared, wait, close = _get_session(connection), connection._prepared, connection.wait, connection.close
 
     def resume_and_wait(*args: object, **kwargs: object) -> object:
         session.resume()
-        vars(connection).pop("wait", None)
         return wait(*args, **kwargs)
+
+    def close_with_lock() -> None:
+        with session.lock:  # a pool's thread must not free the connection while it reconnects
+            close()
 
     if not connection.closed and not connection._num_transactions and connection.lock.acquire(blocking=False):
         try:
             if session.suspend():
                 prepared._names.clear()
-                connection.wait = resume_and_wait
+                connection.wait, connection.close = resume_and_wait, close_with_lock
         finally:
             connection.lock.release()
 
 
 def _wrap_psycopg2_method(owner: type, name: str) -> None:
-    """The wrapper stays in the copies, since the function may keep a bound method."""
+    """The wrapper stays in the copies, where another thread may call it before the main one has reconnected."""
     original, has_statement = vars(owner)[name], name in _PSYCOPG2_STATEMENT_METHODS
 
     @functools.wraps(original)
@@ -177,13 +196,29 @@ def _wrap_psycopg2_method(owner: type, name: str) -> None:
         with session.lock:
             session.resume()
             if has_statement:
-                _record_statement(self, *args)
+                _record_statement(self, *args, is_call=name == "callproc")
             return original(self, *args, **kwargs)
 
     set_type_attribute(owner, name, call)
 
 
+def _replace_psycopg2_cancel(owner: type) -> None:
+    """psycopg2 keeps the key that cancels the statements of a connection's first session."""
+    original = vars(owner)["cancel"]
+
+    @functools.wraps(original)
+    def cancel(self: Any) -> None:
+        session = _sessions.get(self)
+        if session is None or session.cancel_handle is None or self.closed:
+            original(self)
+        else:
+            session.cancel()
+
+    set_type_attribute(owner, "cancel", cancel)
+
+
 def _track_psycopg2(extensions: ModuleType) -> None:
+    _replace_psycopg2_cancel(extensions.connection)
     for name in _PSYCOPG2_STATEMENT_METHODS:
         _wrap_psycopg2_method(extensions.cursor, name)
     for name in _PSYCOPG2_CONNECTION_METHODS:
@@ -221,11 +256,15 @@ def suspend_sessions() -> None:
             burst_barriers.socket_sites[connection.fileno()] = session.location
 
 
-def retry_failed_sessions() -> None:
-    """Reconnect the sessions whose first use has failed. The drivers would never use them again."""
-    for session in list(failed_sessions):
-        with contextlib.suppress(Exception):  # the handler gets the driver's error if it uses the connection
-            session.resume()
+def list_suspended_ports() -> list[int]:
+    """Return the server's port of each suspended connection."""
+    return [session.port for session in list(_sessions.values()) if session.setup_sql is not None]
+
+
+def resume_sessions() -> None:
+    """Reconnect in a copy. An error must fail its initialization, as it would that of a fresh process."""
+    for session in list(_sessions.values()):
+        session.resume()
 
 
 TRACKERS: dict[str, Callable[[ModuleType], None]] = {"psycopg": _track_psycopg, "psycopg2.extensions": _track_psycopg2}

@@ -50,6 +50,7 @@ def prepare_snapshot(client: Client) -> list[Callable[[], object]]:
     report = {
         "barriers": barriers,
         "sockets": [{"descriptor": key, "location": site} for key, site in list(burst_barriers.socket_sites.items())],
+        "reopened_ports": burst_postgres.list_suspended_ports(),
         "has_after_restore_hooks": bool(snapshot_restore_py.get_after_restore()),
     }
     client.post_json(b"/init/report", report)

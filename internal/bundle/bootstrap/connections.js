@@ -31,6 +31,8 @@ const socketLocations = new Map();
 const fetchRequests = new WeakMap(); // the last one of each socket
 // Agents and database clients are event emitters. Their fields identify them, also in a bundle.
 const emitters = [];
+// The server's port of each connection that a copy reopens.
+const reopenedPorts = [];
 
 function trackConnections() {
   const recordRequest = ({ socket, request }) => fetchRequests.set(socket, request);
@@ -115,14 +117,16 @@ async function waitForIO(onEnd) {
   }
 }
 
-/** Closes the idle connections, and returns the functions that each copy must await to reconnect. */
+/** Closes the idle connections, and returns the steps, at most one, that each copy must await to reconnect. */
 async function closeIdleConnections() {
   const reconnects = await waitForIO((sessions) => {
     closeIdleHTTPSockets();
-    return sessions.flatMap(({ suspend }) => suspend?.() ?? []);
+    const idleSessions = sessions.filter(({ suspend }) => suspend !== undefined);
+    reopenedPorts.push(...idleSessions.flatMap(({ socket }) => socket.remotePort ?? []));
+    return idleSessions.map(({ suspend }) => suspend());
   });
   await runPendingCallbacks();
-  return reconnects;
+  return reconnects.length > 0 ? [() => Promise.all(reconnects.map((reconnect) => reconnect()))] : [];
 }
 
-module.exports = { closeIdleConnections, closeIdleHTTPSockets, describeSockets, runPendingCallbacks, trackConnections, waitForIO };
+module.exports = { closeIdleConnections, closeIdleHTTPSockets, describeSockets, reopenedPorts, runPendingCallbacks, trackConnections, waitForIO };

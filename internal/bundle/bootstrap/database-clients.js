@@ -1,9 +1,10 @@
-// Suspends the idle connections of pg, ioredis and node-redis, and reconnects them in a copy.
+// Suspends the idle connections of pg, ioredis and node-redis, and reconnects them in a copy before its hooks.
 //
 // This works below pg.Pool, Knex and Sequelize, which keep their client objects. The function's listeners see neither
 // step. A connection with session state stays open, as a barrier.
 "use strict";
 
+const { once } = require("node:events");
 const { setTimeout: sleep } = require("node:timers/promises");
 
 const postgresRules = require("./postgres.json");
@@ -11,13 +12,16 @@ const postgresRules = require("./postgres.json");
 const POSTGRES_HIDDEN_STATE = new RegExp(postgresRules.hidden_state_pattern.join(""), "i");
 const POSTGRES_SETUP_QUERY = postgresRules.setup_query.join("");
 const POSTGRES_TOKEN = new RegExp(postgresRules.token_pattern.join(""));
+const POSTGRES_WORD = new RegExp(postgresRules.word_pattern.join(""), "g");
+// The type and the length of a message with a statement, and the name of a prepared one.
+const POSTGRES_STATEMENT_HEADER = /Q\0[^]{3}|P\0[^]{3}[^\0]{0,200}\0/g;
 const POSTGRES_STARTUP = /^\0\0[^]{6}user\0/;
 const REDIS_COMMAND = /\*\d+\r\n\$\d+\r\n(client\r\n\$\d+\r\n)?([\w-]+)\r\n(?:\$\d+\r\n([^\r]*))?/gi;
 const REDIS_SESSION_COMMAND = /^(monitor|no-evict|no-touch|reply|[ps]?subscribe|tracking)$/;
 // A client sends these before any long reply if they come from its options, and then repeats them when it reconnects.
 const REDIS_HANDSHAKE_COMMAND = /^(auth|hello|readonly|select|setname)$/;
 const MAX_HANDSHAKE_REPLY_BYTES = "+OK\r\n".length;
-// After this the handler starts, and its commands wait in the client's queue.
+// After this the handler starts, and finds a Redis client that is not ready and queues its commands.
 const RECONNECT_TIMEOUT_MS = 5000;
 
 // For each socket: its protocol, the number of writes and the last one's text, and whether they have left state.
@@ -44,6 +48,15 @@ function recordRedisWrite(socket, record, text) {
   }
 }
 
+function recordPostgresWrite(record, text) {
+  const statements = text.replace(POSTGRES_SETUP_QUERY, "").replace(POSTGRES_STATEMENT_HEADER, ";");
+  record.hasState ||= POSTGRES_HIDDEN_STATE.test(statements);
+  record.words ??= new Set();
+  for (const [, command, name] of statements.toLowerCase().matchAll(POSTGRES_WORD)) {
+    record.words.add(command ?? name);
+  }
+}
+
 /** Looks for session state in the chunks that the function writes to socket. */
 function recordWrite(socket, chunks) {
   const record = traffic.get(socket) ?? traffic.set(socket, { writeCount: 0 }).get(socket);
@@ -51,8 +64,9 @@ function recordWrite(socket, chunks) {
     const text = chunks.map((chunk) => chunk.toString("latin1")).join("");
     record.protocol ??= POSTGRES_STARTUP.test(text) ? "postgres" : text.startsWith("*") ? "redis" : "other";
     record.writeCount++;
-    record.hasState ||= record.protocol === "postgres" && POSTGRES_HIDDEN_STATE.test(text.replace(POSTGRES_SETUP_QUERY, ""));
-    if (record.protocol === "redis") {
+    if (record.protocol === "postgres") {
+      recordPostgresWrite(record, text);
+    } else if (record.protocol === "redis") {
       recordRedisWrite(socket, record, text);
     }
   }
@@ -82,50 +96,43 @@ function hideListeners(emitter, eventNames) {
   return () => hidden.splice(0).forEach(([name, listener]) => emitter.on(name, listener));
 }
 
-/** Calls the matching step before the first call of any of the methods that steps names. */
-function runBeforeFirstCall(client, steps) {
-  let isPending = true;
-  for (const [name, step] of Object.entries(steps)) {
-    const original = client[name];
-    client[name] = function (...args) {
-      if (isPending) {
-        isPending = false;
-        step();
-      }
-      return original.apply(this, args);
-    };
-  }
-}
-
 const getQueryQueue = (client) => client._queryQueue ?? client.queryQueue;
 
+/** Rejects if the server refuses the connection. Resolves early if the function ends the client meanwhile. */
+function reconnectPostgres(client, setupSQL) {
+  const restoreListeners = hideListeners(client, ["connect"]);
+  return new Promise((resolve, reject) => {
+    const finish = (error) => (error && !client._ending ? reject(error) : resolve());
+    client._connecting = client._connected = client._connectionError = client._ended = false;
+    client._connect((error) => error && finish(error));
+    const queries = getQueryQueue(client).splice(0);
+    client.query(setupSQL, finish);
+    getQueryQueue(client).push(...queries);
+  }).finally(restoreListeners);
+}
+
+/** Until the copy reconnects, queries wait in the client's queue, and a pool's overdue timer may end the client. */
 function suspendPostgres(client, setupSQL) {
   const old = client.connection;
   old.removeAllListeners().on("error", () => {});
   old.stream.destroy();
   const options = { ssl: old.ssl, sslNegotiation: old.sslNegotiation, keepAlive: old._keepAlive, keepAliveInitialDelayMillis: old._keepAliveInitialDelayMillis };
   client.connection = new old.constructor(options);
-  runBeforeFirstCall(client, {
-    _pulseQueryQueue() {
-      delete client._pulseQueryQueue;
-      client._connecting = client._connected = client._connectionError = client._ended = client.readyForQuery = false;
-      const restoreListeners = hideListeners(client, ["connect"]);
-      client._connect((error) => {
-        process.nextTick(restoreListeners);
-        if (error) {
-          client._errorAllQueries(error);
-          suspendPostgres(client, setupSQL); // the next query tries again, as the next fresh process would
-        }
-      });
-      const queries = getQueryQueue(client).splice(0);
-      client.query(setupSQL, (error) => error && client._errorAllQueries(error));
-      getQueryQueue(client).push(...queries);
-    },
-    end() {
-      client._ended = true;
-      process.nextTick(() => [client.connection, client].forEach((emitter) => emitter.emit("end")));
-    },
-  });
+  client.readyForQuery = false;
+  const { end } = client;
+  const hasOwnEnd = Object.hasOwn(client, "end");
+  client.end = function (...args) {
+    client._ended = true;
+    client._errorAllQueries(new Error("Connection terminated"));
+    process.nextTick(() => [client.connection, client].forEach((emitter) => emitter.emit("end")));
+    return end.apply(this, args);
+  };
+  return async () => {
+    void (hasOwnEnd ? (client.end = end) : delete client.end);
+    if (!client._ending) {
+      await reconnectPostgres(client, setupSQL);
+    }
+  };
 }
 
 function describePostgres(client) {
@@ -147,27 +154,30 @@ function describePostgres(client) {
   probes.set(client, (probe = {}));
   client.connection.prependOnceListener("readyForQuery", ({ status }) => Object.assign(probe, { status, writeCount: traffic.get(socket).writeCount }));
   const query = { text: POSTGRES_SETUP_QUERY, rowMode: "array", types: { getTypeParser: () => String } };
-  client.query(query, (_error, result) => (probe.setupSQL = result?.at(-1).rows[0]?.[0]));
+  client.query(query, (_error, result) => {
+    const [setupSQL, words] = result?.at(-1).rows[0] ?? [];
+    const mayHaveRunStoredCode = JSON.parse(words ?? "[]").some((word) => traffic.get(socket).words.has(word));
+    probe.setupSQL = mayHaveRunStoredCode ? undefined : setupSQL;
+  });
   return { socket, isBusy: true };
 }
 
-/** The status stays "ready". The first command finds the client as the option lazyConnect leaves it. */
+/** Leaves the client as the option lazyConnect does. After a failure, its status tells so, and its own retries apply. */
 function suspendIORedis(client) {
   ["close", "error", "timeout"].forEach((name) => client.stream.removeAllListeners(name));
   client.stream.destroy();
-  runBeforeFirstCall(client, {
-    sendCommand() {
-      const { enableOfflineQueue } = client.options;
-      const restoreListeners = hideListeners(client, ["connecting", "connect", "ready"]);
-      [client.status, client.options.enableOfflineQueue] = ["wait", true];
-      const finish = () => {
-        restoreListeners();
-        client.options.enableOfflineQueue = enableOfflineQueue;
-      };
-      client.connect().then(finish, finish); // after a failure, the client's own retries apply
-    },
-    disconnect: () => (client.status = "wait"),
-  });
+  const { enableOfflineQueue } = client.options;
+  const restoreListeners = hideListeners(client, ["connecting", "connect", "ready"]);
+  [client.status, client.options.enableOfflineQueue] = ["wait", true];
+  return async () => {
+    // The command of an overdue timer may have begun to connect.
+    const isConnecting = ["connecting", "connect"].includes(client.status);
+    const attempt = client.status === "wait" ? client.connect() : isConnecting && once(client, "ready");
+    await Promise.race([attempt, sleep(RECONNECT_TIMEOUT_MS, undefined, { ref: false })]).catch(() => {});
+    await new Promise(process.nextTick); // the client emits each status at the next tick
+    restoreListeners();
+    client.options.enableOfflineQueue = enableOfflineQueue;
+  };
 }
 
 function describeIORedis(client) {
@@ -179,7 +189,6 @@ function describeIORedis(client) {
   return { socket, isBusy, suspend: !isBusy && isRedisStateless(socket, client.options) ? () => suspendIORedis(client) : undefined };
 }
 
-/** The client's fields are private, so a copy reconnects it at its start. */
 function suspendNodeRedis(client) {
   const restoreListeners = hideListeners(client, ["connect", "ready", "end"]);
   const closed = client.destroy ? client.destroy() : client.disconnect();
@@ -211,7 +220,7 @@ function describeNodeRedis(client) {
 
 /**
  * Returns undefined unless client, any event emitter, is a known client with a connection. The result has its socket,
- * and isBusy while a reply is due. If it has suspend, that closes the socket, and may return a step for each copy.
+ * and isBusy while a reply is due. If it has suspend, that closes the socket, and returns the step that reconnects in a copy.
  */
 function describeSession(client) {
   const hasFields = (...names) => names.every((name) => name in client);

@@ -5,7 +5,7 @@
 const { readlinkSync } = require("node:fs");
 
 const { earlyRun, setClockObservation, takeBarriers } = require("./barriers.js");
-const { describeSockets, trackConnections } = require("./connections.js");
+const { describeSockets, reopenedPorts, trackConnections } = require("./connections.js");
 const { trackDraws } = require("./draws.js");
 const { endInitialization, expireSeeds } = require("./generators.js");
 const { removePatches, undoSteps } = require("./patches.js");
@@ -48,7 +48,7 @@ function prepareSnapshot(client) {
   endInitialization();
   removePatches();
   closeDebugger();
-  client.postJSON("/init/report", { barriers: listBarriers(), sockets, has_after_restore_hooks: afterRestoreHooks.length > 0 });
+  client.postJSON("/init/report", { barriers: listBarriers(), sockets, reopened_ports: reopenedPorts, has_after_restore_hooks: afterRestoreHooks.length > 0 });
   renewals = listRenewals();
   // Node.js reads the process ID once, at its start.
   Reflect.defineProperty(process, "pid", {

@@ -118,6 +118,8 @@ type Socket struct {
 type Report struct {
 	Barriers []Barrier `json:"barriers"`
 	Sockets  []Socket  `json:"sockets"`
+	// ReopenedPorts has the server's port of each connection that a bootstrap has closed, and reopens in a copy.
+	ReopenedPorts []uint16 `json:"reopened_ports"`
 	// HasAfterRestoreHooks is set if the function has registered one of its own.
 	HasAfterRestoreHooks bool `json:"has_after_restore_hooks"`
 }
@@ -126,5 +128,6 @@ type Report struct {
 func (r *Report) Add(other Report) {
 	r.Barriers = append(r.Barriers, other.Barriers...)
 	r.Sockets = append(r.Sockets, other.Sockets...)
+	r.ReopenedPorts = append(r.ReopenedPorts, other.ReopenedPorts...)
 	r.HasAfterRestoreHooks = r.HasAfterRestoreHooks || other.HasAfterRestoreHooks
 }

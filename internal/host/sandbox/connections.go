@@ -36,7 +36,9 @@ func (m *Manager) checkConnections(ctx context.Context, directory string, spec S
 		}
 	}
 	info.ClosedConnections = allowlist.DescribePeers(peers)
-	if len(peers) > 0 && len(peers) == len(connections) && report.HasAfterRestoreHooks && spec.Mode == barrier.Full {
+	// A connection that the bootstrap reopens would pass for the work of a hook.
+	isAmbiguous := slices.ContainsFunc(peers, func(peer netip.AddrPort) bool { return slices.Contains(report.ReopenedPorts, peer.Port()) })
+	if len(peers) > 0 && len(peers) == len(connections) && report.HasAfterRestoreHooks && !isAmbiguous && spec.Mode == barrier.Full {
 		if isReplaced, err := m.tryReconnectingHooks(ctx, directory, spec, connections); isReplaced || err != nil {
 			return err
 		}

@@ -22,9 +22,9 @@ const (
 const maxStatementBytes = 1 << 20
 
 var (
-	databaseClientFunction = regexp.MustCompile(`^github\.com/(jackc/pg|lib/pq|redis/go-redis)`)
+	databaseClientFunction = regexp.MustCompile(`^github\.com/(jackc/pg|redis/go-redis)`)
 	// connectingFunction matches the callers of a handshake and of its hooks, which a new connection repeats.
-	connectingFunction = regexp.MustCompile(`\.initConn$|/puddle.*\.(initResourceValue|CreateResource)|/stdlib\.\(?\*?connector\)?\.Connect$|/pq\.\(\*Connector\)\.open$`)
+	connectingFunction = regexp.MustCompile(`\.initConn$|/puddle.*\.(initResourceValue|CreateResource)|/stdlib\.\(?\*?connector\)?\.Connect$`)
 
 	redisSessionCommand = regexp.MustCompile(`(?i)\*\d+\r\n\$\d+\r\n(auth|hello|readonly|select|client\r\n\$\d+\r\n(no-\w+|reply|setname|tracking))\r\n`)
 )

@@ -152,7 +152,7 @@ func listHTTP2(connection value) []Idle {
 	return describeConnection(connection.selectField("tconn"), Idle{HasReader: true})
 }
 
-// listSQL relies on database/sql, which repeats a statement on a new connection if the driver could not send it.
+// listSQL relies on pgx, which checks a connection at checkout. lib/pq does not, and database/sql repeats neither Ping nor Conn.
 func listSQL(database value) (connections []Idle) {
 	for _, free := range database.selectField("freeConn").listElements() {
 		switch driver := free.selectField("ci"); {
@@ -160,8 +160,6 @@ func listSQL(database value) (connections []Idle) {
 			return nil
 		case driver.hasTarget("stdlib.Conn") && driver.selectField("lastResetSessionTime").exists():
 			connections = append(connections, describeConnection(driver.selectField("conn.pgConn.conn"), Idle{Protocol: entropy.Postgres, CheckDelay: pgxPingDelay})...)
-		case driver.hasTarget("pq.conn"):
-			connections = append(connections, describeConnection(driver.selectField("c"), Idle{Protocol: entropy.Postgres})...)
 		}
 	}
 	return connections
@@ -177,17 +175,14 @@ func listPgxpool(pool value) (connections []Idle) {
 	return connections
 }
 
-// listRedis relies on go-redis, which checks a TCP connection at checkout. A closed TLS connection costs a command
-// one of its three retries.
+// listRedis relies on go-redis, which checks a connection at checkout unless it has TLS.
 func listRedis(pool value) (connections []Idle) {
-	const maxTLSCount = 2
-	idleConnections := pool.selectField("idleConns").listElements()
-	for _, idle := range idleConnections {
+	for _, idle := range pool.selectField("idleConns").listElements() {
 		connection := idle.selectField("netConn")
 		if !connection.exists() { // since version 9.15
 			connection = idle.selectField("netConnAtomic.v.conn")
 		}
-		if !pool.selectField("cfg").exists() || isTLS(connection) && len(idleConnections) > maxTLSCount { // version 8 has no cfg, and no check
+		if !pool.selectField("cfg").exists() || isTLS(connection) { // version 8 has no cfg, and no check
 			return nil
 		}
 		connections = append(connections, describeConnection(connection, Idle{Protocol: entropy.Redis})...)

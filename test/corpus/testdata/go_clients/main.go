@@ -80,7 +80,7 @@ var clients = map[string]func() request{
 		return loadConcurrently(func() (string, error) { return scanRow(pool.QueryRow(ctx, "show search_path")) })
 	},
 	"sql_prepared_insert": func() request {
-		database := must(sql.Open("postgres", url))
+		database := must(sql.Open("pgx", url))
 		must(database.Exec("create table if not exists replies (id serial, body text)"))
 		statement := must(database.Prepare("insert into replies (body) values ($1) returning body"))
 		return func() (string, error) { return scanRow(statement.QueryRow("reply")) }
@@ -101,7 +101,7 @@ var clients = map[string]func() request{
 		return func() (string, error) { return scanRow(pool.QueryRow(ctx, "show search_path")) }
 	},
 	"sql_setting": func() request {
-		database := must(sql.Open("postgres", url))
+		database := must(sql.Open("pgx", url))
 		must(database.Exec(setSearchPath))
 		return func() (string, error) { return scanRow(database.QueryRow("show search_path")) }
 	},
@@ -136,7 +136,7 @@ var clients = map[string]func() request{
 		return func() (string, error) { return scanRow(connection.QueryRow(ctx, slowQuery)) }
 	},
 	"sql_transaction": func() request {
-		database := must(sql.Open("postgres", url))
+		database := must(sql.Open("pgx", url))
 		must(database.Exec(slowQuery))
 		transaction := must(database.Begin())
 		return func() (string, error) { return scanRow(transaction.QueryRow(slowQuery)) }

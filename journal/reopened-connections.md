@@ -1,0 +1,29 @@
+# A connection is reopened, checked by its pool, or a barrier
+
+## Problem
+
+A suspended connection looked open, and reconnected at the first call of a wrapped method. An independent tester (a model) found six ways around those
+methods: setters, `cancel`, `processID`, `status`, `Ping` and a sticky pool. [interpreter-barriers](interpreter-barriers.md) had chosen the lazy reconnect to save connections in a surge.
+
+## Decisions
+
+**Every copy reconnects before its hooks.** A fresh process opens the same connections, so the surge is no worse than without snapshots. Wrapping the setters and getters too
+was rejected: the next attribute would fail in the same way. Python's wrappers remain, because they record statements, and because another thread can run before the main one has reconnected.
+Node.js needs none: its overdue timers find a client that queues their commands.
+
+**A refusal by PostgreSQL fails that sandbox's initialization.** These drivers never reconnect, so the client would be useless for the sandbox's lifetime. Redis's clients
+retry by themselves and show their status. Failing there would have turned an optional cache into an outage, so the handler starts with a client that is not ready.
+
+**psycopg2's `cancel` is replaced.** The driver keeps the key of its first session. `reset()` renews it, but also sends `DISCARD ALL`, and forgets the isolation level and the open transaction.
+
+**Stored code is session state.** A search of function bodies missed three forms of `SET`, and counting every `SET` would match each `UPDATE`. The server now lists the names of
+its stored functions, and the commands that fire triggers if it has any, and the bootstrap compares them with the words of the session's statements. Go's list of stateless
+built-in functions was rejected here, because the server knows its own. The search of bodies stays for views and policies, which no statement names as a call.
+
+**`lib/pq`, and go-redis with TLS, are barriers.** They relied on retries that `Ping`, `Conn` and `Watch` do not make. Writing the pools' private fields would depend on each version's layout, and a wrong write would corrupt the heap.
+
+**A hook does not count for a port that the bootstrap reopens.** The deploy checks a hook by counting a copy's connections, and the eager ones would have passed for its work. I found this by reading, and the test confirms it.
+
+## Cost
+
+A copy's start includes its connections, also if the handler never queries. Python opens them one after another, and Node.js together. [Applications](../docs/applications.md) has the times.

@@ -1,0 +1,114 @@
+//go:build thirdparty
+
+package corpus
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/host/barrier"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+)
+
+// Each query uses the connection in a way that sends no statement through the driver's usual methods first.
+func TestConnectionIsOpenBeforeTheHandlerRuns(t *testing.T) {
+	t.Parallel()
+	started := startServers(t)
+	runSources(t, map[string]string{
+		"psycopg2 attribute": `import psycopg2; connection = psycopg2.connect(POSTGRES); connection.isolation_level = "serializable"; connection.autocommit = True
+def query(): connection.autocommit = False; connection.autocommit = True; connection.cursor().execute("select 1"); return "ok"`,
+		"psycopg2 cancel": `import psycopg2, threading; connection = psycopg2.connect(POSTGRES); connection.autocommit = True
+def cancel_until(is_done):
+    while not is_done.wait(0.05): connection.cancel()
+def query():
+    if "loaded" not in globals(): return "ok"
+    is_done = threading.Event(); thread = threading.Thread(target=cancel_until, args=[is_done]); thread.start()
+    try: connection.cursor().execute("select pg_sleep(30)")
+    except psycopg2.extensions.QueryCanceledError: return "ok"
+    finally: is_done.set(); thread.join()`,
+		"psycopg process ID": `import psycopg; connection = psycopg.connect(POSTGRES, autocommit=True)
+def query(): return connection.execute("select 'ok' where pg_backend_pid() = %s", [connection.info.backend_pid]).fetchone()[0]`,
+	}, func(t *testing.T, source string) {
+		requireWorkingClient(t, started.newPythonFunction(t, source).deployAs(barrier.Full))
+	})
+	runSources(t, map[string]string{
+		"pg process ID": `const client = new (require("pg").Client)(POSTGRES); await client.connect();
+const query = async () => (await client.query("select 'ok' as value where pg_backend_pid() = $1", [client.processID])).rows[0].value;`,
+		"ioredis status": `const client = new (require("ioredis"))(REDIS, { enableOfflineQueue: false }); await require("node:events").once(client, "ready");
+const query = async () => (await Promise.all([1, 2].map(() => client.status === "ready" && client.echo("ok"))))[1];`,
+		"overdue timers": `const redis = new (require("ioredis"))(REDIS, { enableOfflineQueue: false }), pg = require("pg"); await require("node:events").once(redis, "ready");
+const [used, ended] = [new pg.Client(POSTGRES), new pg.Client(POSTGRES)], { pid } = process; await used.connect(); await ended.connect();
+let work = []; const timer = setInterval(() => pid !== process.pid && (clearInterval(timer), work = [used.query("select 1"), ended.end(), redis.ping()]), 1);
+const query = async () => (await Promise.all(work), redis.echo("ok"));`,
+	}, func(t *testing.T, source string) {
+		requireWorkingClient(t, started.newNodeFunction(t, source).deployAs(barrier.Full))
+	})
+}
+
+// withServerScript makes f an HTTP server on port 8080, as a deploy with --port does.
+func (f *function) withServerScript(name string) *function {
+	f.spec.Runtime, f.spec.Language, f.spec.Handler, f.spec.Port = bundle.RuntimeProvided, f.spec.Runtime, name, 8080
+	return f
+}
+
+func TestRefusedPostgresConnectionFailsOnlyThatSandbox(t *testing.T) {
+	t.Parallel()
+	started := startServers(t)
+	server := started.newPythonFunction(t, pythonIdleClients["psycopg"]).withFile("server.py", `import json, main, wsgiref.simple_server
+def application(_environment, start_response):
+    start_response("200 OK", [("Content-Type", "application/json")])
+    return [json.dumps(main.handler(None, None)).encode()]
+wsgiref.simple_server.make_server("127.0.0.1", 8080, application).serve_forever()`)
+	nodeServer := started.newNodeFunction(t, nodeIdleClients["pg.Client"]).withFile("server.js", `const { handler } = require("./main.js");
+handler().then(() => require("node:http").createServer(async (_request, response) =>
+  response.setHeader("Content-Type", "application/json").end(JSON.stringify(await handler()))).listen(8080));`)
+	for _, f := range []*function{
+		server.withServerScript("server.py"), nodeServer.withServerScript("server.js"),
+		started.newPythonFunction(t, pythonIdleClients["psycopg"]), started.newPythonFunction(t, pythonIdleClients["psycopg2"]),
+		started.newNodeFunction(t, nodeIdleClients["pg.Client"]),
+	} {
+		selected := f.deployAs(barrier.Full)
+		started.execute("alter role app nologin")
+		result, err := selected.restore().Invoke(t.Context(), runtimeapi.Invocation{ID: "id-1", Event: []byte("0"), Timeout: waitTimeout})
+		require.NoError(t, err)
+		require.Equal(t, map[bool]string{true: runtimeapi.ErrorTypeExit, false: "Runtime.AfterRestoreError"}[f.spec.Port != 0], result.FunctionError)
+		require.Contains(t, string(result.Body)+string(result.LogTail), "not permitted to log in")
+		started.execute("alter role app login")
+		requireWorkingClient(t, selected)
+	}
+}
+
+func TestStoredCodeIsSessionState(t *testing.T) {
+	t.Parallel()
+	started := startServers(t)
+	started.execute(`create function use_tenant(name text) returns text language sql return set_config('app.tenant', name, false);
+create procedure "Choose Tenant"() language plpgsql as $$ begin execute format('SET %s = ok', 'app.tenant'); end $$;
+create function choose_on_write() returns trigger language plpgsql as $$ begin perform use_tenant('ok'); return new; end $$;
+create table visits (name text); create trigger choose before insert on visits for each row execute function choose_on_write()`)
+	const read = "select current_setting('app.tenant') as value"
+	runSources(t, map[string]string{
+		"SQL-standard body": "select public.Use_Tenant ('ok')",
+		"EXECUTE":           `call "Choose Tenant"()`,
+		"trigger":           "insert into visits select 'a'",
+		"DO":                "do $$ begin execute 'se' || 't app.tenant = ok'; end $$",
+	}, func(t *testing.T, statement string) {
+		requireWorkingClient(t, started.newPythonFunction(t, fmt.Sprintf(`import psycopg2; connection = psycopg2.connect(POSTGRES); connection.autocommit = True
+cursor = connection.cursor(); cursor.execute(%q)
+def query(): cursor.execute(%q); return cursor.fetchone()[0]`, statement, read)).deployAs(barrier.Early))
+		requireWorkingClient(t, started.newNodeFunction(t, fmt.Sprintf(`const client = new (require("pg").Client)(POSTGRES); await client.connect(); await client.query(%q);
+const query = async () => (await client.query(%q)).rows[0].value;`, statement, read)).deployAs(barrier.Early))
+	})
+	runSources(t, map[string]string{"no call": pythonIdleClients["SQLAlchemy"]}, func(t *testing.T, source string) {
+		requireWorkingClient(t, started.newPythonFunction(t, source).deployAs(barrier.Full))
+	})
+}
+
+func TestReopenedConnectionDoesNotPassForTheWorkOfAHook(t *testing.T) {
+	t.Parallel()
+	requireWorkingClient(t, startServers(t).newPythonFunction(t, `import psycopg, snapshot_restore_py; snapshot_restore_py.register_after_restore(print)
+idle, listener = psycopg.connect(POSTGRES), psycopg.connect(POSTGRES, autocommit=True); listener.execute("listen ok")
+def query(): return listener.execute("select pg_listening_channels()").fetchone()[0]`).deployAs(barrier.Early))
+}
