@@ -125,3 +125,22 @@ A bundled SDK stays cold by default, because nothing names its classes. Next.js 
 
 A preparation that reached its timeout during a `fetch` left that request's resource timing in every copy, because the entry was recorded after the others had been cleared.
 With timeouts of 60 to 360 ms, 47 of 301 plain processes kept one. Now that the request is awaited first, none does.
+
+## State that the preparation left
+
+Private clients were not enough, because two libraries keep state for the whole process.
+
+**The AWS SDK caches its configuration files, even missing ones.** Passing every option would depend on the SDK's version, and the cache cannot be cleared. So
+each prepared request runs with `AWS_CONFIG_FILE` and `AWS_SHARED_CREDENTIALS_FILE` set to an absent path. The function's unawaited I/O ends first. A timer of the
+function that creates its first client during one of those requests would still read that path.
+
+**Loading `fetch` installs a global dispatcher**, in a property that cannot be deleted.
+
+| Option | Outcome |
+| --- | --- |
+| Skip the load if the package has undici | Rejected: it misses nested and bundled copies, and costs 100 ms in each copy that never imports it. |
+| Set the property to `undefined`, and wrap `fetch` | Rejected: the function may have kept the original `fetch`. |
+| Intercept the definition, and complete it at the first read by Node.js or the first use of `Headers` and its relatives | Chosen. Checked by hand on Node.js 18, 20, 22 and 24. |
+
+The prepared requests use a new `Agent` of the installed dispatcher's class, so it no longer matters who loaded `fetch`. After the line by which `pg` loads it, a
+copy's first request took 155 to 199 ms of CPU, and now takes 6, as without it.

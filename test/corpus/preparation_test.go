@@ -119,11 +119,46 @@ globalThis.fetch = async (...args) => {
 };
 const preparation = require(process.argv[1]);
 preparation.watchForTracing();
-preparation.loadFetch();
+require(process.argv[1].replace("preparation.js", "fetch.js")).loadFetch();
 preparation.prepareLibraries(true);
 process.on("exit", () => console.log(JSON.stringify([fetchCount, performance.getEntriesByType("resource").length])));`
 	f := node.newInlineFunction(t, ".js", "")
 	output, err := exec.CommandContext(t.Context(), "node", "-e", script, filepath.Join(f.directory, bundle.RootDirectory, "var/runtime/preparation.js")).Output()
 	require.NoError(t, err)
 	require.JSONEq(t, "[3, 0]", string(output))
+}
+
+func TestPreparationLeavesNoStateThatAHandlerCanSee(t *testing.T) {
+	t.Parallel()
+	runSources(t, map[string]string{
+		"AWS files": `const { S3Client } = require("@aws-sdk/client-s3"), fs = require("node:fs");
+exports.handler = async () => {
+  fs.mkdirSync("/tmp/.aws"); fs.writeFileSync("/tmp/.aws/config", "[default]\nmax_attempts = 7\n");
+  return [await new S3Client().config.maxAttempts(), Object.keys(process.env).filter((name) => name.endsWith("_FILE")).sort()];
+};`,
+		"late import of undici": `exports.handler = async () => {
+  const { Agent, getGlobalDispatcher } = require("undici");
+  return [getGlobalDispatcher() instanceof Agent, (await fetch(process.env.URL)).status];
+};`,
+		"global dispatcher": `const keptFetch = fetch, getType = () => typeof globalThis[Symbol.for("undici.globalDispatcher.1")];
+exports.handler = async () => [getType(), (await keptFetch(process.env.URL)).status, getType()];`,
+		"first use of Headers": `exports.handler = async () => [new Headers({ a: "b" }).get("a"), typeof globalThis[Symbol.for("undici.globalDispatcher.1")]];`,
+	}, func(t *testing.T, source string) {
+		f := nodeLibraries.newInlineFunction(t, ".js", source).withVariable("AWS_EC2_METADATA_DISABLED", "true").withServer(func(http.ResponseWriter, *http.Request) {})
+		actual := f.deployAs(barrier.Full).restore().call("0")
+		f.spec.Mode = barrier.Exec // it prepares nothing
+		require.JSONEq(t, f.deployAs(barrier.Exec).restore().call("0"), actual)
+	})
+}
+
+func TestFetchIsPreparedAfterALibraryHasLoadedIt(t *testing.T) {
+	t.Parallel()
+	runSources(t, map[string]string{"pg": `require("pg");`, "Headers": `new Headers();`, "undici": `require("undici");`}, func(t *testing.T, source string) {
+		// Each prepared fetch leaves a resource timing, which the preparation then clears by its URL.
+		f := nodeLibraries.newInlineFunction(t, ".js", source+`
+let preparedCount = 0;
+performance.clearResourceTimings = () => (preparedCount = performance.getEntriesByType("resource").length);
+exports.handler = async () => [preparedCount > 1, (await fetch(process.env.URL)).status];`).withServer(func(http.ResponseWriter, *http.Request) {})
+		require.JSONEq(t, "[true, 200]", f.deployAs(barrier.Full).restore().call("0"))
+	})
 }

@@ -14,6 +14,7 @@ const { Client, connect, formatPost, INVOCATION_NEXT, PRIME_NEXT, RESTORE_NEXT }
 const { closeIdleConnections, runPendingCallbacks, waitForIO } = require("./connections.js");
 const { runDry } = require("./dry-run.js");
 const { createPlatformError, describeError, HAS_NODE_24_RULES } = require("./errors.js");
+const { loadFetch } = require("./fetch.js");
 const fillHeap = require("./fill_heap.node");
 const { releaseSources } = require("./frames.js");
 const { endInitialization, expireSeeds, isInitializing } = require("./generators.js");
@@ -21,7 +22,7 @@ const { Invocation } = require("./invocation.js");
 const { loadHandler } = require("./loader.js");
 const { configureLogging, REQUEST_ID } = require("./logging.js");
 const { closeDebugger } = require("./pools.js");
-const { loadFetch, prepareLibraries, watchForTracing } = require("./preparation.js");
+const { prepareLibraries, watchForTracing } = require("./preparation.js");
 const { findLateCompletion } = require("./reachability.js");
 const { prepareSnapshot, reseed, startTracking } = require("./reseed.js");
 const hooks = require("./snapshot-restore.js");

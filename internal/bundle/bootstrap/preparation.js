@@ -10,6 +10,7 @@ const { readFileSync } = require("node:fs");
 const { Socket } = require("node:net");
 
 const { runPendingCallbacks, waitForIO } = require("./connections.js");
+const { createPrivateDispatcher } = require("./fetch.js");
 const { observeCalls } = require("./patches.js");
 const prepared = require("./prepared-requests.js");
 
@@ -18,11 +19,9 @@ const TIMEOUT_MS = 10_000;
 const PREPARED_MODULE = /\/node_modules\/(express|@aws-sdk|next)\//;
 const TRACING_MODULE = /\/node_modules\/(@opentelemetry\/instrumentation|@sentry\/|aws-xray-sdk|(import|require)-in-the-middle|shimmer|dd-trace|newrelic|nock\/)/;
 const TRACING_CHANNELS = ["http.client.request.start", "http.client.response.finish", "http.server.request.start", "net.client.socket", "undici:request:create"];
-const DISPATCHER = Symbol.for("undici.globalDispatcher.1");
 
 const { clearTimeout, fetch, setTimeout } = globalThis; // the function may replace them
 
-let defaultDispatcher;
 let hasNetworkObserver = false;
 let trackedConnect;
 
@@ -54,24 +53,21 @@ function isTraced() {
   );
 }
 
-/** The function may have given fetch a proxy or interceptors through the package undici. */
+/** The global dispatcher may have the function's proxy or interceptors, so these use their own. */
 function listFetchRequests(url, closers) {
+  const dispatcher = fetch !== undefined && fetch === globalThis.fetch ? createPrivateDispatcher() : undefined;
+  if (dispatcher === undefined) {
+    return [];
+  }
   let lastRequest;
   closers.push(async () => {
     await lastRequest?.catch(() => {}); // one that the timeout has interrupted records its timing when it ends
+    await dispatcher.destroy();
     await runPendingCallbacks();
     performance.clearResourceTimings(`${url}/`);
   });
-  const sendRequest = async () => (await fetch(url, { method: "POST", headers: prepared.JSON_HEADERS, body: prepared.BODY })).json();
-  const isOwn = fetch !== undefined && fetch === globalThis.fetch && globalThis[DISPATCHER] === defaultDispatcher;
-  return isOwn ? [() => (lastRequest = sendRequest())] : [];
-}
-
-/** Node.js loads fetch at its first use, which would cost each copy 100 ms. The function may have installed its own dispatcher. */
-function loadFetch() {
-  const isInstalled = DISPATCHER in globalThis;
-  void globalThis.Headers;
-  defaultDispatcher = isInstalled || process.env.NODE_USE_ENV_PROXY ? null : globalThis[DISPATCHER];
+  const sendRequest = async () => (await fetch(url, { dispatcher, method: "POST", headers: prepared.JSON_HEADERS, body: prepared.BODY })).json();
+  return [() => (lastRequest = sendRequest())];
 }
 
 function answerRequest(request, response) {
@@ -90,7 +86,7 @@ async function listRequests(hasEgress, closers) {
   const url = `http://127.0.0.1:${await listen(require("node:http").createServer(answerRequest), closers)}`;
   const requests = [
     ...prepared.listDigestRequests(), ...prepared.listHTTPRequests(`${url}/keep`, undefined, closers),
-    ...prepared.listAWSRequests(url, closers), ...prepared.listExpressRequests(), ...prepared.listNextRequests(),
+    ...(await prepared.listAWSRequests(url, closers)), ...prepared.listExpressRequests(), ...prepared.listNextRequests(),
   ];
   if (hasEgress) {
     const pem = readFileSync(`${__dirname}/preparation.pem`);
@@ -137,4 +133,4 @@ async function prepareLibraries(hasEgress) {
   }
 }
 
-module.exports = { loadFetch, prepareLibraries, watchForTracing };
+module.exports = { prepareLibraries, watchForTracing };

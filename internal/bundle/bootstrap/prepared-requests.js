@@ -5,6 +5,8 @@ const { once } = require("node:events");
 const { readFileSync } = require("node:fs");
 const { dirname } = require("node:path");
 
+const { waitForIO } = require("./connections.js");
+
 const BODY = JSON.stringify({ text: "a", list: [1, true] });
 const JSON_HEADERS = { "content-type": "application/json" };
 // One command of each service, with its input. Most of the path is common to all commands.
@@ -17,6 +19,8 @@ const AWS_COMMANDS = {
   sqs: ["SQS", "DeleteMessage", { QueueUrl: "queue", ReceiptHandle: "handle" }],
   ssm: ["SSM", "GetParameter", { Name: "name" }],
 };
+const AWS_FILE_VARIABLES = ["AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE"];
+const ABSENT_PATH = `${__dirname}/absent`;
 
 const findModules = (suffix) => Object.values(require.cache).filter(({ filename }) => filename?.endsWith(`/node_modules/${suffix}`));
 
@@ -44,16 +48,37 @@ function listDigestRequests() {
   return [async () => createHmac("sha256", createHash("sha256").update(new TextEncoder().encode(BODY)).digest()).update(BODY).digest("hex")];
 }
 
-function listAWSRequests(endpoint, closers) {
-  return Object.entries(AWS_COMMANDS).flatMap(([packageName, [service, command, input]]) =>
-    findModules(`@aws-sdk/client-${packageName}/dist-cjs/index.js`).map(({ exports }) => {
-      const credentials = { accessKeyId: "unused", secretAccessKey: "unused" };
-      const options = { endpoint, credentials, region: "us-east-1", defaultsMode: "legacy", maxAttempts: 1, forcePathStyle: true, useQueueUrlAsEndpoint: false };
-      const client = new exports[`${service}Client`](options);
-      closers.push(() => client.destroy());
-      return async () => client.send(new exports[`${command}Command`](input));
-    }),
+/** The SDK caches its configuration files for the process, even missing ones, and a handler may yet write them. */
+async function runWithoutAWSFiles(step) {
+  const originals = AWS_FILE_VARIABLES.map((name) => [name, process.env[name]]);
+  AWS_FILE_VARIABLES.forEach((name) => (process.env[name] = ABSENT_PATH));
+  try {
+    return await step();
+  } finally {
+    for (const [name, value] of originals.filter(([key]) => process.env[key] === ABSENT_PATH)) {
+      void (value === undefined ? delete process.env[name] : (process.env[name] = value));
+    }
+  }
+}
+
+async function listAWSRequests(endpoint, closers) {
+  const services = Object.entries(AWS_COMMANDS).flatMap(([packageName, command]) =>
+    findModules(`@aws-sdk/client-${packageName}/dist-cjs/index.js`).map(({ exports }) => [exports, ...command]),
   );
+  if (services.length > 0) {
+    await waitForIO(); // the function's own requests must find their files
+  }
+  return services.map(([exports, service, command, input]) => {
+    const credentials = { accessKeyId: "unused", secretAccessKey: "unused" };
+    const options = { endpoint, credentials, region: "us-east-1", defaultsMode: "legacy", maxAttempts: 1, forcePathStyle: true, useQueueUrlAsEndpoint: false };
+    let client, lastRequest;
+    closers.push(async () => {
+      client?.destroy();
+      await lastRequest?.catch(() => {}); // one that the timeout has interrupted restores the variables when it ends
+    });
+    const sendRequest = () => (client ??= new exports[`${service}Client`](options)).send(new exports[`${command}Command`](input));
+    return () => (lastRequest = runWithoutAWSFiles(sendRequest));
+  });
 }
 
 /** The constructor takes none of the defaults and interceptors that the function may have changed. */
