@@ -23,7 +23,7 @@ import (
 // DescriptionFile holds the Process, as JSON.
 const DescriptionFile = "process.json"
 
-// LargeFileDirectory holds the large files of /tmp, which a copy reads on demand.
+// LargeFileDirectory holds the large files of /tmp, which a copy reads on demand if they are read-only.
 const LargeFileDirectory = "tmp"
 
 // DataFileSuffix ends the name of every data file.

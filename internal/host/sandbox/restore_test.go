@@ -278,22 +278,36 @@ func TestNodeSurvivesGarbageCollectionAndUsesItsThreadPool(t *testing.T) {
 	}
 }
 
-func TestLargeTemporaryFilesAreSharedUntilWritten(t *testing.T) {
+func TestLargeReadOnlyTemporaryFilesAreSharedUntilWritten(t *testing.T) {
 	t.Parallel()
 	image := python.withInit(`
 data = os.urandom(8 << 20)
 os.mkdir("/tmp/model")
 with open("/tmp/model/weights", "wb") as file:
-    file.write(data)`).openImage(t)
+    file.write(data)
+os.chmod("/tmp/model/weights", 0o444)`).openImage(t)
 	for range 2 {
 		invoke[any](t, restore(t, image), `
 get_used_bytes = lambda: (lambda s: (s.f_blocks - s.f_bfree) * s.f_frsize)(os.statvfs("/tmp"))
 assert os.listdir("/tmp") == ["model"] and os.stat("/tmp/model/weights").st_uid == os.getuid()
 os.rename("/tmp/model", "/tmp/moved")
 assert open("/tmp/moved/weights", "rb").read() == data and get_used_bytes() < 1 << 20
+os.chmod("/tmp/moved/weights", 0o644)
 with open("/tmp/moved/weights", "r+b") as file:
     file.write(b"new")
 assert open("/tmp/moved/weights", "rb").read() == b"new" + data[3:]
 os.remove("/tmp/moved/weights")`)
 	}
+}
+
+func TestMappingOfALargeTemporaryFileShowsALaterWrite(t *testing.T) {
+	t.Parallel()
+	runPythonCases(t, map[string]pythonCase{"closed at the snapshot": {`
+with open("/tmp/seats", "wb") as file:
+    file.write(b"-" * (1 << 20))`, `
+with open("/tmp/seats", "rb") as reader:
+    mapping = mmap.mmap(reader.fileno(), 0, prot=mmap.PROT_READ)
+with open("/tmp/seats", "r+b") as writer:
+    writer.write(b"Ada")
+assert mapping[:4] == b"Ada-"`}})
 }
