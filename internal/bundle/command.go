@@ -16,7 +16,7 @@ const memoryMBPerCore = 1769
 var (
 	// OpenBLAS would start a thread for each core of the building host, and every copy would restore them all.
 	// A process that is killed at its timeout cannot flush a buffer.
-	pythonVariables = []string{"PYTHONDONTWRITEBYTECODE=1", "PYTHONNOUSERSITE=1", "OPENBLAS_NUM_THREADS=1", "PYTHONUNBUFFERED=1"}
+	pythonVariables = []string{"PYTHONDONTWRITEBYTECODE=1", "OPENBLAS_NUM_THREADS=1", "PYTHONUNBUFFERED=1"}
 	// An io_uring cannot be checkpointed.
 	nodeVariables = []string{"UV_USE_IO_URING=0"}
 )
@@ -56,6 +56,11 @@ func selectProgram(root string, f Function) (program Program, err error) {
 		return program, err
 	}
 	program = Program{WorkingDirectory: TaskRoot, Environment: listVariables(root, f, image != nil)}
+	// A container's HOME is /root unless its image sets another, but a sandbox's is /tmp.
+	setsHome := func(assignment string) bool { return strings.HasPrefix(assignment, "HOME=") }
+	if image != nil && !slices.ContainsFunc(image.Env, setsHome) && getModeInRoot(root, "/root/.local/lib") != 0 {
+		program.Environment = append(program.Environment, "PYTHONUSERBASE=/root/.local")
+	}
 	if image != nil && f.Runtime == RuntimeProvided && len(image.Entrypoint)+len(image.Cmd) > 0 {
 		return getImageProgram(root, f, image, program.Environment)
 	}
@@ -139,8 +144,8 @@ func listVariables(root string, f Function, isImage bool) []string {
 	}
 	switch f.Runtime {
 	case RuntimePython:
-		if !isImage { // A conda build would search only its original prefix.
-			variables = append(variables, "PYTHONTZPATH="+zoneDirectory)
+		if !isImage { // A conda build would search only its original prefix. Only an image has packages of pip install --user.
+			variables = append(variables, "PYTHONTZPATH="+zoneDirectory, "PYTHONNOUSERSITE=1")
 		}
 		return slices.Concat(variables, pythonVariables, []string{"PYTHONPATH=" + runtimeDirectory})
 	case RuntimeNode:
