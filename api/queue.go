@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -54,6 +56,10 @@ func ParseSchedule(expression string) (Schedule, error) {
 	if len(expression) > MaxScheduleBytes || strings.Contains(expression, "TZ=") || strings.HasPrefix(expression, "@every") {
 		return Schedule{}, fmt.Errorf("schedule %.80q must be a cron expression in UTC of at most %d bytes, such as \"*/5 * * * *\"", expression, MaxScheduleBytes)
 	}
+	// The library would test every second of five years for such a field.
+	if slices.ContainsFunc(strings.Fields(expression), func(field string) bool { return strings.Trim(field, ",") == "" }) {
+		return Schedule{}, fmt.Errorf("schedule %q has a field that selects no value", expression)
+	}
 	parsed, err := cron.NewParser(cron.SecondOptional | cron.Minute | cron.Hour | cron.Dom | cron.Month | cron.Dow | cron.Descriptor).Parse(expression)
 	if err != nil {
 		return Schedule{}, fmt.Errorf("schedule %q: %w", expression, err)
@@ -84,7 +90,20 @@ func (c *FunctionConfig) validateQueue() (err error) {
 	case c.Schedule != "":
 		_, err = ParseSchedule(c.Schedule)
 	}
-	return err
+	return cmp.Or(checkQuestionMarks(c.Schedule), err)
+}
+
+// checkQuestionMarks refuses EventBridge's expressions, whose six fields begin with the minute and always have a "?" in the
+// third or fifth. It is no part of ParseSchedule, which must accept every stored schedule.
+func checkQuestionMarks(expression string) error {
+	fields := strings.Fields(expression)
+	for index, field := range fields {
+		if isDay := index == len(fields)-3 || index == len(fields)-1; !isDay && strings.Contains(field, "?") {
+			return fmt.Errorf(`schedule %.80q has "?" outside its two day fields; six fields begin with the second, so for an EventBridge expression `+
+				"remove the year and name the weekdays, as MON-FRI", expression)
+		}
+	}
+	return nil
 }
 
 // QueueLoad describes queued invocations, whether they are due or not.
