@@ -73,6 +73,9 @@ func (x *extractor) BeginSection(section Section) error {
 }
 
 func (x *extractor) AddEntry(header *tar.Header, content io.Reader) error {
+	if x.section == SectionLayer && strings.HasPrefix(path.Base(header.Name), whiteoutPrefix) && x.isBelowReplacedDirectory(header.Name) {
+		return x.quota.charge(header.Name, uint64(header.Size))
+	}
 	name, err := x.resolveEntryName(header)
 	if err != nil || name == "." {
 		return err

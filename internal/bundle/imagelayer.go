@@ -32,6 +32,26 @@ func (x *extractor) applyWhiteout(name string) error {
 	return x.removeLowerEntry(path.Join(directory, hidden))
 }
 
+// isBelowReplacedDirectory reports whether the current layer has made a parent of name a file or a link. What the lower layers had
+// there is gone already, and a whiteout must not reach the link's target.
+func (x *extractor) isBelowReplacedDirectory(name string) bool {
+	if name = path.Clean(strings.TrimLeft(name, "/")); checkRootName(name) != nil {
+		return false // resolveEntryName refuses it
+	}
+	directory := "."
+	for component := range strings.SplitSeq(path.Dir(name), "/") {
+		next := path.Join(directory, component)
+		if x.layerNames[next] && !x.isDirectory(next) {
+			return true
+		}
+		var err error
+		if directory, err = x.makeDirectory(next); err != nil {
+			return false // as above
+		}
+	}
+	return false
+}
+
 func (x *extractor) removeLowerEntry(name string) error {
 	switch {
 	case !x.layerNames[name]:

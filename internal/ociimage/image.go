@@ -5,12 +5,14 @@ import (
 	"archive/tar"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net"
 	"net/http"
+	"strings"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/remote/transport"
@@ -25,7 +27,36 @@ type Image struct {
 	// Reference names the image by the digest of its manifest.
 	Reference string
 	image     v1.Image
-	config    *v1.ConfigFile
+	config    configuration
+}
+
+// maxConfigBytes leaves room for the labels in which buildpacks describe an image.
+const maxConfigBytes = 4 << 20
+
+// configuration is the part of v1.ConfigFile that applies. A decoded history would take 100 times the size of its JSON.
+type configuration struct {
+	OS, Architecture string
+	RootFS           v1.RootFS
+	Config           struct {
+		Env, Entrypoint, Cmd []string
+		WorkingDir           string
+	}
+}
+
+// readConfiguration relies on the library, which reads no more from a registry than the manifest declares.
+func readConfiguration(image v1.Image) (config configuration, err error) {
+	manifest, err := image.Manifest()
+	if err != nil {
+		return config, err
+	}
+	if size := manifest.Config.Size; size < 0 || size > maxConfigBytes {
+		return config, fmt.Errorf("its configuration has %d bytes, and the limit is %d MiB; remove history or labels", size, maxConfigBytes>>20)
+	}
+	encoded, err := image.RawConfigFile()
+	if err == nil {
+		err = json.Unmarshal(encoded, &config)
+	}
+	return config, err
 }
 
 func newImage(repository string, image v1.Image) (*Image, error) {
@@ -33,7 +64,7 @@ func newImage(repository string, image v1.Image) (*Image, error) {
 	if err != nil {
 		return nil, err
 	}
-	config, err := image.ConfigFile()
+	config, err := readConfiguration(image)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +100,7 @@ func selectImage(index v1.ImageIndex) (v1.Image, error) {
 		case len(candidates) == 0:
 			return nil, newPlatformError(platforms)
 		case len(candidates) > 1:
-			return nil, fmt.Errorf("it lists %d images for %s, expected one", len(candidates), hostPlatform)
+			return selectEquivalentImage(index, candidates)
 		case !candidates[0].MediaType.IsIndex():
 			return index.Image(candidates[0].Digest)
 		}
@@ -78,6 +109,31 @@ func selectImage(index v1.ImageIndex) (v1.Image, error) {
 		}
 	}
 	return nil, fmt.Errorf("its indexes are nested more than %d deep", maxDepth)
+}
+
+// selectEquivalentImage returns the first of candidates if all have one configuration, and so differ only in how their layers are stored.
+func selectEquivalentImage(index v1.ImageIndex, candidates []v1.Descriptor) (first v1.Image, _ error) {
+	errAmbiguous := fmt.Errorf("it lists %d images for %s, expected one; name one as REPOSITORY@DIGEST, or export only that one", len(candidates), hostPlatform)
+	var firstConfig v1.Hash
+	for _, candidate := range candidates {
+		if !candidate.MediaType.IsImage() {
+			return nil, errAmbiguous
+		}
+		image, err := index.Image(candidate.Digest)
+		if err != nil {
+			return nil, err
+		}
+		manifest, err := image.Manifest()
+		switch {
+		case err != nil:
+			return nil, err
+		case first == nil:
+			first, firstConfig = image, manifest.Config.Digest
+		case manifest.Config.Digest != firstConfig:
+			return nil, errAmbiguous
+		}
+	}
+	return first, nil
 }
 
 // AddTo is the bundle.Source of an image that is a function.
@@ -168,7 +224,12 @@ func (e sinkError) Unwrap() error { return e.error }
 
 // classifyError returns a *bundle.InvalidError unless another try may succeed.
 func classifyError(subject string, err error) error {
-	_, isRefused := errors.AsType[*refusedHostError](err)
+	// The library has no error types for these two refusals, which precede the allowlist.
+	if text := err.Error(); strings.Contains(text, "SSRF protection: redirect") || strings.Contains(text, "is a private or link-local address") {
+		err = refusalError(fmt.Sprintf("a registry may not redirect to a private IP address, or name one as its token server; "+
+			"give that server a host name, and add the name to --allow-registry (%s)", text))
+	}
+	_, isRefused := errors.AsType[refusalError](err)
 	_, isFromSink := errors.AsType[sinkError](err)
 	_, isFileError := errors.AsType[*fs.PathError](err)
 	_, isNetworkError := errors.AsType[net.Error](err)

@@ -341,3 +341,25 @@ func TestCompressedArchiveIsReadAndAnotherFileRefused(t *testing.T) {
 	_, err = assembleLocal(t, archivePath)
 	requireInvalid(t, err, "not an archive of `docker save`")
 }
+
+func TestWhiteoutBelowALinkOrFileOfItsOwnLayerHidesNothing(t *testing.T) {
+	t.Parallel()
+	lower := images.NewLayer(t, newFile("app/config/prices", "old"), newFile("shared/prices", "new"), newFile("shared/deleted", ""),
+		images.NewEntry(tar.TypeSymlink, "alias", "app"), images.NewEntry(tar.TypeSymlink, "lower", "shared"))
+	for _, replacement := range []images.Entry{images.NewEntry(tar.TypeSymlink, "app/config", "/shared"), newFile("app/config", "")} {
+		for _, whiteout := range []string{"app/config/.wh.prices", "./app/config/.wh..wh..opq", "alias/config/.wh.prices", "app/config/nested/.wh.file"} {
+			upper := images.NewLayer(t, replacement, newFile(whiteout, ""), newFile("lower/.wh.deleted", ""))
+			root, err := assembleLocal(t, images.WriteLayout(t, images.NewImage(t, v1.Config{}, lower, upper)))
+			require.NoError(t, err)
+			assert.Equal(t, map[string]string{"prices": "new"}, describeFiles(t, filepath.Join(root, "shared")), whiteout)
+		}
+	}
+}
+
+func TestIndexMayListOneImageInSeveralForms(t *testing.T) {
+	t.Parallel()
+	image := images.NewImage(t, v1.Config{}, images.NewLayer(t, newFile("srv/file", "content")))
+	root, err := assembleLocal(t, images.WriteLayout(t, image, mutate.Annotations(image, map[string]string{"compression": "other"}).(v1.Image)))
+	require.NoError(t, err)
+	assert.Equal(t, map[string]string{"file": "content"}, describeFiles(t, filepath.Join(root, "srv")))
+}

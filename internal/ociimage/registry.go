@@ -2,7 +2,10 @@ package ociimage
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"path"
 	"slices"
@@ -30,13 +33,55 @@ func (l Allowlist) Validate() error {
 
 // RoundTrip also checks the token servers and the redirects that a registry names.
 func (l Allowlist) RoundTrip(request *http.Request) (*http.Response, error) {
-	if err := l.checkHost(request.URL.Host); err != nil {
+	err := l.checkHost(request.URL.Host)
+	if err == nil && request.URL.Scheme != "https" {
+		err = checkPrivateHost(request.Context(), request.URL.Hostname())
+	}
+	if err != nil {
 		if request.Body != nil {
 			request.Body.Close()
 		}
 		return nil, err
 	}
-	return pullTransport.RoundTrip(request)
+	response, err := pullTransport.RoundTrip(request)
+	if err == nil && isManifestRequest(request) {
+		response.Body = manifestBody{http.MaxBytesReader(nil, response.Body, maxManifestBytes)}
+	}
+	return response, err
+}
+
+// checkPrivateHost refuses a host to which a request without TLS would leave the private network. The dialed address would not
+// show that, because it may be a proxy's.
+func checkPrivateHost(ctx context.Context, host string) error {
+	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	for _, address := range addresses {
+		if address = address.Unmap(); !address.IsLoopback() && !address.IsPrivate() {
+			return refusalError(fmt.Sprintf("the pull would request %.300q without TLS, but its address %s is neither loopback nor private; the registry must use HTTPS there", host, address))
+		}
+	}
+	return err
+}
+
+// maxManifestBytes suffices for thousands of layers or platforms. The library would decode 100 MiB.
+const maxManifestBytes = 1 << 20
+
+// isManifestRequest reports whether request, or the one that was redirected to it, is for a manifest or an index.
+func isManifestRequest(request *http.Request) bool {
+	for request.Response != nil {
+		request = request.Response.Request
+	}
+	return path.Base(path.Dir(request.URL.Path)) == "manifests"
+}
+
+// manifestBody turns the error of an http.MaxBytesReader into a refusal.
+type manifestBody struct{ io.ReadCloser }
+
+func (b manifestBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.ReadCloser.Read(buffer)
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		err = refusalError(fmt.Sprintf("its manifest or index exceeds %d MiB", maxManifestBytes>>20))
+	}
+	return byteCount, err
 }
 
 func (l Allowlist) checkHost(host string) error {
@@ -46,14 +91,13 @@ func (l Allowlist) checkHost(host string) error {
 	}) {
 		return nil
 	}
-	return &refusedHostError{host}
+	return refusalError(fmt.Sprintf("the cluster may not pull from %.300q; an operator allows it with --allow-registry on the gateways", host))
 }
 
-type refusedHostError struct{ host string }
+// refusalError ends a pull that another try cannot complete.
+type refusalError string
 
-func (e *refusedHostError) Error() string {
-	return fmt.Sprintf("the cluster may not pull from %.300q; an operator allows it with --allow-registry on the gateways", e.host)
-}
+func (e refusalError) Error() string { return string(e) }
 
 // Pull resolves reference in its registry. The image reads its layers from there until ctx ends.
 func Pull(ctx context.Context, reference string, credentials api.RegistryCredentials, allowed Allowlist) (*Image, error) {
