@@ -25,6 +25,8 @@ type entryPoint struct {
 	candidates []string
 	// extensionPrefix starts the name of a Python extension module, if any.
 	extensionPrefix string
+	// argumentPaths are the files and directories that the arguments of a server may name. It needs none of them.
+	argumentPaths []string
 }
 
 // parseServerEntryPoint is parseEntryPoint for a function that may be an HTTP server.
@@ -34,9 +36,18 @@ func parseServerEntryPoint(runtime, handler string, isServer bool) (entryPoint, 
 	}
 	point, err := parseEntryPoint(RuntimeProvided, handler)
 	if runtime != RuntimeProvided && strings.TrimSpace(handler) != "" {
-		point = entryPoint{runtime: runtime, handler: handler} // Any file may be the interpreter's argument.
+		point = entryPoint{runtime: runtime, handler: handler, argumentPaths: listArgumentPaths(handler)}
 	}
 	return point, err
+}
+
+// listArgumentPaths takes each word of an interpreter's arguments for a path, and for the name of a module or class.
+func listArgumentPaths(arguments string) (paths []string) {
+	for word := range strings.FieldsFuncSeq(arguments, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("=:,*", r) }) {
+		name, module := path.Clean(strings.TrimPrefix(word, TaskRoot+"/")), strings.ReplaceAll(word, ".", "/")
+		paths = append(paths, name, name+".js", name+"/index.js", name+"/package.json", module+".py", module+"/__init__.py", module+"/__main__.py", module+".class")
+	}
+	return slices.DeleteFunc(paths, func(name string) bool { return !isLocal(name) })
 }
 
 func parseEntryPoint(runtime, handler string) (entryPoint, error) {
@@ -86,15 +97,18 @@ func parseEntryPoint(runtime, handler string) (entryPoint, error) {
 	return point, nil
 }
 
-func (p entryPoint) isIn(files tree) bool {
-	if len(p.candidates) == 0 || slices.ContainsFunc(p.candidates, files.hasFile) {
+// isIn reports whether the entry point is in the subtree of files whose names begin with prefix.
+func (p entryPoint) isIn(files tree, prefix string) bool {
+	if slices.ContainsFunc(p.argumentPaths, func(name string) bool { return files.getKindBelow(prefix, name) != 0 }) ||
+		slices.ContainsFunc(p.candidates, func(name string) bool { return files.getKindBelow(prefix, name) == tar.TypeReg }) {
 		return true
 	}
+	extensionPrefix, jarPrefix := prefix+p.extensionPrefix, prefix+"lib/"
 	for name := range files {
-		if p.extensionPrefix != "" && strings.HasPrefix(name, p.extensionPrefix) && strings.HasSuffix(name, ".so") {
+		if p.extensionPrefix != "" && strings.HasSuffix(name, ".so") && strings.HasPrefix(name, extensionPrefix) {
 			return true
 		}
-		if p.runtime == RuntimeJava && path.Dir(name) == "lib" && path.Ext(name) == ".jar" {
+		if p.runtime == RuntimeJava && strings.HasSuffix(name, ".jar") && strings.HasPrefix(name, jarPrefix) && !strings.Contains(name[len(jarPrefix):], "/") {
 			return true // The class may be in any of them.
 		}
 	}
@@ -104,41 +118,42 @@ func (p entryPoint) isIn(files tree) bool {
 // isInLayers reports whether the runtime can find the entry point in the merged layers.
 func (p entryPoint) isInLayers(layers tree) bool {
 	for name, file := range layers {
-		if file.kind == tar.TypeDir && layerSearchPaths[p.runtime].MatchString(name) && p.isIn(layers.getSubtree(name)) {
+		if file.kind == tar.TypeDir && layerSearchPaths[p.runtime].MatchString(name) && p.isIn(layers, name+"/") {
 			return true
 		}
 	}
-	return p.runtime == RuntimeProvided && p.isIn(layers)
+	return p.runtime == RuntimeProvided && p.isIn(layers, "")
 }
 
 // findTaskRoot returns the files that belong in TaskRoot. It removes wrapping
 // directories, which a zip has when it was made from outside the package.
 func (p entryPoint) findTaskRoot(files tree) (tree, error) {
-	for inner := files; ; {
-		if p.isIn(inner) {
-			return inner, checkLinks(inner)
-		}
-		wrapper, ok := getOnlyDirectory(inner)
-		if !ok {
-			if err := checkLinks(files); err != nil {
-				return nil, err
+	for _, prefix := range listWrappingPrefixes(files) {
+		if p.isIn(files, prefix) {
+			if prefix != "" {
+				files = files.getSubtree(strings.TrimSuffix(prefix, "/"))
 			}
-			return nil, p.newMissingError(files)
+			return files, checkLinks(files)
 		}
-		inner = inner.getSubtree(wrapper)
 	}
+	if err := checkLinks(files); err != nil || len(p.candidates) == 0 {
+		return files, err
+	}
+	return nil, p.newMissingError(files)
 }
 
-func getOnlyDirectory(files tree) (directory string, ok bool) {
+// listWrappingPrefixes returns "", and then with a final slash each directory that is the only entry of the one before.
+func listWrappingPrefixes(files tree) []string {
+	namesByDepth := map[int][]string{}
 	for name := range files {
-		if !strings.Contains(name, "/") {
-			if directory != "" {
-				return "", false
-			}
-			directory = name
-		}
+		depth := strings.Count(name, "/")
+		namesByDepth[depth] = append(namesByDepth[depth], name)
 	}
-	return directory, files[directory].kind == tar.TypeDir
+	prefixes := []string{""}
+	for depth := 0; len(namesByDepth[depth]) == 1 && files[namesByDepth[depth][0]].kind == tar.TypeDir; depth++ {
+		prefixes = append(prefixes, namesByDepth[depth][0]+"/")
+	}
+	return prefixes
 }
 
 func (p entryPoint) newMissingError(files tree) error {

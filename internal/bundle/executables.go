@@ -6,6 +6,7 @@ import (
 	"context"
 	"debug/elf"
 	"fmt"
+	"io"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -70,11 +71,19 @@ func repairScript(file entry, prefix []byte) (entry, error) {
 	if err != nil || !isText(content, ending) {
 		return file, err
 	}
+	// A small zip file can hold gigabytes of scripts, so each is converted again when it is read.
+	return entry{kind: tar.TypeReg, size: int64(len(convertScript(content, ending))), open: func() (io.ReadCloser, error) {
+		original, err := file.readPrefix(file.size)
+		return io.NopCloser(bytes.NewReader(convertScript(original, ending))), err
+	}}, nil
+}
+
+func convertScript(content, ending []byte) []byte {
 	content = bytes.TrimPrefix(content, byteOrderMark)
-	if ending != nil {
-		content = []byte(strings.NewReplacer("\r\n", "\n", string(ending), "\n").Replace(string(content)))
+	if ending == nil {
+		return content
 	}
-	return newContentEntry(content), nil
+	return []byte(strings.NewReplacer("\r\n", "\n", string(ending), "\n").Replace(string(content)))
 }
 
 // findForeignLineEnding returns the first line's ending if it is CRLF or CR, and otherwise nil.

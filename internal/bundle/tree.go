@@ -134,7 +134,10 @@ func (t tree) listSorted(yield func(string, entry) bool) {
 // resolve follows the links in name, as the kernel will in a sandbox whose
 // TaskRoot is t. The result need not exist. isInside is false if it is outside
 // t or the links form a loop.
-func (t tree) resolve(name string) (resolved string, isInside bool) {
+func (t tree) resolve(name string) (resolved string, isInside bool) { return t.resolveBelow("", name) }
+
+// resolveBelow is resolve in the subtree whose names begin with prefix, which is empty or ends in a slash.
+func (t tree) resolveBelow(prefix, name string) (resolved string, isInside bool) {
 	resolved = "."
 	pending := strings.Split(name, "/")
 	for linkCount := 0; len(pending) > 0; {
@@ -143,7 +146,7 @@ func (t tree) resolve(name string) (resolved string, isInside bool) {
 		if next == ".." {
 			return "", false
 		}
-		link := t[next]
+		link := t[prefix+next]
 		if link.kind != tar.TypeSymlink {
 			resolved = next
 			continue
@@ -163,7 +166,12 @@ func (t tree) resolve(name string) (resolved string, isInside bool) {
 	return resolved, true
 }
 
-func (t tree) hasFile(name string) bool {
-	resolved, isInside := t.resolve(name)
-	return isInside && t[resolved].kind == tar.TypeReg
+func (t tree) hasFile(name string) bool { return t.getKindBelow("", name) == tar.TypeReg }
+
+// getKindBelow returns the kind of the entry that resolveBelow finds, or zero.
+func (t tree) getKindBelow(prefix, name string) byte {
+	if resolved, isInside := t.resolveBelow(prefix, name); isInside {
+		return t[prefix+resolved].kind
+	}
+	return 0
 }

@@ -2,11 +2,16 @@ package bundle
 
 import (
 	"archive/tar"
+	"bytes"
+	"cmp"
 	"compress/bzip2"
 	"context"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"io/fs"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -19,8 +24,11 @@ import (
 )
 
 const (
-	zipMethodBzip2   = 12
-	zipFlagEncrypted = 1
+	zipMethodBzip2      = 12
+	zipFlagEncrypted    = 1
+	zipFieldUnicodePath = 0x7075
+	// maxZipMetadataBytes allows 268 bytes for each of MaxEntryCount entries.
+	maxZipMetadataBytes = 64 << 20
 )
 
 var supportedZipMethods = []uint16{zip.Store, zip.Deflate, zipMethodBzip2, zstd.ZipMethodWinZip}
@@ -28,11 +36,10 @@ var supportedZipMethods = []uint16{zip.Store, zip.Deflate, zipMethodBzip2, zstd.
 // readZip checks the limits against the central directory, before anything is
 // decompressed. The zip reader fails an entry that exceeds its declared size.
 func readZip(ctx context.Context, zipPath string, quota *quota) (tree, error) {
-	archive, err := zip.OpenReader(zipPath)
-	if err != nil && !errors.Is(err, zip.ErrInsecurePath) {
-		return nil, newInvalidError("%s is neither a directory nor a complete zip file (%v); deploy the directory that holds the function, or a zip of it", filepath.Base(zipPath), err)
+	archive, err := openZip(ctx, zipPath)
+	if err != nil {
+		return nil, err
 	}
-	context.AfterFunc(ctx, func() { archive.Close() })
 	archive.RegisterDecompressor(zipMethodBzip2, func(r io.Reader) io.ReadCloser { return io.NopCloser(bzip2.NewReader(r)) })
 	archive.RegisterDecompressor(zstd.ZipMethodWinZip, zstd.ZipDecompressor())
 
@@ -45,9 +52,36 @@ func readZip(ctx context.Context, zipPath string, quota *quota) (tree, error) {
 	return files, nil
 }
 
+// openZip stops reading the central directory at a limit, whatever size and entry count the file declares.
+func openZip(ctx context.Context, zipPath string) (*zip.Reader, error) {
+	file, err := os.Open(zipPath)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { file.Close() })
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	records, metadataBytes := newPackageQuota(), 0
+	archive, err := zip.NewReaderWithOptions(file, info.Size(), zip.ReaderOptions{NameDecoder: func(header *zip.FileHeader) error {
+		metadataBytes += len(header.Extra) + len(header.Comment) + max(0, len(header.Name)-maxPathBytes)
+		if metadataBytes > maxZipMetadataBytes {
+			return newInvalidError("the extra fields, comments and overlong names of the zip file exceed %d MiB", maxZipMetadataBytes>>20)
+		}
+		return records.charge(header.Name, 0)
+	}})
+	if _, isInvalid := errors.AsType[*InvalidError](err); isInvalid {
+		return nil, err
+	} else if err != nil && !errors.Is(err, zip.ErrInsecurePath) {
+		return nil, newInvalidError("%s is neither a directory nor a complete zip file (%v); deploy the directory that holds the function, or a zip of it", filepath.Base(zipPath), err)
+	}
+	return archive, nil
+}
+
 // addZipMember lets a later member replace an earlier one, as unzip does.
 func addZipMember(files tree, quota *quota, member *zip.File) error {
-	rawName := decodeZipName(member.Name)
+	rawName := decodeZipName(&member.FileHeader)
 	name := path.Clean(strings.TrimLeft(rawName, "/"))
 	if err := errors.Join(checkName(name), quota.charge(name, member.UncompressedSize64)); err != nil {
 		return err
@@ -73,11 +107,27 @@ func addZipMember(files tree, quota *quota, member *zip.File) error {
 }
 
 // decodeZipName accepts Windows' separator and the zip format's default encoding.
-func decodeZipName(name string) string {
+func decodeZipName(header *zip.FileHeader) string {
+	name := cmp.Or(findUnicodePath(header), header.Name)
 	if !utf8.ValidString(name) {
 		name, _ = charmap.CodePage437.NewDecoder().String(name) // defined for every byte
 	}
 	return strings.ReplaceAll(name, `\`, "/")
+}
+
+// findUnicodePath returns the name in the extra field of APPNOTE.TXT 4.6.9, which tools add to a name in the machine's code page.
+// It returns "" without that field, or if its checksum shows that the entry was renamed later.
+func findUnicodePath(header *zip.FileHeader) string {
+	order := binary.LittleEndian
+	prefix := order.AppendUint32([]byte{1}, crc32.ChecksumIEEE([]byte(header.Name))) // the version and the checksum
+	for extra := header.Extra; len(extra) >= 4; {
+		end := min(4+int(order.Uint16(extra[2:])), len(extra))
+		if name, isCurrent := bytes.CutPrefix(extra[4:end], prefix); order.Uint16(extra) == zipFieldUnicodePath && isCurrent && utf8.Valid(name) {
+			return string(name)
+		}
+		extra = extra[end:]
+	}
+	return ""
 }
 
 func describeZipFile(name string, member *zip.File) (entry, error) {
