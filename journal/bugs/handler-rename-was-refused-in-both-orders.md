@@ -7,4 +7,4 @@ Found by an independent tester (a model) of the clients. OpenTofu changes the ha
 **Fix.** The refusal names the remedies: a package with both handlers, or one `burst deploy`. The call is still refused. A pending configuration would acknowledge an update that is not in effect,
 and accepting a version that cannot initialize would fail every invocation until the second call.
 
-**Test.** `TestRenameOfAHandlerGetsARemedyThatWorks`.
+**Test.** `TestRenameOfAHandlerGetsARemedyThatWorks`. The tester's script expects the rename itself to succeed, and still fails. A copy of it that follows the remedy passes.

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/frontend/auth"
@@ -137,16 +138,17 @@ func serveManagement(config *Config, w http.ResponseWriter, r *http.Request, has
 	if err != nil {
 		return nil, err
 	}
+	closeBody := sync.OnceFunc(body.Close)
+	defer closeBody()
 	var result any
 	run := func(ctx context.Context) error {
 		c.ctx = ctx
 		err := c.decode(body, hasCode)
-		if err == nil {
+		if closeBody(); err == nil {
 			result, err = handle(c)
 		}
 		return err
 	}
-	defer body.Close()
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		err = run(c.ctx)
 	} else {
