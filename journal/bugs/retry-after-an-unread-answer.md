@@ -11,6 +11,8 @@
 **Fix.** `calls/receipt` polls the earlier call's socket when the next identical call arrives. A FIN before the response, or a reset after it, takes the answer back, and ends the sandbox's reuse.
 A connection whose response announces its end stays open until the client closes it, within the sandbox's limit of descriptors. Each call costs about four `poll`s.
 
+A request that is already closed starts no further identical call either. By reading, a host that resumes after a pause can serve it after its own retry.
+
 A reset proves an unread answer only for some clients, which [an earlier attempt](retry-of-an-sdk-without-an-invocation-id.md) had shown.
 
 | Option | Verdict |
@@ -22,4 +24,4 @@ A reset proves an unread answer only for some clients, which [an earlier attempt
 
 **Open.** botocore blocks in its read, so only an answer that arrives between its timeout and its `close` is unread. Above 4 KiB that still runs the call again. The same window exists for the SDKs of Java and .NET.
 
-**Tests.** `TestRetryAfterAnUnreadAnswerJoinsItsCall`, whose subtest for the open case is an expected failure, and `TestRetryThatOverlapsAnUnreadAnswerIsNotRefused`.
+**Tests.** `TestRetryAfterAnUnreadAnswerJoinsItsCall`, whose subtest for the open case is an expected failure, `TestRetryThatOverlapsAnUnreadAnswerIsNotRefused` and `TestClosedRequestThatItsRetryHasOvertakenStartsNoCall`.

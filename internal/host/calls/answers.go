@@ -10,7 +10,6 @@ import (
 	"github.com/burst-runtime/burst/internal/frontend/invoker"
 	"github.com/burst-runtime/burst/internal/frontend/lambdaapi"
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
-	"github.com/burst-runtime/burst/internal/host/calls/receipt"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -26,7 +25,7 @@ func (c *caller) answerCall(ctx context.Context, w http.ResponseWriter, request 
 		}
 		recorded := encodeAnswer(request, state)
 		answer := &answerWriter{caller: c, key: waitKey{request.Function, id}, statusWriter: statusWriter{ResponseWriter: w, onStatus: func(int) {
-			if ctx.Err() == nil && !receipt.FromContext(ctx).IsUnread() {
+			if isClientWaiting(ctx) {
 				c.updateJournal(func(j *journal.Journal) { j.RecordAnswer(call, recorded, time.Now()) })
 				onAnswer()
 			}

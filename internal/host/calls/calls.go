@@ -175,10 +175,14 @@ func (c *caller) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx := r.Context()
 	c.retryableCount.Add(1)
 	getMux().ServeHTTP(&statusWriter{ResponseWriter: w, onStatus: func(status int) {
-		if ctx.Err() == nil && status < http.StatusInternalServerError && status != http.StatusTooManyRequests {
+		if isClientWaiting(ctx) && status < http.StatusInternalServerError && status != http.StatusTooManyRequests {
 			c.retryableCount.Add(-1)
 		}
 	}}, r.WithContext(context.WithValue(ctx, callerKey{}, c)))
+}
+
+func isClientWaiting(ctx context.Context) bool {
+	return ctx.Err() == nil && !receipt.FromContext(ctx).IsUnread()
 }
 
 func (c *caller) MaySendRetry() bool {
@@ -248,7 +252,7 @@ func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, reques
 	if isParallel {
 		return request.RejectParallelCall()
 	} else if try == nil {
-		return ctx.Err()
+		return context.Canceled
 	}
 	hasReturned := false
 	// An answer that the host aborts after its first part panics, while the client is still there.

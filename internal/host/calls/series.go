@@ -51,7 +51,7 @@ func newSeries() *series { return &series{indexes: map[string]int{}} }
 
 // beginTry waits while another call is unanswered, because its client may have given up without the host having
 // noticed yet. If that call is answered, the two were parallel, which only mayBeParallel allows. The try is nil if
-// isParallel is set or ctx has ended; otherwise its end must follow. answerReceipt may be nil.
+// isParallel is set or the client is gone; otherwise its end must follow. answerReceipt may be nil.
 func (s *series) beginTry(ctx context.Context, callID string, mayBeParallel bool, answerReceipt *receipt.Receipt) (_ *try, isParallel bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -65,7 +65,9 @@ func (s *series) beginTry(ctx context.Context, callID string, mayBeParallel bool
 			delete(s.indexes, s.lastCallID)
 			s.lastReceipt, firstIndex = nil, min(firstIndex, len(s.indexes))
 		}
-		if len(s.indexes) > firstIndex && !mayBeParallel {
+		if len(s.indexes) > 0 && answerReceipt.IsUnread() { // The last answer may have gone to the retry of this request.
+			return nil, false
+		} else if len(s.indexes) > firstIndex && !mayBeParallel {
 			return nil, true
 		} else if s.open == nil {
 			s.open = &openCall{callID: callID, ended: make(chan struct{})}

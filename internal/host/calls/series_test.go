@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"context"
 	"io"
 	"net"
 	"testing"
@@ -32,8 +33,8 @@ func TestTriesOfOneCallKeepItsIndex(t *testing.T) {
 	begin("d", 1)
 }
 
-// The host has not noticed that the first try's client is gone, so the retry looks like a parallel call.
-func TestRetryThatOverlapsAnUnreadAnswerIsNotRefused(t *testing.T) {
+// newClosedReceipt returns the receipt of a request whose client has closed its connection.
+func newClosedReceipt(t *testing.T) *receipt.Receipt {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -41,14 +42,39 @@ func TestRetryThatOverlapsAnUnreadAnswerIsNotRefused(t *testing.T) {
 	require.NoError(t, err)
 	server, err := listener.Accept()
 	require.NoError(t, err)
-	defer server.Close()
+	t.Cleanup(func() { server.Close() })
 	require.NoError(t, client.Close())
 	_, err = server.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
+	return receipt.New(server)
+}
 
+// A paused host finds several tries of a handler's retry loop in its backlog, and serves them in any order.
+func TestClosedRequestThatItsRetryHasOvertakenStartsNoCall(t *testing.T) {
+	closedCtx := receipt.NewContext(context.Background(), newClosedReceipt(t))
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		run := f.startRun(t, 0, nil)
+		id := invoke(t.Context(), run)
+		invoke(closedCtx, run)
+		require.Equal(t, []string{id}, f.listAcceptedIDs())
+	})
+}
+
+func TestRunWhoseClientHasClosedJustBeforeTheAnswerMaySendARetry(t *testing.T) {
+	closedCtx := receipt.NewContext(context.Background(), newClosedReceipt(t))
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		run := f.startRun(t, 0, nil)
+		invoke(closedCtx, run)
+		require.True(t, run.MaySendRetry())
+	})
+}
+
+// The host has not noticed that the first try's client is gone, so the retry looks like a parallel call.
+func TestRetryThatOverlapsAnUnreadAnswerIsNotRefused(t *testing.T) {
+	closedReceipt := newClosedReceipt(t)
 	synctest.Test(t, func(t *testing.T) {
 		run := newSeries()
-		first, _ := run.beginTry(t.Context(), "a", false, receipt.New(server))
+		first, _ := run.beginTry(t.Context(), "a", false, closedReceipt)
 		time.AfterFunc(time.Second, first.markAnswered)
 		retry, isParallel := run.beginTry(t.Context(), "b", false, nil)
 		require.False(t, isParallel)
