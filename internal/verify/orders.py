@@ -7,8 +7,9 @@ import socket
 import time
 import urllib.request
 import uuid
+from collections.abc import Callable
 from concurrent import futures
-from typing import Any
+from typing import Any, Optional
 
 CHARGE_TIMEOUT_SECONDS = 0.1
 
@@ -40,14 +41,26 @@ def report_label(_: dict[str, Any], context: Any) -> int:
     return int(os.environ["LABEL"])
 
 
-def call_step(order_id: str, step: str, **fields: Any) -> str:
+def call_step(order_id: str, step: str, timeout: Optional[float] = None, **fields: Any) -> str:
     url = f"{os.environ['AWS_ENDPOINT_URL_LAMBDA']}/2015-03-31/functions/{os.environ['STEP_FUNCTION']}/invocations"
     payload = json.dumps({"order": order_id, "step": step, **fields}).encode()
-    request = urllib.request.Request(url, payload, {"amz-sdk-invocation-id": str(uuid.uuid4())})
-    with urllib.request.urlopen(request) as response:
+    # botocore reads its answers with the same library, and a host trusts the reset of an unread one only for known clients.
+    headers = {"amz-sdk-invocation-id": str(uuid.uuid4()), "User-Agent": "burst-verify Botocore/1"}
+    with urllib.request.urlopen(urllib.request.Request(url, payload, headers), timeout=timeout) as response:
         if response.headers["X-Amz-Function-Error"]:
             raise StepError(response.read().decode())
         return str(json.load(response))
+
+
+def repeat_step(order_id: str, step: str, **fields: Any) -> str:
+    timeout = CHARGE_TIMEOUT_SECONDS
+    while True:
+        try:
+            return call_step(order_id, step, timeout, **fields)
+        except OSError as error:
+            if not isinstance(getattr(error, "reason", error), socket.timeout):
+                raise
+            timeout *= 2
 
 
 def handle_shop_event(event: dict[str, Any], context: Any) -> Any:
@@ -67,7 +80,8 @@ def place_order(event: dict[str, str], context: Any) -> dict[str, str]:
         answers = dict(zip(holds, executor.map(lambda step: call_step(order_id, step), holds)))
         time.sleep(random.uniform(0, 0.5))
         timestamp = time.time() if scenario == "timestamp" else 0
-        charge = executor.submit(call_step, order_id, "charge", timestamp=timestamp, may_fail=scenario == "compensate")
+        send_charge: Callable[..., str] = repeat_step if scenario == "repeat" else call_step
+        charge = executor.submit(send_charge, order_id, "charge", timestamp=timestamp, may_fail=scenario == "compensate")
         try:
             answers["charge"] = charge.result(CHARGE_TIMEOUT_SECONDS if scenario == "timeout" else None)
         except (StepError, futures.TimeoutError) as error:

@@ -19,6 +19,8 @@ const (
 	ScenarioCompensate Scenario = "compensate"
 	// ScenarioTimeout does the same if the charge outlasts the caller's own timer.
 	ScenarioTimeout Scenario = "timeout"
+	// ScenarioRepeat closes its request at such a timer, and repeats the charge as a new request until it has an answer.
+	ScenarioRepeat Scenario = "repeat"
 	// ScenarioRetry fails if the mail fails, which half of its runs do.
 	ScenarioRetry Scenario = "retry"
 	// ScenarioTimestamp is ScenarioRetry with the time in the charge's payload.
@@ -26,10 +28,12 @@ const (
 )
 
 // Scenarios lists every scenario.
-var Scenarios = []Scenario{ScenarioCompensate, ScenarioParallel, ScenarioTimeout, ScenarioRetry, ScenarioTimestamp, ScenarioSequential}
+var Scenarios = []Scenario{ScenarioCompensate, ScenarioParallel, ScenarioTimeout, ScenarioRetry, ScenarioTimestamp, ScenarioSequential, ScenarioRepeat}
 
 // CanFail reports whether an order may end in the handler's own error.
-func (s Scenario) CanFail() bool { return s != ScenarioSequential && s != ScenarioParallel }
+func (s Scenario) CanFail() bool {
+	return s != ScenarioSequential && s != ScenarioParallel && s != ScenarioRepeat
+}
 
 // canDiverge reports whether two runs that get the same answers may make different calls.
 func (s Scenario) canDiverge() bool { return s == ScenarioTimeout || s == ScenarioTimestamp }
