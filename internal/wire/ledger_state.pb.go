@@ -184,6 +184,8 @@ type LedgerRecord struct {
 	CallContext       *CallContext `protobuf:"bytes,32,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
 	// The runs that have failed in an outage of the origin. attempt includes them, and its limit does not. Since cluster version 5.
 	ExemptAttemptCount uint32 `protobuf:"varint,40,opt,name=exempt_attempt_count,json=exemptAttemptCount,proto3" json:"exempt_attempt_count,omitempty"`
+	// Those among them whose handler has failed provisionally. Since cluster version 8.
+	ProvisionalFailureCount uint32 `protobuf:"varint,41,opt,name=provisional_failure_count,json=provisionalFailureCount,proto3" json:"provisional_failure_count,omitempty"`
 	// Both since cluster version 6.
 	State        RecordState    `protobuf:"varint,60,opt,name=state,proto3,enum=burst.v1.RecordState" json:"state,omitempty"`
 	AwaitedCalls []*AwaitedCall `protobuf:"bytes,61,rep,name=awaited_calls,json=awaitedCalls,proto3" json:"awaited_calls,omitempty"`
@@ -382,6 +384,13 @@ func (x *LedgerRecord) GetCallContext() *CallContext {
 func (x *LedgerRecord) GetExemptAttemptCount() uint32 {
 	if x != nil {
 		return x.ExemptAttemptCount
+	}
+	return 0
+}
+
+func (x *LedgerRecord) GetProvisionalFailureCount() uint32 {
+	if x != nil {
+		return x.ProvisionalFailureCount
 	}
 	return 0
 }
@@ -1096,6 +1105,8 @@ type LedgerCommand_Move struct {
 	CallIds []string `protobuf:"bytes,6,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
 	// Set with rerun to increment LedgerRecord.exempt_attempt_count. Since cluster version 5.
 	IsAttemptExempt bool `protobuf:"varint,7,opt,name=is_attempt_exempt,json=isAttemptExempt,proto3" json:"is_attempt_exempt,omitempty"`
+	// Set with is_attempt_exempt to increment LedgerRecord.provisional_failure_count. Since cluster version 8.
+	IsProvisional bool `protobuf:"varint,8,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	// The invocation is suspended until these are answered. Since cluster version 6.
 	AwaitedCalls  []*AwaitedCall `protobuf:"bytes,60,rep,name=awaited_calls,json=awaitedCalls,proto3" json:"awaited_calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1177,6 +1188,13 @@ func (x *LedgerCommand_Move) GetCallIds() []string {
 func (x *LedgerCommand_Move) GetIsAttemptExempt() bool {
 	if x != nil {
 		return x.IsAttemptExempt
+	}
+	return false
+}
+
+func (x *LedgerCommand_Move) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
 	}
 	return false
 }
@@ -1786,7 +1804,8 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xdf\t\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\x9b\n" +
+	"\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -1816,7 +1835,8 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\fis_anonymous\x18\x1e \x01(\bR\visAnonymous\x12/\n" +
 	"\x14root_arrival_unix_ns\x18\x1f \x01(\x03R\x11rootArrivalUnixNs\x128\n" +
 	"\fcall_context\x18  \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x120\n" +
-	"\x14exempt_attempt_count\x18( \x01(\rR\x12exemptAttemptCount\x12+\n" +
+	"\x14exempt_attempt_count\x18( \x01(\rR\x12exemptAttemptCount\x12:\n" +
+	"\x19provisional_failure_count\x18) \x01(\rR\x17provisionalFailureCount\x12+\n" +
 	"\x05state\x18< \x01(\x0e2\x15.burst.v1.RecordStateR\x05state\x12:\n" +
 	"\rawaited_calls\x18= \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x12D\n" +
 	"\x10backlog_position\x18> \x01(\v2\x19.burst.v1.BacklogPositionR\x0fbacklogPosition\x12*\n" +
@@ -1845,7 +1865,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12&\n" +
 	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"J\n" +
 	"\x13LedgerPermitAccount\x123\n" +
-	"\bholdings\x18\x01 \x03(\v2\x17.burst.v1.PermitHoldingR\bholdings\"\xc1\x16\n" +
+	"\bholdings\x18\x01 \x03(\v2\x17.burst.v1.PermitHoldingR\bholdings\"\xe8\x16\n" +
 	"\rLedgerCommand\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
@@ -1870,7 +1890,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x125\n" +
 	"\vcaller_kind\x18\b \x01(\x0e2\x14.burst.v1.CallerKindR\n" +
 	"callerKind\x12'\n" +
-	"\x0fcontinues_chain\x18\t \x01(\bR\x0econtinuesChain\x1a\xb8\x02\n" +
+	"\x0fcontinues_chain\x18\t \x01(\bR\x0econtinuesChain\x1a\xdf\x02\n" +
 	"\x04Move\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x04slot\x18\x02 \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x12\x14\n" +
@@ -1878,7 +1898,8 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x0fstarted_unix_ns\x18\x04 \x01(\x03R\rstartedUnixNs\x12\"\n" +
 	"\rretry_unix_ns\x18\x05 \x01(\x03R\vretryUnixNs\x12\x19\n" +
 	"\bcall_ids\x18\x06 \x03(\tR\acallIds\x12*\n" +
-	"\x11is_attempt_exempt\x18\a \x01(\bR\x0fisAttemptExempt\x12:\n" +
+	"\x11is_attempt_exempt\x18\a \x01(\bR\x0fisAttemptExempt\x12%\n" +
+	"\x0eis_provisional\x18\b \x01(\bR\risProvisional\x12:\n" +
 	"\rawaited_calls\x18< \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x1a\xc4\x02\n" +
 	"\bComplete\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +

@@ -128,6 +128,9 @@ func (l *Ledger) applyMove(state kv.ReadWriter, commandVersion uint32, move *wir
 	if move.IsAttemptExempt {
 		record.ExemptAttemptCount++
 	}
+	if move.IsProvisional {
+		record.ProvisionalFailureCount++
+	}
 	if move.RetryUnixNs != 0 {
 		record.RetryCount, record.RetryUnixNs = record.RetryCount+1, move.RetryUnixNs
 		record.CallIds = move.CallIds

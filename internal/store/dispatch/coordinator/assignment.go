@@ -38,7 +38,7 @@ type runState struct {
 	// that have cost it two. An address outlasts the epochs of a host that keeps crashing.
 	failedAddresses, excludedAddresses []string
 	lastFailedAttemptTime              time.Time
-	// provisionalAssignments lists those whose handler has failed provisionally in this term. They have used no attempt.
+	// provisionalAssignments lists those whose handler has failed provisionally in this term, before cluster version 8 let the record count them.
 	provisionalAssignments []uint32
 	// startedUnixNs is the first delivery to a handler that a host has reported.
 	startedUnixNs int64
@@ -101,7 +101,7 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 		EventHash:         record.EventHash,
 
 		// The host bounds provisional failures by the attempts that are not exempt.
-		ExemptAttemptCount: record.ExemptAttemptCount - min(uint32(len(inv.run.provisionalAssignments)), record.ExemptAttemptCount),
+		ExemptAttemptCount: record.ExemptAttemptCount - min(record.ProvisionalFailureCount+uint32(len(inv.run.provisionalAssignments)), record.ExemptAttemptCount),
 	}
 	c.env.Release(record.Slot.Address, request, int(record.EventBytes)-len(request.Event), func(response *wire.ReleaseResponse) {
 		if !inv.isInState(stateRunning, record) {
@@ -287,11 +287,12 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 	case request.IsProvisional && len(request.AwaitedCalls) == 0:
 		c.noteFailure(inv, "platform_error")
 		inv.run.recordFailedAttempt(inv.record.Slot.Address, c.env.Now())
-		if !slices.Contains(inv.run.provisionalAssignments, inv.record.Assignment) {
+		command = c.buildMove(inv, nil, true)
+		move := command.GetMove()
+		move.IsAttemptExempt, move.IsProvisional = true, c.env.GetClusterVersion() >= clusterversion.V8
+		if !move.IsProvisional && !slices.Contains(inv.run.provisionalAssignments, inv.record.Assignment) {
 			inv.run.provisionalAssignments = append(inv.run.provisionalAssignments, inv.record.Assignment)
 		}
-		command = c.buildMove(inv, nil, true)
-		command.GetMove().IsAttemptExempt = true
 	// The last attempt may be suspended too, because a wait returns it.
 	case c.hasExhaustedAttempts(inv.record) && (len(request.AwaitedCalls) == 0 || countLimitedAttempts(inv.record) > c.config.MaxAttempts):
 		command = c.buildFinalError(inv.record, api.ErrorAttemptsExhausted, describeExhaustion(inv.record, request.PlatformError))

@@ -45,3 +45,17 @@ func TestProvisionalFailuresAreBoundedAndLeaveEveryAttemptToThePlatformsFaults(t
 		require.Equal(t, expected.functionError, read.getLastReply().Result.FunctionError)
 	}
 }
+
+func TestBoundOfProvisionalFailuresSurvivesChangesOfTheLeader(t *testing.T) {
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 1, maxAttempts: simFinalAttempt + 1}, 0, time.Second)
+	w.hosts[0].losesTime = true
+	key := w.submitEvents(1, smallEvent)[0].key
+	for range 100 {
+		w.advanceTime(700 * time.Millisecond)
+		w.findShard(key).replaceLeader(0)
+	}
+	w.advanceTime(10 * time.Minute)
+	read := w.sendRequest(key, nil, false)
+	w.advanceTime(decisionLimit)
+	require.EqualValues(t, simFinalAttempt, read.getLastReply().GetResult().GetAttempt())
+}
