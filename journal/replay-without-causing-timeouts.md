@@ -12,7 +12,7 @@ If it waits to see whether a timer expires, it can expire one that never had. Ti
 1. **Closures are entries.** A write after a closure is matched by its position, and only the first one is recorded. A closure that the rerun's SDK follows with a retry was not final, so its writes are tentative.
 2. **A write has a fingerprint:** its destination, its length, and its count among such writes. Once the rerun has made it, the probe ends at the recorded age, which no timer of the recorded run was below.
 3. **A recorded call beside an open call is probed like a write.** After a silent probe, writes are no longer held. They still are after a call that was given up on.
-4. **A reaction to a probe has no effect.** An unrecorded closure, or a late write that nothing explains, holds all outputs. If the probe has by then ruled out a timer, the host restarts the handler in a new sandbox without that probe. Otherwise the run diverges.
+4. **A reaction to a probe has no effect.** An unrecorded closure, or a late write that nothing explains, holds all outputs. If the probe has by then ruled out a timer, or a held write repeats the recorded one and both followed a reply, the host restarts the handler in a new sandbox without that probe. Otherwise the run diverges.
 5. **A withheld answer stops the clock,** is never a blocked call, and makes no error provisional.
 
 The restart is in the host's memory, uses no attempt, and needs no entry. Until `burst finalize`, hosts write neither closures nor fingerprints, and such calls keep the old matching, with rules 4 and 5 as far as they apply.
@@ -44,6 +44,7 @@ Not built:
   counts only if it interrupts a request: the run's last write has had no reply for 250 ms, so another thread has made it.
 - The first restart skipped all probes of the call. With a metrics write beside a timer that did expire, the restarted run skipped the release call too, and sent the mail: 745 wrong of 2,000. It now skips only the kind that was pending.
 - A recorded call was allowed to end a probe after an unrecorded closure. It can be the release that another timer had caused, so it now waits.
+- Connection attempts were held too. On a real cluster a client with one connection for each query then never sent the write that allows a restart, and the order diverged.
 - The first two were found by reading, after the model had passed. Each has a handler in the model now.
 
 ## Costs and limits

@@ -152,3 +152,28 @@ func TestJournalOfThePreviousReleaseWithAClosedCallReplays(t *testing.T) {
 		require.Nil(t, finishRun(t, run, nil))
 	})
 }
+
+// The timeout comes too early to rule out a timer of the whole run. The slow branch then opens a connection for its second query.
+func TestHeldReplyThatRepeatsAWriteRestartsTheRun(t *testing.T) {
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		query := journal.Write{Destination: anyWrite.Destination, ByteCount: 40}
+		first := f.startRun(t, 0, nil)
+		time.Sleep(2 * time.Second)
+		time.AfterFunc(300*time.Millisecond, func() { assert.NoError(t, first.BeforeNetworkWrite(query)) })
+		sendPayload(t, first, "pay", time.Hour)
+
+		run := f.startRun(t, 0, nil)
+		require.Empty(t, sendPayload(t, run, "pay", 1100*time.Millisecond))
+		var group sync.WaitGroup
+		group.Go(func() { assert.Error(t, run.BeforeNetworkWrite(releaseWrite)) })
+		group.Go(func() {
+			time.Sleep(time.Second)
+			assert.NoError(t, run.BeforeNetworkWrite(journal.Write{Destination: query.Destination}))
+			assert.Error(t, run.BeforeNetworkWrite(query))
+		})
+		time.Sleep(2 * time.Second)
+		assert.NotNil(t, run.Restart())
+		run.Close()
+		group.Wait()
+	})
+}

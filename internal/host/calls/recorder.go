@@ -303,7 +303,8 @@ func (c *caller) BeforeNetworkWrite(write journal.Write) error {
 	hasBegun := false
 	err := c.waitForReplay(c.ctx, func(j *journal.Journal) bool {
 		if c.abandonClosedRequestsLocked(); !j.AdmitWrite(write, time.Now()) {
-			return false
+			// A connection has no effect, and its first write can show that the run may restart.
+			return write.ByteCount == 0 && !hasBegun && !j.MustEnd()
 		} else if !hasBegun {
 			entryCount, hasBegun = j.BeginWrite(write, time.Now()), true
 			c.announceChangeLocked()
