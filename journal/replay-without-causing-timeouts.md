@@ -44,8 +44,10 @@ Not built:
   counts only if it interrupts a request: the run's last write has had no reply for 250 ms, so another thread has made it.
 - The first restart skipped all probes of the call. With a metrics write beside a timer that did expire, the restarted run skipped the release call too, and sent the mail: 745 wrong of 2,000. It now skips only the kind that was pending.
 - A recorded call was allowed to end a probe after an unrecorded closure. It can be the release that another timer had caused, so it now waits.
+- A write with the recorded fingerprint always passed. The first writes of two TLS connections to one server are alike, so a release passed for a slow query in 67 of 2,000.
+  It no longer does if it interrupts a request and the recorded write had followed a reply. That handler was added after the table was made.
 - Connection attempts were held too. On a real cluster a client with one connection for each query then never sent the write that allows a restart, and the order diverged.
-- The first two were found by reading, after the model had passed. Each has a handler in the model now.
+- The cold branch, the metrics write and the equal fingerprint were found by reading, after the model had passed. Each has a handler in the model now.
 
 ## Costs and limits
 

@@ -161,7 +161,8 @@ func (j *Journal) AdmitWrite(write Write, now time.Time) bool {
 	checkOpenCall := func(call *Call, probes []probe, age time.Duration) {
 		// A write is explained if it may be the recorded output, or concurrent work that leads to it.
 		isExplained := slices.ContainsFunc(probes, func(p probe) bool {
-			if p.write != nil && !p.isMade && (p.write.Fingerprint == 0 || p.write.Fingerprint == write.getFingerprint()) {
+			isSame := p.write != nil && !p.isMade && (p.write.Fingerprint == 0 || p.write.Fingerprint == write.getFingerprint())
+			if isSame && (!p.write.FollowsInput || !j.interruptsRequest(write, now)) {
 				return !call.hasLateCall || !isRepeatedReply(p.write, write)
 			}
 			return !p.isLate(age) || !p.isRuledOut(age) && !j.interruptsRequest(write, now)

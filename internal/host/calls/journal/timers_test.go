@@ -11,6 +11,8 @@ import (
 
 // The handlers of this file have timers of their own, and a database whose latency differs between runs.
 
+const secondQuery = "select the address"
+
 const paymentTimeout, timedKillTime = time.Second, 80 * tick
 
 func payWithSDKTimeout(r *run, request string) bool {
@@ -33,7 +35,7 @@ func (r *run) drawLatency(latencies ...time.Duration) time.Duration {
 func buildQueries(latencies ...time.Duration) func(*run) bool {
 	return func(r *run) bool {
 		r.query("select buyer", r.drawLatency(latencies...))
-		r.query("select the address", 0)
+		r.query(secondQuery, 0)
 		return true
 	}
 }
@@ -98,6 +100,12 @@ func withParallelCalls(task func(*run) bool) func(*run) bool {
 	}
 }
 
+// releaseLikeAQuery has the fingerprint of the second query, as the first writes of two TLS connections to one server do.
+func releaseLikeAQuery(r *run, request string) bool {
+	r.write(secondQuery)
+	return r.sendRequest(request)
+}
+
 func holdSlowly(r *run) bool { return r.call("lock hold " + r.order + " takes=1500ms") }
 
 func callOptionalFunction(r *run) bool {
@@ -133,6 +141,7 @@ var timedHandlers = []modelHandler{
 	{"SDK timeout beside queries, mail by egress", confirmed, timedCheckout{nil, unevenQueries, payWithSDKTimeout, "500ms", byEgress, byEgress}.handle},
 	{"SDK timeout beside queries, release by a call", confirmed, timedCheckout{nil, unevenQueries, payWithSDKTimeout, "500ms", byCall, byCall}.handle},
 	{"open timeout beside queries", confirmed, timedCheckout{nil, unevenQueries, payWithOpenTimeout, "500ms", byEgress, byCall}.handle},
+	{"open timeout beside queries, release like a query", confirmed, timedCheckout{nil, unevenQueries, payWithOpenTimeout, "500ms", releaseLikeAQuery, byCall}.handle},
 	{"open timeout beside queries, release by a call", confirmed, timedCheckout{nil, unevenQueries, payWithOpenTimeout, "500ms", byCall, byCall}.handle},
 	{"SDK timeout beside queries, after a slow call", confirmed, timedCheckout{holdSlowly, fastQueries, payWithSDKTimeout, "500ms", byEgress, byCall}.handle},
 	{"open timeout beside queries, after a slow call", confirmed, timedCheckout{holdSlowly, fastQueries, payWithOpenTimeout, "500ms", byEgress, byCall}.handle},
