@@ -44,7 +44,7 @@ def report_label(_: dict[str, Any], context: Any) -> int:
 def call_step(order_id: str, step: str, timeout: Optional[float] = None, **fields: Any) -> str:
     url = f"{os.environ['AWS_ENDPOINT_URL_LAMBDA']}/2015-03-31/functions/{os.environ['STEP_FUNCTION']}/invocations"
     payload = json.dumps({"order": order_id, "step": step, **fields}).encode()
-    # botocore reads its answers with the same library, and a host trusts the reset of an unread one only for known clients.
+    # A host takes back an unread answer only for known clients, and botocore reads with the same library.
     headers = {"amz-sdk-invocation-id": str(uuid.uuid4()), "User-Agent": "burst-verify Botocore/1"}
     with urllib.request.urlopen(urllib.request.Request(url, payload, headers), timeout=timeout) as response:
         if response.headers["X-Amz-Function-Error"]:
@@ -80,8 +80,8 @@ def place_order(event: dict[str, str], context: Any) -> dict[str, str]:
         answers = dict(zip(holds, executor.map(lambda step: call_step(order_id, step), holds)))
         time.sleep(random.uniform(0, 0.5))
         timestamp = time.time() if scenario == "timestamp" else 0
-        send_charge: Callable[..., str] = repeat_step if scenario == "repeat" else call_step
-        charge = executor.submit(send_charge, order_id, "charge", timestamp=timestamp, may_fail=scenario == "compensate")
+        send: Callable[..., str] = repeat_step if scenario == "repeat" else call_step
+        charge = executor.submit(send, order_id, "charge", timestamp=timestamp, may_fail=scenario == "compensate")
         try:
             answers["charge"] = charge.result(CHARGE_TIMEOUT_SECONDS if scenario == "timeout" else None)
         except (StepError, futures.TimeoutError) as error:
