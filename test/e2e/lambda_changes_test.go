@@ -222,7 +222,7 @@ def handler(event, context):
 		require.Empty(t, invocation.FunctionError, "%s", invocation.Body)
 		return string(invocation.Body)
 	}
-	require.Equal(t, "204", call("shop:live", "DryRun"))
+	require.Equal(t, []string{"204", "404"}, []string{call("shop:live", "DryRun"), call("shop:missing", "DryRun")})
 	executedVersion := call("shop:live", "RequestResponse")
 	knownfailure.Expect(t, "a handler's call of an alias gets the version ID as ExecutedVersion", func(t require.TestingT) {
 		require.Equal(t, `"1"`, executedVersion)

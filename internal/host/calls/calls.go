@@ -218,10 +218,11 @@ func (c *caller) serveCall(w http.ResponseWriter, r *http.Request) error {
 	defer endCall()
 	if call.IsDryRun {
 		timeout := time.Duration(c.config.TimeoutMs) * time.Millisecond
-		if _, err = membership.CallCatalog(ctx, c.router, timeout, wire.CatalogClient.GetVersion, &wire.VersionKey{Function: call.Function}); err == nil {
-			w.WriteHeader(http.StatusNoContent)
+		list, err := membership.CallCatalog(ctx, c.router, timeout, wire.CatalogClient.ListVersions, &wire.VersionKey{Function: call.Function})
+		if err != nil {
+			return err
 		}
-		return err
+		return call.AnswerDryRun(w, list)
 	}
 	return c.completeCall(ctx, w, call, endCall)
 }
