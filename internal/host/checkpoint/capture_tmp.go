@@ -43,7 +43,7 @@ func (c *capture) captureTemporaryFile(source string, file TemporaryFile, stat *
 		file.Target, err = os.Readlink(source)
 	case stat.Mode&unix.S_IFMT == unix.S_IFREG:
 		file.Size = uint64(stat.Size)
-		err = errors.Join(c.storeContents(source, &file), c.captureExtendedAttributes(source, file.Path))
+		err = errors.Join(c.storeContents(source, &file, stat.Size-stat.Blocks*512), c.captureExtendedAttributes(source, file.Path))
 	case stat.Mode&unix.S_IFMT == unix.S_IFDIR:
 		err = c.captureExtendedAttributes(source, file.Path)
 	}
@@ -101,13 +101,15 @@ func describeMemoryFile(link, name string) (*MemoryFile, error) {
 // than copying it into every sandbox.
 const minLargeFileBytes = 256 << 10
 
-func (c *capture) storeContents(sourcePath string, file *TemporaryFile) error {
+// storeContents makes no large file of one with many holeBytes. The overlay would fill the holes, and
+// perhaps all of /tmp, when a copy opens it for writing.
+func (c *capture) storeContents(sourcePath string, file *TemporaryFile, holeBytes int64) error {
 	source, err := os.Open(sourcePath)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	if file.Size < minLargeFileBytes || file.IsUnlinked {
+	if file.Size < minLargeFileBytes || holeBytes >= minLargeFileBytes || file.IsUnlinked {
 		return forEachExtent(source, func(extent Range) error {
 			offset, err := c.data.store(c.ctx, 1, source, extent)
 			file.Extents = append(file.Extents, Extent{Position: extent.Start, Length: extent.Length(), Offset: offset})
