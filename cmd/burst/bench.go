@@ -184,7 +184,7 @@ func (r *benchRun) execute(ctx context.Context) (err error) {
 			cluster.Slots = bench.CountSlotsPerHost(r.settings, cluster.Hosts)
 		}
 		cluster.Hosts += r.settings.JoiningHostCount
-		if err := bench.CheckLimits(cluster.Hosts, cluster.Slots); err != nil {
+		if err := bench.CheckLimits(cluster.Hosts, cluster.Slots, cluster.Hosts*cluster.Slots <= maxCgroupCount); err != nil {
 			return err
 		}
 	}

@@ -68,7 +68,7 @@ func diagnose(ctx context.Context, slots int) (diagnoses []diagnosis) {
 	}
 	add("this machine can run sandboxes", false, checkSandboxes(ctx))
 	add("it can limit their memory", false, cgroup.Check())
-	add(fmt.Sprintf("its limits allow %d sandboxes", slots), false, bench.CheckLimits(1, slots))
+	add(fmt.Sprintf("its limits allow %d sandboxes", slots), false, bench.CheckLimits(1, slots, true))
 	for _, program := range []string{"python3", "node"} {
 		_, err := exec.LookPath(program)
 		if err != nil {

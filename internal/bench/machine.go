@@ -13,33 +13,34 @@ import (
 	"github.com/klauspost/cpuid/v2"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/descriptors"
 )
 
 // Lower estimates of what a local cluster needs.
 const (
-	threadsPerSandbox     = 6
-	threadsPerNode        = 50
-	descriptorsPerSandbox = 4
-	descriptorsPerNode    = 500
-	bytesPerSandbox       = 2 << 20
-	bytesPerNode          = 64 << 20
+	threadsPerSandbox = 6
+	threadsPerNode    = 50
+	bytesPerSandbox   = 2 << 20
+	bytesPerNode      = 64 << 20
 )
 
 // CheckLimits names every limit of this machine that is too low for hostCount hosts with slotsPerHost
 // sandboxes each, and its fix.
-func CheckLimits(hostCount, slotsPerHost int) error {
+func CheckLimits(hostCount, slotsPerHost int, usesCgroups bool) error {
 	sandboxCount := hostCount * slotsPerHost
 	threadCount := sandboxCount*threadsPerSandbox + hostCount*threadsPerNode
+	descriptorsPerHost := descriptors.CountNeeded(slotsPerHost, usesCgroups)
 	problems := []error{
 		checkSysctl("kernel.pid_max", threadCount),
 		checkSysctl("kernel.threads-max", threadCount),
-		checkSysctl("fs.file-max", sandboxCount*descriptorsPerSandbox+hostCount*descriptorsPerNode),
+		checkSysctl("fs.file-max", hostCount*descriptorsPerHost),
 	}
 	for _, namespace := range []string{"user", "pid", "mnt", "ipc", "time"} {
 		problems = append(problems, checkSysctl("user.max_"+namespace+"_namespaces", sandboxCount))
 	}
 	var descriptorLimit unix.Rlimit
-	descriptorCount := uint64(slotsPerHost*descriptorsPerSandbox + descriptorsPerNode + hostCount)
+	descriptorCount := uint64(descriptorsPerHost + hostCount)
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit) == nil && descriptorLimit.Max < descriptorCount {
 		problems = append(problems, fmt.Errorf("the open-file hard limit is %d and each host needs %d: run ulimit -Hn %[2]d", descriptorLimit.Max, descriptorCount))
 	}

@@ -47,8 +47,8 @@ func TestEveryVersionHasDistinctState(t *testing.T) {
 }
 
 func TestCheckLimitsNamesTheSetting(t *testing.T) {
-	require.NoError(t, CheckLimits(1, 1))
-	require.ErrorContains(t, CheckLimits(2000, 1000), "run sysctl -w kernel.pid_max=")
+	require.NoError(t, CheckLimits(1, 1, true))
+	require.ErrorContains(t, CheckLimits(2000, 1000, false), "run sysctl -w kernel.pid_max=")
 }
 
 func TestBusiestHostHasNoOtherRole(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
@@ -27,6 +28,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
+	"github.com/burst-runtime/burst/internal/host/descriptors"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/logexport"
 	"github.com/burst-runtime/burst/internal/host/memory"
@@ -65,7 +67,7 @@ type Config struct {
 	Members       *membership.Watcher
 	Clock         *clock.Clock
 	DataDirectory string
-	// Slots limits the sandboxes that exist at once.
+	// Slots limits the sandboxes that exist at once. New lowers it to what RLIMIT_NOFILE allows.
 	Slots int
 	// CacheBytes limits the chunks on disk. Zero sizes the cache from the disk.
 	CacheBytes int64
@@ -126,6 +128,15 @@ func New(config Config) (*Host, error) {
 	config.Slots = cmp.Or(config.Slots, DefaultSlots)
 	config.CPUFeatures = cmp.Or(config.CPUFeatures, cpufeature.Detect())
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	var descriptorLimit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit); err != nil {
+		return nil, fmt.Errorf("start host: read RLIMIT_NOFILE: %w", err)
+	}
+	if slotCount := descriptors.CountSlots(descriptorLimit.Cur, config.UseCgroups); slotCount < config.Slots {
+		config.Logger.Warn("the host has fewer slots than --slots, because its RLIMIT_NOFILE is too low", "slots", slotCount,
+			"descriptor_limit", descriptorLimit.Cur, "needed_descriptor_limit", descriptors.CountNeeded(config.Slots, config.UseCgroups))
+		config.Slots = slotCount
+	}
 	h := &Host{config: config, diskWatch: newDiskWatch(config.DataDirectory)}
 	if config.OwnsProcess {
 		h.processors = parallelism.New()
@@ -156,7 +167,7 @@ func New(config Config) (*Host, error) {
 		OnEstimate: h.sessions.ReportMemoryEstimate, TemporaryBytes: launcher.TemporaryBytes,
 	})
 	h.selfTest = selftest.New(selftest.Config{
-		Restore: h.restoreAndKill, DrawVersion: h.drawCurrentVersion, CheckStores: h.checkStores,
+		Restore: h.restoreAndKill, DrawVersion: h.drawCurrentVersion, CheckStores: h.checkStores, EvictIdle: func() { h.slots.EvictIdle(config.Slots) },
 		OnChange: h.sessions.ReportLoadNow, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	h.outageTest = h.newOutageTest()

@@ -133,10 +133,11 @@ func (c *Cluster) Down() error {
 	cgroupParents := map[string]bool{}
 	for _, node := range description.Nodes {
 		if node.IsRunning() {
-			cgroupParents[cgroup.FindPoolParent(node.PID)] = true
+			for _, parent := range cgroup.ListPoolParents(node.PID) {
+				cgroupParents[parent] = true
+			}
 		}
 	}
-	delete(cgroupParents, "")
 	if err := killNodesAndSandboxes(description.Nodes); err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-// Package cgroup limits the memory of sandboxes, on cgroup v1 or v2.
+// Package cgroup limits the memory and the process IDs of sandboxes, on cgroup v1 or v2.
 //
 // Creating a memory cgroup costs about 20 times as much as reusing one, and
 // creations do not run in parallel, so a Pool reuses its groups. A Pool keeps
@@ -25,6 +25,8 @@ type Pool struct {
 	version      version
 	subtree      *subtree
 	groupKillers []string
+	// processSubtree is nil unless LimitProcesses has found a separate v1 hierarchy for process IDs.
+	processSubtree *subtree
 
 	mu         sync.Mutex
 	all        []*Group
@@ -61,6 +63,9 @@ func (p *Pool) Close() error {
 		group.oomKills.close()
 		group.limitHits.close()
 		group.oomEvents.close()
+	}
+	if p.processSubtree != nil {
+		return errors.Join(p.processSubtree.remove(), p.subtree.remove())
 	}
 	return p.subtree.remove()
 }

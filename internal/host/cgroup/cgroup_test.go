@@ -104,7 +104,7 @@ func TestOnlyUnlockedSubtreesAreStale(t *testing.T) {
 	foreign := filepath.Join(parent, "system.slice")
 	require.NoError(t, os.Mkdir(foreign, 0o755))
 
-	assert.Equal(t, parent, FindPoolParent(os.Getpid()))
+	assert.Contains(t, ListPoolParents(os.Getpid()), parent)
 	require.NoError(t, RemoveStalePools(parent))
 	assert.NoDirExists(t, dead.directory)
 	assert.DirExists(t, foreign)

@@ -18,12 +18,19 @@ type Headroom struct {
 // FindHeadroom finds no limits on a machine without a memory cgroup.
 func FindHeadroom() Headroom {
 	version, directory, err := findMemoryCgroup()
-	headroom := Headroom{version: version}
-	for ; err == nil; directory = filepath.Dir(directory) {
-		headroom.directories = append(headroom.directories, directory)
+	if err != nil {
+		return Headroom{}
+	}
+	return Headroom{version, listAncestors(directory)}
+}
+
+// listAncestors returns the cgroup directory and those above it.
+func listAncestors(directory string) (directories []string) {
+	for err := error(nil); err == nil; directory = filepath.Dir(directory) {
+		directories = append(directories, directory)
 		_, err = os.Stat(filepath.Join(filepath.Dir(directory), "cgroup.procs"))
 	}
-	return headroom
+	return directories
 }
 
 // GetAvailableBytes returns the least memory that any of the limits leaves. Like MemAvailable, it counts the

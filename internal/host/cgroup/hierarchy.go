@@ -78,7 +78,10 @@ func findParent() (version, string, error) {
 }
 
 // findMemoryCgroup returns this process's directory in the hierarchy that limits memory.
-func findMemoryCgroup() (version, string, error) {
+func findMemoryCgroup() (version, string, error) { return findCgroup("memory") }
+
+// findCgroup returns this process's directory in the v1 hierarchy of controller, or else in the v2 hierarchy.
+func findCgroup(controller string) (version, string, error) {
 	self, err := procfs.Self()
 	if err != nil {
 		return version{}, "", err
@@ -92,7 +95,7 @@ func findMemoryCgroup() (version, string, error) {
 		return version{}, "", err
 	}
 
-	if own := findOwnCgroup(mounts, memberships, "memory"); own != "" {
+	if own := findOwnCgroup(mounts, memberships, controller); own != "" {
 		return version1, own, nil
 	}
 	if own := findOwnCgroup(mounts, memberships, ""); own != "" {

@@ -53,20 +53,19 @@ func lockSubtree(directory string) (*subtree, error) {
 	return &subtree{directory: directory, lock: lock}, nil
 }
 
-// FindPoolParent returns the cgroup that holds the pool of the process pid, or
-// "" if it has none.
-func FindPoolParent(pid int) string {
+// ListPoolParents returns the cgroups that hold the pool of the process pid, one in each hierarchy that it uses.
+func ListPoolParents(pid int) (parents []string) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
-		return ""
+		return nil
 	}
 	targets, _ := process.FileDescriptorTargets()
 	for _, target := range targets {
 		if strings.HasPrefix(filepath.Base(target), subtreePrefix) {
-			return filepath.Dir(target) // the pool's lock
+			parents = append(parents, filepath.Dir(target)) // the pool's lock
 		}
 	}
-	return ""
+	return parents
 }
 
 // RemoveStalePools removes the pools under parent whose process has died. It

@@ -8,7 +8,7 @@
 // A sandbox has its own user, PID, mount, IPC and time namespaces, a private
 // network, a read-only root, a private /tmp, no capabilities and a seccomp
 // allowlist. It dies with this process. A running sandbox occupies four
-// descriptors here, and its cgroup two.
+// descriptors here, and its cgroup two, or four on cgroup v1.
 package sandbox
 
 import (
@@ -58,6 +58,10 @@ type Manager struct {
 	spares   *sparePool
 	running  sync.WaitGroup
 
+	processHeadroom cgroup.ProcessHeadroom
+	// reclaimMu serializes reclaimProcessIDs.
+	reclaimMu sync.Mutex
+
 	// suspensionCount counts the starts and ends of suspensions. It changes only with mu held.
 	suspensionCount atomic.Int64
 
@@ -79,6 +83,10 @@ func NewManager(config Config) (_ *Manager, err error) {
 		for _, directory := range m.cgroups.ListGroupKillers() {
 			m.logger.Warn("a lack of memory would kill this host with its sandboxes; set memory.oom.group to 0", "cgroup", directory)
 		}
+	}
+	m.processHeadroom = cgroup.OpenProcessHeadroom()
+	if err := m.cgroups.LimitProcesses(m.processHeadroom); err != nil {
+		m.logger.Warn("the kernel keeps no process IDs for this host; delegate the pids controller to its cgroup", "error", err)
 	}
 	m.networks = network.NewPool(m.logger, config.GetLease)
 	m.networks.SetBusyCheck(config.IsBusy)
@@ -105,6 +113,7 @@ func (m *Manager) Close() {
 	m.shared.Close()
 	m.running.Wait()
 	m.networks.Close()
+	m.processHeadroom.Close()
 	if err := m.cgroups.Close(); err != nil {
 		m.logger.Warn("cannot remove the sandboxes' cgroups", "error", err)
 	}

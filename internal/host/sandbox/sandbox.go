@@ -45,6 +45,8 @@ type Sandbox struct {
 	hasResumed   atomic.Bool
 	isPageSample atomic.Bool // until its first invocation; see pageLearner
 	wasStopped   atomic.Bool // by a SIGSTOP from outside
+	// awaitsProcessIDs is set while handleThreadStart keeps the sandbox frozen.
+	awaitsProcessIDs atomic.Bool
 	// hasTemporaryRoom is set once prepareFileCreation has succeeded.
 	hasTemporaryRoom atomic.Bool
 
@@ -67,6 +69,7 @@ type Sandbox struct {
 // newSandbox takes a spare. The caller must call start or waitAndRelease.
 func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, allowlist network.Allowlist) (*Sandbox, error) {
 	createdAt := time.Now()
+	m.reclaimProcessIDs()
 	prepared, err := m.spares.take(ctx, image)
 	if err != nil {
 		return nil, err
@@ -82,6 +85,7 @@ func (m *Manager) adoptSpare(prepared spare, image *Image, memoryMB int, allowli
 	hasIdleLeader := image != nil && image.metadata.Command == nil && !image.process.KeepsProcessID()
 	s.supervisor = tracee.NewSupervisor(s.process.PID, s.process.HostUserID, hasIdleLeader, tracee.Observer{
 		OnAttached: s.resumeCopy, OnOutsideSignal: s.handleOutsideSignal, OnKilled: s.handleKilledThread, OnExited: s.reapProcess,
+		OnThreadStart: s.handleThreadStart,
 	})
 	s.network = m.networks.NewNetwork(allowlist, s.session.Serve)
 	s.network.LimitBuffers(network.BufferLimit{Bytes: int64(memoryMB) << 20, OnExceeded: s.handleExceededBuffers})

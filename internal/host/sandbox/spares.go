@@ -177,6 +177,9 @@ func (p *sparePool) fillUntilFailure() error {
 	}
 	defer l.Close()
 	go seccomp.Serve(listener, p.manager.handleNotification)
+	if err := p.manager.cgroups.AddLauncher(l.GetProcessID()); err != nil {
+		return err
+	}
 	for {
 		select {
 		case <-p.requests:

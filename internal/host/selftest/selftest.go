@@ -40,6 +40,8 @@ type Config struct {
 	DrawVersion func(ctx context.Context, excluded *wire.Version) *wire.Version
 	// CheckStores returns an error if the host reaches no store.
 	CheckStores func(context.Context) error
+	// EvictIdle follows each failed test. Idle sandboxes may hold what a restore lacks, and a faulty host gets no work that would evict them.
+	EvictIdle func()
 	// OnChange is called when the host becomes faulty or healthy.
 	OnChange func()
 	Logger   *slog.Logger
@@ -113,6 +115,9 @@ func (t *Tester) runTest(ctx context.Context) (hasPassed bool) {
 	fault := t.restoreAny(ctx, t.lastFailed.Load())
 	if ctx.Err() == nil {
 		t.setFault(fault)
+		if fault != nil {
+			t.config.EvictIdle()
+		}
 	}
 	return fault == nil
 }

@@ -43,6 +43,7 @@ func TestOnlyAHostThatRestoresNothingIsFaulty(t *testing.T) {
 						return ctx.Err()
 					},
 					DrawVersion: func(context.Context, *wire.Version) *wire.Version { return drawn },
+					EvictIdle:   func() {},
 					CheckStores: func(context.Context) error { return test.storesErr },
 					OnChange:    func() { changeCount.Add(1) },
 					Logger:      slog.New(slog.DiscardHandler),
@@ -60,4 +61,27 @@ func TestOnlyAHostThatRestoresNothingIsFaulty(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHostRecoversWhenItsIdleSandboxesHoldWhatARestoreNeeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isEvicted atomic.Bool
+		tester := New(Config{
+			Restore: func(context.Context, *wire.Version) error {
+				if isEvicted.Load() {
+					return nil
+				}
+				return errors.New("too many open files")
+			},
+			DrawVersion: func(context.Context, *wire.Version) *wire.Version { return nil },
+			CheckStores: func(context.Context) error { return nil },
+			EvictIdle:   func() { isEvicted.Store(true) },
+			OnChange:    func() {},
+			Logger:      slog.New(slog.DiscardHandler),
+		})
+		go tester.Run(t.Context())
+		require.Error(t, tester.Test(t.Context(), &wire.Version{}))
+		time.Sleep(2 * retestInterval)
+		require.NoError(t, tester.GetFault())
+	})
 }

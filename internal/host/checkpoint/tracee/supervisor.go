@@ -35,6 +35,8 @@ type Observer struct {
 	// OnKilled reports a thread that SIGKILL has ended, before its parent can see that. The thread is
 	// still in /proc. It is never the leader of the supervised process.
 	OnKilled func(tid int)
+	// OnThreadStart, if set, reports a new thread or subprocess, before that runs.
+	OnThreadStart func()
 	// OnExited must reap the supervised process.
 	OnExited func()
 }
@@ -124,6 +126,7 @@ type FreezeReason int
 const (
 	Idle FreezeReason = 1 << iota
 	Suspended
+	ShortOfProcessIDs
 )
 
 // SetFrozen adds or removes a reason to stop every thread, and does not wait.

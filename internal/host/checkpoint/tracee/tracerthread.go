@@ -131,6 +131,9 @@ func (t *tracerThread) findSupervisor(tid int) *Supervisor {
 	if owner == nil {
 		if owner = t.byUserID[ReadUserID(tid)]; owner != nil {
 			owner.addThread(tid)
+			if owner.observer.OnThreadStart != nil {
+				owner.observer.OnThreadStart()
+			}
 		}
 	}
 	return owner

@@ -58,6 +58,9 @@ func Start(shared *Shared) (*Launcher, *os.File, error) {
 	return launcher, listener, nil
 }
 
+// GetProcessID returns the launcher's ID.
+func (l *Launcher) GetProcessID() int { return l.command.Process.Pid }
+
 // Close ends the launcher, and none of its sandboxes.
 func (l *Launcher) Close() {
 	l.control.Close()
