@@ -302,9 +302,9 @@ func (o *reportOutput) write(recordings ...report.Recording) error {
 		return err
 	}
 	if isJSONOutput {
-		err = merged.WriteJSON(os.Stdout)
+		err = merged.WriteJSON(getDataOutput())
 	} else {
-		err = merged.WriteText(os.Stdout, o.hasBreakdown)
+		err = merged.WriteText(getDataOutput(), o.hasBreakdown)
 	}
 	return errors.Join(err, writeFileIfNamed(o.jsonPath, merged.WriteJSON), writeFileIfNamed(o.plotPath, merged.WriteSVG), merged.GetViolation(o.ignoreTiming))
 }

@@ -86,7 +86,7 @@ func (r *checkoutRun) execute(ctx context.Context) error {
 	if isJSONOutput {
 		writeReport = report.WriteJSON
 	}
-	return errors.Join(writeReport(os.Stdout), writeFileIfNamed(r.reportPath, report.WriteJSON), report.GetViolation())
+	return errors.Join(writeReport(getDataOutput()), writeFileIfNamed(r.reportPath, report.WriteJSON), report.GetViolation())
 }
 
 func (r *checkoutRun) measureCluster(ctx context.Context) (_ *checkout.Result, err error) {

@@ -3,9 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
-	"unicode"
 
 	"github.com/burst-runtime/burst/api"
 )
@@ -45,14 +43,6 @@ func printSection(w io.Writer, heading, text string) {
 	}
 	fmt.Fprintf(w, "\n%s:\n", heading)
 	for line := range strings.Lines(text) {
-		var escaped strings.Builder
-		for _, character := range strings.ReplaceAll(strings.TrimRight(line, "\r\n"), "\t", "  ") {
-			if unicode.IsControl(character) {
-				escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
-			} else {
-				escaped.WriteRune(character)
-			}
-		}
-		fmt.Fprintf(w, "  %s\n", &escaped)
+		fmt.Fprintf(w, "  %s\n", escapeControls(strings.ReplaceAll(strings.TrimRight(line, "\r\n"), "\t", "  ")))
 	}
 }

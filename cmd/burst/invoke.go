@@ -111,7 +111,7 @@ func newPayloadCommand(name, short string, read func(*client.Client, context.Con
 			if isJSONOutput {
 				return printJSON(map[string]any{name: embed(payload)})
 			}
-			_, err = os.Stdout.Write(payload)
+			_, err = getDataOutput().Write(payload)
 			return err
 		}),
 	}
@@ -135,7 +135,7 @@ func printInvocation(invocation *client.Invocation) (err error) {
 	case isJSONOutput:
 		err = printJSON(describeInvocation(invocation))
 	case invocation.Completed:
-		_, err = io.WriteString(os.Stdout, strings.TrimSuffix(string(invocation.Body), "\n")+"\n")
+		_, err = io.WriteString(getDataOutput(), strings.TrimSuffix(string(invocation.Body), "\n")+"\n")
 	default:
 		printNotice("Invocation %s is accepted and has not finished.", invocation.ID)
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -35,21 +34,15 @@ func newLogsCommand() *cobra.Command {
 
 func followLogs(ctx context.Context, c *client.Client, arguments []string) error {
 	err := c.FollowLogs(ctx, arguments[0], func(line api.LogLine) (err error) {
-		// A caller's text in a log must not control the terminal.
-		text := strings.Map(func(character rune) rune {
-			if unicode.IsControl(character) && character != '\t' {
-				return unicode.ReplacementChar
-			}
-			return character
-		}, strings.TrimSuffix(line.Text, "\r"))
+		text := strings.TrimSuffix(line.Text, "\r")
 		switch {
 		case len(arguments) > 1 && line.ID != "" && line.ID != arguments[1]:
 		case isJSONOutput:
-			err = json.NewEncoder(os.Stdout).Encode(line)
+			err = json.NewEncoder(getDataOutput()).Encode(line)
 		case line.IsNotice:
 			printNotice("%s", strings.TrimPrefix(strings.TrimSpace(line.Host+" "+line.ID)+": "+text, ": "))
 		default:
-			_, err = fmt.Printf("%s %s %s\n", line.Time.Local().Format("15:04:05.000"), line.ID, text)
+			_, err = fmt.Fprintf(escapingWriter{os.Stdout}, "%s %s %s\n", line.Time.Local().Format("15:04:05.000"), line.ID, text)
 		}
 		return err
 	})

@@ -16,7 +16,7 @@ import (
 var isJSONOutput bool
 
 func printJSON(document any) error {
-	encoder := json.NewEncoder(os.Stdout)
+	encoder := json.NewEncoder(getDataOutput())
 	encoder.SetIndent("", "  ")
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(document)
@@ -27,14 +27,14 @@ func printOutput(document any, writeText func(io.Writer)) error {
 	if isJSONOutput {
 		return printJSON(document)
 	}
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	table := tabwriter.NewWriter(escapingWriter{os.Stdout}, 0, 0, 2, ' ', 0)
 	writeText(table)
 	return table.Flush()
 }
 
 // printNotice tells a person what happened, without touching the command's data.
 func printNotice(format string, arguments ...any) {
-	fmt.Fprintf(os.Stderr, format+"\n", arguments...)
+	fmt.Fprintf(escapingWriter{os.Stderr}, format+"\n", arguments...)
 }
 
 // newByteProgressBar returns a bar of unknown length that shows only on a terminal.

@@ -107,7 +107,7 @@ func (r *verifyRun) execute(ctx context.Context) (err error) {
 	if isJSONOutput {
 		err = printJSON(summary)
 	} else {
-		err = summary.WriteText(os.Stdout)
+		err = summary.WriteText(getDataOutput())
 	}
 	if rules := summary.ListViolatedRules(r.ignoreTiming); len(rules) > 0 {
 		err = errors.Join(err, fmt.Errorf("violated rules: %q", rules))
