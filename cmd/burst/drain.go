@@ -126,8 +126,9 @@ func listBlockingProblems(status api.Status, name string) (problems []string) {
 	if status.IsMembershipUnknown {
 		return []string{api.MembershipUnknownProblem}
 	}
-	index := slices.IndexFunc(status.Nodes, func(node api.Node) bool { return node.Name == name })
-	if index >= 0 && hasNeverBeenStore(status, status.Nodes[index]) && !awaitsHostSession(status, status.Nodes[index]) {
+	nodes := slices.Concat(status.Nodes, status.AbsentNodes)
+	index := slices.IndexFunc(nodes, func(node api.Node) bool { return node.Name == name })
+	if index >= 0 && hasNeverBeenStore(status, nodes[index]) && !awaitsHostSession(status, nodes[index]) {
 		return nil
 	}
 	for _, condition := range status.Conditions {
@@ -138,10 +139,10 @@ func listBlockingProblems(status api.Status, name string) (problems []string) {
 	return problems
 }
 
-// hasNeverBeenStore is false if no store has answered. Roles cannot decide it, because a store loses its role before its chunks are copied.
+// hasNeverBeenStore is false if no store has answered. Roles alone cannot decide it, because a store loses its role before its chunks are copied.
 func hasNeverBeenStore(status api.Status, node api.Node) bool {
 	isInStoreDirectory := func(node api.Node) bool { return node.IsInStoreDirectory }
-	return !isInStoreDirectory(node) && slices.ContainsFunc(status.Nodes, isInStoreDirectory)
+	return !isInStoreDirectory(node) && !slices.Contains(node.Roles, api.RoleStore) && slices.ContainsFunc(status.Nodes, isInStoreDirectory)
 }
 
 // awaitsHostSession reports whether node is a host whose counts are unknown, or a scheduler whose hosts may not have moved yet.

@@ -39,6 +39,12 @@ func TestDrainReturnsExactlyWhenTheNodeCanBeStopped(t *testing.T) {
 	makeDegradedStatus := func(nodes ...api.Node) api.Status {
 		return api.Status{Nodes: append(nodes, liveStore, downStore), Conditions: conditions}
 	}
+	makeAbsentStatus := func(node api.Node) api.Status {
+		status := makeDegradedStatus()
+		node.Name, node.Down, node.Draining = "node", true, true
+		status.AbsentNodes = []api.Node{node}
+		return status
+	}
 	idleGateway, idleScheduler := api.Node{Name: "node", Roles: gateway, Draining: true}, api.Node{Name: "node", Roles: scheduler, Draining: true}
 	formerStore := api.Node{Name: "node", Roles: host, Draining: true, HasSession: true, IsInStoreDirectory: true}
 	for name, test := range map[string]struct {
@@ -48,6 +54,10 @@ func TestDrainReturnsExactlyWhenTheNodeCanBeStopped(t *testing.T) {
 		"unknown membership":     {api.Status{Nodes: []api.Node{liveStore}, IsMembershipUnknown: true}, false},
 		"absent node":            {api.Status{Nodes: []api.Node{liveStore}}, true},
 		"absent node, degraded":  {makeDegradedStatus(), false},
+		"stopped gateway":        {makeAbsentStatus(api.Node{Roles: gateway}), true},
+		"stopped host":           {makeAbsentStatus(api.Node{Roles: host}), true},
+		"stopped store":          {makeAbsentStatus(api.Node{Roles: store}), false},
+		"stopped former store":   {makeAbsentStatus(api.Node{Roles: host, IsInStoreDirectory: true}), false},
 		"idle gateway":           {makeDegradedStatus(idleGateway), true},
 		"busy gateway":           {makeDegradedStatus(api.Node{Name: "node", Roles: gateway, Draining: true, RemainingWork: "it serves 1 requests"}), false},
 		"outdated membership":    {makeDegradedStatus(api.Node{Name: "node", Roles: gateway}), false},

@@ -25,7 +25,7 @@ func newPromoteCommand() *cobra.Command {
 			writeVersion := func(w io.Writer, version api.Version) {
 				fmt.Fprintf(w, "Version %s gets %v%% of the invocations of %s\n", version.Version, percent, version.Function)
 			}
-			return runVersionChange(ctx, c, arguments[0], writeVersion, func() (api.Version, error) { return c.Promote(ctx, arguments[0], arguments[1], percent) })
+			return runTrafficChange(ctx, c, arguments[0], percent, writeVersion, func() (api.Version, error) { return c.Promote(ctx, arguments[0], arguments[1], percent) })
 		}),
 	}
 	command.Flags().Float64Var(&percent, "percent", 100, "share of the invocations without a qualifier; 0 ends the canary")

@@ -45,10 +45,12 @@ type statusCollector struct {
 	replicationViews []*wire.StoreClusterStatus
 	rosters          []*wire.RosterReport
 	unfinishedCounts map[string]uint64
-	queues           map[string]api.QueueLoad
-	usableSlotCount  uint32
-	readiness        map[string]*wire.HostReadiness
-	storeWarnings    []string
+	// storeNames are those of the store directory, in any state.
+	storeNames      []string
+	queues          map[string]api.QueueLoad
+	usableSlotCount uint32
+	readiness       map[string]*wire.HostReadiness
+	storeWarnings   []string
 	// deadStores holds the stores that others have replaced, and that no operator has removed.
 	deadStores []*wire.StoreEntry
 	// activityReports has an entry for each store that answered, by name.
@@ -223,6 +225,7 @@ func (s *statusCollector) addReplication() {
 	// This replaces the answer of any empty store, which is about to join the store of view.
 	s.storeWarnings, s.observation.Losses = view.Warnings, view.Losses
 	for _, store := range view.Stores {
+		s.storeNames = append(s.storeNames, store.Entry.GetName())
 		if store.Entry.State == wire.StoreState_STORE_STATE_DEAD {
 			s.deadStores = append(s.deadStores, store.Entry)
 		}
@@ -258,7 +261,7 @@ func (s *statusCollector) selectRoster() (newest *wire.RosterReport) {
 
 func (s *statusCollector) addAbsentNodes() {
 	for _, absent := range s.selectRoster().GetAbsentNodes() {
-		node := api.Node{Name: absent.Name, Roles: []string{}, Down: true}
+		node := api.Node{Name: absent.Name, Roles: []string{}, Down: true, IsInStoreDirectory: slices.Contains(s.storeNames, absent.Name)}
 		for _, member := range absent.LastMembers {
 			describeMember(&node, member)
 		}
