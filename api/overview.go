@@ -38,6 +38,8 @@ type Totals struct {
 	Unconfirmed uint64 `json:"unconfirmed"`
 	Reruns      uint64 `json:"reruns"`
 	OriginBytes uint64 `json:"origin_bytes"`
+	// Dequeued counts the invocations that have left a queue to run. StartCounts omits them.
+	Dequeued uint64 `json:"dequeued"`
 	// StartCounts is a cumulative histogram of start latency.
 	StartCounts []uint64 `json:"start_counts"`
 }
@@ -71,6 +73,9 @@ type FunctionDetail struct {
 	// Versions are those that get traffic, are staged, have an alias or had a result.
 	Versions  []Version `json:"versions"`
 	HostCount int       `json:"host_count"`
+	// UnattributedRefusalCount counts the requests that gateways have refused or left unconfirmed beyond the stores' refusals.
+	// They may be those of any function.
+	UnattributedRefusalCount uint64 `json:"unattributed_refusal_count,omitempty"`
 	// Capacity is nil unless the schedulers have reported every host.
 	Capacity *FunctionCapacity `json:"capacity,omitempty"`
 }

@@ -28,11 +28,14 @@ func (s *sampler) describeDetail(loads []api.FunctionLoad) *api.FunctionDetail {
 		return nil
 	}
 	current, detail := s.versions[0], &api.FunctionDetail{HostCount: len(s.Members.View().Hosts())}
+	refusedCount := s.observation.RefusedCount
 	for _, load := range loads {
+		refusedCount -= min(refusedCount, load.RefusalCount)
 		if load.Function == current.Function {
 			detail.FunctionLoad = load
 		}
 	}
+	detail.UnattributedRefusalCount = refusedCount + s.observation.UnconfirmedCount
 	for _, version := range s.versions {
 		counts := cmp.Or(s.observation.Functions[current.Function], &activity.Summary{}).Versions[version.Version]
 		version.Activity = &api.VersionActivity{SuccessCount: counts.GetSuccessCount(), FailureCount: counts.GetFailureCount()}
@@ -47,7 +50,7 @@ func (s *sampler) describeDetail(loads []api.FunctionLoad) *api.FunctionDetail {
 	for _, host := range s.hosts {
 		capacity.PrewarmedCount += host.PrewarmedCount
 	}
-	readiness := assessReadiness(s.getSampledVersion(), 1, s.readiness)
+	readiness := assessReadiness(s.getSampledVersion(), 1, s.readiness, admissionState{isPaused: current.IsPaused, runCount: detail.UnfinishedCount})
 	capacity.ReadySandboxCount, capacity.ReadyHostCount = min(readiness.Sandboxes, uint64(capacity.UsableSlotCount)), int(readiness.Hosts)
 	detail.Capacity = capacity
 	return detail

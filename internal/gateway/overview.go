@@ -35,6 +35,7 @@ const (
 
 	metricStartLatency = "burst_ledger_start_latency_seconds"
 	metricReruns       = "burst_ledger_reruns_total"
+	metricDequeued     = "burst_ledger_dequeued_total"
 	metricOriginBytes  = "burst_origin_read_bytes_total"
 )
 
@@ -111,7 +112,7 @@ func (s *sampler) startSamples(ctx context.Context) {
 }
 
 func (s *sampler) sampleNode(ctx context.Context, name, address string) {
-	request := &wire.MetricsRequest{Names: []string{invoker.MetricDecisions, metricStartLatency, metricReruns, metricOriginBytes}}
+	request := &wire.MetricsRequest{Names: []string{invoker.MetricDecisions, metricStartLatency, metricReruns, metricDequeued, metricOriginBytes}}
 	response, err := wire.NewNodeClient(s.Endpoint.Conn(address, transport.ClassControl)).GetMetrics(ctx, request)
 	if err != nil {
 		return
@@ -124,6 +125,8 @@ func (s *sampler) sampleNode(ctx context.Context, name, address string) {
 		switch total := uint64(sample.Total); sample.Name {
 		case metricReruns:
 			totals.Reruns += total
+		case metricDequeued:
+			totals.Dequeued = total
 		case metricOriginBytes:
 			totals.OriginBytes = total
 		case metricStartLatency:

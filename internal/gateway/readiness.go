@@ -25,10 +25,12 @@ func (g *Gateway) getReadiness(_ http.ResponseWriter, r *http.Request) (any, err
 	if err != nil || concurrency == 0 {
 		return nil, problem.New(http.StatusBadRequest, "concurrency is %.40q, but must be an integer from 1 to 4294967295", text)
 	}
-	version, err := callOnVersion(r, "", g.catalog.GetVersion)
+	list, err := g.catalog.ListVersions(r.Context(), &wire.VersionKey{Function: r.PathValue("function")})
 	if err != nil {
 		return nil, err
 	}
+	version := list.Versions[0]
+	admission := admissionState{isPaused: list.Routings[version.Function].GetIsPaused()}
 	ctx, cancel := context.WithTimeout(r.Context(), inspectTimeout)
 	defer cancel()
 	schedulers := g.Members.View().Schedulers()
@@ -43,11 +45,12 @@ func (g *Gateway) getReadiness(_ http.ResponseWriter, r *http.Request) (any, err
 	// Two schedulers can be active for one cell during a failover.
 	hosts := map[string]*wire.HostReadiness{}
 	for _, answer := range answers {
+		admission.runCount += uint64(answer.GetBusyCount())
 		for _, host := range answer.GetHosts() {
 			hosts[host.Name] = host
 		}
 	}
-	readiness := assessReadiness(version, concurrency, hosts)
+	readiness := assessReadiness(version, concurrency, hosts, admission)
 	for index, err := range errs {
 		if err != nil && !readiness.Ready {
 			readiness.Missing = append(readiness.Missing, fmt.Sprintf("scheduler %s did not describe its hosts: %v", schedulers[index].Name, err))
@@ -56,14 +59,21 @@ func (g *Gateway) getReadiness(_ http.ResponseWriter, r *http.Request) (any, err
 	return readiness, nil
 }
 
-func assessReadiness(version *wire.Version, concurrency uint64, hosts map[string]*wire.HostReadiness) api.Readiness {
+// admissionState is what a shard checks before it asks for a slot.
+type admissionState struct {
+	isPaused bool
+	// runCount counts against the function's max concurrency.
+	runCount uint64
+}
+
+func assessReadiness(version *wire.Version, concurrency uint64, hosts map[string]*wire.HostReadiness, admission admissionState) api.Readiness {
 	readiness := api.Readiness{Version: hex.EncodeToString(version.Manifest), Missing: []string{}}
 	var lackingNames []string
 	var lackingSandboxCount uint64
 	for _, name := range slices.SortedFunc(maps.Keys(hosts), compareNames) {
 		if host := hosts[name]; host.StoredPermille == 1000 {
 			readiness.Sandboxes, readiness.Hosts = readiness.Sandboxes+uint64(host.SandboxCount), readiness.Hosts+1
-		} else {
+		} else if host.SandboxCount > 0 {
 			lackingNames, lackingSandboxCount = append(lackingNames, name), lackingSandboxCount+uint64(host.SandboxCount)
 		}
 	}
@@ -71,7 +81,7 @@ func assessReadiness(version *wire.Version, concurrency uint64, hosts map[string
 		readiness.Missing = append(readiness.Missing, fmt.Sprintf(format, arguments...))
 	}
 	if total := readiness.Sandboxes + lackingSandboxCount; total < concurrency {
-		addMissing("the hosts have free slots and memory for %d sandboxes", total)
+		addMissing("the hosts have free slots and memory for %d sandboxes, after what is kept for callees and other functions", total)
 	}
 	if readiness.Sandboxes < concurrency && len(lackingNames) > 0 {
 		names := strings.Join(lackingNames[:min(len(lackingNames), namedHostCount)], ", ")
@@ -85,9 +95,16 @@ func assessReadiness(version *wire.Version, concurrency uint64, hosts map[string
 		addMissing("the version is not stored on %s, with room for %d sandboxes; %s", names, lackingSandboxCount, cause)
 	}
 	if limit := uint64(version.GetConfig().GetMaxConcurrency()); limit > 0 {
-		if readiness.Sandboxes = min(readiness.Sandboxes, limit); limit < concurrency {
+		remainingCount := limit - min(limit, admission.runCount)
+		if readiness.Sandboxes = min(readiness.Sandboxes, remainingCount); limit < concurrency {
 			addMissing("the function's --max-concurrency is %d", limit)
+		} else if remainingCount < concurrency {
+			addMissing("the function's --max-concurrency is %d, and %d runs are in progress", limit, admission.runCount)
 		}
+	}
+	if admission.isPaused {
+		readiness.Sandboxes = 0
+		addMissing("the function is paused; run `burst resume %s`", version.Function)
 	}
 	readiness.Ready = readiness.Sandboxes >= concurrency
 	return readiness

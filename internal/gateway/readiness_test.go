@@ -19,10 +19,13 @@ func TestReadinessCountsWholeCopiesAndAlwaysNamesACause(t *testing.T) {
 			expectedCount += uint64(sandboxCount * (permille / 1000))
 		}
 		limit, concurrency := rapid.Uint32Range(0, 40).Draw(t, "limit"), rapid.Uint64Range(1, 40).Draw(t, "concurrency")
-		if limit > 0 {
-			expectedCount = min(expectedCount, uint64(limit))
+		admission := admissionState{isPaused: rapid.Bool().Draw(t, "isPaused"), runCount: rapid.Uint64Range(0, 50).Draw(t, "runCount")}
+		if admission.isPaused {
+			expectedCount = 0
+		} else if limit > 0 {
+			expectedCount = min(expectedCount, uint64(max(0, int(limit)-int(admission.runCount))))
 		}
-		readiness := assessReadiness(&wire.Version{Config: &wire.FunctionConfig{MaxConcurrency: limit}}, concurrency, hosts)
+		readiness := assessReadiness(&wire.Version{Config: &wire.FunctionConfig{MaxConcurrency: limit}}, concurrency, hosts, admission)
 		require.Equal(t, expectedCount, readiness.Sandboxes)
 		require.Equal(t, expectedCount >= concurrency, readiness.Ready)
 		require.Equal(t, readiness.Ready, len(readiness.Missing) == 0)

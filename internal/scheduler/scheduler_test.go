@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/scheduling/policy"
@@ -147,4 +148,19 @@ func TestBurstTakesPooledCreditsAndReturnsTheRest(t *testing.T) {
 		require.True(t, c.release((<-responses).Credit))
 	}
 	c.waitForBusyCount(runningCount)
+}
+
+func TestPrewarmOfACappedFunctionWaitsForTheExitOfUsedSandboxes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterSize{schedulerCount: 1, cellCount: 1, hostsPerCell: 1, slotsPerHost: 8})
+	version, host := proto.CloneOf(testVersion), c.hosts["host-0"]
+	version.Config = &wire.FunctionConfig{MaxConcurrency: 1}
+	slot := host.slots.Claim(1, version)
+	_, _, err := slot.WaitRestored(t.Context())
+	require.NoError(t, err)
+	slot.Free(true)
+	c.waitForFleet(func(hosts []*wire.HostStatus) bool { return hosts[0].IdleCount == 1 })
+	response, err := c.getClient(c.getActiveScheduler()).Prewarm(t.Context(), &wire.PrewarmCellRequest{Cell: "cell-0", Version: version, SandboxCount: 1})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, response.SandboxCount)
 }

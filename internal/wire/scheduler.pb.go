@@ -1575,8 +1575,8 @@ func (x *ReadinessRequest) GetVersion() *Version {
 type Readiness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hosts []*HostReadiness       `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	// One for each cell for which the scheduler is active.
-	Cells         []*CellReadiness `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
+	// The runs of the function, over all of its versions, in the cells for which the scheduler is active.
+	BusyCount     uint32 `protobuf:"varint,2,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1618,70 +1618,7 @@ func (x *Readiness) GetHosts() []*HostReadiness {
 	return nil
 }
 
-func (x *Readiness) GetCells() []*CellReadiness {
-	if x != nil {
-		return x.Cells
-	}
-	return nil
-}
-
-type CellReadiness struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The hosts of the cell, by name.
-	HostNames []string `protobuf:"bytes,1,rep,name=host_names,json=hostNames,proto3" json:"host_names,omitempty"`
-	// Further arrivals that the function's share admits on those hosts, which may be fewer than they have room for.
-	AdmittedCount uint32 `protobuf:"varint,2,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
-	// The function's runs in progress.
-	BusyCount     uint32 `protobuf:"varint,3,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CellReadiness) Reset() {
-	*x = CellReadiness{}
-	mi := &file_scheduler_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CellReadiness) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CellReadiness) ProtoMessage() {}
-
-func (x *CellReadiness) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CellReadiness.ProtoReflect.Descriptor instead.
-func (*CellReadiness) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *CellReadiness) GetHostNames() []string {
-	if x != nil {
-		return x.HostNames
-	}
-	return nil
-}
-
-func (x *CellReadiness) GetAdmittedCount() uint32 {
-	if x != nil {
-		return x.AdmittedCount
-	}
-	return 0
-}
-
-func (x *CellReadiness) GetBusyCount() uint32 {
+func (x *Readiness) GetBusyCount() uint32 {
 	if x != nil {
 		return x.BusyCount
 	}
@@ -1691,7 +1628,7 @@ func (x *CellReadiness) GetBusyCount() uint32 {
 type HostReadiness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Further runs for which the host has slots and memory.
+	// Further arrivals for which the host has slots and memory, and which the function's share admits.
 	SandboxCount uint32 `protobuf:"varint,2,opt,name=sandbox_count,json=sandboxCount,proto3" json:"sandbox_count,omitempty"`
 	// As in VersionReport.
 	StoredPermille uint32 `protobuf:"varint,3,opt,name=stored_permille,json=storedPermille,proto3" json:"stored_permille,omitempty"`
@@ -1701,7 +1638,7 @@ type HostReadiness struct {
 
 func (x *HostReadiness) Reset() {
 	*x = HostReadiness{}
-	mi := &file_scheduler_proto_msgTypes[20]
+	mi := &file_scheduler_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1650,7 @@ func (x *HostReadiness) String() string {
 func (*HostReadiness) ProtoMessage() {}
 
 func (x *HostReadiness) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[20]
+	mi := &file_scheduler_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1663,7 @@ func (x *HostReadiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostReadiness.ProtoReflect.Descriptor instead.
 func (*HostReadiness) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{20}
+	return file_scheduler_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HostReadiness) GetName() string {
@@ -1760,7 +1697,7 @@ type FleetStatusRequest struct {
 
 func (x *FleetStatusRequest) Reset() {
 	*x = FleetStatusRequest{}
-	mi := &file_scheduler_proto_msgTypes[21]
+	mi := &file_scheduler_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1709,7 @@ func (x *FleetStatusRequest) String() string {
 func (*FleetStatusRequest) ProtoMessage() {}
 
 func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[21]
+	mi := &file_scheduler_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1722,7 @@ func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatusRequest.ProtoReflect.Descriptor instead.
 func (*FleetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{21}
+	return file_scheduler_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FleetStatusRequest) GetVersion() *Version {
@@ -1828,7 +1765,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_scheduler_proto_msgTypes[22]
+	mi := &file_scheduler_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1777,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[22]
+	mi := &file_scheduler_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1790,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{22}
+	return file_scheduler_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HostStatus) GetName() string {
@@ -1988,7 +1925,7 @@ type FleetStatus struct {
 
 func (x *FleetStatus) Reset() {
 	*x = FleetStatus{}
-	mi := &file_scheduler_proto_msgTypes[23]
+	mi := &file_scheduler_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +1937,7 @@ func (x *FleetStatus) String() string {
 func (*FleetStatus) ProtoMessage() {}
 
 func (x *FleetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[23]
+	mi := &file_scheduler_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +1950,7 @@ func (x *FleetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatus.ProtoReflect.Descriptor instead.
 func (*FleetStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{23}
+	return file_scheduler_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FleetStatus) GetHosts() []*HostStatus {
@@ -2168,16 +2105,11 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0ePreseedRequest\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\"?\n" +
 	"\x10ReadinessRequest\x12+\n" +
-	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\"i\n" +
+	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\"Y\n" +
 	"\tReadiness\x12-\n" +
-	"\x05hosts\x18\x01 \x03(\v2\x17.burst.v1.HostReadinessR\x05hosts\x12-\n" +
-	"\x05cells\x18\x02 \x03(\v2\x17.burst.v1.CellReadinessR\x05cells\"t\n" +
-	"\rCellReadiness\x12\x1d\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x17.burst.v1.HostReadinessR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"host_names\x18\x01 \x03(\tR\thostNames\x12%\n" +
-	"\x0eadmitted_count\x18\x02 \x01(\rR\radmittedCount\x12\x1d\n" +
-	"\n" +
-	"busy_count\x18\x03 \x01(\rR\tbusyCount\"q\n" +
+	"busy_count\x18\x02 \x01(\rR\tbusyCount\"q\n" +
 	"\rHostReadiness\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12'\n" +
@@ -2246,7 +2178,7 @@ func file_scheduler_proto_rawDescGZIP() []byte {
 }
 
 var file_scheduler_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_scheduler_proto_goTypes = []any{
 	(Priority)(0),               // 0: burst.v1.Priority
 	(RestoreRole)(0),            // 1: burst.v1.RestoreRole
@@ -2270,70 +2202,68 @@ var file_scheduler_proto_goTypes = []any{
 	(*PreseedRequest)(nil),      // 19: burst.v1.PreseedRequest
 	(*ReadinessRequest)(nil),    // 20: burst.v1.ReadinessRequest
 	(*Readiness)(nil),           // 21: burst.v1.Readiness
-	(*CellReadiness)(nil),       // 22: burst.v1.CellReadiness
-	(*HostReadiness)(nil),       // 23: burst.v1.HostReadiness
-	(*FleetStatusRequest)(nil),  // 24: burst.v1.FleetStatusRequest
-	(*HostStatus)(nil),          // 25: burst.v1.HostStatus
-	(*FleetStatus)(nil),         // 26: burst.v1.FleetStatus
-	nil,                         // 27: burst.v1.CellSummary.WarmthEntry
-	nil,                         // 28: burst.v1.CellSummary.SandboxCountsEntry
-	(*Version)(nil),             // 29: burst.v1.Version
-	(*BacklogPosition)(nil),     // 30: burst.v1.BacklogPosition
-	(*Member)(nil),              // 31: burst.v1.Member
-	(*HostLoad)(nil),            // 32: burst.v1.HostLoad
-	(*VersionReport)(nil),       // 33: burst.v1.VersionReport
-	(*PrefetchResult)(nil),      // 34: burst.v1.PrefetchResult
-	(*PlanEntry)(nil),           // 35: burst.v1.PlanEntry
-	(*Prefetch)(nil),            // 36: burst.v1.Prefetch
-	(*Empty)(nil),               // 37: burst.v1.Empty
+	(*HostReadiness)(nil),       // 22: burst.v1.HostReadiness
+	(*FleetStatusRequest)(nil),  // 23: burst.v1.FleetStatusRequest
+	(*HostStatus)(nil),          // 24: burst.v1.HostStatus
+	(*FleetStatus)(nil),         // 25: burst.v1.FleetStatus
+	nil,                         // 26: burst.v1.CellSummary.WarmthEntry
+	nil,                         // 27: burst.v1.CellSummary.SandboxCountsEntry
+	(*Version)(nil),             // 28: burst.v1.Version
+	(*BacklogPosition)(nil),     // 29: burst.v1.BacklogPosition
+	(*Member)(nil),              // 30: burst.v1.Member
+	(*HostLoad)(nil),            // 31: burst.v1.HostLoad
+	(*VersionReport)(nil),       // 32: burst.v1.VersionReport
+	(*PrefetchResult)(nil),      // 33: burst.v1.PrefetchResult
+	(*PlanEntry)(nil),           // 34: burst.v1.PlanEntry
+	(*Prefetch)(nil),            // 35: burst.v1.Prefetch
+	(*Empty)(nil),               // 36: burst.v1.Empty
 }
 var file_scheduler_proto_depIdxs = []int32{
-	29, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
-	30, // 1: burst.v1.PlaceRequest.backlog_position:type_name -> burst.v1.BacklogPosition
+	28, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
+	29, // 1: burst.v1.PlaceRequest.backlog_position:type_name -> burst.v1.BacklogPosition
 	4,  // 2: burst.v1.PlaceResponse.credit:type_name -> burst.v1.Credit
-	29, // 3: burst.v1.CreditRequest.version:type_name -> burst.v1.Version
+	28, // 3: burst.v1.CreditRequest.version:type_name -> burst.v1.Version
 	0,  // 4: burst.v1.CreditRequest.priority:type_name -> burst.v1.Priority
 	1,  // 5: burst.v1.CreditRequest.restore_role:type_name -> burst.v1.RestoreRole
-	30, // 6: burst.v1.CreditRequest.backlog_position:type_name -> burst.v1.BacklogPosition
+	29, // 6: burst.v1.CreditRequest.backlog_position:type_name -> burst.v1.BacklogPosition
 	4,  // 7: burst.v1.CreditGrant.credits:type_name -> burst.v1.Credit
 	6,  // 8: burst.v1.PlacerMessage.requests:type_name -> burst.v1.CreditRequest
 	8,  // 9: burst.v1.PlacerMessage.returns:type_name -> burst.v1.CreditReturn
 	7,  // 10: burst.v1.PlacerUpdate.grants:type_name -> burst.v1.CreditGrant
 	11, // 11: burst.v1.PlacerUpdate.summaries:type_name -> burst.v1.CellSummary
-	27, // 12: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
-	28, // 13: burst.v1.CellSummary.sandbox_counts:type_name -> burst.v1.CellSummary.SandboxCountsEntry
-	31, // 14: burst.v1.HostReport.member:type_name -> burst.v1.Member
-	32, // 15: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
-	33, // 16: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
-	34, // 17: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
+	26, // 12: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
+	27, // 13: burst.v1.CellSummary.sandbox_counts:type_name -> burst.v1.CellSummary.SandboxCountsEntry
+	30, // 14: burst.v1.HostReport.member:type_name -> burst.v1.Member
+	31, // 15: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
+	32, // 16: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
+	33, // 17: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
 	12, // 18: burst.v1.HostReport.memory_estimates:type_name -> burst.v1.MemoryEstimate
-	29, // 19: burst.v1.Reservation.version:type_name -> burst.v1.Version
+	28, // 19: burst.v1.Reservation.version:type_name -> burst.v1.Version
 	14, // 20: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
-	35, // 21: burst.v1.HostCommands.plan:type_name -> burst.v1.PlanEntry
-	36, // 22: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
+	34, // 21: burst.v1.HostCommands.plan:type_name -> burst.v1.PlanEntry
+	35, // 22: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
 	16, // 23: burst.v1.HostCommands.evictions:type_name -> burst.v1.Eviction
-	29, // 24: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
-	29, // 25: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
-	29, // 26: burst.v1.ReadinessRequest.version:type_name -> burst.v1.Version
-	23, // 27: burst.v1.Readiness.hosts:type_name -> burst.v1.HostReadiness
-	22, // 28: burst.v1.Readiness.cells:type_name -> burst.v1.CellReadiness
-	29, // 29: burst.v1.FleetStatusRequest.version:type_name -> burst.v1.Version
-	25, // 30: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
-	23, // 31: burst.v1.FleetStatus.readiness:type_name -> burst.v1.HostReadiness
-	2,  // 32: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
-	17, // 33: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
-	19, // 34: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
-	24, // 35: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
-	20, // 36: burst.v1.Scheduler.GetReadiness:input_type -> burst.v1.ReadinessRequest
-	18, // 37: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
-	37, // 38: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
-	26, // 39: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
-	21, // 40: burst.v1.Scheduler.GetReadiness:output_type -> burst.v1.Readiness
-	37, // [37:41] is the sub-list for method output_type
-	33, // [33:37] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	28, // 24: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
+	28, // 25: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
+	28, // 26: burst.v1.ReadinessRequest.version:type_name -> burst.v1.Version
+	22, // 27: burst.v1.Readiness.hosts:type_name -> burst.v1.HostReadiness
+	28, // 28: burst.v1.FleetStatusRequest.version:type_name -> burst.v1.Version
+	24, // 29: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
+	22, // 30: burst.v1.FleetStatus.readiness:type_name -> burst.v1.HostReadiness
+	2,  // 31: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
+	17, // 32: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
+	19, // 33: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
+	23, // 34: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
+	20, // 35: burst.v1.Scheduler.GetReadiness:input_type -> burst.v1.ReadinessRequest
+	18, // 36: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
+	36, // 37: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
+	25, // 38: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
+	21, // 39: burst.v1.Scheduler.GetReadiness:output_type -> burst.v1.Readiness
+	36, // [36:40] is the sub-list for method output_type
+	32, // [32:36] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
@@ -2350,7 +2280,7 @@ func file_scheduler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_scheduler_proto_rawDesc), len(file_scheduler_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

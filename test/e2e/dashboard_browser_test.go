@@ -56,8 +56,10 @@ func TestDashboardAgreesWithStatusThroughFailures(t *testing.T) {
 	c.enqueue(t, "payment", "queued", 0)
 	response, _ := c.sendRequest(t, http.MethodPost, "/v1/functions/payment/invocations", nil, "{}")
 	require.Equal(t, http.StatusTooManyRequests, response.StatusCode)
-	p.WaitForText("#detail-values", `^State Paused Usable slots [1-9].* Queue 1, the oldest due .* the function is paused Version \S+ 100% of the traffic, 3 of 3 results failed$`)
+	p.WaitForText("#detail-values", `^State Paused Usable slots [1-9].* Ready to start 0, .* Queue 1, the oldest due .* the function is paused Version \S+ 100% of the traffic, 3 of 3 results failed$`)
 	p.SaveScreenshots("failing-function")
+	require.NoError(t, c.client.SetPaused(t.Context(), "payment", false))
+	p.WaitForText("#latency-note", "the p99 omits the 1 from queues$")
 
 	kill("host-0", "host-1", "host-2")
 	p.WaitForText("#findings", "no host takes work")

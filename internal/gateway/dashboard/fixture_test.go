@@ -63,6 +63,7 @@ func buildOverview(hostCount, sampleIndex uint64) api.Overview {
 type fakeGateway struct {
 	*httptest.Server
 	hostCount uint64
+	mux       *http.ServeMux
 
 	mu          sync.Mutex // guards the fields below
 	sampleCount uint64
@@ -74,6 +75,7 @@ type fakeGateway struct {
 func startGateway(t *testing.T, hostCount uint64) *fakeGateway {
 	t.Parallel()
 	g, mux := &fakeGateway{hostCount: hostCount, edit: func(*api.Overview) {}}, http.NewServeMux()
+	g.mux = mux
 	dashboard.Mount(mux)
 	mux.Handle("GET /v1/overview", auth.Tokens{Admin: []string{testToken}}.Require(auth.Administer, g.getOverview))
 	g.Server = httptest.NewServer(mux)

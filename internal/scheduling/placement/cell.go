@@ -148,6 +148,9 @@ func newCell(planner *Planner, name string) *Cell {
 	}
 }
 
+// IsActive reports whether this planner commands the cell's hosts.
+func (c *Cell) IsActive() bool { return c.isActive }
+
 // setActive starts or stops commanding the hosts. Their plans remain until the next active planner replaces them.
 func (c *Cell) setActive(isActive bool) {
 	if c.isActive == isActive {

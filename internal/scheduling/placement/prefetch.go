@@ -159,8 +159,11 @@ func (c *Cell) Prewarm(request *wire.PrewarmCellRequest, done func(sandboxCount 
 		capRemainder = max(0, int(limit)-int(request.OtherSandboxCount)-c.CountSandboxes(f.name))
 	}
 	for index, h := range targets {
-		prewarmedCount := v.getHolding(h).prewarmedCount
-		if sandboxCount := min(countRoom(h), remaining/(len(targets)-index), prewarmedCount+capRemainder); sandboxCount > 0 {
+		prewarmedCount, share := v.getHolding(h).prewarmedCount, remaining/(len(targets)-index)
+		if capRemainder < remaining { // The other hosts cannot make up for the sandboxes that this one holds.
+			share = max(share, min(prewarmedCount, remaining))
+		}
+		if sandboxCount := min(countRoom(h), share, prewarmedCount+capRemainder); sandboxCount > 0 {
 			capRemainder -= max(0, sandboxCount-prewarmedCount)
 			remaining, hostCount = remaining-sandboxCount, hostCount+1
 			command := &wire.Prefetch{Version: request.Version, SandboxCount: uint32(sandboxCount), HoldMs: request.HoldMs}

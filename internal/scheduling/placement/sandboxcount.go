@@ -61,22 +61,49 @@ func (c *Cell) ListSandboxCounts() map[string]uint32 {
 // EvictIdle tells hosts to end up to count idle sandboxes of function that no placement needs. They count until
 // a report shows that they have exited, and a repeated call meanwhile selects the same ones.
 func (c *Cell) EvictIdle(function string, count int) {
+	c.evictIdle(function, count, func(*Host, *Version) int { return 0 })
+}
+
+// evictIdle is EvictIdle, but leaves each holding countKept idle sandboxes. It returns the number that it has selected.
+func (c *Cell) evictIdle(function string, count int, countKept func(*Host, *Version) int) (selectedCount int) {
 	for _, h := range c.hosts {
 		var versions []*Version
 		for v, held := range h.holdings {
-			if v.function != nil && v.function.name == function && held.getFreeIdleCount() > 0 {
+			if v.function != nil && v.function.name == function && held.getFreeIdleCount() > countKept(h, v) {
 				versions = append(versions, v)
 			}
 		}
 		slices.SortFunc(versions, func(a, b *Version) int { return cmp.Compare(a.key, b.key) })
 		for _, v := range versions {
-			if count <= 0 {
-				return
+			if selectedCount >= count {
+				return selectedCount
 			}
 			held := h.holdings[v]
-			evictedCount := min(count, held.getFreeIdleCount())
-			count -= evictedCount
+			evictedCount := min(count-selectedCount, held.getFreeIdleCount()-countKept(h, v))
+			selectedCount += evictedCount
 			h.Commander.Send(&wire.HostCommands{Evictions: []*wire.Eviction{{VersionKey: v.key, KeptIdleCount: uint32(held.idleCount - evictedCount)}}})
 		}
 	}
+	return selectedCount
+}
+
+// EvictForPrewarm evicts the function's idle sandboxes that keep request from its count within the max concurrency. It
+// reports whether an exit is pending, in which case the caller repeats it after the hosts' next reports.
+func (c *Cell) EvictForPrewarm(request *wire.PrewarmCellRequest) (isPending bool) {
+	limit, name := int(request.Version.GetConfig().GetMaxConcurrency()), request.Version.Function
+	if limit == 0 || request.SandboxCount == 0 {
+		return false
+	}
+	requested := c.GetVersion(request.Version)
+	countHeld := func(h *Host, v *Version) int {
+		return v.getHolding(h).prewarmedCount * countIf(v == requested && h.canHold(request.Version))
+	}
+	missingCount, exitingCount := int(request.SandboxCount+request.OtherSandboxCount)+c.CountSandboxes(name)-limit, 0
+	for _, h := range c.hosts {
+		missingCount -= countHeld(h, requested)
+		for v, held := range h.holdings {
+			exitingCount += held.exitingCount * countIf(v.function == requested.function)
+		}
+	}
+	return missingCount > 0 && c.evictIdle(name, missingCount-exitingCount, countHeld)+exitingCount > 0
 }

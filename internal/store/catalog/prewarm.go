@@ -130,9 +130,7 @@ func (l *leader) prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wi
 		remainingCount = min(remainingCount, limit)
 	}
 
-	var mu sync.Mutex
-	var calls sync.WaitGroup
-	total := &wire.PrewarmResponse{}
+	var cellRequests []*wire.PrewarmCellRequest
 	for _, cell := range view.Cells() {
 		slotCount := countSlots(cell.Hosts)
 		share := remainingCount * slotCount / max(1, remainingSlots)
@@ -140,9 +138,21 @@ func (l *leader) prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wi
 		addedCount := min(share, capRemainder)
 		capRemainder -= addedCount
 		otherCount := limit - min(limit, sandboxCounts[cell.Name]+addedCount)
-		calls.Go(func() {
-			response := l.prewarmCell(ctx, view.SchedulersFor(cell.Name),
+		if slotCount > 0 {
+			cellRequests = append(cellRequests,
 				&wire.PrewarmCellRequest{Cell: cell.Name, Version: version, SandboxCount: uint32(share), HoldMs: holdMs, OtherSandboxCount: uint32(otherCount)})
+		}
+	}
+	if limit > 0 {
+		fitSharesToCap(cellRequests, uint32(limit))
+	}
+
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	total := &wire.PrewarmResponse{}
+	for _, cellRequest := range cellRequests {
+		calls.Go(func() {
+			response := l.prewarmCell(ctx, view.SchedulersFor(cellRequest.Cell), cellRequest)
 			mu.Lock()
 			defer mu.Unlock()
 			total.SandboxCount += response.GetSandboxCount()
@@ -151,6 +161,19 @@ func (l *leader) prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wi
 	}
 	calls.Wait()
 	return total, nil
+}
+
+// fitSharesToCap moves what a cell may not restore within limit to the cells whose sandboxes use the cap, and which can evict those.
+func fitSharesToCap(requests []*wire.PrewarmCellRequest, limit uint32) {
+	var excessCount uint32
+	for _, request := range requests {
+		count := min(request.SandboxCount, limit-request.OtherSandboxCount)
+		request.SandboxCount, excessCount = count, excessCount+request.SandboxCount-count
+	}
+	for _, request := range requests {
+		movedCount := min(excessCount, limit-request.OtherSandboxCount-request.SandboxCount)
+		request.SandboxCount, excessCount = request.SandboxCount+movedCount, excessCount-movedCount
+	}
 }
 
 // countSandboxes returns those of version's function by cell, and what they leave of its max concurrency.

@@ -1,7 +1,7 @@
 // One row for each function. A row belongs to its function for as long as it is shown, and rows keep
 // their order while the user points at them or moves through them, so a click reaches the intended one.
 
-import { absent, createElement, findElement, formatCount, formatEstimate, formatQuantity, formatShare, setText, unknown } from "./format.js";
+import { absent, createElement, findElement, formatCount, formatDuration, formatEstimate, formatQuantity, formatShare, setText, unknown } from "./format.js";
 
 const valueCount = 5;
 const newDeployMs = 5 * 60 * 1000;
@@ -26,7 +26,8 @@ function formatValues(load, { status, is_activity_complete: isActivityComplete }
 }
 
 function formatCaption(load) {
-  const notes = [load.last_error_type, load.refusal_count && `refused: ${load.last_refusal_reason}`, load.queued_count && `${formatCount(load.queued_count)} queued`];
+  const refusal = load.refusal_count && `refused ${formatDuration(load.last_refusal_age_ms ?? 0)} ago: ${load.last_refusal_reason}`;
+  const notes = [load.last_error_type, refusal, load.queued_count && `${formatCount(load.queued_count)} queued`];
   return notes.filter(Boolean).join("; ") || (Date.now() - Date.parse(load.deployed_at) < newDeployMs ? "just deployed" : "");
 }
 

@@ -4,7 +4,7 @@ export const windowSeconds = 60;
 // Samples further apart than this are not compared, because the time of what happened between them is unknown.
 const maxIntervalSeconds = 5;
 
-const counterNames = ["accepted", "refused", "unconfirmed", "reruns", "origin_bytes", "peer_bytes"];
+const counterNames = ["accepted", "refused", "unconfirmed", "reruns", "dequeued", "origin_bytes", "peer_bytes"];
 
 // listExpectedNodes includes the nodes that left without a drain, since one that is cut off still gets requests.
 export const listExpectedNodes = (status) => [...status.nodes, ...(status.absent_nodes ?? []).filter((node) => !node.draining)];

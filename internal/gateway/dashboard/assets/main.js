@@ -21,6 +21,7 @@ const functionTable = new FunctionTable(chooseFunction);
 function chooseFunction(name, listsFailures) {
   chosenFunction = name;
   functionTable.markSelected(name);
+  findElement("detail").scrollIntoView({ block: "nearest" });
   if (listsFailures) {
     functionDetail.listFailures(name);
   }

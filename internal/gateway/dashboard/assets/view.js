@@ -76,9 +76,11 @@ function describeLatency({ status, totals }, recent) {
     return reported.length ? unmeasured : { note: "No store reports" };
   }
   const latencyMs = samples.estimateLatency(recent, 0.99);
+  const startCount = (recent.start_counts.at(-1) ?? 0) + recent.dequeued;
+  const queued = recent.dequeued ? `; the p99 omits the ${formatCount(recent.dequeued)} from queues` : "";
   return {
     value: formatEstimate(latencyMs),
-    note: `${recent.partialRoles.has("store") ? "≥ " : ""}${formatQuantity(recent.start_counts.at(-1) ?? 0, "start")} ${describeWindow(recent)}`,
+    note: `${recent.partialRoles.has("store") ? "≥ " : ""}${formatQuantity(startCount, "start")} ${describeWindow(recent)}${queued}`,
     color: latencyMs > maxStartLatencyMs ? "amber" : "",
   };
 }

@@ -18,6 +18,7 @@ var startLatencyBuckets = []float64{.001, .002, .003, .005, .007, .01, .015, .02
 type Metrics struct {
 	acceptances         prometheus.Counter
 	unplacedAcceptances prometheus.Counter
+	promotions          prometheus.Counter
 	attachments         prometheus.Counter
 	abandonments        prometheus.Counter
 	adoptions           prometheus.Counter
@@ -50,6 +51,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	return &Metrics{
 		acceptances:         newCounter("burst_ledger_accepted_total", "Committed acceptances."),
 		unplacedAcceptances: newCounter("burst_ledger_accepted_unplaced_total", "Acceptances proposed without a slot."),
+		promotions:          newCounter("burst_ledger_dequeued_total", "Invocations that have left a queue to run."),
 		attachments:         newCounter("burst_ledger_attached_total", "Requests answered from an existing invocation."),
 		abandonments:        newCounter("burst_ledger_abandoned_total", "New invocations dropped before placement because their gateway had stopped waiting."),
 		adoptions:           newCounter("burst_ledger_adopted_total", "Unfinished invocations inherited from an earlier leader."),

@@ -306,6 +306,9 @@ func (c *Coordinator) finishPromotion(inv *invocation, record *wire.LedgerRecord
 	case ledger.IsInBacklog(outcome.Record):
 		c.returnToBacklog(inv)
 	default:
+		if outcome.Record != nil {
+			c.metrics.promotions.Inc()
+		}
 		if inv.event = outcome.Event; record.IsAnonymous {
 			c.setAnonymousBytes(inv, int(record.EventBytes))
 		}
