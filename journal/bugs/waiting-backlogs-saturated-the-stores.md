@@ -7,4 +7,4 @@ The scheduler's work for each of those requests was quadratic in the waiting fun
 
 **Fix.** A function that only waits causes no work of its own. [The decision](../waiting-without-polling.md) has the design and the figures.
 
-**Test.** `TestWorkForWaitingBacklogsDoesNotGrowWithTheFunctions`. Before the fix its 200 functions made 609,000 calls for watermarks and 1,067,000 for permits in 10 simulated seconds; it allows 20,000.
+**Test.** `TestWorkForWaitingBacklogsDoesNotGrowWithTheFunctions`. Before the fix its 200 functions made 609,000 calls for watermarks and 1,067,000 for permits in 10 simulated seconds; it allows 10,000.

@@ -4,6 +4,9 @@ package upgrade
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -14,6 +17,7 @@ import (
 	"github.com/burst-runtime/burst/examples"
 	"github.com/burst-runtime/burst/internal/bench/workload"
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
 const (
@@ -78,5 +82,38 @@ func (c *testCluster) checkPausedQueue(t *testing.T, queue *pausedQueue) {
 		}
 		require.True(t, invocation.Completed, "%s has no result", entry.request.ID)
 		entry.expected.checkAnswer(t, entry.request.ID, entry.event, invocation)
+	}
+}
+
+// The shards' leaders may be of both releases after the first two restarts, and only of this one after the third.
+func TestSerialQueueKeepsItsOrderDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	const eventCount = 24
+	cluster, err := localcluster.Up(t.Context(), localcluster.Options{Directory: t.TempDir(), Binary: previousVersion.getBinary(), Hosts: 1})
+	require.NoError(t, err)
+	c, directory := adoptCluster(t, cluster), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "app.py"), []byte("import time\ndef handler(event, context): return time.time_ns()"), 0o644))
+	previousVersion.run(t, c.environment, "deploy", queueFunction, directory, "--runtime", api.RuntimePython, "--handler", "app.handler", "--max-concurrency", "1")
+	stores := c.NodeNames(api.RoleStore)
+	for storeIndex, store := range stores {
+		require.NoError(t, c.Stop(t.Context(), store))
+		require.NoError(t, c.RestartWithBinary(t.Context(), store, current.getBinary()))
+		current.run(t, c.environment, "pause", queueFunction)
+		var requests []client.Request
+		for index := range eventCount {
+			requests = append(requests, client.Request{Function: queueFunction, ID: fmt.Sprint(store, "-", index), Event: []byte("{}"), IsQueued: true})
+			_, err := c.client.Enqueue(newContext(t), requests[index])
+			require.NoError(t, err)
+		}
+		current.run(t, c.environment, "resume", queueFunction)
+		var startTimes []int64
+		for _, request := range requests {
+			startTime, err := strconv.ParseInt(string(c.invoke(t, request).Body), 10, 64)
+			require.NoError(t, err)
+			startTimes = append(startTimes, startTime)
+		}
+		if storeIndex == len(stores)-1 { // A leader of the previous release overtakes a shard that takes a second to answer.
+			require.IsIncreasing(t, startTimes)
+		}
 	}
 }

@@ -101,13 +101,25 @@ func (c *Cell) noteRefusal(answer *wire.CreditGrant, now time.Time) {
 	}
 }
 
-// leavesRoomForArrivals is true for any request but that of a queued event. A function may always use its reservation, and one slot.
+// leavesRoomForArrivals is true for any request but that of a queued event. A function may always use its reservation.
 func (g *grant) leavesRoomForArrivals() bool {
-	if !isQueuedEvent(g.request) || g.function.busyCount < max(1, g.function.reservedCount) {
+	if !isQueuedEvent(g.request) || g.function.busyCount < g.function.reservedCount {
 		return true
 	}
 	free := g.getTotalCapacity()
 	keptCount := (free.slots + queuedEventDivisor - 1) / queuedEventDivisor
-	return g.now.Sub(g.refusedAt) >= QueueTimeout && free.freeSlots-g.shares.unusedSlots > keptCount &&
+	hasRoom := g.now.Sub(g.refusedAt) >= QueueTimeout && free.freeSlots-g.shares.unusedSlots > keptCount &&
 		free.freeBytes-g.bytes >= int64(g.function.busyCount)*g.bytes/(queuedEventDivisor-1)
+	return hasRoom || g.function.busyCount == 0 && g.takeExemption(max(1, keptCount/2))
+}
+
+// takeExemption lets a function without a slot have one although arrivals lack room, so that its events do not expire in a long
+// overload. Only maxCount functions have one at a time, or enough of them would fill the cell.
+func (g *grant) takeExemption(maxCount int) bool {
+	g.exemptFunctions = slices.DeleteFunc(g.exemptFunctions, func(f *function) bool { return f.busyCount != 1 })
+	if len(g.exemptFunctions) >= maxCount {
+		return false
+	}
+	g.exemptFunctions = append(g.exemptFunctions, g.function)
+	return true
 }

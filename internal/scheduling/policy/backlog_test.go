@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -70,6 +71,36 @@ func TestQueuedEventsShareTheSlotsAndLeaveRoomForArrivals(t *testing.T) {
 	w.advanceTime(3 * time.Second)
 	require.InDelta(t, w.countRuns(long), w.countRuns(short), 6)
 	require.Zero(t, arrivals.refusedCount)
+}
+
+func TestEventsOfMoreFunctionsThanSlotsLeaveRoomForArrivals(t *testing.T) {
+	w := newWorld(t, 1, 2, 50)
+	var startedLists []*[]int
+	for index := range 150 {
+		startedLists = append(startedLists, w.startBacklog(newTestVersion(fmt.Sprint(index, "-worker")), wire.BacklogClass_BACKLOG_CLASS_EVENT, 3, time.Second))
+	}
+	w.advanceTime(100 * time.Millisecond)
+	arrivals := w.startLoad(newTestVersion("shop"), 50, 20*time.Millisecond, 3*time.Second)
+	w.advanceTime(10 * time.Second)
+	require.Zero(t, arrivals.refusedCount)
+	for _, started := range startedLists {
+		require.Len(t, *started, 3)
+	}
+}
+
+func TestEventsOfEachFunctionAdvanceBesideAnOverload(t *testing.T) {
+	w := newWorld(t, 1, 2, 25)
+	arrivals := w.startLoad(newTestVersion("shop"), 1000, 200*time.Millisecond, 10*time.Second)
+	w.advanceTime(time.Second)
+	var startedLists []*[]int
+	for index := range 10 {
+		startedLists = append(startedLists, w.startBacklog(newTestVersion(fmt.Sprint(index, "-worker")), wire.BacklogClass_BACKLOG_CLASS_EVENT, 5, 100*time.Millisecond))
+	}
+	w.advanceTime(8 * time.Second)
+	require.Positive(t, arrivals.refusedCount)
+	for _, started := range startedLists {
+		require.Len(t, *started, 5)
+	}
 }
 
 func TestUsableSlotsAreThoseThatArrivalsGet(t *testing.T) {

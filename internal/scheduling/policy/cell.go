@@ -41,6 +41,8 @@ type Cell struct {
 	queued []queuedRequest
 	// backlogs holds the requests for invocations of the backlog, none of them empty.
 	backlogs []*backlogQueue
+	// exemptFunctions includes those whose only slot is from takeExemption.
+	exemptFunctions []*function
 	// refusedAt is when an arrival or a call last lacked a slot or a CPU.
 	refusedAt time.Time
 	shares    shares

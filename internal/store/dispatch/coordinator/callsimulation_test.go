@@ -196,7 +196,9 @@ func (w *world) deployHandlers(handlers map[string]*simHandler) {
 // drainCalls fails unless every accepted invocation completes, and returns the time that they needed.
 func (w *world) drainCalls() time.Duration {
 	startTime := w.now
-	for slices.ContainsFunc(w.shards, func(shard *simShard) bool { return len(shard.committed.ledger.ListRecords()) > 0 }) && w.now-startTime < 5*time.Minute {
+	for slices.ContainsFunc(w.shards, func(shard *simShard) bool {
+		return len(shard.committed.ledger.ListRecords()) > 0 || shard.committed.ledger.CountBacklogBytes() > 0
+	}) && w.now-startTime < 5*time.Minute {
 		w.advanceTime(time.Second)
 	}
 	drainTime := w.now - startTime

@@ -116,7 +116,7 @@ type Coordinator struct {
 	peers   map[uint32]*peerShard
 	endings endingBudget
 	// These bound the work for the backlogs of all functions together.
-	eventStarts, blockPolls, requestSlotPolls, eventSlotPolls, callPermitPolls, eventPermitPolls throttle
+	eventStarts, blockPolls, requestSlotPolls, eventSlotPolls, callPermitPolls, eventPermitPolls, recentPermitPolls throttle
 	// schedules is keyed by function.
 	schedules map[string]*scheduleWalk
 
@@ -174,13 +174,15 @@ func New(config Config) *Coordinator {
 		queues:      map[string]*functionQueue{},
 		resultSizes: map[string]resultSizes{},
 
-		maxQueueLength: maxQueueLength,
-		anonymousBytes: map[string]int{},
-		partitions:     map[ledger.Partition]*partition{},
-		dueOrders:      map[dueOrderKey]*dueOrder{},
-		peers:          map[uint32]*peerShard{},
-		headLength:     headLength,
-		schedules:      map[string]*scheduleWalk{},
+		maxQueueLength:   maxQueueLength,
+		anonymousBytes:   map[string]int{},
+		partitions:       map[ledger.Partition]*partition{},
+		dueOrders:        map[dueOrderKey]*dueOrder{},
+		peers:            map[uint32]*peerShard{},
+		eventSlotPolls:   throttle{maxSpacing: maxEventPollSpacing},
+		eventPermitPolls: throttle{maxSpacing: maxEventPollSpacing},
+		headLength:       headLength,
+		schedules:        map[string]*scheduleWalk{},
 	}
 	c.adoptRecords()
 	for _, function := range config.Ledger.ListBacklogFunctions() {

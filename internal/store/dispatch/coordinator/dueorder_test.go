@@ -166,7 +166,7 @@ func TestWorkForWaitingBacklogsDoesNotGrowWithTheFunctions(t *testing.T) {
 	for name, test := range map[string]struct {
 		maxConcurrency uint32
 		slotCount      int
-	}{"watermarks": {1, 1000}, "permits": {2, 1000}, "slots": {0, 10}} {
+	}{"watermarks": {1, 1000}, "permits": {2, 1000}, "slots": {0, 10}, "permits and slots": {2, 10}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, worldConfig{shardCount: shardCount, hostCount: 1, slotCount: test.slotCount, maxAttempts: 3}, NewMetrics(nil))
@@ -184,13 +184,13 @@ func TestWorkForWaitingBacklogsDoesNotGrowWithTheFunctions(t *testing.T) {
 			w.advanceTime(measuredTime)
 			callCount, stepCount := w.callCount, w.eventCount
 			w.advanceTime(measuredTime)
-			// A request for permits can cause a recall from each holder.
-			maxCallCount := 4 * shardCount * int(measuredTime/pollSpacing)
+			maxCallCount := 2 * shardCount * int(measuredTime/pollSpacing)
+			t.Log(w.callCount - callCount)
 			require.Less(t, w.callCount-callCount, maxCallCount)
 			require.Less(t, w.eventCount-stepCount, 6*maxCallCount)
 
 			// A function whose events are short does not wait for the polls of all the others.
-			if test.maxConcurrency > 0 {
+			if test.slotCount > functionCount {
 				w.runTimes = map[string]time.Duration{testFunction: 50 * time.Millisecond}
 				requests := w.submitEvents(100, smallEvent)
 				w.advanceTime(5 * time.Second)

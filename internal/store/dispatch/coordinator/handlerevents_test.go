@@ -70,6 +70,21 @@ func TestRetriesOfEventsLeaveRoomForTheirSenders(t *testing.T) {
 	catalog.setPaused(false)
 }
 
+func TestRetriesThatFoundNoSlotStartAsFastAsSlotsAllow(t *testing.T) {
+	t.Parallel()
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 100}, 0, time.Millisecond)
+	w.updateFunction(func(config *wire.FunctionConfig) { config.AsyncRetryDelayMs = 10_000 })
+	w.queueShare, w.asyncShare, w.failingFunction = 1, 1, testFunction
+	w.submitEvents(500, smallEvent)
+	w.advanceTime(5 * time.Second)
+	w.asyncShare, w.failingFunction, w.keptSlotCount = 0, "", 100
+	w.advanceTime(10 * time.Second)
+	require.Equal(t, 500, w.countRecords(wire.RecordState_RECORD_STATE_QUEUED))
+	w.keptSlotCount = 0
+	w.advanceTime(time.Second)
+	require.Zero(t, w.countRecords(wire.RecordState_RECORD_STATE_QUEUED))
+}
+
 func TestSenderOfAnEventWaitsAtTwiceTheQuota(t *testing.T) {
 	t.Parallel()
 	const quotaBytes = 3000

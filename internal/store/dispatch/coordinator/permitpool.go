@@ -14,6 +14,8 @@ const (
 	// The first retry is immediate, because a denial may only mean that a permit was in transit.
 	permitRetryStep     = time.Millisecond
 	maxPermitRetryDelay = 8 * time.Millisecond
+	// permitWaitFactor is explained at throttleAcquisition.
+	permitWaitFactor = 3
 	// capVerdictLifetime is how long the owner's last answer explains refusals.
 	capVerdictLifetime = time.Second
 )
@@ -37,10 +39,10 @@ type permitPool struct {
 	isGrantVoid  bool
 	isBackingOff bool
 	retryDelay   time.Duration
-	// isThrottled follows isBackingOff, as throttleAcquisition describes. pollThrottle is the one in which the pool last waited
-	// for a turn, until that turn. deniedSince is the first denial since the last grant, and pollTime that of the pool's own timer.
-	isThrottled           bool
-	pollThrottle          *throttle
+	// isThrottled holds the next request, as throttleAcquisition describes. The pool waits in each throttle of polls at most once.
+	isThrottled bool
+	polls       map[*throttle]struct{}
+	// deniedSince is the first denial since the pool's waiters last advanced, and pollTime is that of its own timer.
 	deniedSince, pollTime time.Time
 	// capReachedAt is the time of the owner's last answer if that has found the cap reached, and otherwise zero.
 	capReachedAt time.Time
@@ -107,7 +109,8 @@ func (c *Coordinator) acquirePermits(queue *functionQueue) {
 		if queue.maxConcurrency == limit && !queue.isGrantVoid {
 			queue.usableCount = max(queue.usableCount, grantedCount)
 		}
-		if grantedCount > usedCount {
+		// An event advances only when it starts, because it returns its permit if it finds no slot.
+		if grantedCount > usedCount && !queue.isNextAnEvent() {
 			queue.retryDelay, queue.deniedSince = 0, time.Time{}
 		}
 		if queue.hasSentRanks = len(ranks) > 0 && grantedCount < neededCount; grantedCount < neededCount {
@@ -118,9 +121,14 @@ func (c *Coordinator) acquirePermits(queue *functionQueue) {
 }
 
 func (c *Coordinator) delayNextAcquisition(queue *functionQueue) {
-	if queue.isBackingOff = true; queue.deniedSince.IsZero() {
+	if queue.deniedSince.IsZero() {
 		queue.deniedSince = c.env.Now()
 	}
+	if queue.isNextAnEvent() {
+		c.throttleAcquisition(queue)
+		return
+	}
+	queue.isBackingOff = true
 	usedCount, isLongWait := queue.usedCount, queue.retryDelay == maxPermitRetryDelay
 	c.env.StartTimer(queue.retryDelay, func() {
 		queue.isBackingOff = false
@@ -134,35 +142,40 @@ func (c *Coordinator) delayNextAcquisition(queue *functionQueue) {
 	queue.retryDelay = min(queue.retryDelay+permitRetryStep, maxPermitRetryDelay)
 }
 
-// throttleAcquisition holds the next request until the pool's turn among the shard's functions, or until its wait has doubled. The
-// first bounds the requests of any number of functions, and the second keeps a function with short runs from waiting for all of them.
+func (queue *functionQueue) isNextAnEvent() bool {
+	return len(queue.waiters) > 0 && queue.waiters[0].rank.Class == classBacklogEvent
+}
+
+// throttleAcquisition holds the next request until the pool's turn among all of the shard's waiting functions. So that a function with
+// short runs need not wait for all of those, it gets a turn in another throttle whenever its wait has grown by permitWaitFactor.
 func (c *Coordinator) throttleAcquisition(queue *functionQueue) {
-	queue.isThrottled = true
-	resume := func() {
-		queue.isThrottled = false
-		c.serveQueue(queue)
+	if queue.isThrottled = true; queue.isNextAnEvent() {
+		c.schedulePermitPoll(queue, &c.eventPermitPolls)
+	} else {
+		c.schedulePermitPoll(queue, &c.callPermitPolls)
 	}
-	polls := &c.callPermitPolls
-	if queue.waiters[0].rank.Class == classBacklogEvent {
-		polls = &c.eventPermitPolls
-	}
-	if queue.pollThrottle != polls {
-		queue.pollThrottle = polls
-		c.schedulePoll(polls, queue.function, 0, func() {
-			queue.pollThrottle = nil
-			resume()
-		})
-	}
-	delay := c.env.Now().Sub(cmp.Or(queue.deniedSince, c.env.Now()))
+	delay := (permitWaitFactor - 1) * max(permitRetryStep, c.env.Now().Sub(cmp.Or(queue.deniedSince, c.env.Now())))
 	if pollTime := c.env.Now().Add(delay); queue.pollTime.IsZero() || pollTime.Before(queue.pollTime) {
 		queue.pollTime = pollTime
 		c.env.StartTimer(delay, func() {
 			if queue.pollTime.Equal(pollTime) {
 				queue.pollTime = time.Time{}
-				resume()
+				c.schedulePermitPoll(queue, &c.recentPermitPolls)
 			}
 		})
 	}
+}
+
+func (c *Coordinator) schedulePermitPoll(queue *functionQueue, polls *throttle) {
+	if _, isScheduled := queue.polls[polls]; isScheduled || !queue.isThrottled {
+		return
+	}
+	queue.polls[polls] = struct{}{}
+	c.schedulePoll(polls, queue.function, 0, func() {
+		delete(queue.polls, polls)
+		queue.isThrottled = false
+		c.serveQueue(queue)
+	})
 }
 
 // RecallPermits gives up a function's idle permits and returns the statement of what remains. While a request to the

@@ -50,7 +50,7 @@ func (c *Coordinator) getQueue(function string) *functionQueue {
 	queue := c.queues[function]
 	if queue == nil {
 		queue = &functionQueue{function: function, demands: map[uint32]permitDemand{}, depthLengths: map[uint32]int{}}
-		c.queues[function] = queue
+		queue.polls, c.queues[function] = map[*throttle]struct{}{}, queue
 	}
 	return queue
 }
@@ -84,7 +84,9 @@ func (c *Coordinator) joinQueue(inv *invocation, rank *wire.QueueRank) {
 	queue := c.getQueue(inv.key.Function)
 	inv.rank = rank
 	if queue.waiters = slices.Insert(queue.waiters, queue.countPrecedingWaiters(rank), inv); len(queue.waiters) == 1 || queue.waiters[0] == inv && queue.waiters[1].rank.Class != rank.Class {
-		queue.isThrottled, queue.deniedSince = false, time.Time{}
+		if queue.isThrottled = false; rank.Class != classBacklogEvent {
+			queue.deniedSince = time.Time{}
+		}
 	}
 	c.serveQueue(queue)
 }

@@ -1,6 +1,10 @@
 package coordinator
 
-import "github.com/burst-runtime/burst/internal/wire"
+import (
+	"time"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
 
 // invocationState refines wire.RecordState by what only the leader knows. Double arrows are commits.
 //
@@ -65,6 +69,13 @@ func (inv *invocation) isInState(state invocationState, record *wire.LedgerRecor
 func (c *Coordinator) setState(inv *invocation, state invocationState) {
 	inv.state = state
 	c.trackUnfinished(inv)
+	isRetryStart := state == stateRunning && inv.counter == counterDelayed
+	if isRetryStart {
+		c.expandPolls(&c.eventSlotPolls)
+	}
+	if state == stateSelected || state == statePromoting || isRetryStart {
+		c.getQueue(inv.key.Function).deniedSince = time.Time{}
+	}
 	if counter := inv.selectCounter(); counter != inv.counter {
 		c.addToCounter(inv, -1)
 		inv.counter = counter

@@ -2,8 +2,13 @@ package coordinator
 
 import "time"
 
-// pollSpacing is the least time between two polls of one kind in a shard, however many functions wait.
-const pollSpacing = 8 * time.Millisecond
+const (
+	// pollSpacing is the least time between two polls of one kind in a shard, however many functions wait.
+	pollSpacing = 8 * time.Millisecond
+	// A poll for an event can cause a recall from each holder of a permit and a commit, and no client waits for it. Each further
+	// function that waits therefore adds pollSpacing, up to maxEventPollSpacing.
+	maxEventPollSpacing = 4 * pollSpacing
+)
 
 // throttle spaces the shard's background actions of one kind, and serves the functions that wait for one in round-robin order.
 // It has one reservation at a time, so no delay is computed from a rate that is outdated when it ends.
@@ -13,7 +18,8 @@ type throttle struct {
 	waiters   map[string][]throttleWaiter
 	// isBusy is set while a reservation is pending or its waiter is called.
 	isBusy bool
-	// nextPollTime is used only by schedulePoll.
+	// These are used only by schedulePoll. A maxSpacing of zero means pollSpacing.
+	maxSpacing   time.Duration
 	nextPollTime time.Time
 }
 
@@ -70,11 +76,11 @@ func (t *throttle) popWaiter() (function string, waiter throttleWaiter) {
 	return function, waiters[0]
 }
 
-// schedulePoll calls poll after minDelay at the earliest, and pollSpacing after the previous poll of t.
+// schedulePoll calls poll after minDelay at the earliest, and the spacing after the previous poll of t.
 func (c *Coordinator) schedulePoll(t *throttle, function string, minDelay time.Duration, poll func()) {
 	reserve := func() time.Duration {
 		delay := max(0, t.nextPollTime.Sub(c.env.Now()))
-		t.nextPollTime = c.env.Now().Add(delay + pollSpacing)
+		t.nextPollTime = c.env.Now().Add(delay + max(pollSpacing, min(t.maxSpacing, time.Duration(len(t.functions))*pollSpacing)))
 		return delay
 	}
 	c.env.StartTimer(max(0, minDelay), func() {
@@ -82,6 +88,14 @@ func (c *Coordinator) schedulePoll(t *throttle, function string, minDelay time.D
 			poll()
 		}
 	})
+}
+
+// expandPolls follows a success with one poll beyond the spacing, so that the waiters advance as fast as they can succeed.
+func (c *Coordinator) expandPolls(t *throttle) {
+	if len(t.functions) > 0 {
+		_, next := t.popWaiter()
+		c.env.StartTimer(0, next.resume)
+	}
 }
 
 // turn is a partition's claim to one action of a throttle.
