@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/durable"
 )
@@ -32,6 +34,11 @@ func newBackupCommand() *cobra.Command {
 			progress := newByteProgressBar("Backing up")
 			byteCount, err := c.Backup(ctx, io.MultiWriter(file, progress))
 			_ = progress.Finish()
+			if api.IsIncompleteBackup(err) {
+				incompletePath := path + ".incomplete"
+				return cmp.Or(durable.ReplaceWithFile(incompletePath, file),
+					fmt.Errorf("%w; it was written to %s, and %s, which may have them, is unchanged", err, incompletePath, path))
+			}
 			if err != nil {
 				return err
 			}

@@ -6,6 +6,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/backup/backupfile"
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -70,7 +72,11 @@ func Write(ctx context.Context, endpoint *transport.Endpoint, routes *router.Rou
 	if err := w.writeRoots(ctx, routes); err != nil {
 		return err
 	}
-	if err := storeadmin.Backup(ctx, routes, w); err != nil {
+	err = storeadmin.Backup(ctx, routes, w)
+	if incomplete, isIncomplete := errors.AsType[api.IncompleteBackupError](err); isIncomplete {
+		err = w.output.WriteOmittedCount(incomplete.OmittedCount)
+	}
+	if err != nil {
 		return err
 	}
 	// Every version that the state refers to is still a root, provided that the intent has stayed open.

@@ -27,12 +27,20 @@ func Raise(ctx context.Context, routes Router, fence *wire.Fence, awaitedEpochs 
 	return err
 }
 
-// Probe returns once enough shards for a fence have confirmed their leaders. It changes nothing.
-func Probe(ctx context.Context, routes Router) error {
-	_, err := callShards(ctx, routes, getFenceQuorum, func(ctx context.Context, client wire.FencesClient, shard uint32) (*wire.FenceVerdict, error) {
-		return client.ConsultFence(ctx, &wire.ConsultFenceRequest{Shard: shard})
+// Probe returns once enough shards for a fence have confirmed their leaders, with those of epochs that they have extended within maxAge.
+// It changes nothing.
+func Probe(ctx context.Context, routes Router, epochs []uint64, maxAge time.Duration) (extendedEpochs []uint64, _ error) {
+	verdicts, err := callShards(ctx, routes, getFenceQuorum, func(ctx context.Context, client wire.FencesClient, shard uint32) (*wire.FenceVerdict, error) {
+		return client.ConsultFence(ctx, &wire.ConsultFenceRequest{Shard: shard, InspectedEpochs: epochs})
 	})
-	return err
+	for _, verdict := range verdicts {
+		for epoch, ageMs := range verdict.ExtensionAgesMs {
+			if time.Duration(ageMs)*time.Millisecond < maxAge {
+				extendedEpochs = append(extendedEpochs, epoch)
+			}
+		}
+	}
+	return extendedEpochs, err
 }
 
 func getFenceQuorum(shardCount int) int { return shardCount - shardCount/2 }

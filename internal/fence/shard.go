@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -60,6 +61,18 @@ func (s *Shard) consult(ctx context.Context, epochs []uint64) (*wire.FenceVerdic
 	return verdict, nil
 }
 
+func (s *Shard) listExtensionAges(epochs []uint64) map[uint64]uint32 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	agesMs := map[uint64]uint32{}
+	for _, epoch := range epochs {
+		if extensionTime, isExtended := s.extensionTimes[epoch]; isExtended {
+			agesMs[epoch] = uint32(min(time.Since(extensionTime).Milliseconds(), math.MaxUint32))
+		}
+	}
+	return agesMs
+}
+
 func (s *Shard) raise(ctx context.Context, request *wire.RaiseFenceRequest) error {
 	if err := s.storage.CommitFence(ctx, request.Fence); err != nil || len(request.AwaitedEpochs) == 0 {
 		return err
@@ -102,5 +115,9 @@ func (s Server) ConsultFence(ctx context.Context, request *wire.ConsultFenceRequ
 	if err != nil {
 		return nil, err
 	}
-	return shard.consult(ctx, request.Epochs)
+	verdict, err := shard.consult(ctx, request.Epochs)
+	if err == nil && len(request.InspectedEpochs) > 0 {
+		verdict.ExtensionAgesMs = shard.listExtensionAges(request.InspectedEpochs)
+	}
+	return verdict, err
 }

@@ -1,6 +1,7 @@
 package storeadmin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -21,6 +23,7 @@ import (
 //
 // The format is a zstd stream of length-prefixed messages: a wire.BackupHeader, then the
 // wire.SnapshotPart messages of each group. After a leader's failure groups start again, and the last copy counts.
+// After an api.IncompleteBackupError, output has the whole stream.
 func Backup(ctx context.Context, routes *router.Router, output io.Writer) error {
 	if err := routes.WaitReady(ctx); err != nil {
 		return err
@@ -34,13 +37,14 @@ func Backup(ctx context.Context, routes *router.Router, output io.Writer) error 
 	if _, err := protodelim.MarshalTo(compressor, header); err != nil {
 		return fmt.Errorf("write backup header: %w", err)
 	}
-	if err := copyShards(ctx, routes, compressor, exportIdleTimeout); err != nil {
-		return err
+	shardsErr := copyShards(ctx, routes, compressor, exportIdleTimeout)
+	if shardsErr != nil && !api.IsIncompleteBackup(shardsErr) {
+		return shardsErr
 	}
 	if err := copyCatalog(ctx, routes, compressor, exportIdleTimeout); err != nil {
 		return fmt.Errorf("back up the catalog: %w", err)
 	}
-	return compressor.Close()
+	return cmp.Or(compressor.Close(), shardsErr)
 }
 
 // copyCatalog fails if no leader sends a message for idleTimeout. The time in which output blocks does not count.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/retry"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -112,19 +113,23 @@ func tryCopyShards(ctx context.Context, routes *router.Router, output io.Writer,
 	if err != nil {
 		return err
 	}
+	omittedCount := 0
 	for index, export := range exports {
 		export.startStep()
 		for part := headers[index]; ; {
 			if _, err := protodelim.MarshalTo(output, part); err != nil {
 				return err
 			}
-			if part.IsLast {
+			if omittedCount += int(part.OmittedPayloadCount); part.IsLast {
 				break
 			}
 			if part, err = export.receive(true); err != nil {
 				return err
 			}
 		}
+	}
+	if omittedCount > 0 {
+		return api.IncompleteBackupError{OmittedCount: omittedCount}
 	}
 	return nil
 }

@@ -82,7 +82,9 @@ type BackupFrame struct {
 	Chunks *ChunkBatch `protobuf:"bytes,2,opt,name=chunks,proto3" json:"chunks,omitempty"`
 	IsLast bool        `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	// In the last frame, the SHA-256 of all bytes before that frame. Backups before cluster version 4 have none.
-	Checksum      []byte `protobuf:"bytes,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum []byte `protobuf:"bytes,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Alone in a frame before the last: the number of events and results that the state lacks. Since cluster version 8.
+	OmittedCount  uint32 `protobuf:"varint,5,opt,name=omitted_count,json=omittedCount,proto3" json:"omitted_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +147,13 @@ func (x *BackupFrame) GetChecksum() []byte {
 	return nil
 }
 
+func (x *BackupFrame) GetOmittedCount() uint32 {
+	if x != nil {
+		return x.OmittedCount
+	}
+	return 0
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
@@ -152,12 +161,13 @@ const file_backup_proto_rawDesc = "" +
 	"\fbackup.proto\x12\bburst.v1\x1a\x0edelivery.proto\x1a\x11replication.proto\"O\n" +
 	"\x0fShardExportStep\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12&\n" +
-	"\x0fhold_timeout_ms\x18\x02 \x01(\rR\rholdTimeoutMs\"\x86\x01\n" +
+	"\x0fhold_timeout_ms\x18\x02 \x01(\rR\rholdTimeoutMs\"\xab\x01\n" +
 	"\vBackupFrame\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12,\n" +
 	"\x06chunks\x18\x02 \x01(\v2\x14.burst.v1.ChunkBatchR\x06chunks\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\fR\bchecksum2S\n" +
+	"\bchecksum\x18\x04 \x01(\fR\bchecksum\x12#\n" +
+	"\romitted_count\x18\x05 \x01(\rR\fomittedCount2S\n" +
 	"\vShardExport\x12D\n" +
 	"\vExportShard\x12\x19.burst.v1.ShardExportStep\x1a\x16.burst.v1.SnapshotPart(\x010\x01B.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 

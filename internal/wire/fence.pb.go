@@ -154,11 +154,13 @@ func (x *RaiseFenceRequest) GetExtensionMs() uint32 {
 }
 
 type ConsultFenceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Epochs        []uint64               `protobuf:"varint,2,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epochs []uint64               `protobuf:"varint,2,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// These are not extended, but only looked up.
+	InspectedEpochs []uint64 `protobuf:"varint,3,rep,packed,name=inspected_epochs,json=inspectedEpochs,proto3" json:"inspected_epochs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ConsultFenceRequest) Reset() {
@@ -205,13 +207,22 @@ func (x *ConsultFenceRequest) GetEpochs() []uint64 {
 	return nil
 }
 
+func (x *ConsultFenceRequest) GetInspectedEpochs() []uint64 {
+	if x != nil {
+		return x.InspectedEpochs
+	}
+	return nil
+}
+
 type FenceVerdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The requested epochs that are fenced.
 	FencedEpochs  []uint64 `protobuf:"varint,1,rep,packed,name=fenced_epochs,json=fencedEpochs,proto3" json:"fenced_epochs,omitempty"`
 	TokenRevision uint64   `protobuf:"varint,2,opt,name=token_revision,json=tokenRevision,proto3" json:"token_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The time since this leader last extended each of the inspected epochs. Those that it has not extended are absent.
+	ExtensionAgesMs map[uint64]uint32 `protobuf:"bytes,3,rep,name=extension_ages_ms,json=extensionAgesMs,proto3" json:"extension_ages_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FenceVerdict) Reset() {
@@ -258,6 +269,13 @@ func (x *FenceVerdict) GetTokenRevision() uint64 {
 	return 0
 }
 
+func (x *FenceVerdict) GetExtensionAgesMs() map[uint64]uint32 {
+	if x != nil {
+		return x.ExtensionAgesMs
+	}
+	return nil
+}
+
 var File_fence_proto protoreflect.FileDescriptor
 
 const file_fence_proto_rawDesc = "" +
@@ -273,13 +291,18 @@ const file_fence_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x05fence\x18\x02 \x01(\v2\x0f.burst.v1.FenceR\x05fence\x12%\n" +
 	"\x0eawaited_epochs\x18\x03 \x03(\x04R\rawaitedEpochs\x12!\n" +
-	"\fextension_ms\x18\x04 \x01(\rR\vextensionMs\"C\n" +
+	"\fextension_ms\x18\x04 \x01(\rR\vextensionMs\"n\n" +
 	"\x13ConsultFenceRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\"Z\n" +
+	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\x12)\n" +
+	"\x10inspected_epochs\x18\x03 \x03(\x04R\x0finspectedEpochs\"\xf7\x01\n" +
 	"\fFenceVerdict\x12#\n" +
 	"\rfenced_epochs\x18\x01 \x03(\x04R\ffencedEpochs\x12%\n" +
-	"\x0etoken_revision\x18\x02 \x01(\x04R\rtokenRevision2\x8b\x01\n" +
+	"\x0etoken_revision\x18\x02 \x01(\x04R\rtokenRevision\x12W\n" +
+	"\x11extension_ages_ms\x18\x03 \x03(\v2+.burst.v1.FenceVerdict.ExtensionAgesMsEntryR\x0fextensionAgesMs\x1aB\n" +
+	"\x14ExtensionAgesMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\x8b\x01\n" +
 	"\x06Fences\x12:\n" +
 	"\n" +
 	"RaiseFence\x12\x1b.burst.v1.RaiseFenceRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
@@ -300,27 +323,29 @@ func file_fence_proto_rawDescGZIP() []byte {
 	return file_fence_proto_rawDescData
 }
 
-var file_fence_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_fence_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_fence_proto_goTypes = []any{
 	(*Fence)(nil),               // 0: burst.v1.Fence
 	(*RaiseFenceRequest)(nil),   // 1: burst.v1.RaiseFenceRequest
 	(*ConsultFenceRequest)(nil), // 2: burst.v1.ConsultFenceRequest
 	(*FenceVerdict)(nil),        // 3: burst.v1.FenceVerdict
-	(*Empty)(nil),               // 4: burst.v1.Empty
+	nil,                         // 4: burst.v1.FenceVerdict.ExtensionAgesMsEntry
+	(*Empty)(nil),               // 5: burst.v1.Empty
 }
 var file_fence_proto_depIdxs = []int32{
 	0, // 0: burst.v1.RaiseFenceRequest.fence:type_name -> burst.v1.Fence
-	1, // 1: burst.v1.Fences.RaiseFence:input_type -> burst.v1.RaiseFenceRequest
-	2, // 2: burst.v1.Fences.ConsultFence:input_type -> burst.v1.ConsultFenceRequest
-	2, // 3: burst.v1.FenceRelay.ConsultShards:input_type -> burst.v1.ConsultFenceRequest
-	4, // 4: burst.v1.Fences.RaiseFence:output_type -> burst.v1.Empty
-	3, // 5: burst.v1.Fences.ConsultFence:output_type -> burst.v1.FenceVerdict
-	3, // 6: burst.v1.FenceRelay.ConsultShards:output_type -> burst.v1.FenceVerdict
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 1: burst.v1.FenceVerdict.extension_ages_ms:type_name -> burst.v1.FenceVerdict.ExtensionAgesMsEntry
+	1, // 2: burst.v1.Fences.RaiseFence:input_type -> burst.v1.RaiseFenceRequest
+	2, // 3: burst.v1.Fences.ConsultFence:input_type -> burst.v1.ConsultFenceRequest
+	2, // 4: burst.v1.FenceRelay.ConsultShards:input_type -> burst.v1.ConsultFenceRequest
+	5, // 5: burst.v1.Fences.RaiseFence:output_type -> burst.v1.Empty
+	3, // 6: burst.v1.Fences.ConsultFence:output_type -> burst.v1.FenceVerdict
+	3, // 7: burst.v1.FenceRelay.ConsultShards:output_type -> burst.v1.FenceVerdict
+	5, // [5:8] is the sub-list for method output_type
+	2, // [2:5] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_fence_proto_init() }
@@ -335,7 +360,7 @@ func file_fence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fence_proto_rawDesc), len(file_fence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -2228,10 +2228,12 @@ type SnapshotPart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *SnapshotHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	// Keys and values in alternation, each prefixed with its length as a varint.
-	Records       []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
-	IsLast        bool   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
+	IsLast  bool   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// Set in the last part: the payloads that every replica has lost. Since cluster version 8.
+	OmittedPayloadCount uint32 `protobuf:"varint,4,opt,name=omitted_payload_count,json=omittedPayloadCount,proto3" json:"omitted_payload_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SnapshotPart) Reset() {
@@ -2283,6 +2285,13 @@ func (x *SnapshotPart) GetIsLast() bool {
 		return x.IsLast
 	}
 	return false
+}
+
+func (x *SnapshotPart) GetOmittedPayloadCount() uint32 {
+	if x != nil {
+		return x.OmittedPayloadCount
+	}
+	return 0
 }
 
 type SnapshotHeader struct {
@@ -3034,11 +3043,12 @@ const file_replication_proto_rawDesc = "" +
 	"\tcommitted\x18\t \x01(\v2\x15.burst.v1.LogPositionR\tcommitted\x12'\n" +
 	"\x0flacks_committed\x18\n" +
 	" \x01(\bR\x0elacksCommitted\x12\"\n" +
-	"\rhas_lost_data\x18\v \x01(\bR\vhasLostData\"s\n" +
+	"\rhas_lost_data\x18\v \x01(\bR\vhasLostData\"\xa7\x01\n" +
 	"\fSnapshotPart\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.burst.v1.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\x9c\x01\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\x122\n" +
+	"\x15omitted_payload_count\x18\x04 \x01(\rR\x13omittedPayloadCount\"\x9c\x01\n" +
 	"\x0eSnapshotHeader\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12,\n" +
 	"\x05state\x18\x02 \x01(\v2\x16.burst.v1.AppliedStateR\x05state\x12'\n" +

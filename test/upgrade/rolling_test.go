@@ -76,6 +76,25 @@ func TestAbsentNodeOfThePreviousReleaseBlocksTheFinalization(t *testing.T) {
 	c.finalizeUpgrade(t)
 }
 
+func TestStoreRefusesToJoinAClusterWhoseLastUpgradeIsNotFinalized(t *testing.T) {
+	t.Parallel()
+	c := lastRelease.startCluster(t, t.TempDir(), "--hosts", "1")
+	results := c.checkCurrent(t, c.deployExample(t, lastRelease, examples.Payment, 1))
+	require.NoError(t, c.Down())
+	c = previousVersion.startCluster(t, c.Directory())
+
+	require.NoError(t, c.Stop(t.Context(), "store-0"))
+	_ = c.RestartWithBinary(t.Context(), "store-0", current.getBinary()) // It may exit before or after it listens.
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		log, err := os.ReadFile(c.LogPath("store-0"))
+		require.NoError(t, err)
+		require.Contains(t, string(log), "run `burst finalize` first")
+	}, waitTimeout, 50*time.Millisecond)
+	require.NoError(t, c.Stop(t.Context(), "store-0"))
+	require.NoError(t, c.RestartWithBinary(t.Context(), "store-0", previousVersion.getBinary()))
+	c.checkResults(t, results)
+}
+
 // finalizeUpgrade waits until the epochs of the processes that were replaced have ended.
 func (c *testCluster) finalizeUpgrade(t *testing.T) {
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
@@ -107,6 +126,8 @@ func TestBackupOmitsNoPayloadBeforeTheUpgradeIsFinalized(t *testing.T) {
 	_, err = c.client.Backup(newContext(t), io.Discard)
 	require.Error(t, err)
 
+	require.False(t, api.IsIncompleteBackup(err))
+
 	c.finalizeUpgrade(t)
-	require.Eventually(t, func() bool { _, err := c.client.Backup(t.Context(), io.Discard); return err == nil }, waitTimeout, 50*time.Millisecond)
+	require.Eventually(t, func() bool { _, err := c.client.Backup(t.Context(), io.Discard); return api.IsIncompleteBackup(err) }, waitTimeout, 50*time.Millisecond)
 }

@@ -15,6 +15,8 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/burst-runtime/burst/api"
 )
 
 const (
@@ -29,6 +31,7 @@ const (
 	chunksField
 	isLastField
 	checksumField
+	omittedCountField
 )
 
 var errTruncated = errors.New("the backup ends before its last frame")
@@ -65,6 +68,11 @@ func (w *Writer) WriteFrame(frame []byte) error {
 	return err
 }
 
+// WriteOmittedCount marks the backup as lacking count events or results. Earlier releases refuse it then.
+func (w *Writer) WriteOmittedCount(count int) error {
+	return w.WriteFrame(protowire.AppendVarint(protowire.AppendTag(nil, omittedCountField, protowire.VarintType), uint64(count)))
+}
+
 // WriteLastFrame completes the backup.
 func (w *Writer) WriteLastFrame() error { return w.WriteFrame(encodeLastFrame(w.checksum.Sum(nil))) }
 
@@ -74,6 +82,8 @@ type Reader struct {
 	checksum hash.Hash
 	offset   int64
 	frame    []byte
+	// omittedCount is the argument of WriteOmittedCount.
+	omittedCount uint64
 	// err is returned by every call after the first that fails.
 	err error
 }
@@ -91,7 +101,7 @@ func NewReader(input io.Reader) (*Reader, error) {
 	return r, r.readBytes(len(signature))
 }
 
-// ReadFrame returns the next encoded wire.BackupFrame with state or chunks, which is valid until the next call.
+// ReadFrame returns the next encoded wire.BackupFrame before the last, which is valid until the next call.
 // It returns io.EOF only at the end of a complete backup whose checksum matches.
 func (r *Reader) ReadFrame() ([]byte, error) {
 	if r.err == nil {
@@ -122,6 +132,9 @@ func (r *Reader) readFrame() error {
 	switch {
 	case length == 0, (number == stateField || number == chunksField) && fieldType == protowire.BytesType && fieldLength == len(r.frame):
 		return nil
+	case number == omittedCountField && fieldType == protowire.VarintType && fieldLength == len(r.frame):
+		r.omittedCount, _ = protowire.ConsumeVarint(r.frame[1:])
+		return nil
 	case number != isLastField:
 		return fmt.Errorf("the backup is damaged: the frame at offset %d has neither state nor chunks", frameOffset)
 	case !bytes.Equal(r.frame, encodeLastFrame(precedingChecksum)) && !bytes.Equal(r.frame, encodeLastFrame(nil)):
@@ -146,6 +159,7 @@ func (r *Reader) readBytes(count int) error {
 }
 
 // Copy copies a backup and returns its size. It fails unless the backup is complete and matches its checksum.
+// After an api.IncompleteBackupError, it has copied all.
 func Copy(output io.Writer, input io.Reader) (int64, error) {
 	r, err := NewReader(io.TeeReader(input, output))
 	if err != nil {
@@ -154,8 +168,11 @@ func Copy(output io.Writer, input io.Reader) (int64, error) {
 	for err == nil {
 		_, err = r.ReadFrame()
 	}
-	if errors.Is(err, io.EOF) {
-		return r.offset, nil
+	if !errors.Is(err, io.EOF) {
+		return r.offset, err
 	}
-	return r.offset, err
+	if r.omittedCount > 0 {
+		return r.offset, api.IncompleteBackupError{OmittedCount: int(r.omittedCount)}
+	}
+	return r.offset, nil
 }

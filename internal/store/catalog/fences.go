@@ -11,15 +11,22 @@ import (
 )
 
 // expireHosts ends the epochs of overdue hosts, unless this leader is cut off from the shards or has just been: the hosts may
-// then be running on the shards' extensions, and get a whole lease to reach it again. Calls must not overlap.
+// then be running on the shards' extensions, and get a whole lease to reach it again. So does a host that the shards have
+// just extended, because a short partition can heal before any probe fails. Calls must not overlap.
 func (l *leader) expireHosts(overdue []*wire.Member, probeFailedAt *time.Time) error {
 	timeout := l.config.LeaseDuration / 2
 	ctx, cancel := context.WithTimeout(l.termCtx, timeout)
 	defer cancel()
-	if err := fence.Probe(ctx, l.config.Router); err != nil {
+	var epochs []uint64
+	for _, host := range overdue {
+		epochs = append(epochs, host.Epoch)
+	}
+	extendedEpochs, err := fence.Probe(ctx, l.config.Router, epochs, l.config.LeaseDuration)
+	if err != nil {
 		*probeFailedAt = time.Now()
 		return err
 	}
+	l.leases.postponeOnce(extendedEpochs, time.Now())
 	// A partition can have healed as late as one timeout after the last failure.
 	if time.Since(*probeFailedAt) < timeout+l.config.LeaseDuration {
 		return nil

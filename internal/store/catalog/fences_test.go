@@ -42,3 +42,23 @@ func TestHostKeepsItsEpochWhileTheCatalogReachesNeitherItNorTheShards(t *testing
 	f.waitUntil(func() bool { return host.lease.State().Valid || host.lease.State().Epoch != host.epoch })
 	require.Equal(t, host.epoch, host.lease.State().Epoch)
 }
+
+func TestExtendedHostGetsOneMoreLeaseAfterEachRenewal(t *testing.T) {
+	const lease = time.Minute
+	f := startFixture(t, longLease)
+	_, err := fence.Consult(t.Context(), f.router, []uint64{1})
+	require.NoError(t, err)
+	extendedEpochs, err := fence.Probe(t.Context(), f.router, []uint64{1, 2}, longLease)
+	require.NoError(t, err)
+
+	now, hosts := time.Now(), []*wire.Member{{Epoch: 1}, {Epoch: 2}}
+	leases := newLeaseTable(lease, now)
+	for range 2 {
+		leases.renew([]uint64{1, 2}, func(uint64) bool { return true }, now)
+		for _, expected := range [][]*wire.Member{hosts[1:], hosts} {
+			now = now.Add(2 * lease)
+			leases.postponeOnce(extendedEpochs, now)
+			require.Equal(t, expected, leases.listOverdue(hosts, now))
+		}
+	}
+}

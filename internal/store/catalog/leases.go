@@ -52,6 +52,8 @@ type leaseTable struct {
 	probeFailures map[uint64]time.Time
 	// revoked holds the epochs that are no longer renewed.
 	revoked map[uint64]bool
+	// postponed holds the epochs whose deadline postponeOnce has moved since their last renewal.
+	postponed map[uint64]bool
 	// lastReachedAt holds the start of the latest probe that has succeeded, by role.
 	lastReachedAt map[wire.Role]time.Time
 }
@@ -73,6 +75,7 @@ func newLeaseTable(duration time.Duration, now time.Time) *leaseTable {
 		probeFailures: make(map[uint64]time.Time),
 		lastReachedAt: make(map[wire.Role]time.Time),
 		revoked:       make(map[uint64]bool),
+		postponed:     make(map[uint64]bool),
 		checkedAt:     now,
 		lastRenewal:   now,
 	}
@@ -97,6 +100,7 @@ func (t *leaseTable) renew(epochs []uint64, isLive func(uint64) bool, now time.T
 			ended = append(ended, epoch)
 		} else {
 			t.deadlines[epoch] = t.getDeadline(now)
+			delete(t.postponed, epoch)
 		}
 		if renewalTime, hasFailed := t.probeFailures[epoch]; hasFailed && renewalTime.IsZero() {
 			t.probeFailures[epoch] = now
@@ -106,6 +110,18 @@ func (t *leaseTable) renew(epochs []uint64, isLive func(uint64) bool, now time.T
 		}
 	}
 	return ended
+}
+
+// postponeOnce gives each of epochs a whole lease from now, unless it has had that since its last renewal, or can no longer be renewed.
+func (t *leaseTable) postponeOnce(epochs []uint64, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, epoch := range epochs {
+		_, isLive := t.deadlines[epoch]
+		if _, isExpired := t.expired[epoch]; isLive && !isExpired && !t.revoked[epoch] && !t.postponed[epoch] {
+			t.deadlines[epoch], t.postponed[epoch] = t.getDeadline(now), true
+		}
+	}
 }
 
 // recordProbe reports whether it has revoked the lease: the epoch was renewed after a failed probe, and the next one
@@ -214,6 +230,7 @@ func (t *leaseTable) forgetEnded(isLive func(uint64) bool) {
 			delete(t.contenders, epoch)
 			delete(t.probeFailures, epoch)
 			delete(t.revoked, epoch)
+			delete(t.postponed, epoch)
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/payload"
+	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -116,18 +117,57 @@ func TestStoreThatCannotWritePayloadsHandsOverItsGroups(t *testing.T) {
 	}
 }
 
-func TestDamagedPayloadOfAnEntryThatOnlyOneReplicaHasBlocksNothing(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, replicationtest.Config{ShardCount: 1}, nil)
+// startLeaderGatedCluster calls gate before the leader of payloadGroup creates a payload's file, and followerGate before another store does.
+func startLeaderGatedCluster(t *testing.T, gate, followerGate func() error) (c *testCluster, group *replication.Group, leader int) {
+	var leaderIndex atomic.Int32
+	c = startCluster(t, replicationtest.Config{ShardCount: 1}, func(store *replicationtest.Store) {
+		store.Config.FileSystem = faultyPayloadFS{FS: store.Config.FileSystem, beforeCreate: func() error {
+			if int(leaderIndex.Load()) == store.Index {
+				return gate()
+			}
+			return followerGate()
+		}}
+	})
 	c.writeAll(1, savedValue)
 	c.WaitFullyReplicated()
-	group, leader := c.waitForGroup(payloadGroup)
-	followers := []int{(leader + 1) % 3, (leader + 2) % 3}
+	group, leader = c.waitForGroup(payloadGroup)
+	leaderIndex.Store(int32(leader))
+	return c, group, leader
+}
+
+func TestPayloadIsNotProposedBeforeAQuorumHasIt(t *testing.T) {
+	t.Parallel()
+	var failureCount atomic.Int32
+	var isRepaired atomic.Bool
+	c, group, _ := startLeaderGatedCluster(t, func() error { return nil }, func() error {
+		if isRepaired.Load() {
+			return nil
+		}
+		failureCount.Add(1)
+		return syscall.EMFILE
+	})
+	go func() { _ = proposePayload(t.Context(), group, payloadKeep, kv.NewPayload(payload.PartBytes)) }()
+	require.Eventually(t, func() bool { return failureCount.Load() >= 4 }, testTimeout, time.Millisecond)
+	c.writeAll(2, savedValue)
+	isRepaired.Store(true)
+	c.addPayload(payloadKeep)
+}
+
+func TestDamagedPayloadOfAnEntryThatOnlyOneReplicaHasBlocksNothing(t *testing.T) {
+	t.Parallel()
+	followersLost, loseFollowers := context.WithCancel(t.Context())
+	defer loseFollowers()
+	c, group, leader := startLeaderGatedCluster(t, func() error { <-followersLost.Done(); return nil }, func() error { return nil })
+	followers, named, outcome := []int{(leader + 1) % 3, (leader + 2) % 3}, kv.NewPayload(payload.PartBytes+100), make(chan error, 1)
+	go func() { outcome <- proposePayload(t.Context(), group, payloadKeep, named) }()
+	require.Eventually(t, func() bool { return hasPayload(c.CopyDisk(followers[0]), named) }, testTimeout, time.Millisecond)
+	c.writeAll(1, savedValue)
 	for _, index := range followers {
 		c.Kill(index)
+		_ = c.Disk(index).Remove(payloadPath + "/" + named.String()) // As a collection does, since no entry names it. One may not have it.
 	}
-	named := kv.NewPayload(payload.PartBytes + 100)
-	require.Error(t, proposePayload(t.Context(), group, payloadKeep, named))
+	loseFollowers()
+	require.Error(t, <-outcome)
 	c.Stop(leader)
 	damagePayload(t, c.Disk(leader), named)
 	for _, index := range append(followers, leader) {

@@ -124,7 +124,12 @@ func (g *Group) ProposeWithPayload(ctx context.Context, command []byte, named kv
 			return nil, g.makeNotLeaderError()
 		}
 	}
-	awaitFollowers(ctx)
+	for !awaitFollowers(ctx) { // Every later command of the group would wait behind the entry.
+		if !clock.Sleep(ctx, spaceInterval) || g.hasEnded() {
+			return nil, g.makeNotLeaderError()
+		}
+		awaitFollowers = r.requestPayloadSyncs(named)
+	}
 	proposal := g.submitPayloadEntry(protowire.AppendBytes(named.Append(slices.Clone(payloadPrefix)), command))
 	r.engine.metrics.payloadBytes.Add(float64(len(data)))
 	<-proposal.done // The pin must last until the entry is in the log, or never will be.

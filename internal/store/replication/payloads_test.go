@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/payload"
 	"github.com/burst-runtime/burst/internal/store/replication"
@@ -286,9 +287,10 @@ func TestShardIsCopiedAndBackedUpDespiteAPayloadThatNoReplicaHas(t *testing.T) {
 	lost, intact := c.addPayload(payloadKeep), c.addPayload(payloadKeepInBucket)
 	c.waitForPayloads([]kv.Payload{lost, intact}, nil)
 	c.restartAll(func(index int) { damagePayload(t, c.Disk(index), lost) })
-	backup := c.takeBackup()
+	var backup bytes.Buffer
+	require.ErrorIs(t, storeadmin.Backup(t.Context(), c.routes, &backup), api.IncompleteBackupError{OmittedCount: 1})
 	c.restartAll(func(index int) {
-		if c.restoreDisk(index, backup); index == 0 {
+		if c.restoreDisk(index, backup.Bytes()); index == 0 {
 			c.Wipe(index)
 		}
 	})

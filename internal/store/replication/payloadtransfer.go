@@ -65,9 +65,10 @@ func (e *engine) listPayloadPeers(storeIDs []uint64) (peers []payloadPeer) {
 	return peers
 }
 
-// requestPayloadSyncs tells the other voters to sync a payload. The returned function waits until a quorum has, or none is left that may.
-func (r *replica) requestPayloadSyncs(named kv.Payload) (wait func(context.Context)) {
-	e, outcome := r.engine, make(chan struct{})
+// requestPayloadSyncs tells the other voters to sync a payload. The returned function waits until a quorum has, or none is left that may,
+// and reports the former.
+func (r *replica) requestPayloadSyncs(named kv.Payload) (wait func(context.Context) bool) {
+	e, outcome := r.engine, make(chan bool, 1)
 	request := &wire.PayloadRequest{Group: r.groupID, Payload: wire.NewPayloadReference(named), SenderStoreId: e.storeID}
 	e.postEvent(func() {
 		voters := r.replicas.GetVoters()
@@ -75,7 +76,7 @@ func (r *replica) requestPayloadSyncs(named kv.Payload) (wait func(context.Conte
 		missingCount, pendingCount, done := len(voters)/2, len(followers), outcome
 		finishIfDecided := func() {
 			if done != nil && (missingCount == 0 || pendingCount == 0) {
-				close(done)
+				done <- missingCount == 0
 				done = nil
 			}
 		}
@@ -83,7 +84,7 @@ func (r *replica) requestPayloadSyncs(named kv.Payload) (wait func(context.Conte
 		for _, follower := range followers {
 			e.spawn(func() {
 				err := e.callPayloadPeer(e.ctx, follower, func(ctx context.Context, client wire.StorePayloadsClient) error {
-					ctx, cancel := context.WithTimeout(ctx, snapshotPartTimeout) // The append repeats the fetch.
+					ctx, cancel := context.WithTimeout(ctx, snapshotPartTimeout) // The leader repeats the call.
 					defer cancel()
 					_, err := client.SyncPayload(ctx, request, grpc.WaitForReady(true))
 					return err
@@ -97,12 +98,13 @@ func (r *replica) requestPayloadSyncs(named kv.Payload) (wait func(context.Conte
 			})
 		}
 	})
-	return func(ctx context.Context) {
+	return func(ctx context.Context) (hasQuorum bool) {
 		select {
-		case <-outcome:
+		case hasQuorum = <-outcome:
 		case <-ctx.Done():
 		case <-e.ctx.Done():
 		}
+		return hasQuorum
 	}
 }
 

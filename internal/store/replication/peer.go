@@ -3,11 +3,13 @@ package replication
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/peerhealth"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -220,6 +222,13 @@ func (p *peer) tick(report *wire.StoreReport) {
 // attachLink makes link the connection to its store. Both stores dial, and both keep the preferred of two links
 // while it works.
 func (e *engine) attachLink(link *peerLink) {
+	// This binary runs at Oldest at least, whose snapshots a store at an earlier version refuses.
+	if version := max(e.directory.ClusterVersion, link.hello.Directory.ClusterVersion); version < clusterversion.Oldest && link.hello.SupportedVersion < clusterversion.Latest {
+		e.fail(fmt.Errorf("store %q runs the previous release at cluster version %d, but an upgrade node by node needs %d: "+
+			"start this store with that release again, and run `burst finalize` first", link.hello.Sender.Name, version, clusterversion.Oldest))
+		link.stream.Close()
+		return
+	}
 	p := e.connectPeer(link.hello.Sender.Name, link.hello.Sender.Address)
 	if old := p.link; old != nil {
 		if old.hello.RunId == link.hello.RunId && old.isPreferred && !link.isPreferred && !p.isSuspected() {

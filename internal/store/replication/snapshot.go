@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -57,9 +58,13 @@ func (e *engine) exportState(groupID uint32, send func(*wire.SnapshotPart) error
 		return err
 	}
 	var records []byte
+	var omittedCount uint32
 	_, err := verifyRecords(view, groupID, state, func(key, value []byte) (err error) {
 		if value, err = r.exportValue(key, value); err != nil {
 			return err
+		}
+		if _, isPayload := kv.ParsePayloadKey(key); isPayload && len(value) == 0 {
+			omittedCount++
 		}
 		if records = protowire.AppendBytes(protowire.AppendBytes(records, key), value); len(records) >= snapshotPartBytes {
 			err, records = send(&wire.SnapshotPart{Records: records}), nil
@@ -69,7 +74,7 @@ func (e *engine) exportState(groupID uint32, send func(*wire.SnapshotPart) error
 	if e.failIfDamaged(err); err != nil {
 		return err
 	}
-	return send(&wire.SnapshotPart{Records: records, IsLast: true})
+	return send(&wire.SnapshotPart{Records: records, IsLast: true, OmittedPayloadCount: omittedCount})
 }
 
 // splitPart returns part in pieces of snapshotPartBytes, so that a large payload is no single message, which a slow link may take too long for.
