@@ -223,9 +223,9 @@ func (p *peer) tick(report *wire.StoreReport) {
 // while it works.
 func (e *engine) attachLink(link *peerLink) {
 	// This binary runs at Oldest at least, whose snapshots a store at an earlier version refuses.
-	if version := max(e.directory.ClusterVersion, link.hello.Directory.ClusterVersion); version < clusterversion.Oldest && link.hello.SupportedVersion < clusterversion.Latest {
-		e.fail(fmt.Errorf("store %q runs the previous release at cluster version %d, but an upgrade node by node needs %d: "+
-			"start this store with that release again, and run `burst finalize` first", link.hello.Sender.Name, version, clusterversion.Oldest))
+	if max(e.directory.ClusterVersion, link.hello.Directory.ClusterVersion) < clusterversion.Oldest && link.hello.SupportedVersion < clusterversion.Latest {
+		e.fail(fmt.Errorf("store %q runs the previous release below cluster version %d, which an upgrade node by node needs: "+
+			"start this store with that release again, and run `burst finalize` first", link.hello.Sender.Name, clusterversion.Oldest))
 		link.stream.Close()
 		return
 	}
