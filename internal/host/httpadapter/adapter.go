@@ -13,24 +13,37 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 )
 
 const (
-	pathPrefix = "/2018-06-01/runtime"
+	pathPrefix      = "/2018-06-01/runtime"
+	requestIDHeader = "Lambda-Runtime-Aws-Request-Id"
 	// errorTypeExchange is the error of a server that sends no complete response, and goes on running.
 	errorTypeExchange = "HTTP.InvalidResponse"
 	// maxHeadBytes bounds all heads of one response, and its framing.
 	maxHeadBytes = 1 << 20
+	// closeTimeout bounds waitForClose.
+	closeTimeout = 2 * time.Second
 )
+
+// ServerConn is a TCP connection to the server.
+type ServerConn interface {
+	io.ReadWriteCloser
+	CloseWrite() error
+	SetReadDeadline(time.Time) error
+}
 
 // Server is the function's process.
 type Server struct {
 	// Connect opens a connection to its port.
-	Connect func() (io.ReadWriteCloser, error)
+	Connect func() (ServerConn, error)
 	// IsExiting reports whether the process has begun to exit. The session then decides whose fault that is.
 	IsExiting func() bool
+	// WatchBacklog returns a function that reports whether the server may have got other work since this call.
+	WatchBacklog func() (hasBacklog func() bool)
 }
 
 // Conn is the session's end of an adapter's connection.
@@ -49,6 +62,7 @@ func (Conn) RemoteAddr() net.Addr { return noAddress }
 func (s Server) Run(session *runtimeapi.Session) {
 	conn, sessionConn := net.Pipe()
 	defer conn.Close()
+	session.ReportAdapterStarted()
 	session.Serve(Conn{sessionConn})
 	replies := bufio.NewReader(conn)
 	call := func(method, path string, body []byte) (http.Header, []byte, error) {
@@ -67,29 +81,74 @@ func (s Server) Run(session *runtimeapi.Session) {
 		}
 		return reply.Header, content, err
 	}
-	for {
+	postResult := func(id string, result []byte, failure *functionError) (isUsable bool) {
+		action := "/response"
+		if failure != nil && failure.Type == runtimeapi.ErrorTypeExit {
+			return false
+		} else if failure != nil {
+			action = "/error"
+			result, _ = json.Marshal(failure) // strings always encode
+		}
+		_, _, err := call(http.MethodPost, "/invocation/"+url.PathEscape(id)+action, result)
+		if err == nil && failure != nil && failure.Type == errorTypeExchange { // The server may be a subprocess that has exited.
+			session.Fail(errors.New(failure.Message))
+			return false
+		}
+		return err == nil
+	}
+	for hasBacklog := s.WatchBacklog(); ; {
 		header, event, err := call(http.MethodGet, string(runtimeapi.InvocationNext), nil)
 		if err != nil {
 			return
 		}
-		id := header.Get("Lambda-Runtime-Aws-Request-Id")
-		result, failure := s.handleEvent(id, header.Get("Lambda-Runtime-Trace-Id"), event)
-		if failure != nil && failure.isUnsent { // The run continues in a new sandbox, if this one has been idle.
-			_, _, _ = call(http.MethodPost, "/handler/skipped", nil)
+		serverConn, err := s.connectForEvent(hasBacklog())
+		var result []byte
+		var failure *functionError
+		switch {
+		case err != nil:
+			failure = s.describeExchangeError(err)
+		case session.BeginServerRequest():
+			result, failure = s.handleEvent(serverConn, header, event)
+		default:
+			failure = &functionError{Type: runtimeapi.ErrorTypeExit}
 		}
-		if failure != nil && failure.Type == runtimeapi.ErrorTypeExit {
+		hasBacklog = s.WatchBacklog()
+		isUsable := postResult(header.Get(requestIDHeader), result, failure)
+		if err == nil {
+			if isUsable { // The run keeps the server's output until the next poll.
+				waitForClose(serverConn)
+			}
+			serverConn.Close()
+		}
+		if !isUsable {
 			return
 		}
-		action := "/response"
-		if failure != nil {
-			action = "/error"
-			result, _ = json.Marshal(failure) // strings always encode
+	}
+}
+
+// connectForEvent opens a new connection, because the server's timeout for an idle one would be overdue after a freeze.
+//
+// The kernel accepts connections for a process that is crashing, and nothing tells later whether it has read a request. So a
+// server with a backlog, such as a database's reset, must first show on an empty connection that it has survived that.
+func (s Server) connectForEvent(hasBacklog bool) (ServerConn, error) {
+	if hasBacklog {
+		probe, err := s.Connect()
+		if err != nil {
+			return nil, err
 		}
-		if _, _, err := call(http.MethodPost, "/invocation/"+url.PathEscape(id)+action, result); err != nil {
-			return
-		} else if failure != nil && failure.Type == errorTypeExchange { // The server may be a subprocess that has exited.
-			session.Fail(errors.New(failure.Message))
+		waitForClose(probe)
+		if probe.Close(); s.IsExiting() {
+			return nil, io.ErrUnexpectedEOF
 		}
+	}
+	return s.Connect()
+}
+
+// waitForClose ends the server's input, and waits until it closes conn. It does that after the work that it has in hand,
+// which includes logging a request that it has answered.
+func waitForClose(conn ServerConn) {
+	if conn.CloseWrite() == nil && conn.SetReadDeadline(time.Now().Add(closeTimeout)) == nil {
+		_, _ = io.CopyN(io.Discard, conn, maxHeadBytes) // A reset is a close too.
 	}
 }
 
@@ -97,33 +156,29 @@ func (s Server) Run(session *runtimeapi.Session) {
 type functionError struct {
 	Type    string `json:"errorType"`
 	Message string `json:"errorMessage"`
-	// isUnsent is set if the server has accepted no connection for the event.
-	isUnsent bool
+}
+
+func (s Server) describeExchangeError(err error) *functionError {
+	if s.IsExiting() {
+		return &functionError{Type: runtimeapi.ErrorTypeExit}
+	}
+	return &functionError{Type: errorTypeExchange, Message: fmt.Sprintf("the server sent no complete response: %.500v", err)}
 }
 
 // handleEvent returns runtimeapi.ErrorTypeExit if the outcome is left to the session.
-func (s Server) handleEvent(id, traceID string, event []byte) ([]byte, *functionError) {
+func (s Server) handleEvent(conn io.ReadWriter, eventHeader http.Header, event []byte) ([]byte, *functionError) {
 	request, err := decodeEvent(event)
 	if err != nil {
 		return nil, &functionError{Type: "Runtime.UnmarshalError", Message: err.Error()}
 	}
-	// A connection is not reused, because the server's timeout for an idle one would be overdue after a freeze.
-	conn, err := s.Connect()
-	isUnsent := err != nil
-	var response *http.Response
-	var body []byte
-	if err == nil {
-		response, body, err = exchange(conn, request.method, request.encode(id, traceID)) //nolint:bodyclose // exchange closes the connection
-	}
-	// The exit of a process also ends a body that has no length.
-	mayBeTruncated := err != nil || response.ContentLength < 0 && len(response.TransferEncoding) == 0
+	response, body, err := exchange(conn, request.method, request.encode(eventHeader)) //nolint:bodyclose // The caller closes conn.
 	switch {
-	case mayBeTruncated && s.IsExiting():
-		return nil, &functionError{Type: runtimeapi.ErrorTypeExit, isUnsent: isUnsent}
+	case err != nil:
+		return nil, s.describeExchangeError(err)
+	case response.ContentLength < 0 && len(response.TransferEncoding) == 0 && s.IsExiting(): // An exit also ends a body that has no length.
+		return nil, &functionError{Type: runtimeapi.ErrorTypeExit}
 	case len(body) > runtimeapi.MaxResultBytes:
 		return nil, &functionError{Type: runtimeapi.ErrorTypeResponseTooLarge, Message: fmt.Sprintf("the response exceeds %d bytes", runtimeapi.MaxResultBytes)}
-	case err != nil:
-		return nil, &functionError{Type: errorTypeExchange, Message: fmt.Sprintf("the server sent no complete response: %.500v", err), isUnsent: isUnsent}
 	case request.isFromURL:
 		return encodeResponse(response, body), nil
 	case response.StatusCode >= http.StatusMultipleChoices:
@@ -132,13 +187,12 @@ func (s Server) handleEvent(id, traceID string, event []byte) ([]byte, *function
 	return body, nil
 }
 
-// exchange closes conn. It reads one byte more of the body than a result may have.
-func exchange(conn io.ReadWriteCloser, method string, request []byte) (*http.Response, []byte, error) {
-	defer conn.Close()
+// exchange reads one byte more of the body than a result may have.
+func exchange(conn io.ReadWriter, method string, request []byte) (*http.Response, []byte, error) {
 	go conn.Write(request) //nolint:errcheck // A server may answer without reading the body, and any other failure ends the read too.
 	limited := &io.LimitedReader{R: conn, N: maxHeadBytes}
 	for reader := bufio.NewReader(limited); ; {
-		response, err := http.ReadResponse(reader, &http.Request{Method: method}) //nolint:bodyclose // Close would read the rest, and conn is closed.
+		response, err := http.ReadResponse(reader, &http.Request{Method: method}) //nolint:bodyclose // Close would read the rest, and the caller closes conn.
 		switch {
 		case err != nil:
 			return nil, nil, err

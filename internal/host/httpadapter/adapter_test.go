@@ -19,13 +19,12 @@ import (
 	"github.com/burst-runtime/burst/internal/urlresponse"
 )
 
-func newCannedServer(response string, isExiting bool) Server {
-	return Server{IsExiting: func() bool { return isExiting }, Connect: func() (io.ReadWriteCloser, error) {
-		return struct {
-			io.ReadCloser
-			io.Writer
-		}{io.NopCloser(strings.NewReader(response)), io.Discard}, nil
-	}}
+func handleCannedResponse(response string, isExiting bool) ([]byte, *functionError) {
+	conn := struct {
+		io.Reader
+		io.Writer
+	}{strings.NewReader(response), io.Discard}
+	return Server{IsExiting: func() bool { return isExiting }}.handleEvent(conn, nil, []byte("{}"))
 }
 
 func TestOnlyACompleteResponseIsAResult(t *testing.T) {
@@ -46,7 +45,7 @@ func TestOnlyACompleteResponseIsAResult(t *testing.T) {
 		{head + "\r\n" + strings.Repeat("x", runtimeapi.MaxResultBytes+1), false, runtimeapi.ErrorTypeResponseTooLarge},
 		{"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n\r\n", false, "HTTP.404"},
 	} {
-		result, failure := newCannedServer(test.response, test.isExiting).handleEvent("id", "", []byte("{}"))
+		result, failure := handleCannedResponse(test.response, test.isExiting)
 		if test.expectedType == "" {
 			assert.Nil(t, failure, "%.80q", test.response)
 			assert.Equal(t, "ok", string(result))
@@ -68,7 +67,7 @@ func TestAnyEventIsOneRequestAndAnyBodyReachesTheCaller(t *testing.T) {
 		require.NoError(t, err)
 		decoded, err := decodeEvent(event)
 		require.NoError(t, err)
-		stream := bufio.NewReader(bytes.NewReader(decoded.encode("id", "")))
+		stream := bufio.NewReader(bytes.NewReader(decoded.encode(nil)))
 		received, err := http.ReadRequest(stream)
 		require.NoError(t, err)
 		receivedBody, err := io.ReadAll(received.Body)

@@ -57,19 +57,19 @@ func decodeEvent(event []byte) (r request, err error) {
 }
 
 // encode keeps the target byte for byte, which net/http would escape again.
-func (r request) encode(invocationID, traceID string) []byte {
-	for _, name := range []string{"Content-Length", "Expect", "Transfer-Encoding", "Upgrade"} {
+func (r request) encode(eventHeader http.Header) []byte {
+	// After "Connection: close" a server closes with the request's body unread, and the reset discards the rest of its response.
+	for _, name := range []string{"Connection", "Content-Length", "Expect", "Transfer-Encoding", "Upgrade"} {
 		r.header.Del(name)
 	}
 	if len(r.body) > 0 || r.method != http.MethodGet && r.method != http.MethodHead {
 		r.header.Set("Content-Length", strconv.Itoa(len(r.body)))
 	}
-	if traceID != "" {
+	if traceID := eventHeader.Get("Lambda-Runtime-Trace-Id"); traceID != "" {
 		r.header.Set("X-Amzn-Trace-Id", traceID)
 	}
 	r.header.Set("Host", cmp.Or(r.header.Get("Host"), "localhost"))
-	r.header.Set("Connection", "close")
-	r.header.Set(api.HeaderInvocationID, invocationID)
+	r.header.Set(api.HeaderInvocationID, eventHeader.Get(requestIDHeader))
 	var encoded bytes.Buffer
 	fmt.Fprintf(&encoded, "%s %s HTTP/1.1\r\n", r.method, r.target)
 	_ = r.header.Write(&encoded) // It leaves out invalid names and replaces line breaks, and a buffer cannot fail.

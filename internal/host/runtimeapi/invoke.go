@@ -158,6 +158,7 @@ func (s *Session) beginRun(ctx context.Context, invocation Invocation) (*run, Po
 	s.poll, s.run = Poll{}, &run{
 		id: invocation.ID, calls: invocation.Calls, mayReturnEarly: invocation.MayReturnEarly,
 		header: formatEventHeader(invocation, now), deliveredAt: now, event: invocation.Event, eventConn: poll.Conn,
+		isHandlerSkipped: s.server.hasAdapter,
 	}
 	if invocation.Calls != nil {
 		s.connectionLimit = maxCallerConnections

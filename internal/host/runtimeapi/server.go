@@ -12,6 +12,7 @@ import "context"
 type serverState struct {
 	listeningPoll Poll
 	isReady       bool
+	hasAdapter    bool
 }
 
 func (s *Session) updateServer(update func(*serverState)) {
@@ -34,4 +35,21 @@ func (s *Session) ReportListening(ctx context.Context) error {
 // WaitServerReady waits until the preload has renewed the state of a copy.
 func (s *Session) WaitServerReady(ctx context.Context) error {
 	return s.waitUntil(ctx, func() bool { return s.server.isReady })
+}
+
+// ReportAdapterStarted makes every later run count as Result.FailedBeforeHandler if it fails before BeginServerRequest.
+// A report after the failure would race with the exit of the process.
+func (s *Session) ReportAdapterStarted() {
+	s.updateServer(func(server *serverState) { server.hasAdapter = true })
+}
+
+// BeginServerRequest returns false if the session has ended. The event must not be sent then, because it may run again.
+func (s *Session) BeginServerRequest() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.cause != nil || s.run == nil {
+		return false
+	}
+	s.run.isHandlerSkipped = false
+	return true
 }

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net/netip"
+	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -86,14 +86,30 @@ func (s *Sandbox) resumeServer(settings *metadata) {
 }
 
 func (s *Sandbox) runAdapter(port uint16) {
-	httpadapter.Server{Connect: func() (io.ReadWriteCloser, error) { return s.connectToServer(port) }, IsExiting: s.isExiting}.Run(s.session)
+	connect := func() (httpadapter.ServerConn, error) { return s.connectToServer(port) }
+	httpadapter.Server{Connect: connect, IsExiting: s.isExiting, WatchBacklog: s.watchBacklog}.Run(s.session)
+}
+
+// watchBacklog has the rule of processBacklog, but also covers the time in which the sandbox is idle and not frozen yet.
+func (s *Sandbox) watchBacklog() (hasBacklog func() bool) {
+	startedAt, inputCount := time.Now(), s.network.CountInputs()
+	return func() bool { return time.Since(startedAt) > maxShortFreeze || s.network.CountInputs() != inputCount }
+}
+
+type serverConn struct{ *os.File }
+
+// CloseWrite implements httpadapter.ServerConn.
+func (c serverConn) CloseWrite() (err error) {
+	raw, _ := c.SyscallConn() // fails only for a nil file
+	controlErr := raw.Control(func(fd uintptr) { err = unix.Shutdown(int(fd), unix.SHUT_WR) })
+	return errors.Join(controlErr, err)
 }
 
 // connectToServer fails the sandbox after any error that is not the server's.
-func (s *Sandbox) connectToServer(port uint16) (io.ReadWriteCloser, error) {
+func (s *Sandbox) connectToServer(port uint16) (httpadapter.ServerConn, error) {
 	conn, err := s.network.Connect(port)
 	if err == nil {
-		return conn, nil
+		return serverConn{conn}, nil
 	} else if !errors.Is(err, unix.ECONNREFUSED) && !errors.Is(err, unix.ECONNRESET) && !errors.Is(err, unix.ETIMEDOUT) {
 		s.fail(err)
 	}
