@@ -97,12 +97,16 @@ const runtimeAPIPort = 9001
 
 // validatePort refuses the ports on which a host listens inside the sandbox, since a server usually binds every address.
 func (c *FunctionConfig) validatePort() error {
+	includesPort := func(address string) bool {
+		_, firstPort, lastPort, err := SplitEgressAddress(address)
+		return err == nil && firstPort <= c.Port && c.Port <= lastPort
+	}
 	switch {
 	case c.Port == 0:
 	case c.Snapshot == SnapshotEarly:
 		return fmt.Errorf("snapshot mode %s needs a handler; an HTTP server has full and exec", c.Snapshot)
-	case c.Port == runtimeAPIPort || slices.ContainsFunc(c.AllowEgress, func(address string) bool { return strings.HasSuffix(address, fmt.Sprint(":", c.Port)) }):
-		return fmt.Errorf("port %d is taken in the sandbox, by the Runtime API or an egress address; let the server listen on another, which it finds in $PORT", c.Port)
+	case c.Port == runtimeAPIPort || slices.ContainsFunc(c.AllowEgress, includesPort):
+		return fmt.Errorf("port %d is taken in the sandbox, by the Runtime API or an egress address or range; let the server listen on another, which it finds in $PORT, or leave it out of the range", c.Port)
 	}
 	return nil
 }

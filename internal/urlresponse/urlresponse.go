@@ -107,7 +107,14 @@ func parseHead(fields map[string]json.RawMessage) (*Response, error) {
 		return nil, errors.New("statusCode must be an integer from 200 to 599")
 	}
 	header, err := parseHeaders(fields["headers"], fields["cookies"])
-	return &Response{Status: status, Header: header}, err
+	if err != nil {
+		return nil, err
+	}
+	var latin1 Latin1Headers
+	if names := fields["latin1Headers"]; len(names) > maxHeaderBytes || !isAbsent(names) && json.Unmarshal(names, &latin1.Names) != nil {
+		return nil, fmt.Errorf("latin1Headers must be an array of header names, of at most %d bytes", maxHeaderBytes)
+	}
+	return &Response{Status: status, Header: header}, latin1.RestoreBytes(header)
 }
 
 func parseHeaders(headers, cookies json.RawMessage) (http.Header, error) {

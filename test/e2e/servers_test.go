@@ -62,6 +62,8 @@ func TestHTTPServers(t *testing.T) {
 		assert.Equal(t, body, response.body)
 		assert.Equal(t, []string{"a=1", "b=2"}, response.header["Set-Cookie"])
 		assert.Equal(t, "PUT "+target+" c=3 "+response.header.Get(api.HeaderInvocationID), response.header.Get("X-Request"))
+		response = urlRequest{method: http.MethodPut, url: getURL("go", "/mirror/"), header: newHeader("Cookie", "name=Zo\xe9")}.expect(t, http.StatusTeapot)
+		assert.Contains(t, response.header.Get("X-Request"), " name=Zo\xe9 ", "ISO-8859-1 passes in both directions")
 		urlRequest{method: http.MethodHead, url: getURL("go", "/absent")}.expect(t, http.StatusNotFound)
 
 		for path, expectedType := range map[string]string{"/abort": "HTTP.InvalidResponse", "/exit": "Runtime.ExitError", "/truncate": "Runtime.ExitError", "/a b": "Runtime.UnmarshalError"} {
@@ -85,8 +87,10 @@ func TestHTTPServers(t *testing.T) {
 		deployment := newServerDeployment("refused", writeFiles(t, map[string]string{"client.py": imageClientSource, "app.py": "handler = None"}), api.RuntimePython, "client.py app.handler")
 		_, err := c.client.Deploy(newContext(t), deployment)
 		require.ErrorContains(t, err, "deploy it without --port")
-		deployment.AllowEgress = []string{"localhost:8080"}
-		_, err = c.client.Deploy(newContext(t), deployment)
-		require.ErrorContains(t, err, "port 8080 is taken")
+		for _, address := range []string{"localhost:8080", "service.example:8000-8100", "service.example:8080-8081"} {
+			deployment.AllowEgress = []string{address}
+			_, err = c.client.Deploy(newContext(t), deployment)
+			require.ErrorContains(t, err, "port 8080 is taken", address)
+		}
 	})
 }

@@ -3,6 +3,7 @@ package functionurl
 import (
 	"bytes"
 	"cmp"
+	"encoding/base64"
 	"encoding/json"
 	"mime"
 	"net"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/frontend/invoker"
+	"github.com/burst-runtime/burst/internal/urlresponse"
 )
 
 const (
@@ -40,6 +42,7 @@ func deleteHopByHopHeaders(header http.Header) {
 // event adds the placeholders that the library's types lack.
 type event struct {
 	events.LambdaFunctionURLRequest
+	urlresponse.Latin1Headers
 	RouteKey       string         `json:"routeKey"`
 	RequestContext requestContext `json:"requestContext"`
 }
@@ -55,14 +58,8 @@ func (x *exchange) readEvent(id string) (*invoker.Event, error) {
 	if err != nil || body.IsShed() {
 		return body, err
 	}
-	content := body.Bytes()
-	e := x.buildEvent(id)
-	e.IsBase64Encoded = len(content) > 0 && (!isTextType(x.r.Header.Get("Content-Type")) || !utf8.Valid(content))
-	var envelope bytes.Buffer
-	encoder := json.NewEncoder(&envelope)
-	encoder.SetEscapeHTML(false)
-	if err = encoder.Encode(e); err == nil {
-		encoding := eventEncoding{envelope: envelope.Bytes(), body: content, isBase64: e.IsBase64Encoded}
+	encoding, err := encodeEvent(x.buildEvent(id), body.Bytes(), isTextType(x.r.Header.Get("Content-Type")))
+	if err == nil {
 		err = body.Replace(encoding.countBytes(), encoding.appendTo)
 	}
 	if err != nil {
@@ -70,6 +67,22 @@ func (x *exchange) readEvent(id string) (*invoker.Event, error) {
 		return nil, err
 	}
 	return body, nil
+}
+
+// encodeEvent uses base64 for text too, if only that may fit the limit of an event.
+func encodeEvent(e *event, body []byte, isText bool) (eventEncoding, error) {
+	e.IsBase64Encoded = len(body) > 0 && (!isText || !utf8.Valid(body))
+	var envelope bytes.Buffer
+	encoder := json.NewEncoder(&envelope)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(e); err != nil {
+		return eventEncoding{}, err
+	}
+	encoding := eventEncoding{envelope: envelope.Bytes(), body: body, isBase64: e.IsBase64Encoded}
+	if byteCount := encoding.countBytes(); !encoding.isBase64 && byteCount > api.MaxEventBytes && byteCount > envelope.Len()+base64.StdEncoding.EncodedLen(len(body)) {
+		return encodeEvent(e, body, false)
+	}
+	return encoding, nil
 }
 
 // buildEvent returns the event without its body.
@@ -81,7 +94,7 @@ func (x *exchange) buildEvent(id string) *event {
 
 	e := &event{RouteKey: defaultRoute, RequestContext: requestContext{RouteKey: defaultRoute, Stage: defaultRoute}}
 	e.Version, e.RawPath, e.RawQueryString = "2.0", x.rawPath, r.URL.RawQuery
-	e.Headers, e.QueryStringParameters = x.buildHeaders(sourceIP), parseQuery(r.URL.RawQuery)
+	e.Headers, e.QueryStringParameters = x.buildHeaders(sourceIP, &e.Latin1Headers), parseQuery(r.URL.RawQuery)
 	e.Cookies = splitCookies([]string{e.Headers["cookie"]})
 	e.RequestContext.LambdaFunctionURLRequestContext = events.LambdaFunctionURLRequestContext{
 		AccountID: "anonymous", RequestID: id, APIID: x.function, DomainName: domainName, DomainPrefix: domainPrefix,
@@ -94,7 +107,7 @@ func (x *exchange) buildEvent(id string) *event {
 }
 
 // buildHeaders leaves out every value that holds one of the cluster's tokens.
-func (x *exchange) buildHeaders(sourceIP string) map[string]string {
+func (x *exchange) buildHeaders(sourceIP string, latin1 *urlresponse.Latin1Headers) map[string]string {
 	headers := make(map[string]string, len(x.r.Header))
 	for name, values := range x.r.Header {
 		values = slices.DeleteFunc(slices.Clone(values), x.Tokens.ContainsToken)
@@ -105,7 +118,7 @@ func (x *exchange) buildHeaders(sourceIP string) map[string]string {
 		if name == "Cookie" {
 			separator = "; "
 		}
-		headers[strings.ToLower(name)] = strings.Join(values, separator)
+		headers[strings.ToLower(name)] = strings.Join(latin1.ConvertToUTF8(strings.ToLower(name), values), separator)
 	}
 	headers["host"] = x.r.Host
 	headers["x-forwarded-for"] = strings.TrimPrefix(headers["x-forwarded-for"]+", "+sourceIP, ", ")

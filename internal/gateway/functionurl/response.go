@@ -48,21 +48,29 @@ func (x *exchange) writeResponse(id string, state *wire.InvocationState) error {
 	if err != nil {
 		return problem.New(http.StatusBadGateway, "the function's response is malformed: %v", err)
 	}
-	deleteHopByHopHeaders(parsed.Header)
-	for name, values := range parsed.Header {
-		if !x.isReservedHeader(name) {
-			header[name] = append(header[name], values...)
-		}
-	}
-	header.Set("Content-Type", cmp.Or(header.Get("Content-Type"), "application/json"))
-	if location := header.Get("Location"); location != "" {
-		header.Set("Location", x.relativizeLocation(location))
-	}
-	x.setContentLength(parsed)
+	x.setHeaders(parsed)
 	x.addCORSHeaders()
 	x.w.WriteHeader(parsed.Status)
 	result.Send(parsed.Body)
 	return nil
+}
+
+func (x *exchange) setHeaders(response *urlresponse.Response) {
+	header := x.w.Header()
+	deleteHopByHopHeaders(response.Header)
+	for name, values := range response.Header {
+		if !x.isReservedHeader(name) {
+			header[name] = append(header[name], values...)
+		}
+	}
+	// A cache updates its stored response with the headers of a 304 or a HEAD.
+	if response.Status != http.StatusNoContent && response.Status != http.StatusNotModified && (x.r.Method != http.MethodHead || len(response.Body) > 0) {
+		header.Set("Content-Type", cmp.Or(header.Get("Content-Type"), "application/json"))
+	}
+	if location := header.Get("Location"); location != "" {
+		header.Set("Location", x.relativizeLocation(location))
+	}
+	x.setContentLength(response)
 }
 
 // setContentLength also drops the body of a status that has none.
@@ -92,13 +100,14 @@ func (x *exchange) relativizeLocation(location string) string {
 	case !isRooted || strings.HasPrefix(path, api.URLPathPrefix):
 		return location
 	case x.rawPath == "/" && !strings.HasSuffix(getRequestPath(x.r), "/"):
-		return api.JoinQualifier(x.function, x.qualifier) + path
+		return "./" + api.JoinQualifier(x.function, x.qualifier) + path // NAME:ALIAS alone begins like a scheme.
 	default:
 		return cmp.Or(strings.Repeat("../", strings.Count(x.rawPath, "/")-1), "./") + path[1:]
 	}
 }
 
+// isReservedHeader includes Date, because a server's cached one is as old as its snapshot.
 func (x *exchange) isReservedHeader(name string) bool {
-	return slices.Contains(originWideHeaders, name) || strings.HasPrefix(name, "Burst-") ||
+	return name == "Date" || slices.Contains(originWideHeaders, name) || strings.HasPrefix(name, "Burst-") ||
 		x.handlesCORS() && strings.HasPrefix(name, "Access-Control-")
 }

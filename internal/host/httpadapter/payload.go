@@ -15,6 +15,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/urlresponse"
 )
 
 // eventPath receives the events that are no HTTP requests, as with AWS's Lambda Web Adapter.
@@ -30,7 +32,10 @@ type request struct {
 }
 
 func decodeEvent(event []byte) (r request, err error) {
-	var payload events.LambdaFunctionURLRequest
+	var payload struct {
+		events.LambdaFunctionURLRequest
+		urlresponse.Latin1Headers
+	}
 	if json.Unmarshal(event, &payload) != nil || payload.Version != "2.0" || payload.RequestContext.HTTP.Method == "" {
 		return request{method: http.MethodPost, target: eventPath, header: http.Header{"Content-Type": {"application/json"}}, body: event}, nil
 	}
@@ -53,7 +58,7 @@ func decodeEvent(event []byte) (r request, err error) {
 			return r, fmt.Errorf("the event has isBase64Encoded, but its body has %w", err)
 		}
 	}
-	return r, nil
+	return r, payload.RestoreBytes(r.header)
 }
 
 // encode keeps the target byte for byte, which net/http would escape again.
@@ -68,6 +73,13 @@ func (r request) encode(eventHeader http.Header) []byte {
 	if traceID := eventHeader.Get("Lambda-Runtime-Trace-Id"); traceID != "" {
 		r.header.Set("X-Amzn-Trace-Id", traceID)
 	}
+	var clientContext struct{ W3C map[string]string }
+	_ = json.Unmarshal([]byte(eventHeader.Get("Lambda-Runtime-Client-Context")), &clientContext) // Tracing never fails a request.
+	for _, name := range []string{"traceparent", "tracestate", "baggage"} {
+		if value := clientContext.W3C[name]; value != "" && httpguts.ValidHeaderFieldValue(value) && r.header.Get(name) == "" {
+			r.header.Set(name, value)
+		}
+	}
 	r.header.Set("Host", cmp.Or(r.header.Get("Host"), "localhost"))
 	r.header.Set(api.HeaderInvocationID, eventHeader.Get(requestIDHeader))
 	var encoded bytes.Buffer
@@ -78,20 +90,38 @@ func (r request) encode(eventHeader http.Header) []byte {
 	return encoded.Bytes()
 }
 
+// responsePayload has Lambda's payload format 2.0.
+type responsePayload struct {
+	events.LambdaFunctionURLResponse
+	urlresponse.Latin1Headers
+}
+
+// encodeResponse uses base64 for text too, if its escapes exceed the limit of a result.
 func encodeResponse(response *http.Response, body []byte) []byte {
-	payload := events.LambdaFunctionURLResponse{StatusCode: response.StatusCode, Headers: map[string]string{}, Cookies: response.Header["Set-Cookie"], Body: string(body)}
+	var payload responsePayload
+	payload.StatusCode, payload.Headers = response.StatusCode, map[string]string{}
 	for name, values := range response.Header {
-		if name != "Set-Cookie" {
+		if values = payload.ConvertToUTF8(name, values); name == "Set-Cookie" {
+			payload.Cookies = values
+		} else {
 			payload.Headers[name] = strings.Join(values, ", ")
 		}
 	}
 	// JSON takes six bytes for a control character.
-	if !utf8.Valid(body) || bytes.ContainsFunc(body, func(character rune) bool { return character < '\t' }) {
-		payload.Body, payload.IsBase64Encoded = base64.StdEncoding.EncodeToString(body), true
+	if utf8.Valid(body) && !bytes.ContainsFunc(body, func(character rune) bool { return character < '\t' }) {
+		payload.Body = string(body)
+		if encoded := payload.encode(); len(encoded) <= runtimeapi.MaxResultBytes {
+			return encoded
+		}
 	}
+	payload.Body, payload.IsBase64Encoded = base64.StdEncoding.EncodeToString(body), true
+	return payload.encode()
+}
+
+func (p responsePayload) encode() []byte {
 	var encoded bytes.Buffer
 	encoder := json.NewEncoder(&encoded)
 	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(payload) // strings always encode
+	_ = encoder.Encode(p) // strings always encode
 	return encoded.Bytes()
 }
