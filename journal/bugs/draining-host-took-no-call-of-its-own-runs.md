@@ -8,8 +8,8 @@ a draining host only if *callers* filled the others. It assumed that any other r
 
 **Fix.** The summary lists draining hosts separately, and an accepted call that finds no free slot may go to such a cell. A draining host takes a call that has
 no other room if one of its runs may call that function. Taking every call was rejected: in a saturated cluster the host would never empty.
+A callee near its cap goes to such a cell after its home cell has refused; the first version of the fix missed that.
 
 **Limits.** A scheduler knows which functions a host runs, but not which run made a call. A recursive function under lasting saturation can therefore prolong a drain.
-With several cells that are all full, a callee near its cap waits in its home cell only.
 
 **Test.** `TestDrainingHostTakesTheCallsOfItsOwnRuns`.

@@ -6,7 +6,6 @@ An independent tester (a model) got "0 sandboxes are ready on 0 hosts" in 15 of 
 
 **Fix.** The scheduler first evicts as many as are in the way, and waits up to 2 s for their exit. Adopting them would keep their connections, but those of other versions and of draining hosts need eviction anyway,
 and one mechanism covers all. With several cells, the catalog moves a share that the cap forbids to the cell that holds the sandboxes.
-
-**Limit.** Sandboxes in a cell whose hosts are all draining are not evicted.
+A cell whose hosts are all draining gets no share, so draining hosts lose their idle sandboxes earlier, when the catalog counts.
 
 **Tests.** `TestPrewarmOfACappedFunctionReplacesTheIdleSandboxesThatItCannotHold`, `TestPrewarmOfACappedFunctionWaitsForTheExitOfUsedSandboxes`, `TestPrewarmMovesToTheCellWhoseSandboxesFillTheCap`.

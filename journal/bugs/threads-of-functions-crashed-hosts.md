@@ -21,4 +21,4 @@ idle sandboxes and then the largest, as the kernel does for memory, and thaws it
 
 **Limits.** If more threads than the reserve call `clone` at once, one can still fail. Limits are read at the host's start. The branch for cgroup v2 has not been run.
 
-**Test.** `TestShortageOfProcessIDsKillsTheLargestSandboxAndFailsNoClone`.
+**Test.** `TestShortageOfProcessIDsKillsTheLargestSandboxAndFailsNoClone`. The tester's case crashed both hosts in 2 of 2 runs before the fix, and had no crash or error in 4 of 4 after it.

@@ -49,3 +49,14 @@ func TestPrewarmOfACappedFunctionReplacesTheIdleSandboxesThatItCannotHold(t *tes
 		})
 	}
 }
+
+func TestCellWithoutAShareOfAPrewarmEvictsOnlyFromDrainingHosts(t *testing.T) {
+	f, version := newFixture(1, 1, 10), newVersion("query", 0)
+	version.Config = &wire.FunctionConfig{MaxConcurrency: 4}
+	f.publish(version, nil)
+	request := &wire.PrewarmCellRequest{Version: version}
+	f.hosts[0].report(version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_OPEN, IdleCount: 4})
+	require.False(t, f.cells[0].EvictForPrewarm(request))
+	f.hosts[0].SetDraining(true)
+	require.True(t, f.cells[0].EvictForPrewarm(request))
+}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/burst-runtime/burst/internal/wire"
@@ -87,23 +88,33 @@ func (c *Cell) evictIdle(function string, count int, countKept func(*Host, *Vers
 	return selectedCount
 }
 
-// EvictForPrewarm evicts the function's idle sandboxes that keep request from its count within the max concurrency. It
-// reports whether an exit is pending, in which case the caller repeats it after the hosts' next reports.
+// EvictForPrewarm evicts the function's idle sandboxes that keep request from its count within the max concurrency. For a
+// count of zero it evicts those of draining hosts, which would keep other cells from theirs. It reports whether an exit
+// is pending, in which case the caller repeats it after the hosts' next reports.
 func (c *Cell) EvictForPrewarm(request *wire.PrewarmCellRequest) (isPending bool) {
 	limit, name := int(request.Version.GetConfig().GetMaxConcurrency()), request.Version.Function
-	if limit == 0 || request.SandboxCount == 0 {
+	if limit == 0 {
 		return false
 	}
 	requested := c.GetVersion(request.Version)
-	countHeld := func(h *Host, v *Version) int {
+	isAffected := func(h *Host) bool { return request.SandboxCount > 0 || h.IsDraining }
+	countKept := func(h *Host, v *Version) int {
+		if !isAffected(h) {
+			return math.MaxInt
+		}
 		return v.getHolding(h).prewarmedCount * countIf(v == requested && h.canHold(request.Version))
 	}
 	missingCount, exitingCount := int(request.SandboxCount+request.OtherSandboxCount)+c.CountSandboxes(name)-limit, 0
+	if request.SandboxCount == 0 {
+		missingCount = c.CountSandboxes(name)
+	}
 	for _, h := range c.hosts {
-		missingCount -= countHeld(h, requested)
-		for v, held := range h.holdings {
-			exitingCount += held.exitingCount * countIf(v.function == requested.function)
+		if isAffected(h) {
+			missingCount -= countKept(h, requested)
+			for v, held := range h.holdings {
+				exitingCount += held.exitingCount * countIf(v.function == requested.function)
+			}
 		}
 	}
-	return missingCount > 0 && c.evictIdle(name, missingCount-exitingCount, countHeld)+exitingCount > 0
+	return missingCount > 0 && c.evictIdle(name, missingCount-exitingCount, countKept)+exitingCount > 0
 }

@@ -208,19 +208,23 @@ func TestExcludedHostIsNotUsedWhileAnotherCellHasOne(t *testing.T) {
 }
 
 func TestDrainingHostTakesTheCallsOfItsOwnRuns(t *testing.T) {
-	for name, size := range map[string]struct{ cellCount, hostsPerCell, calleeCap int }{
-		"last host": {1, 1, 0}, "last host, capped callee": {1, 1, 5}, "full host": {1, 2, 0}, "full cell": {2, 1, 0},
+	for name, size := range map[string]struct{ cellCount, hostsPerCell, calleeCap, drainingIndex int }{
+		"last host": {1, 1, 0, 0}, "last host, capped callee": {1, 1, 5, 0}, "full host": {1, 2, 0, 0}, "full cell": {2, 1, 0, 0},
+		// One of the two cells is not the callee's home.
+		"capped callee, first cell": {2, 2, 5, 0}, "capped callee, second cell": {2, 2, 5, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, size.cellCount, size.hostsPerCell, 16)
-			draining, shop := w.hosts[0], newCallerVersion("shop", "payment")
+			draining, shop := w.hosts[size.drainingIndex], newCallerVersion("shop", "payment")
 			draining.member.Draining, draining.runningCounts[shop] = true, 1
 			for index, s := range w.schedulers {
-				s.cells["cell-0"].SetDraining(draining.sessions[index], true)
+				s.cells[draining.member.Cell].SetDraining(draining.sessions[index], true)
 			}
 			w.publishVersions(shop)
-			for _, h := range w.hosts[1:] {
-				h.runningCounts[newTestVersion("report")] = 16
+			for _, h := range w.hosts {
+				if h != draining {
+					h.runningCounts[newTestVersion("report")] = 16
+				}
 			}
 			w.reportAll()
 			payment, mail := newTestVersion("payment"), newTestVersion("mail")

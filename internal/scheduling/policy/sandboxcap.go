@@ -124,6 +124,11 @@ func (f *Fleet) findRestoringCell(p *pool, mayBeFull bool) *cellEstimate {
 		return cell.summary.FreeSlots > 0 && !slices.Contains(p.refusedCells, cell.name)
 	}
 	cells := slices.DeleteFunc(slices.Clone(f.listPermittedCells(p)), func(cell *cellEstimate) bool { return cell.countEligibleSlots(p) == 0 })
+	if len(p.refusedCells) > 0 && !slices.ContainsFunc(cells, hasRoom) { // A call that the home cell has refused may use a draining host.
+		hasRoom = func(cell *cellEstimate) bool {
+			return cell.countEligibleSlots(p) > int(cell.summary.Slots) && !slices.Contains(p.refusedCells, cell.name)
+		}
+	}
 	if len(cells) == 0 || !mayBeFull && !slices.ContainsFunc(cells, hasRoom) {
 		return nil
 	}
