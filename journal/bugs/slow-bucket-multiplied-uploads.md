@@ -20,7 +20,7 @@ share the bucket, so each repetition lengthened the other calls and caused more 
 The first three were rejected by reasoning, and not built.
 
 **Result.** The same case sent 0.93x and received 1.47x, against 0.86x and 1.00x without the rate limit (one run each, on overloaded cores).
-The received share exceeds an eighth because the new bytes are in a few batches, which all get a slot.
+The received share exceeds an eighth, probably because the new bytes are in a few batches, which all get a slot.
 
 **Cost.** In simulated time, 24 batches that all begin at a reachable store that hangs end after at most 10 s, not 3 s. A paused store costs up to 3.5 s, not 2 s, and then gets no new batches.
 
