@@ -4,11 +4,14 @@ package upgrade
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"syscall"
 	"testing"
 
@@ -21,6 +24,10 @@ const supervisedVariable = "BURST_UPGRADE_TEST_IS_SUPERVISED"
 // TestMain runs the tests in a child process, because their nodes are detached, and a panic or a timeout skips every t.Cleanup.
 func TestMain(m *testing.M) {
 	if os.Getenv(supervisedVariable) != "" {
+		// Each test runs a cluster, which needs several cores and up to 2 GB of disk.
+		if err := flag.Set("test.parallel", strconv.Itoa(max(2, runtime.NumCPU()/4))); err != nil {
+			panic(err)
+		}
 		m.Run()
 	} else if err := superviseTests(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
