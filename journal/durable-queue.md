@@ -1,6 +1,6 @@
 # A durable queue for events and waiting requests
 
-**Status:** built. [docs/queue.md](../docs/queue.md) has the contract.
+**Status:** built, and since changed by [one queue for events](one-queue-for-events.md) and [waiting without polling](waiting-without-polling.md). [docs/queue.md](../docs/queue.md) has the contract.
 
 ## Problem
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/clusterversion"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -152,6 +153,21 @@ func TestRecordEndsIfItsCancellationPrecedesItsPromotionInTheLog(t *testing.T) {
 	w.cancelQueue(&wire.CancelRequest{Function: testFunction})
 	w.advanceTime(time.Second)
 	require.Equal(t, map[string]int{CancelledError: 1}, w.countErrors(requests))
+}
+
+func TestEventWhoseReleaseIsRejectedLeavesRoomForArrivals(t *testing.T) {
+	t.Parallel()
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 2}, 0, time.Millisecond)
+	w.fillCap(time.Second)
+	w.fillCap(time.Minute)
+	w.queueShare, w.faults.stalePlacement = 1, 1
+	event := w.checker.histories[w.submitRoot(testFunction).key]
+	require.Len(t, w.checker.promotions, 1)
+	w.faults.stalePlacement, w.keptSlotCount = 0, 1
+	w.advanceTime(10 * time.Second)
+	knownfailure.Expect(t, "an event whose host has rejected it takes a slot that is kept for arrivals", func(t require.TestingT) {
+		require.Empty(t, event.runs)
+	})
 }
 
 func listFunctionNames(count int) (names []string) {
