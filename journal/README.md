@@ -9,9 +9,11 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | Decision | Status |
 | --- | --- |
 | [Three snapshot modes](snapshot-modes.md) | In use |
-| [Barriers in Python and Node.js](interpreter-barriers.md) | In use |
+| [A draw is a barrier unless that call was identified](classified-draws.md) | In use |
+| [A connection is reopened, checked by its pool, or a barrier](reopened-connections.md) | In use |
+| [Barriers in Python and Node.js](interpreter-barriers.md) | Partly replaced by [classified-draws](classified-draws.md) and [reopened-connections](reopened-connections.md) |
 | [Barriers for the draws of Go, Java, .NET, Ruby and C](native-barriers.md) | In use |
-| [Idle connections of Go's pools](idle-go-connections.md) | In use |
+| [Idle connections of Go's pools](idle-go-connections.md) | Partly replaced by [reopened-connections](reopened-connections.md) |
 | [The first invocation of a copy](first-invocation.md) | In use |
 | [Fault-around in a copy](fault-around.md) | In use |
 | [Renewing random state in a copy](entropy-renewal.md) | Partly replaced by [interpreter-barriers](interpreter-barriers.md) and [native-barriers](native-barriers.md) |
@@ -34,6 +36,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [Wake-ups in a checkout](checkout-wake-ups.md) | In use |
 | [Our own Python and Node.js bootstraps](language-bootstraps.md) | In use |
 | [Giving the answers of AWS's runtime clients](runtime-client-parity.md) | In use |
+| [Java's events and handlers](java-event-binding.md) | In use |
 | [The number of CPUs that a function sees](cpu-count.md) | In use |
 | [Showing a sandbox its memory limit](memory-size.md) | In use |
 | [/tmp apart from the memory limit](tmp-apart-from-memory.md) | In use |
@@ -57,6 +60,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | Decision | Status |
 | --- | --- |
 | [A journal of calls](call-journal.md) | In use |
+| [Replay without causing timeouts](replay-without-causing-timeouts.md) | In use |
 | [Queued calls and suspended callers](queued-calls.md) | In use |
 | [One clock for a handler's timeout](one-clock.md) | In use |
 | [One rule for provisional failures](one-rerun-rule.md) | In use |
@@ -66,7 +70,9 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [Page stalls and the handler's timeout](page-stalls-and-timeouts.md) | Partly replaced by [one-clock](one-clock.md) |
 | [A wait for a CPU counts against the handler's timeout](cpu-wait-counts-against-the-timeout.md) | Partly replaced by [one-clock](one-clock.md) |
 | [Retrying asynchronous invocations](async-retries.md) | Partly replaced by [call-journal](call-journal.md) and [durable-queue](durable-queue.md) |
-| [A durable queue for events and waiting requests](durable-queue.md) | In use |
+| [A durable queue for events and waiting requests](durable-queue.md) | Partly replaced by [one-queue-for-events](one-queue-for-events.md) and [cancellation-as-state](cancellation-as-state.md) |
+| [One queue for every Event](one-queue-for-events.md) | In use |
+| [A cancellation is part of its function's state](cancellation-as-state.md) | In use |
 
 ## Admission and placement
 
@@ -115,6 +121,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [Slow fills take turns](fills-in-turns.md) | Reverted |
 | [Extracting data files, and installing ahead](extracted-data-files.md) | In use |
 | [Storing versions ahead, and releasing them](storing-ahead.md) | In use |
+| [Hosts write their chunks back themselves](paced-write-back.md) | In use |
 | [The CPU time of storing a version](cost-of-storing.md) | In use |
 | [The origin's read budget, and when to hedge](origin-read-budget.md) | In use |
 | [Repeated cold bursts](repeated-cold-bursts.md) | In use |
@@ -141,6 +148,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [Finding damage to a store's files](store-damage.md) | In use |
 | [Restarting a store that holds a day of results](restart-with-many-results.md) | In use |
 | [Groups that started again from nothing](lost-groups.md) | In use |
+| [Shards compare their functions with the catalog's](function-table-sync.md) | In use |
 | [A restart while another store is down](demotion.md) | In use |
 | [Zones](zones.md) | In use |
 | [Work without the catalog](work-without-the-catalog.md) | In use |
@@ -161,10 +169,12 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | --- | --- |
 | [Lambda's Invoke API](lambda-invoke-api.md) | In use |
 | [Lambda's management API](lambda-management-api.md) | In use |
+| [One command for each management request](management-edits.md) | In use |
 | [Function URLs](function-urls.md) | In use |
 | [An HTTP/2 server of our own](gateway-http2.md) | In use |
 | [One connection without a token killed a node](http-limits.md) | In use |
 | [Ordinary HTTP servers as functions](http-servers.md) | In use |
+| [A server's close of a connection stands for its poll](server-connection-close.md) | In use |
 | [Runtimes in the cluster, and images](runtimes-in-the-cluster.md) | In use |
 | [What goes into a function's root file system](bundle-contents.md) | Partly replaced by [runtimes-in-the-cluster](runtimes-in-the-cluster.md) |
 | [Staged versions, a canary and aliases](staged-releases.md) | In use |

@@ -8,6 +8,8 @@ Found by an independent tester (a model). Two stores returned in turn with one c
 **Fix.** A store reports itself as unverified until it has read all records and payloads, and one collection has followed up, which also finds the missing files. `fully_replicated`, a drain and the deletion of a damaged
 database wait for that. The first pass over the payloads now runs at the rate that the commits leave, and unpaced on an idle store.
 
-**Cost.** Each step of a rolling restart waits for that pass.
+**Cost.** Each step of a rolling restart waits for that pass. With 2,000 results of 5 MB on each of three idle stores (one machine with 32 EPYC cores, page cache dropped), the time from a
+store's restart to `fully_replicated` was 4.8, 5.0 and 5.2 s, against 0.83 to 0.89 s at ebdd70f1, in alternating runs. One `cat` read the same files at 0.6 to 0.75 GB/s, so the disk is the limit.
+The pass was not timed under load.
 
 **Test.** `TestRestartedStoreIsNotReplicatedBeforeItHasReadItsPayloads`.
