@@ -27,3 +27,16 @@ built-in functions was rejected here, because the server knows its own. The sear
 ## Cost
 
 A copy's start includes its connections, also if the handler never queries. Python opens them one after another, and Node.js together. [Applications](../docs/applications.md) has the times.
+
+Of the 35 applications, only `golang/sql_pq` changed its mode, from `full` to `exec`. All 18 in Python got the same modes from an image with their packages in `site-packages`.
+Start times in ms, one run each, on three cores of an overloaded Xeon virtual machine while other applications deployed, so they show only the trend:
+
+| Application | Before | After | After, from an image |
+| --- | --- | --- | --- |
+| `golang/sql_pq` | 53 | 55 |  |
+| `nodejs/express_pg_pool` | 20 | 230 |  |
+| `nodejs/pg_client` | 54 | 104 |  |
+| `python/django_orm` | 42 | 106 | 139 |
+| `python/fastapi_sqlalchemy` | 38 | 171 | 198 |
+| `python/psycopg2_global_connection` | 17 | 202 | 63 |
+| `python/psycopg_connection_pool` | 15 | 101 | 58 |
