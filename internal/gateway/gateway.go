@@ -128,7 +128,7 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		{"DELETE /v1/nodes/{node}", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.forgetNode))},
 	}
 	for _, route := range routes {
-		handle := config.Tokens.Require(route.permission, checkPathNames(route.handle))
+		handle := config.Tokens.Require(route.permission, checkPathAndQuery(route.handle))
 		if route.permission == auth.Invoke || route.permission == auth.ManageInvocations {
 			handle = splitQualifier(handle)
 		}
@@ -162,7 +162,7 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 	}
 }
 
-func checkPathNames(next problem.HandlerFunc) problem.HandlerFunc {
+func checkPathAndQuery(next problem.HandlerFunc) problem.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if name := r.PathValue("function"); name != "" {
 			if err := api.ValidateFunctionName(name); err != nil {
@@ -171,6 +171,9 @@ func checkPathNames(next problem.HandlerFunc) problem.HandlerFunc {
 		}
 		if err := api.ValidateNodeName(r.PathValue("node")); err != nil {
 			return problem.New(http.StatusBadRequest, "node %v", err)
+		}
+		if err := problem.CheckQuery(r); err != nil {
+			return err
 		}
 		return next(w, r)
 	}

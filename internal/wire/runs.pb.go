@@ -344,8 +344,10 @@ type ReleaseRequest struct {
 	CallContext        *CallContext `protobuf:"bytes,25,opt,name=call_context,json=callContext,proto3" json:"call_context,omitempty"`
 	EventHash          []byte       `protobuf:"bytes,26,opt,name=event_hash,json=eventHash,proto3" json:"event_hash,omitempty"`
 	ExemptAttemptCount uint32       `protobuf:"varint,30,opt,name=exempt_attempt_count,json=exemptAttemptCount,proto3" json:"exempt_attempt_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From the record. It ends the ARN in the handler's context.
+	Qualifier     string `protobuf:"bytes,80,opt,name=qualifier,proto3" json:"qualifier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseRequest) Reset() {
@@ -509,6 +511,13 @@ func (x *ReleaseRequest) GetExemptAttemptCount() uint32 {
 		return x.ExemptAttemptCount
 	}
 	return 0
+}
+
+func (x *ReleaseRequest) GetQualifier() string {
+	if x != nil {
+		return x.Qualifier
+	}
+	return ""
 }
 
 type ReleaseResponse struct {
@@ -747,7 +756,7 @@ const file_runs_proto_rawDesc = "" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xae\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcc\x05\n" +
 	"\x0eReleaseRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -772,7 +781,8 @@ const file_runs_proto_rawDesc = "" +
 	"\fcall_context\x18\x19 \x01(\v2\x15.burst.v1.CallContextR\vcallContext\x12\x1d\n" +
 	"\n" +
 	"event_hash\x18\x1a \x01(\fR\teventHash\x120\n" +
-	"\x14exempt_attempt_count\x18\x1e \x01(\rR\x12exemptAttemptCount\"\x83\x01\n" +
+	"\x14exempt_attempt_count\x18\x1e \x01(\rR\x12exemptAttemptCount\x12\x1c\n" +
+	"\tqualifier\x18P \x01(\tR\tqualifier\"\x83\x01\n" +
 	"\x0fReleaseResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.burst.v1.ReleaseStatusR\x06status\x12&\n" +
 	"\x0fstarted_unix_ns\x18\x02 \x01(\x03R\rstartedUnixNs\x12\x17\n" +

@@ -123,6 +123,9 @@ func newParameterError(format string, arguments ...any) error {
 }
 
 func serveManagement(config *Config, w http.ResponseWriter, r *http.Request, hasCode bool, handle func(*call) (any, error)) (_ any, err error) {
+	if err := problem.CheckQuery(r); err != nil {
+		return nil, err
+	}
 	c := &call{Config: config, w: w, r: r, ctx: r.Context()}
 	if name := r.PathValue("name"); name != "" {
 		if c.function, c.qualifier, err = parseFunction(name, r.URL.Query().Get("Qualifier")); err != nil {

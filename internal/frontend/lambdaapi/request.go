@@ -14,6 +14,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/frontend/invoker"
+	"github.com/burst-runtime/burst/internal/frontend/problem"
 )
 
 // Values of X-Amz-Invocation-Type.
@@ -59,6 +60,9 @@ func (request *invokeRequest) buildSubmission(event *invoker.Event) invoker.Requ
 // parseRequest reads everything but the body. Like Lambda, it ignores the log type and the client
 // context unless the invocation is synchronous.
 func parseRequest(r *http.Request) (request *invokeRequest, err error) {
+	if err := problem.CheckQuery(r); err != nil {
+		return nil, classifyManagementError(err)
+	}
 	request = &invokeRequest{invocationType: cmp.Or(r.Header.Get("X-Amz-Invocation-Type"), typeRequestResponse)}
 	if request.function, request.qualifier, err = parseFunction(r.PathValue("name"), r.URL.Query().Get("Qualifier")); err != nil {
 		return nil, err

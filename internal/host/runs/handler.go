@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
 	"github.com/burst-runtime/burst/internal/host/runclock"
@@ -58,7 +59,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		ID: calls.GetRequestID(request), Event: request.Event, ClientContext: request.ClientContext,
 		TraceID: request.TraceId, OnOutput: onOutput, Calls: caller,
 		MayReturnEarly: caller == nil, // a call needs the run, which ends with its outcome
-		FunctionARN:    runtimeapi.FormatFunctionARN(request.Run.Function),
+		FunctionARN:    runtimeapi.FormatFunctionARN(api.JoinQualifier(request.Run.Function, request.Qualifier)),
 		Timeout:        timeout,
 		StallTime:      clock.getStall,
 		CPUWait:        &clock.cpuWait,

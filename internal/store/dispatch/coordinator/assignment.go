@@ -92,6 +92,7 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 		Attempt:           record.Attempt,
 		ClientContext:     record.ClientContext,
 		TraceId:           record.TraceId,
+		Qualifier:         record.Qualifier,
 		CallDepth:         record.CallDepth,
 		RetryCount:        record.RetryCount,
 		ArrivalUnixNs:     record.ArrivalUnixNs,
