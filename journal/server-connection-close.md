@@ -18,7 +18,8 @@ Only this design was built. The others were rejected by reasoning, so they have 
 | Sample the threads after each response | It reads `/proc` for each thread and request, and polls in steps of a millisecond. |
 | Wait only after a 5xx | Access logs would still go to the next invocation. |
 
-**Cost, not timed.** A result waits for one more turn of the server's loop. A server that blocks that loop, or the request's thread, after its response delays the result
+**Cost.** One run of 300 sequential requests to FastAPI, on three shared and busy cores, had a median of 4.7 ms on the release and 4.5 ms with the wait. That rules out only a stall.
+A result waits for one more turn of the server's loop. A server that blocks that loop, or the request's thread, after its response delays the result
 as a handler does that polls late: by at most 250 ms, or 2 s with `--allow-invoke`. Work in other tasks or threads is not awaited, so its output can still reach the next invocation.
 
 **A wrong guess.** The first test let the process spin for 200 ms before its exit, and passed without the fix: on busy cores the failure was provisional, and the second attempt answered.
