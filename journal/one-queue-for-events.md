@@ -27,4 +27,19 @@ A retry stays in memory with its version, and is placed as an event. My first ve
 
 ## Cost
 
-An Event takes three commits and not two, waits for the other shards' watermarks, yields to synchronous requests, and expires after `--max-queue-age`. Its 202 names no version. The checkout's CPU time was not measured.
+An Event takes three commits and not two, waits for the other shards' watermarks, yields to synchronous requests, and expires after `--max-queue-age`. Its 202 names no version.
+
+`burst bench checkout --cores 0-15 --only cluster`, four alternating runs each on 32 EPYC cores, with all fixes up to 4e8427a5, so no figure belongs to this change alone. No order had a wrong outcome.
+
+| Runs in order | ebdd70f1 | 4e8427a5 |
+| --- | --- | --- |
+| Time that the machine's CPUs waited for their host, s | 266, 13, 16, 0.1 | 119, 14, 0.2, 2.4 |
+| Goodput, orders a second | 26, 379, 373, 389 | 364, 375, 386, 393 |
+| Overhead p99, ms | 4,016, 366, 517, 284 | 607, 642, 429, 285 |
+| CPU for each order, ms | 92, 32, 34, 30 | 36, 32, 30, 32 |
+| The stores' part of it, ms | 18, 7.6, 7.5, 7.1 | 9.3, 8.4, 8.2, 8.5 |
+| **The ticket's Event, p50, ms** | 238, 14, 26, 11 | **532, 384, 220, 363** |
+| Its p99, ms | 1,169, 103, 140, 40 | 2,110, 1,014, 716, 802 |
+
+The first pair ran on a disturbed machine. The buyer's figures are within the noise. The stores use about 1 ms more for each order, and the ticket is sent about 0.3 s later during the step, though not before or after it.
+Which wait causes that delay was not traced.
