@@ -151,8 +151,10 @@ type CallStatus struct {
 	// Set if the callee is pending because it is suspended: its calls, and their depth.
 	AwaitedCalls     []*AwaitedCall `protobuf:"bytes,2,rep,name=awaited_calls,json=awaitedCalls,proto3" json:"awaited_calls,omitempty"`
 	AwaitedCallDepth uint32         `protobuf:"varint,3,opt,name=awaited_call_depth,json=awaitedCallDepth,proto3" json:"awaited_call_depth,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if the callee is pending because it is an event that waits in the backlog: its due time.
+	QueuedDueUnixNs int64 `protobuf:"varint,4,opt,name=queued_due_unix_ns,json=queuedDueUnixNs,proto3" json:"queued_due_unix_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CallStatus) Reset() {
@@ -202,6 +204,13 @@ func (x *CallStatus) GetAwaitedCalls() []*AwaitedCall {
 func (x *CallStatus) GetAwaitedCallDepth() uint32 {
 	if x != nil {
 		return x.AwaitedCallDepth
+	}
+	return 0
+}
+
+func (x *CallStatus) GetQueuedDueUnixNs() int64 {
+	if x != nil {
+		return x.QueuedDueUnixNs
 	}
 	return 0
 }
@@ -272,13 +281,14 @@ const file_queue_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12)\n" +
 	"\x04call\x18\x02 \x01(\v2\x15.burst.v1.AwaitedCallR\x04call\x12\x1d\n" +
 	"\n" +
-	"call_depth\x18\x03 \x01(\rR\tcallDepth\"\x95\x01\n" +
+	"call_depth\x18\x03 \x01(\rR\tcallDepth\"\xc2\x01\n" +
 	"\n" +
 	"CallStatus\x12\x1d\n" +
 	"\n" +
 	"is_pending\x18\x01 \x01(\bR\tisPending\x12:\n" +
 	"\rawaited_calls\x18\x02 \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x12,\n" +
-	"\x12awaited_call_depth\x18\x03 \x01(\rR\x10awaitedCallDepth\"A\n" +
+	"\x12awaited_call_depth\x18\x03 \x01(\rR\x10awaitedCallDepth\x12+\n" +
+	"\x12queued_due_unix_ns\x18\x04 \x01(\x03R\x0fqueuedDueUnixNs\"A\n" +
 	"\tQueueRank\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\rR\x05class\x12\x1e\n" +
 	"\vdue_unix_ns\x18\x02 \x01(\x03R\tdueUnixNsB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"

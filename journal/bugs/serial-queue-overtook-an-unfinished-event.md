@@ -6,6 +6,6 @@ Found by an independent tester (a model) of calls, in two ways: the first event 
 
 **Fix.** A leader tracks the events that have left the backlog and have neither a result nor a retry. At a cap of 1 the earliest of them holds the shard's watermark. A new leader rebuilds that from the records, so nothing new is stored.
 
-**Cost.** The next event is selected after the last one's result, and not during its run, which adds a message between shards to each. An event that awaits a later event of its own serial function by name now waits until that expires.
+**Cost.** The next event is selected after the last one's result, and not during its run, which adds a message between shards to each. It also allowed [a new deadlock](serial-event-awaited-a-later-one.md).
 
 **Test.** `TestSerialQueueStartsNoEventBeforeTheLastHasEnded`.

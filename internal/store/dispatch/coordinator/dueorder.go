@@ -97,6 +97,16 @@ func (c *Coordinator) getEarliestUnfinishedDue(order *dueOrder) int64 {
 	return unixNs
 }
 
+// isBlockingEvent reports whether an event of function with this due time stays in the backlog until inv has ended.
+func (c *Coordinator) isBlockingEvent(inv *invocation, function string, dueUnixNs int64) bool {
+	order := c.dueOrders[dueOrderKey{function, backlogEvent}]
+	if order == nil || !c.isSerial(function) {
+		return false
+	}
+	ownDueUnixNs, isUnfinished := order.unfinished[inv]
+	return isUnfinished && ownDueUnixNs < dueUnixNs
+}
+
 // trackUnfinished follows a change of the state of inv.
 func (c *Coordinator) trackUnfinished(inv *invocation) {
 	record := inv.record

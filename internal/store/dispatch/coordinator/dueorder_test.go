@@ -10,6 +10,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // queueEventsDuringPause queues eventCount events at intervals of up to maxInterval, and returns the function that resumes them.
@@ -156,6 +157,34 @@ func TestSerialQueueStartsNoEventBeforeTheLastHasEnded(t *testing.T) {
 		w.advanceTime(time.Minute)
 		for index, event := range events[1:] {
 			require.GreaterOrEqual(t, time.Duration(event.record.PromotionUnixNs), events[index].completionTime, "seed %d, event %d", seed, index+1)
+		}
+	}
+}
+
+func TestSerialEventThatAwaitsALaterOneSavesTheTimeoutOfADeadlock(t *testing.T) {
+	t.Parallel()
+	laterEvent := simCall{function: testFunction, name: "1"}
+	// The callees' keys are below and above that of the event, which decides who ends any other deadlock.
+	for _, call := range []simCall{laterEvent, {function: "a"}, {function: "z"}} {
+		for seed := range uint64(4) {
+			w := newQuietWorld(t, worldConfig{seed: seed, shardCount: 4, hostCount: 1, slotCount: 4}, 1, time.Millisecond)
+			serial := buildCaller(1, []simCall{call})
+			serial.listSteps = func(release *wire.ReleaseRequest) [][]simCall {
+				return map[string][][]simCall{"0": {{call}}}[release.Run.InvocationId]
+			}
+			w.deployHandlers(map[string]*simHandler{testFunction: serial, "a": buildCaller(0, []simCall{laterEvent}), "z": buildCaller(0, []simCall{laterEvent})})
+			catalog := &simCatalog{world: w, version: w.shards[0].committed.ledger.GetVersion(testFunction)}
+			catalog.setPaused(true)
+			w.queueShare = 1
+			var events []*history
+			for range 3 {
+				events = append(events, w.checker.histories[w.submitRoot(testFunction).key])
+			}
+			catalog.setPaused(false)
+			require.Less(t, w.drainCalls(), 3*simBlockLimit, "call of %s, seed %d", call.function, seed)
+			for index, expected := range []string{timeoutError, "", ""} {
+				require.Equal(t, expected, events[index].result.State.Result.FunctionError, "call of %s, seed %d, event %d", call.function, seed, index)
+			}
 		}
 	}
 }

@@ -32,6 +32,9 @@ func (c *Coordinator) CheckCall(request *wire.CheckCallRequest, reply func(*wire
 			if status.IsPending && inv.state == stateSuspended {
 				status.AwaitedCalls, status.AwaitedCallDepth = inv.record.AwaitedCalls, inv.record.CallDepth+1
 			}
+			if position := inv.record.GetBacklogPosition(); status.IsPending && inv.state == stateInBacklog && position.GetClass() == backlogEvent {
+				status.QueuedDueUnixNs = position.DueUnixNs
+			}
 			c.unloadIfIdle(inv)
 			reply(status)
 		case request.CallDepth > 0 && c.mayRefuseCall(call, request.CallDepth):
@@ -82,6 +85,8 @@ type callPoll struct {
 	// isVisited holds the suspended invocations that were reached, and hasGreaterKey is set if one is greater than that of inv.
 	isVisited     map[ledger.Key]bool
 	hasGreaterKey bool
+	// blocksOwnCall is set if the search has reached an event that cannot start before inv has ended. Only inv can see that cycle.
+	blocksOwnCall bool
 }
 
 func (p *callPoll) addChecks(calls []*wire.AwaitedCall, callDepth uint32) {
@@ -90,11 +95,13 @@ func (p *callPoll) addChecks(calls []*wire.AwaitedCall, callDepth uint32) {
 	}
 }
 
-// applyStatus consumes the first check, and reports whether the search goes on.
-func (p *callPoll) applyStatus(status *wire.CallStatus) bool {
+// applyStatus consumes the first check, and reports whether the search goes on. isBlockedByCaller is set if that call waits for inv to end.
+func (p *callPoll) applyStatus(status *wire.CallStatus, isBlockedByCaller bool) bool {
 	key, isOwn := getCallKey(p.checks[0].Call), p.ownCheckCount > 0
 	p.checks, p.ownCheckCount = p.checks[1:], p.ownCheckCount-1
 	switch {
+	case isBlockedByCaller:
+		p.isVisited[p.inv.key], p.blocksOwnCall = true, true
 	case status == nil || status.IsPending && len(status.AwaitedCalls) == 0:
 		return false
 	case !status.IsPending && isOwn:
@@ -120,7 +127,7 @@ func (c *Coordinator) continuePoll(poll *callPoll) {
 	case !inv.isInState(stateSuspended, poll.record):
 	case len(poll.checks) > 0:
 		c.env.CheckCall(poll.checks[0], func(status *wire.CallStatus) {
-			if poll.applyStatus(status) {
+			if poll.applyStatus(status, c.isBlockingEvent(inv, poll.checks[0].Call.GetFunction(), status.GetQueuedDueUnixNs())) {
 				c.continuePoll(poll)
 			} else {
 				pollAgain()
@@ -129,7 +136,7 @@ func (c *Coordinator) continuePoll(poll *callPoll) {
 	case len(poll.isVisited) == 0, isInCycle && poll.hasAnswer: // The handler may need only one of its answers.
 		inv.run.isFirstPoll = inv.run.isFirstPoll && poll.pollCount == 0 && !isInCycle
 		c.enqueueRecord(inv, c.computeRank(poll.record))
-	case isInCycle && !poll.hasGreaterKey: // The others in the cycle get this error as their answer.
+	case isInCycle && !poll.hasGreaterKey, poll.blocksOwnCall: // The others in the cycle get this error as their answer.
 		call := poll.record.AwaitedCalls[0]
 		c.endInvocation(inv, timeoutError, fmt.Sprintf("Task timed out in a deadlock: it waits for invocation %s of %s, and its calls wait for its own result",
 			call.InvocationId, call.Function))

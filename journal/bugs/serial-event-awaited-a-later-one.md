@@ -1,0 +1,15 @@
+# An event that awaited a later one stopped its serial queue
+
+Found by an independent tester (a model) who read [the fix of the serial order](serial-queue-overtook-an-unfinished-event.md). At `--max-concurrency 1`, the first of three
+queued events called the second by its `DurableExecutionName`, directly or through a callee. The release finished all three in 75 s, out of order. With that fix none had a result after 170 s, and nothing would have ended the wait before the second one's expiry.
+
+**Cause.** A suspended event now holds back the later ones. The search for deadlocks followed only calls, so it took the queued callee for one that can still be answered.
+
+**Options.** Letting the awaited event overtake breaks the exact order. Naming the unfinished event in the callee's status needs its key in every watermark, because it can be in another shard.
+
+**Fix.** A call's status has the due time of a callee that is a queued event. A suspended event whose search reaches a later event of its own serial function has found a cycle, and saves `Sandbox.Timeout`
+whatever its key, since no other invocation can see that cycle. A leader of the previous release omits the field, and the event then waits until that shard has a new leader.
+
+**Limit.** Two serial functions whose unfinished events await each other's later events by name still wait until one of those expires or is cancelled. This follows from the code, and was not run.
+
+**Test.** `TestSerialEventThatAwaitsALaterOneSavesTheTimeoutOfADeadlock`.
