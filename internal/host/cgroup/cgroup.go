@@ -27,6 +27,8 @@ type Pool struct {
 	groupKillers []string
 	// processSubtree is nil unless LimitProcesses has found a separate v1 hierarchy for process IDs.
 	processSubtree *subtree
+	// processDirectory is the cgroup that counts the sandboxes' process IDs, or "" if there is none.
+	processDirectory string
 
 	mu         sync.Mutex
 	all        []*Group

@@ -13,6 +13,9 @@ import (
 // A limit on process IDs has a reserve of one in reserveDivisor, and at most maxReservedProcesses.
 const reserveDivisor, maxReservedProcesses = 8, 1024
 
+// The IDs that other processes hold reduce the reserve by a factor of up to maxReserveReduction.
+const maxReserveReduction = 4
+
 // ProcessHeadroom reads the limits on processes and threads that this process shares with its sandboxes: the machine's, and
 // those of its cgroups. The kernel keeps one reserve of each from the sandboxes, because a Go program that cannot start a
 // thread aborts. A shortage begins one further reserve earlier, so that it can be ended before any fork or clone fails.
@@ -62,9 +65,17 @@ func (h ProcessHeadroom) Close() {
 	}
 }
 
-// HasShortage reports whether fewer than two reserves are left of any limit.
-func (h ProcessHeadroom) HasShortage() bool {
-	return slices.ContainsFunc(h, func(limit processLimit) bool { return limit.readCount() > limit.maxCount-2*limit.getReserve() })
+// HasShortage reports whether fewer than two reserves are left of any limit. They are a share of what the processes outside pool
+// leave, or those alone could cause a shortage that no kill ends. pool may be nil.
+func (h ProcessHeadroom) HasShortage(pool *Pool) bool {
+	return slices.ContainsFunc(h, func(limit processLimit) bool {
+		freeCount, reserve := limit.maxCount-limit.readCount(), limit.getReserve()
+		if freeCount < 2*reserve && pool != nil && pool.processDirectory != "" {
+			availableCount := freeCount + readCounter(pool.processDirectory, counter{file: "pids.current"})
+			reserve = min(reserve, max(availableCount/reserveDivisor, reserve/maxReserveReduction))
+		}
+		return freeCount < 2*reserve
+	})
 }
 
 // LimitProcesses makes the kernel keep the reserves of headroom from all of the pool's sandboxes together. It must precede AddLauncher.
@@ -86,6 +97,7 @@ func (p *Pool) LimitProcesses(headroom ProcessHeadroom) error {
 	if err != nil {
 		return fmt.Errorf("use the pids controller: %w", err)
 	}
+	p.processDirectory = directory
 	lowest := slices.MinFunc(headroom, func(a, b processLimit) int { return a.maxCount - b.maxCount })
 	return writeValue(directory, "pids.max", strconv.Itoa(lowest.maxCount-lowest.getReserve()))
 }

@@ -32,7 +32,7 @@ func (s *Sandbox) handleThreadStart() {
 func (m *Manager) isShortOfProcessIDs() bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.sandboxes != nil && m.processHeadroom.HasShortage()
+	return m.sandboxes != nil && m.processHeadroom.HasShortage(m.cgroups)
 }
 
 // reclaimProcessIDs kills sandboxes until there is no shortage: idle ones before running ones, and of each the largest first.

@@ -58,6 +58,25 @@ func TestShortageOfProcessIDsKillsTheLargestSandboxAndFailsNoClone(t *testing.T)
 	}
 }
 
+func TestProcessIDsOfOtherProcessesKillNoSandboxThatFitsBesideThem(t *testing.T) {
+	t.Parallel()
+	if os.Getenv(processLimitVariable) == "" {
+		rerunWithProcessLimit(t)
+		return
+	}
+	image := python.openImage(t)
+	for range testProcessLimit * 3 / 4 {
+		other := exec.Command("true")
+		require.NoError(t, other.Start()) // It holds its ID until Wait.
+		t.Cleanup(func() { assert.NoError(t, other.Wait()) })
+	}
+	small := restore(t, image)
+	invoke[any](t, small, "import threading\nthreading.Thread(target=int).start()")
+
+	_, err := tryInvoke(t.Context(), restore(t, image), startThreads)
+	require.ErrorIs(t, err, errNoProcessIDs)
+}
+
 // rerunWithProcessLimit runs the test again in a child process, in a cgroup of testProcessLimit.
 func rerunWithProcessLimit(t *testing.T) {
 	memberships, err := os.ReadFile("/proc/self/cgroup")
