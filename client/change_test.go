@@ -58,3 +58,14 @@ func TestRequestThroughOneEndpointIsRepeatedAfterALostResponse(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestGetReturnsARefusedErrorFor503(t *testing.T) {
+	balancer := &failingBalancer{statuses: []int{http.StatusServiceUnavailable}}
+	c, err := client.New(client.Config{Endpoints: []string{"http://balancer.test"}, HTTPClient: &http.Client{Transport: balancer}})
+	require.NoError(t, err)
+	_, err = c.Get(t.Context(), "shop", "order-1", 0)
+	refused, isRefused := errors.AsType[*client.RefusedError](err)
+	require.True(t, isRefused, "%v", err)
+	require.Equal(t, "order-1", refused.ID)
+	require.Positive(t, refused.RetryAfter)
+}

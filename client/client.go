@@ -162,7 +162,9 @@ func (c *Client) sendIdempotent(ctx context.Context, method, path string, body [
 	var firstLossTime time.Time
 	for tryCount := 1; ; tryCount++ {
 		response, err := send(ctx, method, nextEndpoint(), path, nil, bytes.NewReader(body))
-		if err == nil && isTemporaryStatus(response.StatusCode) {
+		if err == nil && response.StatusCode == http.StatusServiceUnavailable && isInvocationPath(path) {
+			_, err = readInvocation(response, "") // a *RefusedError
+		} else if err == nil && isTemporaryStatus(response.StatusCode) {
 			err = decodeResponse(response, nil)
 		} else if !isTemporaryError(err) {
 			return response, err

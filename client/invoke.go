@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -125,7 +126,11 @@ func (c *Client) getInvocation(ctx context.Context, function, id, suffix string)
 	if err := api.ValidateInvocationID(id); err != nil {
 		return nil, err
 	}
-	return c.sendIdempotent(ctx, http.MethodGet, formatFunctionPath(function)+"/invocations/"+url.PathEscape(id)+suffix, nil)
+	response, err := c.sendIdempotent(ctx, http.MethodGet, formatFunctionPath(function)+"/invocations/"+url.PathEscape(id)+suffix, nil)
+	if refused, isRefused := errors.AsType[*RefusedError](err); isRefused {
+		refused.ID = id // A load balancer's refusal has none.
+	}
+	return response, err
 }
 
 func formatWait(wait time.Duration) string {

@@ -36,16 +36,25 @@ func parseServerEntryPoint(runtime, handler string, isServer bool) (entryPoint, 
 	}
 	point, err := parseEntryPoint(RuntimeProvided, handler)
 	if runtime != RuntimeProvided && strings.TrimSpace(handler) != "" {
-		point = entryPoint{runtime: runtime, handler: handler, argumentPaths: listArgumentPaths(handler)}
+		point = entryPoint{runtime: runtime, handler: handler, argumentPaths: listArgumentPaths(runtime, handler)}
 	}
 	return point, err
 }
 
 // listArgumentPaths takes each word of an interpreter's arguments for a path, and for the name of a module or class.
-func listArgumentPaths(arguments string) (paths []string) {
-	for word := range strings.FieldsFuncSeq(arguments, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("=:,*", r) }) {
+func listArgumentPaths(runtime, arguments string) (paths []string) {
+	separators := "=,*"
+	if runtime != RuntimePython {
+		separators += ":"
+	}
+	for word := range strings.FieldsFuncSeq(arguments, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(separators, r) }) {
+		// Neither part of Python's MODULE:ATTRIBUTE, such as app:app, names a plain directory.
+		word, _, hasAttribute := strings.Cut(word, ":")
 		name, module := path.Clean(strings.TrimPrefix(word, TaskRoot+"/")), strings.ReplaceAll(word, ".", "/")
-		paths = append(paths, name, name+".js", name+"/index.js", name+"/package.json", module+".py", module+"/__init__.py", module+"/__main__.py", module+".class")
+		if !hasAttribute || path.Ext(name) == ".py" {
+			paths = append(paths, name)
+		}
+		paths = append(paths, name+".js", name+"/index.js", name+"/package.json", module+".py", module+"/__init__.py", module+"/__main__.py", module+".class")
 	}
 	return slices.DeleteFunc(paths, func(name string) bool { return !isLocal(name) })
 }

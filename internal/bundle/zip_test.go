@@ -96,6 +96,10 @@ func TestServerLosesAWrappingDirectoryUnlessItsArgumentsNameIt(t *testing.T) {
 		{"shop/server.py", "shop/server.py", "shop/server.py"},
 		{"-m shop", "shop/__main__.py", "shop/__main__.py"},
 		{"-m uvicorn --app-dir=shop app:app", "shop/app.py", "shop/app.py"},
+		{"-m uvicorn main:app", "app/main.py", "main.py"},
+		{"-m gunicorn app:app", "app/app.py", "app.py"},
+		{"-m gunicorn app:create_app()", "app/__init__.py", "app/__init__.py"},
+		{"-m flask --app=main.py:app run", "app/main.py", "main.py"},
 		{"-m http.server", "static/index.html", "static/index.html"},
 	} {
 		p, err := OpenPackage(t.Context(), Options{Path: writeZip(t, member{name: c.stored}), Runtime: RuntimePython, Handler: c.handler, IsServer: true})

@@ -54,8 +54,8 @@ func (d deployer) commitPartsSingly(ctx context.Context, edit *wire.FunctionEdit
 			}
 		}
 		err := commitPart(ctx)
-		// The first try of a deletion had other parts, because it found something to delete.
-		if isRepeat := saved.IsApplied && len(edit.Labels.GetRemoved()) > 0 && status.Code(err) == codes.InvalidArgument; err != nil && !isRepeat {
+		// The first try of a deletion or a creation had other parts, because it found something to delete.
+		if isRepeat := saved.IsApplied && (cause != nil || len(edit.Labels.GetRemoved()) > 0) && status.Code(err) == codes.InvalidArgument; err != nil && !isRepeat {
 			return nil, err
 		}
 	}

@@ -124,6 +124,17 @@ func TestManagementRequestIsOneChange(t *testing.T) {
 		c.updateConfig(t, "shop", map[string]any{"cors_origins": []string{"https://new.test"}})
 		requireCORS(nil, "https://new.test")
 	})
+	t.Run("the URL of an alias can be created again after the command has closed it", func(t *testing.T) {
+		c.updateConfig(t, "shop", map[string]any{"url": nil, "cors_origins": nil})
+		for _, qualifier := range []*string{nil, aws.String("preview")} {
+			_, err := sdk.CreateFunctionUrlConfig(ctx, &lambda.CreateFunctionUrlConfigInput{FunctionName: shopName, Qualifier: qualifier, AuthType: types.FunctionUrlAuthTypeNone})
+			require.NoError(t, err)
+		}
+	})
+	t.Run("a version gets no URL, because that would serve nothing", func(t *testing.T) {
+		_, err := sdk.CreateFunctionUrlConfig(ctx, &lambda.CreateFunctionUrlConfigInput{FunctionName: shopName, Qualifier: aws.String("5"), AuthType: types.FunctionUrlAuthTypeNone})
+		require.ErrorContains(t, err, "create an alias")
+	})
 	t.Run("a creation does not open a URL that needs a token", func(t *testing.T) {
 		c.updateConfig(t, "shop", map[string]any{"url": "token"})
 		_, err := sdk.CreateFunctionUrlConfig(ctx, &lambda.CreateFunctionUrlConfigInput{FunctionName: shopName, AuthType: types.FunctionUrlAuthTypeNone})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/localcluster"
+	"github.com/burst-runtime/burst/internal/urlresponse"
 )
 
 // startRequest returns once the gateway has asked for the body, or for a request without one once it is sent. finish sends the
@@ -80,6 +81,31 @@ func TestRevocationHoldsForOpenRequests(t *testing.T) {
 	for line, finish := range finishers {
 		// The gateway may be unable to confirm its list, which is a refusal too.
 		assert.Contains(t, []int{expectedStatuses[line], http.StatusInternalServerError, http.StatusServiceUnavailable}, finish(), line)
+	}
+}
+
+func TestOnlyATokenURLWithholdsTheResultAfterARevocation(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 1, Stores: 1, CombineRoles: true})
+	token, err := c.client.CreateToken(newContext(t), api.TokenSpec{Functions: []string{api.URLPublic, api.URLToken}, Scopes: []string{api.ScopeInvoke}})
+	require.NoError(t, err)
+	statuses := map[string]chan int{api.URLPublic: make(chan int, 1), api.URLToken: make(chan int, 1)}
+	for function, status := range statuses { // Each function is named after the access of its URL.
+		url := c.deployWeb(t, function, function)[0]
+		c.updateConfig(t, function, map[string]any{"queue_timeout_ms": 600_000})
+		require.NoError(t, c.client.SetPaused(newContext(t), function, true))
+		go func() {
+			response, _ := urlRequest{http.MethodPost, url, "{}", newHeader("Authorization", "Bearer "+token.Secret, api.HeaderIdempotencyKey, "order")}.send(t.Context())
+			status <- response.status // zero after an error
+		}()
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			_, err := c.client.Get(t.Context(), function, urlresponse.IDPrefix+"order", 0)
+			require.NoError(collect, err)
+		}, waitTimeout, pollInterval)
+	}
+	c.requireStatus(t, http.StatusNoContent, nil, fmt.Sprint("DELETE /v1/tokens/", token.ID))
+	for function, expectedStatus := range map[string]int{api.URLPublic: http.StatusOK, api.URLToken: http.StatusUnauthorized} {
+		require.NoError(t, c.client.SetPaused(newContext(t), function, false))
+		assert.Equal(t, expectedStatus, <-statuses[function], function)
 	}
 }
 

@@ -130,7 +130,7 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 	var executedVersion string
 	if request.invocationType == typeRequestResponse {
 		if request.qualifier != "" {
-			executedVersion = h.findExecutedVersion(r.Context(), request.function, resolved, state)
+			executedVersion = h.findExecutedVersion(r.Context(), request, resolved, state)
 		}
 		if err := auth.RetryWhileStale(r.Context(), func() error {
 			renewed, err := h.Tokens.Renew(grant)

@@ -52,11 +52,11 @@ func answerDryRun(w http.ResponseWriter, list *wire.VersionList, request *invoke
 }
 
 // findExecutedVersion returns the number of the version of state, or else its ID. A known invocation ID may have another version than resolved.
-func (h *handler) findExecutedVersion(ctx context.Context, function string, resolved publishedVersion, state *wire.InvocationState) string {
+func (h *handler) findExecutedVersion(ctx context.Context, request *invokeRequest, resolved publishedVersion, state *wire.InvocationState) string {
 	if len(state.Manifest) == 0 || bytes.Equal(resolved.manifest, state.Manifest) {
 		return resolved.number
 	}
-	return formatNumber(h.numbers.find(ctx, h.Catalog, numberKey{function, string(state.Manifest), state.Generation}), state.Manifest)
+	return formatNumber(h.numbers.find(ctx, h.Catalog, numberKey{request.function, request.qualifier, string(state.Manifest), state.Generation}), state.Manifest)
 }
 
 const (
@@ -68,9 +68,10 @@ const (
 )
 
 // numberKey has the generation, because a manifest can get another number once its function is deleted or it is no longer retained.
+// It has the qualifier, because a version may be tried by its ID before it is published and gets an alias.
 type numberKey struct {
-	function, manifest string
-	generation         uint64
+	function, qualifier, manifest string
+	generation                    uint64
 }
 
 // numberCache keeps the catalog off the path of the invocations of an alias.

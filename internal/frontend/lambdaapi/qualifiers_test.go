@@ -2,6 +2,7 @@ package lambdaapi
 
 import (
 	"context"
+	"encoding/hex"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -28,7 +29,7 @@ func (c *numberingCatalog) ListVersions(ctx context.Context, _ *wire.VersionKey,
 
 func TestOnlyTheFirstResultsOfAVersionWaitForTheCatalog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cache, catalog, key, startTime := newNumberCache(), &numberingCatalog{}, numberKey{"shop", "manifest", 1}, time.Now()
+		cache, catalog, key, startTime := newNumberCache(), &numberingCatalog{}, numberKey{"shop", "live", "manifest", 1}, time.Now()
 		for range 3 {
 			require.Zero(t, cache.find(t.Context(), catalog, key))
 		}
@@ -42,6 +43,21 @@ func TestOnlyTheFirstResultsOfAVersionWaitForTheCatalog(t *testing.T) {
 		require.EqualValues(t, 2, catalog.callCount.Load())
 
 		catalog.number.Store(1)
-		require.EqualValues(t, 1, cache.find(t.Context(), catalog, numberKey{"shop", "manifest", 2}))
+		require.EqualValues(t, 1, cache.find(t.Context(), catalog, numberKey{"shop", "live", "manifest", 2}))
+	})
+}
+
+func TestAliasGetsTheNumberOfAVersionThatWasInvokedBeforeItsPublication(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog, state := &numberingCatalog{}, &wire.InvocationState{Manifest: []byte("manifest")}
+		h := &handler{Config{Catalog: catalog}, newNumberCache()}
+		findVersion := func(qualifier string) string {
+			return h.findExecutedVersion(t.Context(), &invokeRequest{function: "shop", qualifier: qualifier}, publishedVersion{}, state)
+		}
+		id := hex.EncodeToString(state.Manifest)
+		require.Equal(t, id, findVersion(id))
+		catalog.number.Store(7)
+		require.Equal(t, "7", findVersion("live"))
+		time.Sleep(numberRetryInterval) // The first lookup ends.
 	})
 }

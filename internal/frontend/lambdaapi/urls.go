@@ -82,6 +82,9 @@ func (c *call) setURL(isCreation bool) (any, error) {
 		if c.qualifier == "" {
 			url = &wire.FunctionURL{IsPublic: true, CorsOrigins: cors.origins, CorsCredentials: cors.allowsCredentials}
 			edit.Controls = map[string]any{"url": api.URLPublic, "cors_origins": cors.origins, "cors_credentials": cors.allowsCredentials}
+			if isCreation { // The native API closes a URL without removing these.
+				edit.Labels.Removed = state.listQualifiedURLLabels()
+			}
 		} else if err := c.checkAliasURL(state, cors); err != nil {
 			return Edit{}, err
 		}
@@ -98,6 +101,8 @@ func (c *call) checkAliasURL(state functionState, cors corsSettings) error {
 	switch url := state.getURL(); {
 	case err != nil:
 		return err
+	case state.checkAliasExists(c.qualifier) != nil:
+		return newParameterError("Qualifier %.80q is a version, whose public URL would answer 404; create an alias of it, and a URL for that", c.qualifier)
 	case !url.GetIsPublic():
 		return newParameterError("a URL for Qualifier %.80q would also make $LATEST and every alias of function %q public; "+
 			"to allow that, first create a URL without a Qualifier", c.qualifier, c.function)
@@ -116,6 +121,17 @@ func (s functionState) getURL() *wire.FunctionURL { return s.Versions[0].GetConf
 
 func (s functionState) getCORSLabel(qualifier string) json.RawMessage {
 	return json.RawMessage(s.Labels.GetValues()[urlLabelPrefix+qualifier])
+}
+
+// listQualifiedURLLabels returns the sorted labels of the URLs that have a qualifier.
+func (s functionState) listQualifiedURLLabels() (labels []string) {
+	for qualifier := range s.selectLabels(urlLabelPrefix) {
+		if qualifier != "" {
+			labels = append(labels, urlLabelPrefix+qualifier)
+		}
+	}
+	slices.Sort(labels)
+	return labels
 }
 
 func (s functionState) checkURLExists(qualifier string) error {
@@ -165,10 +181,7 @@ func (c *call) deleteURL() (any, error) {
 		if c.qualifier != "" {
 			return edit, nil
 		}
-		for qualifier := range state.selectLabels(urlLabelPrefix) {
-			edit.Labels.Removed = append(edit.Labels.Removed, urlLabelPrefix+qualifier)
-		}
-		if slices.Sort(edit.Labels.Removed); state.getURL() != nil {
+		if edit.Labels.Removed = append(edit.Labels.Removed, state.listQualifiedURLLabels()...); state.getURL() != nil {
 			edit.Controls = map[string]any{"url": nil, "cors_origins": nil, "cors_credentials": nil}
 		}
 		return edit, nil

@@ -213,8 +213,11 @@ func (x *exchange) invoke(ctx context.Context, id string) error {
 		_ = x.refreshSettings() // after a failure, the result goes out with the earlier CORS settings
 	}
 	x.w.Header().Set(api.HeaderInvocationID, id)
-	if err := auth.RetryWhileStale(ctx, x.checkAccessAgain); err != nil {
-		return err
+	// Anybody may have this result, unless a qualifier has selected a version whose own URL needs a token.
+	if isPublic := x.qualifier == "" && x.current.GetUrl().GetIsPublic() && outcome.Generation <= x.current.Generation; !isPublic {
+		if err := auth.RetryWhileStale(ctx, x.checkAccessAgain); err != nil {
+			return err
+		}
 	}
 	return x.writeResponse(id, outcome.InvocationState)
 }
