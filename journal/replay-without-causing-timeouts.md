@@ -49,8 +49,31 @@ Not built:
 - Connection attempts were held too. On a real cluster a client with one connection for each query then never sent the write that allows a restart, and the order diverged.
 - The cold branch, the metrics write and the equal fingerprint were found by reading, after the model had passed. Each has a handler in the model now.
 
+## After a second test
+
+Another independent tester (a model) raced a payment against a timer in Node, on a real cluster. The design above had two errors of its own, and had kept an older one. Wrong results in 2,000 simulated invocations:
+
+| Handler | Before | Now | Change |
+| --- | --- | --- | --- |
+| The release's latency differs | 67 | 0 | [A restart skips only the outputs that were still missing](bugs/restart-skips-an-expired-timer.md) |
+| A release by a call, then a cold sandbox's query | 727 | 0 | The same |
+| A step under the timer is slower in the rerun | 554 | 0 | The same |
+| A cold query has the release's fingerprint | 262 | 0 | [A write before the call stands only for a reply](bugs/cold-write-ends-a-probe.md) |
+| Steady queries beside the call | 780 | 0 | [Writes that follow no input have their own threshold](bugs/queries-hide-a-release.md) |
+| A query of uneven latency beside the call | 910 | 0 | All three |
+
+The counts of the 51 earlier handlers are unchanged.
+
+- With the three changes alone, the last handler had 2 wrong results in 500. Its release matched the entry of the query, and the restart at the handler's end then skipped the release's probe.
+  A write that follows no input, and that the run has made beside the call, now counts as repeated when the handler ends. [So does any write that it has made, if no answer was withheld](bugs/rerun-diverges-beside-a-running-call.md).
+- That left 84 divergences in 2,000, because the release's length varies. Preferring the entry with the same fingerprint changed nothing, and was dropped.
+  A write now matches no entry that differs in both its fingerprint and in following an input, and none remain.
+
 ## Costs and limits
 
+- **Open: a timer just after a concurrent reply.** The release looks like the branch's next query, and is not recorded: 789 of 2,000 are wrong. `TestTimerJustAfterAConcurrentReplyIsReplayed` is an expected failure.
+  Recording every write beside an open call would cost a commit for each, and the rerun could not tell which of them a timer had caused. That was not built.
+- A call has up to twice as many write entries, at most 18 in 15 minutes. The additional commits were not timed.
 - **Two timers.** One over several steps has expired in the first run, and a shorter SDK timeout ends the probe for it. The rerun used to repeat the failure, and now saves `Platform.ReplayDiverged`, in 406 of 2,000.
   The same run could be one whose timer had never expired, so this is the price of rule 4.
 - **A new call with a timer** waits for a slow branch to repeat its recorded call. If another thread writes meanwhile, the run diverges: 3 of 2,000, where 99 were wrong.

@@ -65,8 +65,8 @@ type Call struct {
 	// recordedClosureCount is math.MaxInt if an earlier release has recorded that there were closures.
 	recordedClosureCount int
 	recordsClosures      bool
-	// These two are set if an earlier run on this host has shown that no timer on this call caused the recorded writes, or calls.
-	skipsWriteProbes, skipsCallProbe bool
+	// unprobedOutputs holds the indexes of the outputs for which an earlier run on this host has ruled out a timer on this call.
+	unprobedOutputs map[int]bool
 
 	// The fields below describe this run.
 	startedAt, answeredAt time.Time
@@ -75,8 +75,9 @@ type Call struct {
 	isAnswered bool
 	// requestCount is the number of open requests, and retryCount that of the closures which a request has followed.
 	requestCount, closureCount, retryCount int
-	// outputAge is the age of the call from which the next write is an output.
-	outputAge time.Duration
+	// outputAge is the age of the call from which the next write is an output. A write that follows no input is one from
+	// spontaneousOutputAge too, so that a series of queries does not hide the reaction to a timer.
+	outputAge, spontaneousOutputAge time.Duration
 	// outputCountAtEnd is Journal.outputCount at the call's answer or last closure.
 	outputCountAtEnd int
 	// isProbed is set once a probe has withheld the answer. The other two are set by an output that may have reacted to that.
@@ -128,7 +129,7 @@ type Journal struct {
 	// writeEntryCount is the number of entries up to the last write that this run has added.
 	writeEntryCount int
 	// writeCounts counts this run's writes by their fingerprint.
-	writeCounts map[uint32]uint32
+	writeCounts map[uint32]writeTally
 	lastWriteAt time.Time
 	// outputCount counts this run's calls and writes, and lastCall is its latest call.
 	outputCount int
@@ -140,7 +141,7 @@ type Journal struct {
 
 // New returns the state of a run that follows entries.
 func New(entries []*wire.JournalEntry) *Journal {
-	j := &Journal{calls: map[callKey]*Call{}, callsByIndex: map[uint32]*Call{}, lastCalls: map[string]*wire.JournalCall{}, writeCounts: map[uint32]uint32{}}
+	j := &Journal{calls: map[callKey]*Call{}, callsByIndex: map[uint32]*Call{}, lastCalls: map[string]*wire.JournalCall{}, writeCounts: map[uint32]writeTally{}}
 	for index, entry := range entries {
 		j.addEntry(entry)
 		j.bodyBytes += len(entry.GetAnswer().GetBody()) + len(entry.GetFailure().GetBody())
@@ -297,7 +298,7 @@ func (j *Journal) AbandonCall(call *Call, now time.Time) {
 	call.outputAge = 0
 	// The recorded run has ended here too, and no answer will end the tentative writes.
 	if !call.hasRecordedAnswer() && !call.hasLateWrite && call.closureCount == call.recordedClosureCount {
-		j.markWritesRepeated(call, func(write recordedWrite) bool { return write.IsCallOpen || j.hasMadeWrite(write.JournalWrite) })
+		j.markWritesRepeated(call, func(write recordedWrite) bool { return write.IsCallOpen || j.hasMadeWrite(call, write.JournalWrite) })
 	}
 }
 

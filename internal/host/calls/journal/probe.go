@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -25,6 +26,8 @@ const Forever time.Duration = math.MaxInt64
 // recorded one if it began with the call, and the recorded run's own age if it began with the run.
 type probe struct {
 	minAge, maxAge time.Duration
+	// index is the position of the output in Journal.entries.
+	index int
 	// write is nil for a call.
 	write *wire.JournalWrite
 	// isMade is set if this run has made the write without that timer. A cold sandbox's further writes can look the same.
@@ -55,8 +58,15 @@ func (c *Call) wasGivenUp() bool {
 
 // findAwaitedOutput returns the last unrepeated output that was recorded while call was unanswered, and is not tentative.
 func (j *Journal) findAwaitedOutput(call *Call) (index int, isFound bool) {
+	return j.findAwaitedOutputExcept(call, nil)
+}
+
+func (j *Journal) findAwaitedOutputExcept(call *Call, skippedIndexes map[int]bool) (index int, isFound bool) {
 	position, _ := slices.BinarySearch(j.unrepeated, call.answerIndex)
 	for _, index = range slices.Backward(j.unrepeated[:position]) {
+		if skippedIndexes[index] {
+			continue
+		}
 		owner := j.callsByIndex[j.entries[index].CallIndex]
 		if j.entries[index].GetWrite() == nil || slices.ContainsFunc(owner.unrepeatedWrites, func(write recordedWrite) bool { return write.index == index && !owner.isTentative(write) }) {
 			return index, index > call.index && !call.isAnswered
@@ -79,14 +89,14 @@ func (j *Journal) listProbes(call *Call) (probes []probe) {
 		return nil
 	}
 	for _, write := range call.unrepeatedWrites {
-		if call.isTentative(write) && !call.skipsWriteProbes {
-			probes = append(probes, probe{toDuration(write.CallAgeMs), toDuration(j.entries[write.index].ElapsedMs), write.JournalWrite, write.isHeld || j.hasMadeWrite(write.JournalWrite)})
+		if call.isTentative(write) && !call.unprobedOutputs[write.index] {
+			probes = append(probes, probe{toDuration(write.CallAgeMs), toDuration(j.entries[write.index].ElapsedMs), write.index, write.JournalWrite, write.isHeld || j.hasMadeWrite(call, write.JournalWrite)})
 		}
 	}
 	// A pool of workers that takes its tasks in another order needs each answer before its next call.
-	if index, isFound := j.findAwaitedOutput(call); isFound && j.overtakenCount == 0 && !call.wasGivenUp() && !call.skipsCallProbe {
+	if index, isFound := j.findAwaitedOutputExcept(call, call.unprobedOutputs); isFound && j.overtakenCount == 0 && !call.wasGivenUp() {
 		if entry := j.entries[index]; !j.isReordered || entry.GetCall().GetFunction() != call.Function {
-			probes = append(probes, probe{minAge: toDuration(entry.WaitMs), maxAge: toDuration(entry.ElapsedMs)})
+			probes = append(probes, probe{minAge: toDuration(entry.WaitMs), maxAge: toDuration(entry.ElapsedMs), index: index})
 		}
 	}
 	return probes
@@ -209,19 +219,40 @@ func (j *Journal) admitRecordedCall(now time.Time) bool {
 // EndRun notes that the handler has ended, possibly because of a probe.
 func (j *Journal) EndRun(now time.Time) {
 	for _, call := range j.unsettled {
-		if call.skipsWriteProbes && !call.isAnswered {
-			j.markWritesRepeated(call, call.isTentative)
+		if call.isAnswered {
+			continue
 		}
+		j.markWritesRepeated(call, func(write recordedWrite) bool {
+			// A timer over several steps expires at a lower age of the call if those were slower. A restart would skip that timer.
+			mayFollowTimer := !write.FollowsInput && !call.isClosed() && !call.hasLateWrite
+			isEarly := (mayFollowTimer || !call.isProbed) && j.hasMadeWrite(call, write.JournalWrite)
+			return call.isTentative(write) && (isEarly || call.unprobedOutputs[write.index])
+		})
 	}
 	j.admitOutput(now, func(call *Call, _ []probe, _ time.Duration) { call.hasLateWrite, call.timedOutAt = true, now })
 	j.mustEnd = j.mustEnd || slices.ContainsFunc(j.unsettled, func(call *Call) bool { return call.isProbed && j.mayHaveTimedOut(call) })
 }
 
+// restartWithoutProbe keeps the probes for the outputs that this run has repeated, because a timer may have caused those.
 func (j *Journal) restartWithoutProbe(call *Call) {
 	j.mustEnd = true
 	for _, p := range j.listProbes(call) {
-		call.skipsWriteProbes, call.skipsCallProbe, j.needsRestart = call.skipsWriteProbes || p.write != nil, call.skipsCallProbe || p.write == nil, true
+		call.skipProbe(p.index)
+		j.needsRestart = true
+		for _, index := range j.unrepeated {
+			// The probe for a call also covers the earlier outputs beside call, except its own writes.
+			if entry := j.entries[index]; p.write == nil && index > call.index && index < p.index && (entry.GetWrite() == nil || int(entry.CallIndex) != call.index) {
+				call.skipProbe(index)
+			}
+		}
 	}
+}
+
+func (c *Call) skipProbe(index int) {
+	if c.unprobedOutputs == nil {
+		c.unprobedOutputs = map[int]bool{}
+	}
+	c.unprobedOutputs[index] = true
 }
 
 // MustEnd reports whether the run gets no further answer, write or new call. It has diverged unless NeedsRestart.
@@ -234,7 +265,7 @@ func (j *Journal) NeedsRestart() bool { return j.needsRestart }
 func (j *Journal) Restart() *Journal {
 	next := New(j.ListEntries())
 	for index, call := range j.callsByIndex {
-		next.callsByIndex[index].skipsWriteProbes, next.callsByIndex[index].skipsCallProbe = call.skipsWriteProbes, call.skipsCallProbe
+		next.callsByIndex[index].unprobedOutputs = maps.Clone(call.unprobedOutputs)
 	}
 	return next
 }

@@ -178,7 +178,11 @@ func (r *run) callWithTimeout(request string, timeout time.Duration) (hasSucceed
 	}
 	isDeliverable := func() bool {
 		if r.hasNoProbe {
-			call.skipsWriteProbes = true
+			for _, write := range call.unrepeatedWrites {
+				if call.isTentative(write) {
+					call.skipProbe(write.index)
+				}
+			}
 		} else if r.admitsEveryOutput {
 			defer func() { call.isProbed = false }()
 		} else if r.isWithheld != nil {

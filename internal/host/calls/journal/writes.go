@@ -66,9 +66,24 @@ func isRepeatedReply(recorded *wire.JournalWrite, write Write) bool {
 	return recorded.GetFollowsInput() && write.followsInput() && recorded.Fingerprint == write.getFingerprint()
 }
 
-// hasMadeWrite reports whether this run has made a write like the recorded one, at any time.
-func (j *Journal) hasMadeWrite(write *wire.JournalWrite) bool {
-	return write.GetFingerprintCount() > 0 && j.writeCounts[write.Fingerprint] >= write.FingerprintCount
+// hasOtherCause reports whether write differs from the recorded one, and an input has caused only one of them. A recorded
+// reply must also have been made already, because a cold sandbox can take longer to react to its input.
+func (j *Journal) hasOtherCause(call *Call, recorded *wire.JournalWrite, write Write) bool {
+	return recorded.Fingerprint != 0 && recorded.Fingerprint != write.getFingerprint() && recorded.FollowsInput != write.followsInput() &&
+		(!recorded.FollowsInput || j.hasMadeWrite(call, recorded))
+}
+
+// writeTally describes a run's writes with one fingerprint.
+type writeTally struct {
+	count  uint32
+	lastAt time.Time
+}
+
+// hasMadeWrite reports whether this run has made a write like the recorded one. Only a reply to an input can have moved before
+// call. Otherwise such a write is a further one of a cold sandbox.
+func (j *Journal) hasMadeWrite(call *Call, write *wire.JournalWrite) bool {
+	tally := j.writeCounts[write.Fingerprint]
+	return write.FingerprintCount > 0 && tally.count >= write.FingerprintCount && (write.FollowsInput || !tally.lastAt.Before(call.startedAt))
 }
 
 func (j *Journal) markWritesRepeated(call *Call, isRepeated func(recordedWrite) bool) (isAnyRepeated bool) {
@@ -91,14 +106,15 @@ func (j *Journal) BeginWrite(write Write, now time.Time) (entryCount int) {
 	if j.outputCount++; write.ByteCount > 0 {
 		j.lastWriteAt = now
 	}
-	j.writeCounts[write.getFingerprint()]++
+	j.writeCounts[write.getFingerprint()] = writeTally{j.writeCounts[write.getFingerprint()].count + 1, now}
 	for _, call := range j.unsettled {
 		age, isOpen := now.Sub(call.startedAt), !call.isAnswered && !call.isClosed()
 		if isOpen && write.ByteCount == 0 {
 			continue
 		}
-		if !j.repeatWrite(call, age) {
-			if age < call.outputAge {
+		isSpontaneous := isOpen && j.MayRecordV8 && !write.followsInput()
+		if !j.repeatWrite(call, write, age) {
+			if age < call.outputAge && (!isSpontaneous || age < max(call.spontaneousOutputAge, minTimeout)) {
 				continue
 			}
 			j.recordWrite(call, write, now)
@@ -106,6 +122,9 @@ func (j *Journal) BeginWrite(write Write, now time.Time) (entryCount int) {
 		// Only the first write after a closure tells whether a run has given up on the call.
 		if call.outputAge = math.MaxInt64; isOpen {
 			call.outputAge = max(outputAgeFactor*age, minTimeout)
+		}
+		if isSpontaneous {
+			call.spontaneousOutputAge = call.outputAge
 		}
 	}
 	j.unsettled = slices.DeleteFunc(j.unsettled, func(call *Call) bool { return call.isAnswered })
@@ -115,7 +134,7 @@ func (j *Journal) BeginWrite(write Write, now time.Time) (entryCount int) {
 func (j *Journal) recordWrite(call *Call, write Write, now time.Time) {
 	recorded := &wire.JournalWrite{HasCallFailed: call.isAnswered, CallAgeMs: uint32(now.Sub(call.startedAt).Milliseconds()), IsCallOpen: !call.isAnswered && !call.isClosed()}
 	if j.MayRecordV8 && write.ByteCount > 0 {
-		recorded.Fingerprint, recorded.FingerprintCount = write.getFingerprint(), j.writeCounts[write.getFingerprint()]
+		recorded.Fingerprint, recorded.FingerprintCount = write.getFingerprint(), j.writeCounts[write.getFingerprint()].count
 		recorded.FollowsInput = write.followsInput()
 	}
 	j.addOutput(&wire.JournalEntry{Kind: &wire.JournalEntry_Write{Write: recorded}, CallIndex: uint32(call.index)}, now)
@@ -124,14 +143,15 @@ func (j *Journal) recordWrite(call *Call, write Write, now time.Time) {
 
 // repeatWrite goes by the position after a failure or a closure. Beside an open call it compares the ages, because a
 // timer expires at a similar one in every run.
-func (j *Journal) repeatWrite(call *Call, age time.Duration) (isRepeated bool) {
+func (j *Journal) repeatWrite(call *Call, made Write, age time.Duration) (isRepeated bool) {
 	if call.isClosed() && j.markWritesRepeated(call, func(write recordedWrite) bool {
 		return !write.HasCallFailed && (write.closureCount <= call.closureCount || write.closureCount == math.MaxInt)
 	}) {
 		return true
 	}
 	return j.markWritesRepeated(call, func(write recordedWrite) bool {
-		isMatch := !isRepeated && write.HasCallFailed == call.isAnswered && (call.isAnswered || 2*age >= toDuration(write.CallAgeMs))
+		isMatch := !isRepeated && write.HasCallFailed == call.isAnswered &&
+			(call.isAnswered || 2*age >= toDuration(write.CallAgeMs) && !j.hasOtherCause(call, write.JournalWrite, made))
 		isRepeated = isRepeated || isMatch
 		return isMatch
 	})
