@@ -51,7 +51,7 @@ Not built:
 
 ## After a second test
 
-Another independent tester (a model) raced a payment against a timer in Node, on a real cluster. The design above had two errors of its own, and had kept an older one. Wrong results in 2,000 simulated invocations:
+Another independent tester (a model) raced a payment against a timer in Node, on a real cluster. The design above had three errors of its own, and had kept an older one. Wrong results in 2,000 simulated invocations:
 
 | Handler | Before | Now | Change |
 | --- | --- | --- | --- |
@@ -61,10 +61,11 @@ Another independent tester (a model) raced a payment against a timer in Node, on
 | A cold query has the release's fingerprint | 262 | 0 | [A write before the call stands only for a reply](bugs/cold-write-ends-a-probe.md) |
 | Steady queries beside the call | 780 | 0 | [Writes that follow no input have their own threshold](bugs/queries-hide-a-release.md) |
 | A query of uneven latency beside the call | 910 | 0 | All three |
+| A cold client loads for 0.75 s before the release, by egress or by a call | 1,042 each, with the changes above | 0 | [A late write shortens the probe before it ends it](bugs/slow-reaction-rules-out-a-timer.md) |
 
 The counts of the 51 earlier handlers are unchanged.
 
-- With the three changes alone, the last handler had 2 wrong results in 500. Its release matched the entry of the query, and the restart at the handler's end then skipped the release's probe.
+- With the first three changes alone, the handler with the uneven query had 2 wrong results in 500. Its release matched the entry of the query, and the restart at the handler's end then skipped the release's probe.
   A write that follows no input, and that the run has made beside the call, now counts as repeated when the handler ends. [So does any write that it has made, if no answer was withheld](bugs/rerun-diverges-beside-a-running-call.md).
 - That left 84 divergences in 2,000, because the release's length varies. Preferring the entry with the same fingerprint changed nothing, and was dropped.
   A write now matches no entry that differs in both its fingerprint and in following an input, and none remain.

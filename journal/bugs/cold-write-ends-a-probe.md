@@ -10,4 +10,4 @@
 
 **Fix.** If the recorded write followed no input, only a write since the call began can stand for it. The cost is a full probe for a branch that has moved before the call, and a divergence if the handler times out on that. [The decision](../replay-without-causing-timeouts.md#after-a-second-test) has the numbers.
 
-**Tests.** "long timer after a cold query, release like that query" in `TestNoResultContradictsARecordedCall`.
+**Tests.** "long timer after a cold query, release like that query" in `TestRerunRepeatsTheReleaseAfterAnExpiredTimer`.

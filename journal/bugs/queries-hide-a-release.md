@@ -10,4 +10,4 @@
 
 **Fix.** Writes that follow no input have a threshold of their own, and a different write that follows one does not repeat them. [The decision](../replay-without-causing-timeouts.md#after-a-second-test) has the numbers.
 
-**Tests.** "expired open timeout beside steady queries" and "beside a query of uneven latency" in `TestNoResultContradictsARecordedCall`. `TestTimerJustAfterAConcurrentReplyIsReplayed` is an expected failure.
+**Tests.** "expired open timeout beside steady queries" and "beside a query of uneven latency" in `TestRerunRepeatsTheReleaseAfterAnExpiredTimer`. `TestTimerJustAfterAConcurrentReplyIsReplayed` is an expected failure.

@@ -10,4 +10,4 @@
 
 **Fix.** A restart skips the probes of single outputs: those that were still missing. [The decision](../replay-without-causing-timeouts.md#after-a-second-test) has the numbers.
 
-**Tests.** "release of uneven latency", "release by a call before a cold query" and "slow step in a rerun" in `TestNoResultContradictsARecordedCall`.
+**Tests.** "release of uneven latency", "release by a call before a cold query" and "slow step in a rerun" in `TestRerunRepeatsTheReleaseAfterAnExpiredTimer`.

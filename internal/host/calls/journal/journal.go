@@ -67,6 +67,8 @@ type Call struct {
 	recordsClosures      bool
 	// unprobedOutputs holds the indexes of the outputs for which an earlier run on this host has ruled out a timer on this call.
 	unprobedOutputs map[int]bool
+	// shortProbes holds those for which such a run has made a late output, which may have been its slow reaction to that timer.
+	shortProbes []int
 
 	// The fields below describe this run.
 	startedAt, answeredAt time.Time
@@ -82,6 +84,8 @@ type Call struct {
 	outputCountAtEnd int
 	// isProbed is set once a probe has withheld the answer. The other two are set by an output that may have reacted to that.
 	isProbed, hasLateCall, hasLateWrite bool
+	// nextShortProbes is added to shortProbes by a restart.
+	nextShortProbes []int
 }
 
 func (c *Call) isClosed() bool { return !c.isAnswered && c.requestCount == 0 }

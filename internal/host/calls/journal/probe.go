@@ -32,11 +32,15 @@ type probe struct {
 	write *wire.JournalWrite
 	// isMade is set if this run has made the write without that timer. A cold sandbox's further writes can look the same.
 	isMade bool
+	// isShort is set for an output in Call.shortProbes.
+	isShort bool
 }
 
 func (p probe) getEndAge() time.Duration {
 	if p.isMade {
 		return p.minAge + minTimeout
+	} else if p.isShort {
+		return p.maxAge + minTimeout
 	}
 	return p.maxAge + withholdingMargin
 }
@@ -90,13 +94,16 @@ func (j *Journal) listProbes(call *Call) (probes []probe) {
 	}
 	for _, write := range call.unrepeatedWrites {
 		if call.isTentative(write) && !call.unprobedOutputs[write.index] {
-			probes = append(probes, probe{toDuration(write.CallAgeMs), toDuration(j.entries[write.index].ElapsedMs), write.index, write.JournalWrite, write.isHeld || j.hasMadeWrite(call, write.JournalWrite)})
+			probes = append(probes, probe{
+				minAge: toDuration(write.CallAgeMs), maxAge: toDuration(j.entries[write.index].ElapsedMs), index: write.index, write: write.JournalWrite,
+				isMade: write.isHeld || j.hasMadeWrite(call, write.JournalWrite), isShort: slices.Contains(call.shortProbes, write.index),
+			})
 		}
 	}
 	// A pool of workers that takes its tasks in another order needs each answer before its next call.
 	if index, isFound := j.findAwaitedOutputExcept(call, call.unprobedOutputs); isFound && j.overtakenCount == 0 && !call.wasGivenUp() {
 		if entry := j.entries[index]; !j.isReordered || entry.GetCall().GetFunction() != call.Function {
-			probes = append(probes, probe{minAge: toDuration(entry.WaitMs), maxAge: toDuration(entry.ElapsedMs), index: index})
+			probes = append(probes, probe{minAge: toDuration(entry.WaitMs), maxAge: toDuration(entry.ElapsedMs), index: index, isShort: slices.Contains(call.shortProbes, index)})
 		}
 	}
 	return probes
@@ -234,11 +241,16 @@ func (j *Journal) EndRun(now time.Time) {
 }
 
 // restartWithoutProbe keeps the probes for the outputs that this run has repeated, because a timer may have caused those.
+// It only shortens a probe that the time of a late write has ruled out, because a cold sandbox reacts to a timer slowly.
 func (j *Journal) restartWithoutProbe(call *Call) {
 	j.mustEnd = true
 	for _, p := range j.listProbes(call) {
-		call.skipProbe(p.index)
 		j.needsRestart = true
+		if call.hasLateWrite && !p.isMade && !p.isShort && p.isRuledOut(call.timedOutAt.Sub(call.startedAt)) {
+			call.nextShortProbes = append(call.nextShortProbes, p.index)
+			continue
+		}
+		call.skipProbe(p.index)
 		for _, index := range j.unrepeated {
 			// The probe for a call also covers the earlier outputs beside call, except its own writes.
 			if entry := j.entries[index]; p.write == nil && index > call.index && index < p.index && (entry.GetWrite() == nil || int(entry.CallIndex) != call.index) {
@@ -261,11 +273,12 @@ func (j *Journal) MustEnd() bool { return j.mustEnd }
 // NeedsRestart reports whether the result of the run must be discarded.
 func (j *Journal) NeedsRestart() bool { return j.needsRestart }
 
-// Restart returns the state of the run that replaces this one. Each restart ends at least one probe for good.
+// Restart returns the state of the run that replaces this one. Each restart shortens at least one probe, or ends it for good.
 func (j *Journal) Restart() *Journal {
 	next := New(j.ListEntries())
 	for index, call := range j.callsByIndex {
-		next.callsByIndex[index].unprobedOutputs = maps.Clone(call.unprobedOutputs)
+		nextCall := next.callsByIndex[index]
+		nextCall.unprobedOutputs, nextCall.shortProbes = maps.Clone(call.unprobedOutputs), slices.Concat(call.shortProbes, call.nextShortProbes)
 	}
 	return next
 }
