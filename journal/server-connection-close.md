@@ -24,3 +24,26 @@ as a handler does that polls late: by at most 250 ms, or 2 s with `--allow-invok
 
 **A wrong guess.** The first test let the process spin for 200 ms before its exit, and passed without the fix: on busy cores the failure was provisional, and the second attempt answered.
 The test now exits when the next connection arrives, and requires the first attempt.
+
+## Connection: close
+
+With this header, a server that answers before it has read the body closes with unread input, and the kernel discards what it has not sent. Without it,
+[some servers go wrong silently](bugs/keep-alive-truncated-a-servers-request.md), which is worse than a 502. The table counts the 502s for an unread upload of 1 MB and a response of 1 MB,
+in one run on three shared and busy cores, with BBR as the machine's congestion control.
+
+| Server | Always the header (the release), of 12 | Never, of 12 | Chosen, of 100 |
+| --- | --- | --- | --- |
+| Express | 2 | 0 | 0 |
+| FastAPI with uvicorn | 9 | 0 | 0 |
+| `http.server`, HTTP/1.0 | 5 | 6 | 0 |
+| `http.server`, HTTP/1.1 | 6 | 3 | 0 |
+| Flask with gunicorn | 7 | 8 | 0 |
+| The same with threads | 3 | 0 | 0 |
+| Go's net/http | 11 | 0 | 46 |
+
+The chosen design sends the header to all but Node.js, and gives the adapter's socket a receive buffer of 8 MiB. That makes a loss rare, and not impossible: outside a sandbox,
+`http.server` lost 143 of 150 responses with the default buffer, and 1 with the large one. The buffer costs one system call for each connection.
+
+- **Reno in the sandbox** was a wrong guess. Pacing is not why Go's responses stay behind: 49 of 100 were lost. Its many small writes may wait for acknowledgements, which was not checked.
+- **A loopback route with a large initial window and quick acknowledgements** lost 0 of 150 for Node.js and Python outside a sandbox. It was not built or tried with Go, and would also apply to every egress connection.
+- **The header only for small bodies** was rejected by reasoning: a large body can also be truncated or hold a request.

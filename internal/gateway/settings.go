@@ -43,9 +43,16 @@ func (g *Gateway) update(w http.ResponseWriter, r *http.Request) (any, error) {
 // updateControls returns the snapshot of base with other settings. It has to work during an incident, so it needs
 // no host, no chunk and no position in the deploy queue.
 func updateControls(base *wire.Version, request api.UpdateRequest) (*wire.Version, error) {
-	spec, err := request.ApplyTo(api.DeploySpec{FunctionConfig: describeVersion(base).Config})
+	current := api.DeploySpec{FunctionConfig: describeVersion(base).Config}
+	// Stored values of these two are not checked again, because an earlier release accepted more of them.
+	current.AllowEgress, current.Schedule = nil, ""
+	spec, err := request.ApplyTo(current)
 	if err != nil {
 		return nil, problem.New(http.StatusBadRequest, "%v", err)
+	}
+	spec.AllowEgress = base.GetConfig().GetAllowEgress()
+	if _, isScheduleSet := request.Config["schedule"]; !isScheduleSet {
+		spec.Schedule = base.GetConfig().GetSchedule()
 	}
 	version := proto.CloneOf(base)
 	version.Config = encodeSpec(base.Function, spec).Config

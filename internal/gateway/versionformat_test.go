@@ -25,3 +25,19 @@ func TestCORSSettingsOutlastAURLThatIsOff(t *testing.T) {
 	require.Equal(t, []any{true, origins, true}, []any{url.IsPublic, url.CorsOrigins, url.CorsCredentials})
 	require.Nil(t, version.Config.DisabledUrl)
 }
+
+func TestURLClosesDespiteSettingsThatOnlyAnEarlierReleaseAccepted(t *testing.T) {
+	for _, config := range []*wire.FunctionConfig{{Port: 8080, AllowEgress: []string{"db.example:1024-65535"}}, {Schedule: "0 12 * * ? *"}} {
+		config.Runtime, config.Url = api.RuntimeProvided, &wire.FunctionURL{IsPublic: true}
+		version, err := updateControls(&wire.Version{Config: config}, api.UpdateRequest{Config: map[string]any{"url": api.URLOff}})
+		require.NoError(t, err)
+		require.Nil(t, version.Config.Url)
+		require.Equal(t, []any{config.AllowEgress, config.Schedule}, []any{version.Config.AllowEgress, version.Config.Schedule})
+
+		_, err = updateControls(version, api.UpdateRequest{Config: map[string]any{"schedule": "0 12 * * ? *"}})
+		require.ErrorContains(t, err, "EventBridge")
+		version, err = updateControls(version, api.UpdateRequest{Config: map[string]any{"schedule": nil}})
+		require.NoError(t, err)
+		require.Empty(t, version.Config.Schedule)
+	}
+}

@@ -4,7 +4,8 @@ Found by an independent tester (a model). A Node.js server that answered an uplo
 
 **Cause.** The adapter sent `Connection: close`. The server then closed with unread bytes, so the kernel sent a reset and discarded the part of the response that it still held.
 
-**Fix.** The request has no `Connection` header, and the adapter ends the connection once the response is complete. `TestServerBeforeAndAfterARequest` fails without it.
-The tester's script and its control pass.
+**Fix.** A request to Node.js has no `Connection` header, and the adapter ends the connection once the response is complete. `TestServerBeforeAndAfterARequest` fails without it.
+The tester's script and its control pass. Omitting the header for every server [was a new bug](keep-alive-truncated-a-servers-request.md), so the others get a receive buffer of 8 MiB instead.
 
-**Cost.** A server that answers with HTTP/1.1, without a length or chunks, and keeps the connection open now times out, as it does with any browser.
+**Still open for other servers**, above all for Go's, because what the kernel has not sent by the close is lost. [The options and their numbers](../server-connection-close.md#connection-close) are recorded apart.
+`TestResponseSurvivesACloseWithUnreadInput` shows it, as an expected failure.

@@ -7,4 +7,4 @@ Found by an independent tester (a model). `--port 8080 --allow-egress svc:8000-8
 **Fix.** It checks ranges too, as the manual says. `TestHTTPServers` fails without it. Binding the host's listener in spite of the server's, through `TCP_REPAIR`, was considered
 and not tried: a server that binds after its first connection would still fail.
 
-**Cost.** The next deploy or update of such a function is refused, even if it never uses that port of the range. Another port, or two ranges around it, will do.
+**Cost.** The next deploy or rebuilding update of such a function is refused, even if it never uses that port of the range. Another port, or two ranges around it, will do.

@@ -44,6 +44,10 @@ type Server struct {
 	IsExiting func() bool
 	// WatchBacklog returns a function that reports whether the server may have got other work since this call.
 	WatchBacklog func() (hasBacklog func() bool)
+	// UsesKeepAlive omits "Connection: close", so that the server does not reset its own response by closing with the request's
+	// body unread. That is not safe in general: without the header, Go's net/http discards the rest of the body once a
+	// handler writes, and Python's http.server parses an unread body as a request. See journal/server-connection-close.md.
+	UsesKeepAlive bool
 }
 
 // Conn is the session's end of an adapter's connection.
@@ -170,6 +174,9 @@ func (s Server) handleEvent(conn io.ReadWriter, eventHeader http.Header, event [
 	request, err := decodeEvent(event)
 	if err != nil {
 		return nil, &functionError{Type: "Runtime.UnmarshalError", Message: err.Error()}
+	}
+	if request.header.Del("Connection"); !s.UsesKeepAlive {
+		request.header.Set("Connection", "close")
 	}
 	response, body, err := exchange(conn, request.method, request.encode(eventHeader)) //nolint:bodyclose // The caller closes conn.
 	switch {

@@ -63,8 +63,7 @@ func decodeEvent(event []byte) (r request, err error) {
 
 // encode keeps the target byte for byte, which net/http would escape again.
 func (r request) encode(eventHeader http.Header) []byte {
-	// After "Connection: close" a server closes with the request's body unread, and the reset discards the rest of its response.
-	for _, name := range []string{"Connection", "Content-Length", "Expect", "Transfer-Encoding", "Upgrade"} {
+	for _, name := range []string{"Content-Length", "Expect", "Transfer-Encoding", "Upgrade"} {
 		r.header.Del(name)
 	}
 	if len(r.body) > 0 || r.method != http.MethodGet && r.method != http.MethodHead {

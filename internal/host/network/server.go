@@ -24,6 +24,9 @@ func (n *Network) Connect(port uint16) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A server that closes with unread input discards what it has not sent, so the window should hold a whole response.
+	// Without CAP_NET_ADMIN in the initial user namespace, the kernel goes on sizing the buffer.
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, maxBufferBytes)
 	err = unix.Connect(fd, &unix.SockaddrInet4{Addr: localhost.As4(), Port: int(port)})
 	conn := os.NewFile(uintptr(fd), "the server's port")
 	raw, _ := conn.SyscallConn() // fails only for a nil file

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/netip"
 	"os"
+	"path"
 	"slices"
 	"strconv"
 	"time"
@@ -87,7 +88,19 @@ func (s *Sandbox) resumeServer(settings *metadata) {
 
 func (s *Sandbox) runAdapter(port uint16) {
 	connect := func() (httpadapter.ServerConn, error) { return s.connectToServer(port) }
-	httpadapter.Server{Connect: connect, IsExiting: s.isExiting, WatchBacklog: s.watchBacklog}.Run(s.session)
+	httpadapter.Server{Connect: connect, IsExiting: s.isExiting, WatchBacklog: s.watchBacklog, UsesKeepAlive: s.isNodeJS()}.Run(s.session)
+}
+
+// isNodeJS reports whether a copy's first process is Node.js, whose server frames every response and drains every unread body.
+func (s *Sandbox) isNodeJS() bool {
+	if s.image == nil {
+		return false
+	}
+	program := s.image.process.Executable
+	if command := s.image.metadata.Command; command != nil {
+		program = command.Arguments[0]
+	}
+	return path.Base(program) == "node"
 }
 
 // watchBacklog has the rule of processBacklog, but also covers the time in which the sandbox is idle and not frozen yet.
