@@ -116,7 +116,7 @@ func (c *capture) storeContents(sourcePath string, file *TemporaryFile, holeByte
 			return err
 		})
 	}
-	file.LargeFile = fmt.Sprintf(".burst-large-%d", len(c.process.TemporaryFiles))
+	file.LargeFile, file.IsDense = fmt.Sprintf(".burst-large-%d", len(c.process.TemporaryFiles)), true
 	path := filepath.Join(c.data.directory, LargeFileDirectory, file.LargeFile)
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err

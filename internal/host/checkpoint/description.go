@@ -256,7 +256,9 @@ type TemporaryFile struct {
 	Size       uint64   `json:",omitempty"`
 	Extents    []Extent `json:",omitempty"`
 	// LargeFile, instead of Extents, names a file of LargeFileDirectory.
-	LargeFile  string      `json:",omitempty"`
+	LargeFile string `json:",omitempty"`
+	// IsDense is set if LargeFile is known to have few holes. That of an earlier release may be larger than /tmp.
+	IsDense    bool        `json:",omitempty"`
 	IsUnlinked bool        `json:",omitempty"`
 	MemoryFile *MemoryFile `json:",omitempty"`
 }

@@ -20,6 +20,10 @@ func HasLargeFiles(files []TemporaryFile) bool {
 	return slices.ContainsFunc(files, func(file TemporaryFile) bool { return file.LargeFile != "" })
 }
 
+func (p *Process) hasSharedMapping(path string) bool {
+	return slices.ContainsFunc(p.Mappings, func(mapping Mapping) bool { return mapping.Path == path && mapping.Flags&unix.MAP_SHARED != 0 })
+}
+
 // getMemoryFileDescriptor returns the descriptor through which the path of the memfd at index of
 // Process.TemporaryFiles resolves. It is above all others that a restore uses.
 func getMemoryFileDescriptor(index int) uint64 {
@@ -40,7 +44,7 @@ func (r *restorer) createTemporaryFiles() {
 		case unix.S_IFREG:
 			if file.LargeFile != "" {
 				r.Call(unix.SYS_RENAME, r.String("/tmp/"+file.LargeFile), path)
-				if file.Mode&unix.S_IWUSR != 0 {
+				if file.Mode&unix.S_IWUSR != 0 && (file.IsDense || r.process.hasSharedMapping(file.Path)) {
 					// This copies the data to the upper layer. A mapping of the lower one, also a handler's, would miss later writes.
 					r.Open(file.Path, unix.O_WRONLY)
 					r.Call(unix.SYS_CLOSE, 0)
