@@ -7,12 +7,19 @@ methods: setters, `cancel`, `processID`, `status`, `Ping` and a sticky pool. [in
 
 ## Decisions
 
-**Every copy reconnects before its hooks.** A fresh process opens the same connections, so the surge is no worse than without snapshots. Wrapping the setters and getters too
+**Every copy reconnects before its hooks.** A fresh process opens the same connections, so the surge is no worse than without snapshots. Only wrapping the setters and getters too
 was rejected: the next attribute would fail in the same way. Python's wrappers remain, because they record statements, and because another thread can run before the main one has reconnected.
 Node.js needs none: its overdue timers find a client that queues their commands.
 
-**A refusal by PostgreSQL fails that sandbox's initialization.** These drivers never reconnect, so the client would be useless for the sandbox's lifetime. Redis's clients
-retry by themselves and show their status. Failing there would have turned an optional cache into an outage, so the handler starts with a client that is not ready.
+**A refusal fails no start.** Redis's clients retry by themselves and show their status, so the handler starts with a client that is not ready. PostgreSQL's drivers
+never reconnect, so the connection stays suspended, and each use tries again. Until one succeeds, the session has no process ID in `pg` and psycopg.
+
+| Option for PostgreSQL | Outcome |
+| --- | --- |
+| Fail the sandbox's initialization | Built first, and [undone](bugs/refused-reconnect-failed-every-copy.md): it assumes that a fresh process would fail too |
+| Reconnect after the hooks | Rejected: a hook may use the connection, and a handler with a fallback would still fail |
+| Run initialization again in that sandbox | Not tried: Node.js 20 has no `execve`, and `/tmp` has the first run's files |
+| Report the error at the next use, and retry there | Chosen. psycopg2's four setters and psycopg's check of its connection are wrapped for it. |
 
 **psycopg2's `cancel` is replaced.** The driver keeps the key of its first session. `reset()` renews it, but also sends `DISCARD ALL`, and forgets the isolation level and the open transaction.
 

@@ -10,16 +10,17 @@ import (
 
 	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/host/barrier"
-	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 )
+
+const psycopg2AttributeSource = `import psycopg2; connection = psycopg2.connect(POSTGRES); connection.isolation_level = "serializable"; connection.autocommit = True
+def query(): connection.autocommit = False; connection.autocommit = True; connection.cursor().execute("select 1"); return "ok"`
 
 // Each query uses the connection in a way that sends no statement through the driver's usual methods first.
 func TestConnectionIsOpenBeforeTheHandlerRuns(t *testing.T) {
 	t.Parallel()
 	started := startServers(t)
 	runSources(t, map[string]string{
-		"psycopg2 attribute": `import psycopg2; connection = psycopg2.connect(POSTGRES); connection.isolation_level = "serializable"; connection.autocommit = True
-def query(): connection.autocommit = False; connection.autocommit = True; connection.cursor().execute("select 1"); return "ok"`,
+		"psycopg2 attribute": psycopg2AttributeSource,
 		"psycopg2 cancel": `import psycopg2, threading; connection = psycopg2.connect(POSTGRES); connection.autocommit = True
 def cancel_until(is_done):
     while not is_done.wait(0.05): connection.cancel()
@@ -54,7 +55,7 @@ func (f *function) withServerScript(name string) *function {
 	return f
 }
 
-func TestRefusedPostgresConnectionFailsOnlyThatSandbox(t *testing.T) {
+func TestSandboxReconnectsAfterPostgresHasRefusedIt(t *testing.T) {
 	t.Parallel()
 	started := startServers(t)
 	server := started.newPythonFunction(t, pythonIdleClients["psycopg"]).withFile("server.py", `import json, main, wsgiref.simple_server
@@ -64,20 +65,51 @@ def application(_environment, start_response):
 wsgiref.simple_server.make_server("127.0.0.1", 8080, application).serve_forever()`)
 	nodeServer := started.newNodeFunction(t, nodeIdleClients["pg.Client"]).withFile("server.js", `const { handler } = require("./main.js");
 handler().then(() => require("node:http").createServer(async (_request, response) =>
-  response.setHeader("Content-Type", "application/json").end(JSON.stringify(await handler()))).listen(8080));`)
+  response.setHeader("Content-Type", "application/json").end(JSON.stringify(await handler().catch((error) => (console.error(error), (response.statusCode = 500)))))).listen(8080));`)
 	for _, f := range []*function{
 		server.withServerScript("server.py"), nodeServer.withServerScript("server.js"),
 		started.newPythonFunction(t, pythonIdleClients["psycopg"]), started.newPythonFunction(t, pythonIdleClients["psycopg2"]),
-		started.newNodeFunction(t, nodeIdleClients["pg.Client"]),
+		started.newPythonFunction(t, psycopg2AttributeSource), started.newNodeFunction(t, nodeIdleClients["pg.Client"]),
 	} {
 		selected := f.deployAs(barrier.Full)
 		started.execute("alter role app nologin")
-		result, err := selected.restore().Invoke(t.Context(), runtimeapi.Invocation{ID: "id-1", Event: []byte("0"), Timeout: waitTimeout})
-		require.NoError(t, err)
-		require.Equal(t, map[bool]string{true: runtimeapi.ErrorTypeExit, false: "Runtime.AfterRestoreError"}[f.spec.Port != 0], result.FunctionError)
-		require.Contains(t, string(result.Body)+string(result.LogTail), "not permitted to log in")
+		restored := selected.restore()
+		for range 2 {
+			result := restored.invoke("0")
+			require.NotEmpty(t, result.FunctionError)
+			require.Contains(t, string(result.Body)+string(result.LogTail), "not permitted to log in")
+		}
 		started.execute("alter role app login")
+		require.JSONEq(t, `["ok", "ok"]`, restored.call("0"))
 		requireWorkingClient(t, selected)
+	}
+}
+
+func TestFunctionMayHandleARefusedPostgresConnection(t *testing.T) {
+	t.Parallel()
+	started := startServers(t)
+	started.execute("create role rotated login")
+	functions := []*function{
+		started.newPythonFunction(t, pythonIdleClients["SQLAlchemy"]+`
+read = query
+def query():
+    try: return read()
+    except sqlalchemy.exc.OperationalError: return "ok"`),
+		started.newPythonFunction(t, `import psycopg2, snapshot_restore_py; connection = psycopg2.connect(POSTGRES)
+@snapshot_restore_py.register_after_restore
+def replace(): global connection; connection.close(); connection = psycopg2.connect(POSTGRES, user="rotated")
+def query(): cursor = connection.cursor(); cursor.execute("select 'ok'"); return cursor.fetchone()[0]`),
+		started.newNodeFunction(t, `const pool = new (require("pg").Pool)({ connectionString: POSTGRES, idleTimeoutMillis: 0 });
+const query = () => pool.query("select 1").then(() => "ok", (error) => error.code === "28000" && "ok");`),
+		started.newNodeFunction(t, `const { Client } = require("pg"); let client = new Client(POSTGRES); await client.connect();
+require("snapshot-restore").registerAfterRestore(async () => { await client.end(); await (client = new Client(POSTGRES.replace("app:", "rotated:"))).connect(); });
+const query = async () => (await client.query("select 'ok' as value")).rows[0].value;`),
+	}
+	for _, f := range functions {
+		selected := f.deployAs(barrier.Full)
+		started.execute("alter role app nologin")
+		requireWorkingClient(t, selected)
+		started.execute("alter role app login")
 	}
 }
 

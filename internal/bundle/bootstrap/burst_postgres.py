@@ -32,6 +32,7 @@ _PSYCOPG2_CONNECTION_METHODS = (
     *("cursor", "fileno", "get_backend_pid", "lobject", "poll", "reset", "commit", "rollback"),
     *("set_client_encoding", "set_isolation_level", "set_session", "tpc_begin", "tpc_commit", "tpc_rollback"),
 )
+_PSYCOPG2_SESSION_ATTRIBUTES = ("autocommit", "deferrable", "isolation_level", "readonly")
 
 _sessions: weakref.WeakKeyDictionary[Any, _Session] = weakref.WeakKeyDictionary()
 
@@ -128,7 +129,7 @@ class _Session:
                 raise connection.OperationalError(libpq.PQerrorMessage(handle).decode(errors="replace"))
             libpq.PQsetnonblocking(handle, hasattr(connection, "pgconn"))
             self.setup_sql, self.cancel_handle = None, libpq.PQgetCancel(handle)
-            for name in ("close", "wait") if hasattr(connection, "pgconn") else ():
+            for name in ("_check_connection_ok", "close", "wait") if hasattr(connection, "pgconn") else ():
                 vars(connection).pop(name, None)
 
     def cancel(self) -> None:
@@ -163,29 +164,33 @@ def _track_psycopg(psycopg: ModuleType) -> None:
 
 
 def _suspend_psycopg(connection: Any) -> None:
-    """Another thread may run before the copy has reconnected. Every operation on the socket passes through wait."""
-    session, prepared, wait, close = _get_session(connection), connection._prepared, connection.wait, connection.close
+    """Every operation on the socket passes through wait, and some first through _check_connection_ok."""
+    session, prepared, close = _get_session(connection), connection._prepared, connection.close
+    wait, check = connection.wait, connection._check_connection_ok
 
-    def resume_and_wait(*args: object, **kwargs: object) -> object:
+    def resume_and_call(method: Callable[..., object], /, *args: object, **kwargs: object) -> object:
         session.resume()
-        return wait(*args, **kwargs)
+        return method(*args, **kwargs)
 
     def close_with_lock() -> None:
         with session.lock:  # a pool's thread must not free the connection while it reconnects
+            session.setup_sql = None
             close()
 
     if not connection.closed and not connection._num_transactions and connection.lock.acquire(blocking=False):
         try:
             if session.suspend():
                 prepared._names.clear()
-                connection.wait, connection.close = resume_and_wait, close_with_lock
+                connection.wait, connection.close = functools.partial(resume_and_call, wait), close_with_lock
+                connection._check_connection_ok = functools.partial(resume_and_call, check)
         finally:
             connection.lock.release()
 
 
-def _wrap_psycopg2_method(owner: type, name: str) -> None:
-    """The wrapper stays in the copies, where another thread may call it before the main one has reconnected."""
-    original, has_statement = vars(owner)[name], name in _PSYCOPG2_STATEMENT_METHODS
+def _wrap_psycopg2_method(original: Callable[..., object]) -> Callable[..., object]:
+    """The wrapper stays in the copies, for a call by another thread before the reconnect, or after its failure."""
+    name = original.__name__
+    has_statement = name in _PSYCOPG2_STATEMENT_METHODS
 
     @functools.wraps(original)
     def call(self: Any, *args: object, **kwargs: object) -> object:
@@ -199,7 +204,7 @@ def _wrap_psycopg2_method(owner: type, name: str) -> None:
                 _record_statement(self, *args, is_call=name == "callproc")
             return original(self, *args, **kwargs)
 
-    set_type_attribute(owner, name, call)
+    return call
 
 
 def _replace_psycopg2_cancel(owner: type) -> None:
@@ -219,10 +224,16 @@ def _replace_psycopg2_cancel(owner: type) -> None:
 
 def _track_psycopg2(extensions: ModuleType) -> None:
     _replace_psycopg2_cancel(extensions.connection)
-    for name in _PSYCOPG2_STATEMENT_METHODS:
-        _wrap_psycopg2_method(extensions.cursor, name)
-    for name in _PSYCOPG2_CONNECTION_METHODS:
-        _wrap_psycopg2_method(extensions.connection, name)
+    for owner, names in (
+        (extensions.cursor, _PSYCOPG2_STATEMENT_METHODS),
+        (extensions.connection, _PSYCOPG2_CONNECTION_METHODS),
+    ):
+        for name in names:
+            set_type_attribute(owner, name, _wrap_psycopg2_method(vars(owner)[name]))
+    for name in _PSYCOPG2_SESSION_ATTRIBUTES:  # an assignment may send SET
+        original = vars(extensions.connection)[name]
+        attribute: Any = property(original.__get__)
+        set_type_attribute(extensions.connection, name, attribute.setter(_wrap_psycopg2_method(original.__set__)))
 
 
 def _suspend_psycopg2(connection: Any) -> None:
@@ -262,9 +273,14 @@ def list_suspended_ports() -> list[int]:
 
 
 def resume_sessions() -> None:
-    """Reconnect in a copy. An error must fail its initialization, as it would that of a fresh process."""
-    for session in list(_sessions.values()):
-        session.resume()
+    """Reconnect in a copy. The function may tolerate a failure, so each later use retries and gets the error."""
+    failed_ports: set[int] = set()  # each further attempt might take a whole connect_timeout
+    for connection, session in list(_sessions.items()):
+        try:
+            if session.port not in failed_ports:
+                session.resume()
+        except connection.OperationalError:
+            failed_ports.add(session.port)
 
 
 TRACKERS: dict[str, Callable[[ModuleType], None]] = {"psycopg": _track_psycopg, "psycopg2.extensions": _track_psycopg2}

@@ -98,11 +98,29 @@ function hideListeners(emitter, eventNames) {
 
 const getQueryQueue = (client) => client._queryQueue ?? client.queryQueue;
 
-/** Rejects if the server refuses the connection. Resolves early if the function ends the client meanwhile. */
+/** The function may tolerate a failure or replace the client, so only the waiting queries get error, and the next one reconnects. */
+function deferPostgresReconnect(client, setupSQL, error) {
+  client._errorAllQueries(error);
+  const reconnect = suspendPostgres(client, setupSQL);
+  client.processID = client.secretKey = null; // they may come to name another session
+  client._pulseQueryQueue = () => {
+    delete client._pulseQueryQueue;
+    void reconnect();
+  };
+}
+
+/** Resolves when the attempt has ended, or the function has ended the client. */
 function reconnectPostgres(client, setupSQL) {
   const restoreListeners = hideListeners(client, ["connect"]);
-  return new Promise((resolve, reject) => {
-    const finish = (error) => (error && !client._ending ? reject(error) : resolve());
+  return new Promise((resolve) => {
+    let isPending = true;
+    const finish = (error) => {
+      if (isPending && error && !client._ending) {
+        deferPostgresReconnect(client, setupSQL, error);
+      }
+      isPending = false;
+      resolve();
+    };
     client._connecting = client._connected = client._connectionError = client._ended = false;
     client._connect((error) => error && finish(error));
     const queries = getQueryQueue(client).splice(0);
