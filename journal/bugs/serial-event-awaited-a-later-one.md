@@ -10,6 +10,7 @@ queued events called the second by its `DurableExecutionName`, directly or throu
 **Fix.** A call's status has the due time of a callee that is a queued event. A suspended event whose search reaches a later event of its own serial function has found a cycle, and saves `Sandbox.Timeout`
 whatever its key, since no other invocation can see that cycle. A leader of the previous release omits the field, and the event then waits until that shard has a new leader.
 
-**Limit.** Two serial functions whose unfinished events await each other's later events by name still wait until one of those expires or is cancelled. This follows from the code, and was not run.
+**Still open.** Two serial functions whose unfinished events await each other's later events by name wait until one of those expires or is cancelled: no result after 150 s, where the release took 62 s.
+The search would have to find the other function's unfinished event in any shard, which was not attempted. `TestSerialQueuesThatAwaitEachOthersLaterEventsFinish` is expected to fail.
 
 **Test.** `TestSerialEventThatAwaitsALaterOneSavesTheTimeoutOfADeadlock`.
