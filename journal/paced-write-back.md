@@ -15,6 +15,8 @@ One goroutine calls `sync_file_range` for 1 MiB at a time, and waits for it. It 
 ahead of a sync grow with the square root of n, by the queue model in the test. The allowance is a time and not a size, so the dirty pages of all hosts on one disk add up to about five seconds of that disk, however many they are.
 Only storing ahead waits for it. Faults, working sets, and fills for running versions or lost copies do not.
 
+"The shortest recent one" was at first taken literally, [which a clean piece defeats](bugs/clean-pieces-stopped-storing-ahead.md). The figures below precede that fix.
+
 **Measured** on a 32-core AMD EPYC virtual machine with one disk and the kernel's default write-back times: 16 local hosts, 100 calls a second for 60 s, and three deploys of 300 MB at its start. The runs alternated.
 
 | | First try, % | Longest successful call, ms | Peak of dirty pages, MB | Last deploy acknowledged, s |

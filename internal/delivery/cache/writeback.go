@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,10 @@ const (
 	maxWriteBackPause = time.Second
 	// idleTimeGrowth lets the estimate of a piece's time on the idle disk recover from one that was too short.
 	idleTimeGrowth = 1.01
+	// idleTimeDecay bounds the effect of one piece on that estimate, because a part of the piece may have been clean.
+	idleTimeDecay = 0.9
+	// minPieceTime is that of a disk of 10 GB/s. A faster piece was clean, as after the kernel's own write-back, and has not measured the disk.
+	minPieceTime = 100 * time.Microsecond
 	// periodWeight is that of the last piece in the mean period.
 	periodWeight = 1.0 / 8
 )
@@ -30,12 +35,11 @@ type writeBackPacer struct {
 
 // observePiece returns the pause after a piece of byteCount bytes that took duration.
 func (p *writeBackPacer) observePiece(byteCount int64, duration time.Duration) time.Duration {
-	if byteCount < chunklog.WriteBackBytes {
+	if byteCount < chunklog.WriteBackBytes || duration < minPieceTime {
 		return duration
 	}
-	if p.idleTime = time.Duration(float64(p.idleTime) * idleTimeGrowth); p.idleTime == 0 || duration < p.idleTime {
-		p.idleTime = max(duration, time.Microsecond)
-	}
+	previous := float64(cmp.Or(p.idleTime, duration))
+	p.idleTime = time.Duration(min(max(float64(duration), previous*idleTimeDecay), previous*idleTimeGrowth))
 	pause := time.Duration(min(float64(duration)*float64(duration)/float64(p.idleTime), float64(maxWriteBackPause)))
 	p.period += time.Duration(periodWeight * float64(duration+pause-p.period))
 	return pause

@@ -34,3 +34,17 @@ func TestWriteBackKeepsTheQueueOfASharedDiskShort(t *testing.T) {
 		require.GreaterOrEqual(t, float64(pieceCount*pieceTime)/float64(idleFrom), 0.49, "the share of the disk's time that is used")
 	})
 }
+
+// After the kernel's own write-back or a sync, pieces are clean and take almost no time. The last of them is partly clean.
+func TestWriteBackKeepsItsPaceAfterCleanPieces(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		pieceTime := time.Duration(rapid.IntRange(500, 10_000).Draw(t, "microseconds for a piece")) * time.Microsecond
+		var pacer writeBackPacer
+		pacer.observePiece(chunklog.WriteBackBytes, pieceTime)
+		for range rapid.IntRange(1, 1000).Draw(t, "clean piece count") {
+			pacer.observePiece(chunklog.WriteBackBytes, 5*time.Microsecond)
+		}
+		pacer.observePiece(chunklog.WriteBackBytes, pieceTime/time.Duration(rapid.IntRange(1, 100).Draw(t, "divisor of the partly clean piece")))
+		require.Less(t, pacer.observePiece(chunklog.WriteBackBytes, pieceTime), 2*pieceTime)
+	})
+}
