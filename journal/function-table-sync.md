@@ -20,6 +20,6 @@ The mark needs cluster version 8. Before `burst finalize`, a shard that has ever
 
 **Cost.** A shard that has had a loss needs the catalog once more. Each new leader of the catalog receives one list of names from each shard: about 200 kB at 6,000 functions, by calculation. No command is written unless an entry differs.
 
-**Deleted:** `ListFoundingCommands`, and the founder's asynchronous fetch.
+**Wrong guess.** `ListFoundingCommands` and the founder's asynchronous fetch were deleted at first. [An upgrade from version 7 needs them](bugs/shard-founded-during-an-upgrade-had-no-functions.md); they can go when `Oldest` is 8.
 
 **Not covered.** A lagging survivor keeps its older permit accounts and fence. If it has missed a deletion and a new deploy of the same name, and the catalog has removed the deleted row in between, it keeps the old queue.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/delivery/exchange"
@@ -24,9 +23,6 @@ import (
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/wire"
 )
-
-// bootstrapDelay exceeds the longest delay between two attempts of a node to connect to a store.
-const bootstrapDelay = 2 * time.Second
 
 func (n *node) addRoles() error {
 	// Every node exports these counters, whatever its roles.
@@ -79,7 +75,7 @@ func (n *node) addStore() error {
 	replicationNode, err = replication.New(replication.Config{
 		Endpoint: n.endpoint, DataDirectory: n.config.DataDirectory, Zone: n.config.Zone, Stores: n.stores, ShardCount: n.config.ShardCount,
 		FailureTimeout: n.config.FailureTimeout, TrustDisk: n.config.TrustDisk, Logger: n.logger, Metrics: n.metrics, Abort: abortProcess,
-		Bootstrap: replication.BootstrapMode(n.config.Bootstrap), BootstrapDelay: bootstrapDelay,
+		Bootstrap: replication.BootstrapMode(n.config.Bootstrap), BootstrapDelay: bootstrapDelay, ListFoundingCommands: n.listFoundingCommands,
 		ResultRetention:  cmp.Or(n.config.ResultRetention, dispatch.DefaultResultRetention),
 		IsOriginComplete: func(ctx context.Context, members []*wire.Store) bool { return originService.IsCompleteOn(ctx, members) },
 		NewStateMachine: func(groupID uint32) replication.StateMachine {

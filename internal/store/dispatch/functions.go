@@ -69,8 +69,8 @@ func (l *leader) syncAfterLoss() bool {
 			return l.commitOutsideLoop(ctx, &wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: entry}})
 		})
 		cancel()
-		// During an upgrade, a catalog of cluster version 7 has no answer. A loss from before it must not stop the shard.
-		if err == nil || status.Code(err) == codes.Unimplemented && len(l.ledger.ListFunctionSequences()) > 0 {
+		// During an upgrade, a catalog of cluster version 7 has no answer. A shard that was founded at that version began with its functions.
+		if err == nil || status.Code(err) == codes.Unimplemented {
 			break
 		}
 		l.service.config.Logger.Warn("after an accepted loss, the shard serves once it has the catalog's functions", "shard", l.groupID, "error", err)

@@ -53,6 +53,9 @@ type Config struct {
 	// Bootstrap is BootstrapAuto by default, with which an empty store first waits BootstrapDelay for calls.
 	Bootstrap      BootstrapMode
 	BootstrapDelay time.Duration
+	// ListFoundingCommands returns the commands that a shard applies before it serves again after an accepted loss. It may block.
+	// Nil means that there are none.
+	ListFoundingCommands func(ctx context.Context, groupID uint32) ([][]byte, error)
 	// NewStateMachine is called by Run, once for each group from 0 to the shard count, whether or not
 	// this store holds a replica of it.
 	NewStateMachine func(groupID uint32) StateMachine

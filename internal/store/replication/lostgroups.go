@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/router"
@@ -16,12 +20,17 @@ import (
 )
 
 // A group is lost when every expected store is live and none has a voter's data. It then has no leader (founding.go).
-// When an operator accepts the loss of a shard, the directory names one founder for it, which writes an empty first state.
-// The state machine's leader learns of the loss from GetLossTerm.
+// When an operator accepts the loss of a shard, the directory names one founder for it, which writes a first state
+// and the entries of Config.ListFoundingCommands. Every leader of the new history applies those before it serves,
+// and learns of the loss from GetLossTerm.
 
-// foundingStep separates the first terms and indexes of successive histories. No history has that many entries, so
-// routers, hosts and former replicas take the new one for the newest. It is a multiple of LossTermStep.
-const foundingStep = 1 << 40
+const (
+	// foundingStep separates the first terms and indexes of successive histories. No history has that many entries, so
+	// routers, hosts and former replicas take the new one for the newest. It is a multiple of LossTermStep.
+	foundingStep = 1 << 40
+	// foundingCommandsTimeout bounds one call of Config.ListFoundingCommands.
+	foundingCommandsTimeout = 10 * time.Second
+)
 
 func (s *adminService) AcceptLoss(ctx context.Context, request *wire.AcceptLossRequest) (*wire.Empty, error) {
 	return s.changeDirectory(ctx, func(e *engine) (*Proposal, error) { return e.submitAcceptedLoss(request.Shards) })
@@ -146,13 +155,28 @@ func (r *replica) getDueFounding() *wire.GroupFounding {
 }
 
 func (r *replica) tickFounding() {
-	if founding := r.getDueFounding(); founding != nil && r.engine.tickCount >= r.nextFetchTick {
-		r.found(founding.Term)
+	e, founding := r.engine, r.getDueFounding()
+	if founding == nil || e.tickCount < r.nextFetchTick {
+		return
 	}
+	r.nextFetchTick = math.MaxInt
+	e.spawn(func() {
+		ctx, cancel := context.WithTimeout(e.ctx, foundingCommandsTimeout)
+		defer cancel()
+		commands, err := e.config.ListFoundingCommands(ctx, r.groupID)
+		e.postEvent(func() {
+			if r.nextFetchTick = e.tickCount + repollIntervalTicks; err != nil {
+				r.logger.Warn("the lost shard cannot start again yet", "error", err)
+				return
+			}
+			r.found(founding.Term, commands)
+		})
+	})
 }
 
-// found begins a history at term, unless the replica has received data since the loss was accepted.
-func (r *replica) found(term uint64) {
+// found begins a history at term, unless the replica has received data since the loss was accepted. The commands and the first state
+// are one write, so that a crash leaves both or neither.
+func (r *replica) found(term uint64, commands [][]byte) {
 	if r.processReady(); r.pendingWriteCount > 0 || r.pendingApplyCount > 0 {
 		return
 	}
@@ -161,7 +185,12 @@ func (r *replica) found(term uint64) {
 	}
 	r.logger.Warn("an operator has accepted the loss of this shard; starting it again without its records", "term", term)
 	// TermStarts shows a returning replica of the lost history that this one lacks its commits, so it is kept.
-	r.queueWrite(r.replaceState(&wire.AppliedState{
+	write := r.replaceState(&wire.AppliedState{
 		Index: term, Term: term, Replicas: &wire.ReplicaSet{Index: term, Voters: r.getPlacement()}, TermStarts: []*wire.LogPosition{{Term: term, Index: 1}},
-	}))
+	})
+	for _, command := range commands {
+		r.last.index++
+		write.entries = append(write.entries, &raftpb.Entry{Term: &term, Index: new(r.last.index), Data: protowire.AppendBytes(nil, command)})
+	}
+	r.queueWrite(write)
 }

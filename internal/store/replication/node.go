@@ -77,6 +77,9 @@ func completeConfig(config Config) (Config, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.FileSystem = cmp.Or(config.FileSystem, vfs.Default)
 	config.Bootstrap = cmp.Or(config.Bootstrap, BootstrapAuto)
+	if config.ListFoundingCommands == nil {
+		config.ListFoundingCommands = func(context.Context, uint32) ([][]byte, error) { return nil, nil }
+	}
 	switch {
 	case config.Bootstrap != BootstrapAuto && config.Bootstrap != BootstrapNever && config.Bootstrap != BootstrapForce:
 		return config, fmt.Errorf("configure store: --bootstrap is %q, expected auto, never or force", config.Bootstrap)

@@ -15,6 +15,9 @@ import (
 	"github.com/burst-runtime/burst/internal/router"
 )
 
+// foundingKeys are the result of Config.ListFoundingCommands.
+var foundingKeys = [][]byte{append(makeBucketPrefix(0), "founding-1"...), append(makeBucketPrefix(0), "founding-2"...)}
+
 func (s *simulation) startSettled(storeCount int) {
 	for len(s.stores) < storeCount {
 		s.addStore()
@@ -82,7 +85,7 @@ func (s *simulation) requestAcceptedLoss(shards ...uint32) codes.Code {
 
 // acceptLoss repeats the request, also after its success, while one of stores crashes.
 func (s *simulation) acceptLoss(shard uint32, stores []*simulatedStore) {
-	s.acknowledgedKeys[shard] = nil
+	s.acknowledgedKeys[shard] = slices.Clone(foundingKeys)
 	s.requestAcceptedLoss(shard)
 	s.run(s.random.IntN(12))
 	s.stop(stores[0], false)

@@ -105,7 +105,7 @@ func TestSimulationOfASurvivorThatIsLostAfterTheAcceptance(t *testing.T) {
 		s.run(stableTicks)
 		s.requireLost(1, "every replica of shards 1 is lost")
 		require.NotContains(s.t, s.acceptQuorumLoss(), uint32(1))
-		s.acknowledgedKeys[1] = nil
+		s.acknowledgedKeys[1] = slices.Clone(foundingKeys)
 		s.runUntil("the shard serves again", func() bool { s.requestAcceptedLoss(1); return s.isSettled() })
 		s.commitWrites(1)
 	})

@@ -160,8 +160,9 @@ func (w *world) start(s *simulatedStore) {
 	config, err := completeConfig(Config{
 		Endpoint: s.endpoint, DataDirectory: "/data", Zone: w.zones[s.index], FileSystem: s.disk, Stores: s.listedStores, ShardCount: simulatedShardCount,
 		MaxLogBytes: 1 << 10, DeadStoreTimeout: simulatedDeadTicks * tickInterval, IsOriginComplete: w.isOriginComplete,
-		NewStateMachine: func(groupID uint32) StateMachine { return setMachine{&s.groups[groupID]} },
-		Logger:          slog.New(slog.NewTextHandler(w.t.Output(), &slog.HandlerOptions{ReplaceAttr: replaceTime})).With("self", s.endpoint.Name()),
+		ListFoundingCommands: func(context.Context, uint32) ([][]byte, error) { return foundingKeys, nil },
+		NewStateMachine:      func(groupID uint32) StateMachine { return setMachine{&s.groups[groupID]} },
+		Logger:               slog.New(slog.NewTextHandler(w.t.Output(), &slog.HandlerOptions{ReplaceAttr: replaceTime})).With("self", s.endpoint.Name()),
 	})
 	require.NoError(w.t, err)
 	s.node = &Node{config: config, metrics: newMetrics(nil), announcer: newAnnouncer(), founderID: drawID()}

@@ -1,0 +1,15 @@
+# A shard that was founded during an upgrade had no functions
+
+Found by an independent tester (a model). It came with [the comparison of function tables](../function-table-sync.md).
+
+**Symptom.** Three of six stores lost their disks after one of them was upgraded. After `burst accept-loss`, two shards answered 503 for as long as the catalog's leader ran the previous release.
+After a rollback the status was healthy, and 19 of 80 new IDs of a deployed function got 404.
+
+**Cause.** The founder wrote an empty state, and left the functions to the shard's leader. The previous release neither fetches them as a shard's leader nor serves them as the catalog's.
+
+**Fix.** At cluster version 7 the founder again writes the current versions with the first state, now with the time for schedules and with pauses. As under the previous release, aliases and
+the canary are missing until an upgraded leader of the shard has compared its table with an upgraded catalog's.
+
+**Rejected.** Refusing to found a shard before `burst finalize`: an operator would have to give up the rollback in the middle of an outage.
+
+**Test.** `TestShardThatIsFoundedDuringAnUpgradeHasItsFunctions`.
