@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,11 +40,21 @@ func (c *testCluster) requireOnEveryShard(t *testing.T, target string, expectedS
 	}
 }
 
+// waitUntilStored returns once a host has the function's current version, from which the origin can be repaired.
+func (c *testCluster) waitUntilStored(t *testing.T, function string) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		readiness, err := c.client.GetReadiness(t.Context(), function, 1)
+		return err == nil && readiness.Ready
+	}, waitTimeout, 50*time.Millisecond)
+}
+
 func TestShardThatStartsAgainHasRoutingAndNoPastSchedule(t *testing.T) {
 	c := startCluster(t, localcluster.Options{Stores: 6, Hosts: 2, NodeFlags: []string{"--shards", "2"}})
 	aliased := c.deployPython(t, "shop", fmt.Sprintf(markerSourceFormat, "aliased"))
 	_, err := c.client.SetAlias(newContext(t), "shop", "live", aliased.Version)
 	require.NoError(t, err)
+	c.waitUntilStored(t, "shop") // Three stores hold every copy of some chunks.
 	c.deployPython(t, "shop", fmt.Sprintf(markerSourceFormat, "current"))
 	scheduled := newPythonDeployment(t, "report", echoSource)
 	scheduled.Schedule = "0 * * * *"
@@ -72,6 +83,8 @@ func TestShardThatContinuesFromALaggingReplicaHasTheCurrentFunctions(t *testing.
 		c.deployPython(t, function, fmt.Sprintf(markerSourceFormat, "new"))
 	}
 	require.NoError(t, c.client.DeleteFunction(newContext(t), "deleted"))
+	c.waitUntilStored(t, "shop")
+	c.waitUntilStored(t, "created")
 	c.invoke(t, "shop", "before", "{}")
 	c.invoke(t, "created", "before", "{}")
 
