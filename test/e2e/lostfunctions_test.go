@@ -14,6 +14,7 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/localcluster"
+	"github.com/burst-runtime/burst/internal/scheduling/policy"
 )
 
 // acceptListedLoss runs the command that the status names once that includes expectedGroups, a regular expression.
@@ -34,7 +35,15 @@ func (c *testCluster) requireOnEveryShard(t *testing.T, target string, expectedS
 	t.Helper()
 	for index := range 8 {
 		header := http.Header{"Idempotency-Key": {fmt.Sprint("after-", index)}}
-		response, body := c.sendRequest(t, http.MethodPost, "/v1/functions/"+target+"/invocations?wait=1m", header, "{}")
+		var response *http.Response
+		var body string
+		// A shard that has just started refuses every submit until its store has connected to a scheduler.
+		for ctx := newContext(t); ; time.Sleep(pollInterval) {
+			response, body = c.sendRequest(t, http.MethodPost, "/v1/functions/"+target+"/invocations?wait=1m", header, "{}")
+			if !strings.Contains(body, policy.ReasonNoScheduler) || ctx.Err() != nil {
+				break
+			}
+		}
 		require.Equal(t, expectedStatus, response.StatusCode, "%s: %s", target, body)
 		require.Contains(t, body, expectedBody, target)
 	}
