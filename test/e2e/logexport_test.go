@@ -151,11 +151,15 @@ func TestOutputReachesAnOpenTelemetryCollector(t *testing.T) {
 		"service.name": "burst", "service.instance.id": "host-0", "deployment.environment.name": "test",
 	}, record.attributes)
 
-	c.invoke(t, "talk", "crash", `{"raw": true, "exit": true}`)
-	records := logs.waitForBodies(t, "crash", []string{
-		"restored", "%s <b>\"\\n\x1b[31m \uFFFD é", "no line break", "the invocation failed with Runtime.ExitError",
-	})
-	require.Equal(t, "Runtime.ExitError", records[3].attributes["error.type"])
+	// An exit after a wait for a CPU is not saved, so on a busy machine the handler may run again.
+	var crashBodies []string
+	for range c.invoke(t, "talk", "crash", `{"raw": true, "exit": true}`).Attempt {
+		crashBodies = append(crashBodies, "restored", "%s <b>\"\\n\x1b[31m \uFFFD é", "no line break", "the platform failed this attempt")
+	}
+	lastIndex := len(crashBodies) - 1
+	crashBodies[lastIndex] = "the invocation failed with Runtime.ExitError"
+	records := logs.waitForBodies(t, "crash", crashBodies)
+	require.Equal(t, "Runtime.ExitError", records[lastIndex].attributes["error.type"])
 
 	// The flood is larger than the queue, so it can finish only if it does not wait for the stopped collector.
 	require.NoError(t, process.Signal(syscall.SIGSTOP))
@@ -166,7 +170,7 @@ func TestOutputReachesAnOpenTelemetryCollector(t *testing.T) {
 	require.NoError(t, process.Signal(syscall.SIGCONT))
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		// Besides the lines, one record reports the drop.
-		require.EqualValues(collect, 10001+4+2001+1, droppedCount+c.sumSeries(collect, api.RoleHost, "burst_log_exported_lines_total"))
+		require.EqualValues(collect, 10001+len(crashBodies)+2001+1, droppedCount+c.sumSeries(collect, api.RoleHost, "burst_log_exported_lines_total"))
 	}, waitTimeout, pollInterval)
 
 	t.Setenv("OTEL_EXPORTER_OTLP_ENDPOINT", "http://"+logs.grpcAddress)
