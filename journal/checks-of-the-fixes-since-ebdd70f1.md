@@ -8,7 +8,8 @@ At ef24a3eb, 117 of the 119 passed, in one run on busy cores. At fdf6ed87, three
 The two that still fail expect success where the fix is a refusal that names the remedy: a handler's rename in one apply,
 and a registry that redirects to a private address. Copies that require the refusal and follow its remedy pass, and a tester who had not written them accepted both.
 
-The scripts of limits should run on eight idle cores, and have not: on busy ones, some miss their bugs. The controls ran with each fix, except those of the stores, the operator's tools and cancellation, and three of the queue.
+The scripts of limits should run on eight idle cores, and have not: on busy ones, some miss their bugs. At 40224a7c, 118 controls passed.
+One could not test: it asks for a join token at once after the SIGHUP that renews the signer, and got the refusal for the old one.
 A script that passes does not show that its cause is gone. Four of the 110 have a variant that is still open: a retry after an unread answer, a timeout that a replay causes, a response to an unread upload, and `ExecutedVersion`.
 
 ## New testers
@@ -24,7 +25,7 @@ A script that passes does not show that its cause is gone. Four of the 110 have 
 | The fixes | Snapshots, with over 40 further libraries | 2 | 2 |
 | The fixes | HTTP servers | 2 | 2 |
 
-Four more were found while fixing. Of these 47, four are open in whole or in part.
+Four more were found while fixing, and one regression by CI beside load. Of these 48, five are open in whole or in part.
 
 Three quarters of the finds in the fixes were regressions, although every fix had passed its test, its script and its control. Three came from a rule that was right for a finalized cluster or a new snapshot, and wrong for what the release had stored or still ran.
 **The second fixes have had no tester.** Those of `internal/host/calls/journal/probe.go` need one most: time still decides there, and [each reading has found a defect](replay-without-causing-timeouts.md).

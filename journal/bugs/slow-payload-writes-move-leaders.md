@@ -8,4 +8,6 @@ and the retry writes a new file. With a delay of 1.5 s for each file on all thre
 **Tried.** The first guess was the disk in memory, whose `WriteAt` extends a file byte by byte. Appending instead changed nothing: with two copies of the test on one core, neither form had passed after 28 s.
 Counting each written part as progress was rejected by reasoning, since a disk that fails at each sync would then look healthy. Not tried: handing over only to a store that has completed a write meanwhile.
 
+It came with [the fix for a stalled disk](stalled-disk-with-only-large-events.md), which stays: that bug took one bad disk, and this one takes all.
+
 **Tests.** `TestPayloadCommitsWhenAllDisksAreEquallySlow` is expected to fail. The first test now runs alone in its process under the race detector, with the same payload and assertions. That makes the slow write less likely, and is no fix.
