@@ -9,7 +9,7 @@ The two that still fail expect success where the fix is a refusal that names the
 and a registry that redirects to a private address. Copies that require the refusal and follow its remedy pass, and a tester who had not written them accepted both.
 
 The scripts of limits should run on eight idle cores, and have not: on busy ones, some miss their bugs. At 40224a7c, 118 controls passed.
-One could not test: it asks for a join token at once after the SIGHUP that renews the signer, and got the refusal for the old one.
+One could not test, because it also requests a join token before the signer is renewed, which is now refused. A copy without that request passes; only the fix's author has checked it.
 A script that passes does not show that its cause is gone. Four of the 110 have a variant that is still open: a retry after an unread answer, a timeout that a replay causes, a response to an unread upload, and `ExecutedVersion`.
 
 ## New testers
