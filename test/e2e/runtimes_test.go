@@ -178,7 +178,7 @@ while True:
 import os, random
 def handler(event, context):
     is_cached = int(os.stat(os.__file__).st_mtime) == int.from_bytes(open(random.__cached__.replace("random.", "os."), "rb").read(12)[8:], "little")
-    return f"{os.getcwd()} {os.environ['VENUE']} {os.path.exists('/deleted')} {is_cached} {random.random()}"
+    return f"{os.getcwd()} {os.environ['VENUE']} {os.path.exists('/deleted')} {is_cached} {random.random():.17f}"
 `
 )
 
