@@ -97,9 +97,10 @@ func newInvalidError(format string, args ...any) error {
 // Write checks the package and writes a bundle of its whole root to w. If the package or an
 // option is at fault, the error is an *InvalidError, and nothing has been
 // written unless a file's content turned out to be damaged.
-func Write(ctx context.Context, w io.Writer, options Options) error {
+func Write(ctx context.Context, w io.Writer, options Options) (err error) {
 	ctx, closePackage := context.WithCancel(ctx)
 	defer closePackage()
+	defer reportCancellation(ctx, &err)
 	p, err := OpenPackage(ctx, options)
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ var baseLibraries = slices.Concat(runtimeLoadedLibraries, []string{"libc.so.6", 
 
 // Package is a function's own files, checked and repaired. They can be read until the context of OpenPackage ends.
 type Package struct {
+	ctx context.Context
 	// files has the package in TaskRoot and its layers in layerDirectory.
 	files    tree
 	elfNames []string
@@ -22,7 +23,8 @@ type Package struct {
 }
 
 // OpenPackage reads options.Path and options.Layers. If they or an option are at fault, the error is an *InvalidError.
-func OpenPackage(ctx context.Context, options Options) (*Package, error) {
+func OpenPackage(ctx context.Context, options Options) (_ *Package, err error) {
+	defer reportCancellation(ctx, &err)
 	entryPoint, err := parseServerEntryPoint(options.Runtime, options.Handler, options.IsServer)
 	if err != nil {
 		return nil, err
@@ -46,7 +48,7 @@ func OpenPackage(ctx context.Context, options Options) (*Package, error) {
 	} else {
 		files, err = unwrapped, findErr
 	}
-	p := &Package{files: tree{}, runtime: options.Runtime}
+	p := &Package{ctx: ctx, files: tree{}, runtime: options.Runtime}
 	if err := errors.Join(err, p.files.addTree(TaskRoot, files), p.files.addTree(layerDirectory, layers)); err != nil {
 		return nil, err
 	}
@@ -64,8 +66,16 @@ func OpenPackage(ctx context.Context, options Options) (*Package, error) {
 	return p, err
 }
 
+// reportCancellation replaces a failure by the cause of ctx, if that has ended. Its end closes a zip file, which then reads as a damaged one.
+func reportCancellation(ctx context.Context, err *error) {
+	if *err != nil && ctx.Err() != nil {
+		*err = context.Cause(ctx)
+	}
+}
+
 // AddTo is the Source of the package, to follow that of a runtime.
-func (p *Package) AddTo(sink Sink) error {
+func (p *Package) AddTo(sink Sink) (err error) {
+	defer reportCancellation(p.ctx, &err)
 	if err := sink.BeginSection(SectionPackage); err != nil {
 		return err
 	}
@@ -82,7 +92,8 @@ func (p *Package) AddTo(sink Sink) error {
 
 // NeedsMachineFiles reports whether Write would add files for the package that Runtime.Write leaves out: a shared library
 // of this machine, or a program that its bootstrap runs.
-func (p *Package) NeedsMachineFiles() (bool, error) {
+func (p *Package) NeedsMachineFiles() (_ bool, err error) {
+	defer reportCancellation(p.ctx, &err)
 	if p.bootstrap.usesCurl || !p.bootstrap.hasInterpreterIn(p.runtime) {
 		return true, nil
 	}
