@@ -203,6 +203,7 @@ func (p *peer) tick(report *wire.StoreReport) {
 		DirectoryVersion:   e.directory.Version,
 		IsReceiverSilent:   p.getSilentTicks() > p.getTimeoutTicks()+1 || p.isUnreachable(),
 		IsDiskStalled:      e.isDiskStalled(),
+		PayloadWriteTicks:  int64(e.payloadStall.getWriteTicks()),
 		DelayNs:            int64(e.delays.getTotal()),
 		Tick:               int64(e.tickCount),
 		AcknowledgedTick:   p.heartbeat.GetTick(),

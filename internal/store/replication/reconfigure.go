@@ -87,7 +87,7 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 		case !target.hasRoomToLead():
 		case isBelowReserve(e.disk.measured, 0):
 			r.startTransfer(id, "this store's disk lacks space")
-		case e.isDiskStalled():
+		case target.canRelieveStall():
 			r.startTransfer(id, "this store completes no write")
 		case slices.Contains(fasterVoters, id) && 2*len(fasterVoters) > len(r.replicas.Voters):
 			r.startTransfer(id, "this store is much slower than the others: "+e.delays.describeCause())

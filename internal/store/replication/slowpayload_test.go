@@ -1,27 +1,35 @@
 package replication_test
 
 import (
+	"io"
+	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
-	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 )
 
 func TestPayloadCommitsWhenAllDisksAreEquallySlow(t *testing.T) {
 	t.Parallel()
+	// A starved test can cause transfers for other reasons.
+	var stallTransferCount atomic.Int32
+	countTransfer := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == "reason" && attribute.Value.String() == "this store completes no write" {
+			stallTransferCount.Add(1)
+		}
+		return attribute
+	}
 	c := startCluster(t, replicationtest.Config{ShardCount: 1}, func(store *replicationtest.Store) {
-		store.Config.FileSystem = &faultyPayloadFS{FS: store.Config.FileSystem, beforeCreate: func() error { time.Sleep(3 * time.Second); return nil }}
+		store.Config.Logger = slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: countTransfer}))
+		store.Config.FileSystem = &faultyPayloadFS{FS: store.Config.FileSystem, beforeCreate: func() error { time.Sleep(2 * time.Second); return nil }}
 	})
 	c.WaitFullyReplicated()
-	// A leader stays only if its followers report their own stalls first, so one proposal may succeed by chance.
-	var err error
-	for attempt := 0; attempt < 40 && err == nil; attempt++ {
-		group, _ := c.waitForGroup(payloadGroup)
-		err = proposePayload(t.Context(), group, payloadKeep, kv.NewPayload(70_000))
+	// The stores' stalls begin and end at different ticks, in an order that differs for each proposal.
+	for range 4 {
+		c.addPayload(payloadKeep)
 	}
-	knownfailure.Expect(t, "a leader hands over during a slow write of a payload although no other store is faster", func(t require.TestingT) { require.NoError(t, err) })
+	require.Zero(t, stallTransferCount.Load())
 }

@@ -120,6 +120,16 @@ type payloadStall struct {
 	retryTicks int
 	// stalledTicks counts the ticks for which writes were pending and none succeeded.
 	stalledTicks int
+	// lastWriteTicks is the length of the last such period that has ended, or zero before the first write.
+	lastWriteTicks int
+}
+
+// getWriteTicks returns zero until a write has ended, because one that has only just begun shows nothing.
+func (s *payloadStall) getWriteTicks() int {
+	if s.lastWriteTicks == 0 {
+		return 0
+	}
+	return max(s.stalledTicks, s.lastWriteTicks)
 }
 
 func (s *payloadStall) tick(writes *payload.WriteCounts) {
@@ -130,9 +140,19 @@ func (s *payloadStall) tick(writes *payload.WriteCounts) {
 		s.retryTicks = diskStallTicks - 1
 	}
 	if s.stalledTicks++; succeededCount > s.succeededCount || writes.Pending.Load() == 0 && s.retryTicks <= 0 {
+		if succeededCount > s.succeededCount || s.stalledTicks > 1 {
+			s.lastWriteTicks = s.stalledTicks
+		}
 		s.stalledTicks = 0
 	}
 	s.succeededCount, s.failedCount = succeededCount, failedCount
+}
+
+// canRelieveStall reports whether this store's disk is stalled, and the peer's is known to do better. Followers write the same
+// payloads, so if all disks are slow, a transfer would only fail the write.
+func (p *peer) canRelieveStall() bool {
+	e, peerTicks := p.engine, int(p.heartbeat.PayloadWriteTicks)
+	return e.stalledTicks >= diskStallTicks || e.payloadStall.stalledTicks >= diskStallTicks && peerTicks > 0 && 4*peerTicks < e.payloadStall.stalledTicks
 }
 
 func (p *peer) isMuchFaster() bool {

@@ -6,8 +6,45 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/store/payload"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+func TestStalledPayloadWriteMovesGroupsOnlyToAFasterStore(t *testing.T) {
+	const never = 1000
+	for name, test := range map[string]struct {
+		// The peer's write is pending from startTick, and succeeds at endTick. The leader's is pending throughout.
+		lastWriteTicks, startTick, endTick, expectedTick int
+	}{
+		"fast peer":                   {0, 1, 2, diskStallTicks},
+		"idle peer":                   {0, never, never, never},
+		"stalled peer":                {1, 5, never, never},
+		"peer that starts late":       {0, 45, never, never},
+		"slow peer that ends earlier": {0, 1, 60, 241},
+		"peer that has recovered":     {500, 1, 2, diskStallTicks},
+	} {
+		e := &engine{}
+		other, otherStall := &peer{engine: e, heartbeat: &wire.PeerHeartbeat{}}, payloadStall{lastWriteTicks: test.lastWriteTicks}
+		var ownWrites, otherWrites payload.WriteCounts
+		ownWrites.Pending.Store(1)
+		tick := 1
+		for ; tick < never; tick++ {
+			switch tick {
+			case test.startTick:
+				otherWrites.Pending.Store(1)
+			case test.endTick:
+				otherWrites.Pending.Store(0)
+				otherWrites.Succeeded.Add(1)
+			}
+			e.payloadStall.tick(&ownWrites)
+			otherStall.tick(&otherWrites)
+			if other.heartbeat.PayloadWriteTicks = int64(otherStall.getWriteTicks()); other.canRelieveStall() {
+				break
+			}
+		}
+		require.Equal(t, test.expectedTick, tick, name)
+	}
+}
 
 func TestWorseDiskIsNoticedSooner(t *testing.T) {
 	const usualTime, never = 1400 * time.Microsecond, time.Minute
