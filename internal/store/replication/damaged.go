@@ -6,11 +6,40 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
+
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const damagedDatabaseName = "raft.corrupt"
+const (
+	damagedDatabaseName = "raft.corrupt"
+	// clusterMarkerPrefix and the cluster's ID name an empty file in the database directory, which stays readable when the database is not.
+	clusterMarkerPrefix = "CLUSTER-"
+)
+
+func formatClusterMarker(directory *wire.StoreDirectory) string {
+	return fmt.Sprintf("%s%016x", clusterMarkerPrefix, getClusterID(directory))
+}
+
+// saveClusterMarker may fail, because a full disk must not prevent a start. The next start repeats it.
+func saveClusterMarker(config Config, db *database, directory *wire.StoreDirectory) {
+	if getClusterID(directory) == 0 {
+		return
+	}
+	if err := db.createMarker(formatClusterMarker(directory)); err != nil {
+		config.Logger.Warn("the store database has no marker of its cluster", "error", err)
+	}
+}
+
+// isDamagedDatabaseOf reports whether the damaged database belongs to the cluster of directory. One from before a restore has writes
+// that the backup lacks. One of an earlier release has no marker, and counts unless the cluster was restored.
+func isDamagedDatabaseOf(config Config, directory *wire.StoreDirectory) bool {
+	names, err := config.FileSystem.List(getDamagedPath(config))
+	hasMarker := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, clusterMarkerPrefix) })
+	return slices.Contains(names, formatClusterMarker(directory)) || err == nil && !hasMarker && directory.Identity.BackupId == 0
+}
 
 func getDamagedPath(config Config) string {
 	return config.FileSystem.PathJoin(config.DataDirectory, damagedDatabaseName)
@@ -77,7 +106,7 @@ func isDamage(err error) bool {
 // reclaimDamagedDatabase deletes the damaged database once it is redundant, which is normally before the first
 // snapshot has arrived. A rebuild therefore needs no more space than the store had.
 func (e *engine) reclaimDamagedDatabase() {
-	if !e.hasDamagedDatabase || slices.ContainsFunc(e.orderedReplicas, func(r *replica) bool { return !r.isIntactElsewhere() }) {
+	if !e.hasDamagedDatabase || !e.isDamagedDatabaseOwn || slices.ContainsFunc(e.orderedReplicas, func(r *replica) bool { return !r.isIntactElsewhere() }) {
 		return
 	}
 	e.hasDamagedDatabase = false

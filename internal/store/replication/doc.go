@@ -27,7 +27,7 @@
 //   - A replica with a commit that its group lacks is neither replaced nor deleted (lostcommit.go).
 //   - A state serves requests only after its checksum was compared with those of the other replicas. One
 //     that differs is replaced only by a leader that has every one of its records (comparison.go).
-//   - A damaged database is deleted only when intact stores hold every group (damaged.go).
+//   - A damaged database is deleted only when intact stores of its own cluster hold every group (damaged.go).
 //
 // An I/O error other than a full disk panics, because a state machine cannot be told that a read
 // failed without risking a wrong answer. A full disk blocks writes until there is space again, and the

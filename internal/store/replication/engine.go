@@ -82,9 +82,11 @@ type engine struct {
 	// joiningID is nonzero from a start with an empty disk until the directory lists the store as active.
 	joiningID          uint64
 	hasDamagedDatabase bool
-	needsAnnouncement  bool
-	tickCount          int
-	lastTransferTick   int
+	// isDamagedDatabaseOwn is set if that database belongs to this cluster.
+	isDamagedDatabaseOwn bool
+	needsAnnouncement    bool
+	tickCount            int
+	lastTransferTick     int
 	// newWrites go to the writer together at the end of an iteration.
 	newWrites         []*logWrite
 	pendingWriteCount int
@@ -123,6 +125,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 		needsAnnouncement:   true,
 		hasDamagedDatabase:  hasDamagedDatabase(n.config),
 	}
+	e.isDamagedDatabaseOwn = isDamagedDatabaseOf(n.config, directory)
 	readMessage(db, shutdownKey, e.lastShutdown)
 	e.tasks, e.ctx = errgroup.WithContext(ctx)
 	e.spawn = func(function func()) { e.tasks.Go(func() error { function(); return nil }) }

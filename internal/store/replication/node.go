@@ -124,6 +124,7 @@ func (n *Node) Run(ctx context.Context) (err error) {
 		return err
 	}
 	e := discovery.finish(ctx, db)
+	saveClusterMarker(n.config, db, discovery.directory)
 	n.engine.Store(e)
 	defer n.engine.Store(nil)
 	return e.run()
