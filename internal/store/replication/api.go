@@ -82,7 +82,8 @@ type Config struct {
 	// was rolled back can then lose acknowledged writes. Turn it on for one start, when this store has
 	// crashed while another is lost for good. See journal/store-recovery.md.
 	TrustDisk bool
-	// Abort ends the process when a read finds a damaged block or a compaction gets EIO, and does not return. The default is to panic.
+	// Abort ends the process when a read finds a damaged block, a compaction gets EIO or a shutdown finds the disk full, and does not return.
+	// The default is to panic.
 	Abort func(error)
 	// FileSystem is the operating system's by default.
 	FileSystem vfs.FS

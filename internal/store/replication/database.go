@@ -76,19 +76,19 @@ func openDatabase(ctx context.Context, config Config) (*database, error) {
 	config.Logger.Info("verified the store database", "duration", time.Since(startTime), "results_follow", contents.isPartial)
 	db := &database{chain: writeChain{number: contents.chainNumber}, fileSystem: config.FileSystem, path: path}
 	db.hasUnverifiedRecords.Store(contents.isPartial)
-	db.tables = &tablePacingFS{FS: &spaceWaitingFS{FS: config.FileSystem, ctx: ctx, logger: config.Logger}, ctx: ctx}
-	db.maxMemTableCount = countMemTables(config)
-	if err := config.FileSystem.Remove(config.FileSystem.PathJoin(path, readErrorMarkerName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	options := makePebbleOptions(readErrorMarkingFS{db.tables, db}, config.Logger)
-	options.MemTableStopWritesThreshold = db.maxMemTableCount
 	abort := func(err error) {
 		if config.Abort != nil {
 			config.Abort(err)
 		}
 		panic(err)
 	}
+	db.tables = &tablePacingFS{FS: &spaceWaitingFS{FS: config.FileSystem, ctx: ctx, logger: config.Logger, abort: abort}, ctx: ctx}
+	db.maxMemTableCount = countMemTables(config)
+	if err := config.FileSystem.Remove(config.FileSystem.PathJoin(path, readErrorMarkerName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	options := makePebbleOptions(readErrorMarkingFS{db.tables, db}, config.Logger)
+	options.MemTableStopWritesThreshold = db.maxMemTableCount
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			abort(db.markCorrupt(fmt.Errorf("%s: %w", info.Path, info.Details)))

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"syscall"
 	"time"
@@ -15,13 +16,15 @@ import (
 const spaceRetryInterval = 100 * time.Millisecond
 
 // spaceWaitingFS turns a full disk into a slow one: an operation that fails for lack of space is
-// repeated until it succeeds or ctx ends. Pebble cannot continue after a failed log write, whereas a
+// repeated until it succeeds, or ends the process once ctx has ended. Pebble cannot continue after a failed log write, whereas a
 // stalled store hands over its leaderships and resumes by itself. A failed sync is never repeated,
 // because the kernel may have dropped the dirty pages.
 type spaceWaitingFS struct {
 	vfs.FS
 	ctx    context.Context
 	logger *slog.Logger
+	// abort does not return.
+	abort func(error)
 	// gate, if it is not nil, runs the operations instead.
 	gate *fullDiskGate
 }
@@ -35,14 +38,18 @@ func (f *spaceWaitingFS) retry(operation func() error) error {
 		return f.gate.runOperation(operation)
 	}
 	for isFirst := true; ; isFirst = false {
+		isLast := f.ctx.Err() != nil
 		err := operation()
-		if !isDiskFull(err) || f.ctx.Err() != nil {
+		if !isDiskFull(err) {
 			return err
+		}
+		if isLast {
+			f.abort(fmt.Errorf("the store has stopped without closing its database, because its disk is full; no acknowledged write is lost: %w", err))
 		}
 		if isFirst {
 			f.logger.Error("store disk is full; writes wait for free space", "error", err)
 		}
-		clock.Sleep(f.ctx, spaceRetryInterval) // Pebble panics after an error, so a shutdown ends the wait with one more try.
+		clock.Sleep(f.ctx, spaceRetryInterval) // A shutdown ends the wait with one more try.
 	}
 }
 
