@@ -19,9 +19,11 @@ The tests are `TestDrainedStoreOfAnEarlierReleaseOwnsTheReplicasThatItHasLeft` a
 **A name that passes may still be wrong.** The store that was drained last has the same logs as one that stayed. So a disk without a name deletes a replica only when its group is fully replicated,
 and gets a name only as an active store of a fully replicated cluster. Neither holds while the true owner is missing. `TestDiskOfAnEarlierReleaseSurvivesAStartUnderAWrongName` fails without that.
 
-**Limits.** At the upgrade, stores that share all their groups cannot be told apart. If they exchange their names and the cluster becomes fully replicated, they keep the new ones. A disk that has received
-further groups under a wrong name no longer passes under the old one. That is open: with the disks of two of four stores swapped at the upgrade and swapped back, nothing was deleted, but both refused one of the names,
-and 9 of 12 shards had no leader. `TestDiskOfAnEarlierReleaseKeepsItsOwnerAfterReceivingAGroupUnderAWrongName` is expected to fail. Saving the possible owners at the first start has not been tried. Adopting the disk's name was not chosen: the name is also that of the node's other roles,
+**A disk that had received further groups under a wrong name refused its own.** With the disks of two of four stores swapped at the upgrade and swapped back, nothing was deleted, but 9 of 12 shards had no leader.
+The possible owners were computed at each start, from replicas that the wrong name had added to. The first start now saves them, and they hold until the disk has a name.
+`TestDiskOfAnEarlierReleaseKeepsItsOwnerAfterReceivingAGroupUnderAWrongName` shows it.
+
+**Limits.** At the upgrade, stores that share all their groups cannot be told apart. If they exchange their names and the cluster becomes fully replicated, they keep the new ones. Adopting the disk's name was not chosen: the name is also that of the node's other roles,
 and a cloned disk would start a second store with one name.
 
 **Test.** `TestDiskKeepsItsReplicasUnderAnotherName` and `TestDiskOfAnEarlierReleaseIsRefusedByAStoreWithOtherGroups` fail without the check. In the tester's three cases all 60 results are now readable.

@@ -17,6 +17,7 @@ const (
 	kindLog       = 'l' // group, index -> term, entry type, data
 	kindStoreName = 'n' // -> the name of this disk's store
 	kindShutdown  = 'o' // -> wire.ShutdownRecord
+	kindOwners    = 'p' // -> wire.StoreDirectory with only the names of the stores that may own a disk without a name
 	kindRetention = 'r' // -> wire.StoreReport with only result_retentions_ns
 	kindRecord    = 's' // group, generation, state machine key -> value
 	kindChain     = 'w' // number of the last synced write -> nothing
@@ -28,6 +29,7 @@ var (
 	shutdownKey  = []byte{kindShutdown}
 	retentionKey = []byte{kindRetention}
 	formatKey    = []byte{kindFormat}
+	ownersKey    = []byte{kindOwners}
 	storeNameKey = []byte{kindStoreName}
 )
 

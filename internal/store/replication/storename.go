@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -13,18 +15,41 @@ import (
 // name, so under a new name it would conclude that all its groups have moved, and delete their replicas.
 func checkStoreName(db *database, name, dataDirectory string) error {
 	ownerNames := listPossibleOwners(db)
-	if len(ownerNames) == 0 || slices.Contains(ownerNames, name) {
+	if len(ownerNames) == 0 {
+		return nil
+	}
+	if slices.Contains(ownerNames, name) {
+		savePossibleOwners(db, ownerNames)
 		return nil
 	}
 	return fmt.Errorf("this store's name is %s, but %s holds the data of %s; keep that directory, and start its store with the previous --name, "+
 		"whose default is the machine's host name", name, dataDirectory, strings.Join(ownerNames, " or "))
 }
 
-// listPossibleOwners returns the name that db has saved. Below cluster version 5 a disk has none, and the result is
-// the stores that can hold every one of its replicas, which include the owner. It is empty for such a disk without a replica.
+// savePossibleOwners keeps names for the later starts, because the groups that a disk receives under a wrong name would rule out its owner.
+func savePossibleOwners(db *database, names []string) {
+	_, hasName := readValue(db, storeNameKey)
+	if _, hasOwners := readValue(db, ownersKey); hasName || hasOwners {
+		return
+	}
+	owners := &wire.StoreDirectory{}
+	for _, name := range names {
+		owners.Entries = append(owners.Entries, &wire.StoreEntry{Name: name})
+	}
+	db.write(pebble.Sync, func(batch *pebble.Batch) { writeMessage(batch, ownersKey, owners) })
+}
+
+// listPossibleOwners returns the name that db has saved. Below cluster version 5 a disk has none, and the result is the stores that
+// could hold every one of its replicas at its first start since, which include the owner. It is empty for such a disk without a replica.
 func listPossibleOwners(db *database) (names []string) {
 	if name, exists := readValue(db, storeNameKey); exists {
 		return []string{string(name)}
+	}
+	if owners := (&wire.StoreDirectory{}); readMessage(db, ownersKey, owners) {
+		for _, entry := range owners.Entries {
+			names = append(names, entry.Name)
+		}
+		return names
 	}
 	directory, groupCounts, heldGroupCount := readDirectory(db), map[string]int{}, 0
 	for groupID, placement := range directory.Placements {

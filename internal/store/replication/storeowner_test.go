@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -57,12 +56,10 @@ func TestActiveStoreOfAnEarlierReleaseOwnsAReplicaThatItHasLeft(t *testing.T) {
 func TestDiskOfAnEarlierReleaseKeepsItsOwnerAfterReceivingAGroupUnderAWrongName(t *testing.T) {
 	const groupID = 1
 	db := openDiskAfterRemoval(t, wire.StoreState_STORE_STATE_ACTIVE, []uint32{groupID})
-	if checkStoreName(db, "store-1", "/data") == nil { // The group's leader then sends store-1 a snapshot.
-		db.write(pebble.Sync, func(batch *pebble.Batch) {
-			writeFirstState(batch, groupID, readDirectory(db).Placements[groupID], &wire.AppliedState{Index: 10, Term: 2})
-		})
-	}
-	knownfailure.Expect(t, "a disk that ran under a wrong name at its upgrade refuses its own name", func(t require.TestingT) {
-		require.NoError(t, checkStoreName(db, "owner", "/data"))
+	require.NoError(t, checkStoreName(db, "store-1", "/data"))
+	db.write(pebble.Sync, func(batch *pebble.Batch) { // The group's leader sends store-1 a snapshot.
+		writeFirstState(batch, groupID, readDirectory(db).Placements[groupID], &wire.AppliedState{Index: 10, Term: 2})
 	})
+	require.NoError(t, checkStoreName(db, "owner", "/data"))
+	require.ErrorContains(t, checkStoreName(db, "added", "/data"), "holds the data of")
 }
