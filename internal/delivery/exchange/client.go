@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -20,9 +21,14 @@ type Listener interface {
 	HandleSilence(peer *Peer, hashes []chunk.Hash)
 }
 
+// DialFunc opens a connection to a frame service.
+type DialFunc func(ctx context.Context, address, service string) (Conn, error)
+
 // ClientConfig configures a Client.
 type ClientConfig struct {
 	Endpoint *transport.Endpoint
+	// Dial, if set, replaces Endpoint.DialFrames.
+	Dial     DialFunc
 	Service  Service
 	Listener Listener
 	// MinProbeTimeout is the shortest wait for the answer to a probe.
@@ -54,6 +60,11 @@ type Client struct {
 
 // NewClient returns a client with no peers.
 func NewClient(config ClientConfig) *Client {
+	if config.Dial == nil {
+		config.Dial = func(ctx context.Context, address, service string) (Conn, error) {
+			return config.Endpoint.DialFrames(ctx, address, service)
+		}
+	}
 	return &Client{config: config, peers: map[string]*Peer{}, window: receiveWindow{window: newWindow(), meanChunkBytes: initialChunkBytes}}
 }
 

@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
-	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -20,7 +19,7 @@ type openQuery struct {
 type lane struct {
 	peer          *Peer
 	isBulk        bool
-	conn          *transport.FrameConn // nil while connecting
+	conn          Conn // nil while connecting
 	queries       map[chunk.Hash]*openQuery
 	releasedCount int
 	// The next message consists of unsent and outbox.

@@ -186,7 +186,7 @@ func (p *Peer) run(ctx context.Context) {
 // receiveReplies opens a lane's connection and returns when it fails.
 func (p *Peer) receiveReplies(ctx context.Context, from *lane) error {
 	config := p.client.config
-	conn, err := config.Endpoint.DialFrames(ctx, p.address, config.Service.GetLaneName(from.isBulk))
+	conn, err := config.Dial(ctx, p.address, config.Service.GetLaneName(from.isBulk))
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,8 @@ import (
 	"runtime"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -34,6 +36,14 @@ func (s Service) GetLaneName(isBulk bool) string {
 	return string(s) + "/fault"
 }
 
+// Conn is a *transport.FrameConn, or its model in a simulation.
+type Conn interface {
+	Send(message proto.Message) error
+	Receive(message proto.Message) (transport.RoundTrip, error)
+	IsWritable() bool
+	Close()
+}
+
 // Server answers exchanges.
 type Server struct {
 	// Handle is called with the requests of each message. It must not block, and must eventually cause a
@@ -50,7 +60,8 @@ type Server struct {
 	// IsIdle is as in a ClientConfig.
 	IsIdle func() bool
 
-	window sendWindow
+	window           sendWindow
+	initializeWindow sync.Once
 }
 
 // Request is a reader's request for one chunk.
@@ -79,14 +90,14 @@ var loadBufferPool = sync.Pool{New: func() any { return new(loadBuffer) }}
 
 // Register makes endpoint serve the connections of service.
 func (s *Server) Register(endpoint *transport.Endpoint, service Service) {
-	s.window.window = newWindow()
 	for _, isBulk := range []bool{false, true} {
-		endpoint.RegisterFrames(service.GetLaneName(isBulk), func(conn *transport.FrameConn) { s.serveFrames(conn, isBulk) })
+		endpoint.RegisterFrames(service.GetLaneName(isBulk), func(conn *transport.FrameConn) { s.Serve(conn, isBulk) })
 	}
 }
 
-// serveFrames ignores the errors of Send, after which Receive fails too.
-func (s *Server) serveFrames(conn *transport.FrameConn, isBulk bool) {
+// Serve answers one connection until it fails. It ignores the errors of Send, after which Receive fails too.
+func (s *Server) Serve(conn Conn, isBulk bool) {
+	s.initializeWindow.Do(func() { s.window.window = newWindow() })
 	current := s.newServerConn(isBulk)
 	defer current.close()
 	current.isInline = s.HasFastLoads && !isBulk

@@ -42,7 +42,7 @@ type server struct {
 func newServer(service *Service) *server {
 	return &server{
 		service:     service,
-		exchange:    exchange.Server{Handle: service.handleRequests, MeasureUtilization: service.config.MeasureUtilization},
+		exchange:    exchange.Server{Handle: service.HandleRequests, MeasureUtilization: service.config.MeasureUtilization},
 		retainSlots: semaphore.NewWeighted(maxCoordinatedRetains),
 		uploadSlots: semaphore.NewWeighted(maxCoordinatedUploads),
 	}

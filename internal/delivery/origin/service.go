@@ -157,9 +157,9 @@ func (s *Service) Run(ctx context.Context) error {
 	return s.backend.run(ctx)
 }
 
-// handleRequests defers the decision until the reply can be sent, so that a reader which dies in the
+// HandleRequests implements exchange.Server.Handle. It defers the decision until the reply can be sent, so that a reader which dies in the
 // middle of a subscription is charged only for what it was sent.
-func (s *Service) handleRequests(requests []exchange.Request) {
+func (s *Service) HandleRequests(requests []exchange.Request) {
 	for _, request := range requests {
 		request.Enqueue(func(ctx context.Context, buffer []byte) *wire.ChunkReply {
 			return s.answerClaim(ctx, buffer, claim{hash: request.Hash, version: request.Version, reader: request.Reader, report: request.Report})

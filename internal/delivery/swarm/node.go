@@ -59,6 +59,8 @@ type Config struct {
 	Shape   tree.Shape
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// dial replaces the network in a simulation.
+	dial exchange.DialFunc
 }
 
 // Node is one host's part in chunk delivery. It is safe for concurrent use.
@@ -66,6 +68,7 @@ type Node struct {
 	config  Config
 	cache   *cache.Cache
 	fetcher *fetcher
+	server  *server
 	metrics *metrics
 	fills   *fillSet
 	// lastFailedChunks maps a version to the result of GetLastFailedChunk.
@@ -99,7 +102,7 @@ func New(config Config) (*Node, error) {
 	}
 	n.fetcher.arrivalTimes, _ = lru.New[chunk.Hash, time.Time](maxArrivalTimeCount)
 	n.fetcher.topology.Store(&topology{})
-	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Listener: n.fetcher, Congestion: &n.fetcher.congestion, HashFailures: hashFailures, IsIdle: n.fills.isIdle}
+	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Dial: config.dial, Listener: n.fetcher, Congestion: &n.fetcher.congestion, HashFailures: hashFailures, IsIdle: n.fills.isIdle}
 	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.HostService, minHostProbeTimeout
 	n.fetcher.hosts = exchange.NewClient(clientConfig)
 	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.StoreService, minStoreProbeTimeout
@@ -108,9 +111,9 @@ func New(config Config) (*Node, error) {
 	registerWindowGauge(config.Metrics, "origin", n.fetcher.stores)
 	n.updateTopology()
 
-	service := &server{fetcher: n.fetcher, fills: n.fills}
-	service.exchange = exchange.Server{Handle: service.handleRequests, HasFastLoads: true, MeasureUtilization: n.fills.measureUtilization, IsIdle: n.fills.isIdle}
-	service.exchange.Register(config.Endpoint, exchange.HostService)
+	n.server = &server{fetcher: n.fetcher, fills: n.fills}
+	n.server.exchange = exchange.Server{Handle: n.server.handleRequests, HasFastLoads: true, MeasureUtilization: n.fills.measureUtilization, IsIdle: n.fills.isIdle}
+	n.server.exchange.Register(config.Endpoint, exchange.HostService)
 	wire.RegisterHostCacheServer(config.Endpoint, cacheServer{node: n})
 	return n, nil
 }

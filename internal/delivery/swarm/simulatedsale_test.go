@@ -1,0 +1,134 @@
+package swarm
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
+)
+
+var (
+	simulatedHostCount = flag.Int("simulated-hosts", 0, "run TestSimulatedSale with this many hosts")
+	simulationSeed     = flag.Uint64("simulation-seed", 1, "the seed of TestSimulatedSale")
+)
+
+const (
+	// Each host reads one of saleVersionCount versions of 20 MB. The versions after those have 1 MB.
+	saleVersionCount, saleChunkCount, smallChunkCount = 3, 4000, 200
+	smallVersionsPerHost                              = 2
+	chainFaultCount                                   = 200
+)
+
+// TestSimulatedSale prints the table of journal/slow-owners.md. It is no benchmark only because synctest needs a *testing.T.
+func TestSimulatedSale(t *testing.T) {
+	if *simulatedHostCount == 0 {
+		t.Skip("needs -simulated-hosts")
+	}
+	loads := []struct {
+		name              string
+		smallVersionCount int
+		run               func(f *simulatedFleet, healthy []*simulatedHost) []time.Duration
+	}{
+		{"spare", 0, func(f *simulatedFleet, healthy []*simulatedHost) []time.Duration {
+			return f.fillAll(healthy, FillSpare)
+		}},
+		{"awaited", 0, func(f *simulatedFleet, healthy []*simulatedHost) []time.Duration { return f.fillAll(healthy, FillNow) }},
+		{"faults", 0, (*simulatedFleet).runFaultChains},
+		{"faults-in-fill", 0, func(f *simulatedFleet, healthy []*simulatedHost) []time.Duration {
+			var filling sync.WaitGroup
+			defer filling.Wait()
+			filling.Go(func() { f.fillAll(healthy, FillSpare) })
+			return f.runFaultChains(healthy)
+		}},
+		{"ahead", smallVersionsPerHost * *simulatedHostCount, (*simulatedFleet).storeSmallVersions},
+		{"spare-in-ahead", smallVersionsPerHost * *simulatedHostCount, func(f *simulatedFleet, healthy []*simulatedHost) []time.Duration {
+			var storing sync.WaitGroup
+			defer storing.Wait()
+			storing.Go(func() { f.storeSmallVersions(healthy) })
+			time.Sleep(50 * time.Millisecond)
+			return f.measureReads(healthy, func(ctx context.Context, host *simulatedHost) error {
+				if host.index%10 != 1 {
+					return nil
+				}
+				return host.Fill(ctx, f.versions[0].id, f.versions[0].Hashes[:saleChunkCount/4], FillSpare)
+			})
+		}},
+		{"start-in-ahead", smallVersionsPerHost * *simulatedHostCount, func(f *simulatedFleet, healthy []*simulatedHost) []time.Duration {
+			var storing sync.WaitGroup
+			defer storing.Wait()
+			storing.Go(func() { f.storeSmallVersions(healthy) })
+			time.Sleep(50 * time.Millisecond)
+			return f.measureReads(healthy, func(ctx context.Context, host *simulatedHost) error {
+				if host.index%10 != 1 {
+					return nil
+				}
+				started := f.versions[saleVersionCount+host.index]
+				return host.Subscribe(ctx, started.id, started.Hashes[:smallChunkCount/4], chunk.AccessPrivate, func(int, []byte) {})
+			})
+		}},
+	}
+	fleets := []struct {
+		name   string
+		faults []machineFault
+	}{
+		{"healthy", nil},
+		{"pausing", []machineFault{startPauses}},
+		{"slow", []machineFault{slowDownTenfold}},
+		{"mixed", []machineFault{startPauses, slowDownTenfold, startPauses, dropPackets}},
+	}
+	for _, load := range loads {
+		for _, fleet := range fleets {
+			t.Run(load.name+"/"+fleet.name, func(t *testing.T) {
+				chunkCounts := slices.Concat(slices.Repeat([]int{saleChunkCount}, saleVersionCount), slices.Repeat([]int{smallChunkCount}, load.smallVersionCount))
+				simulateFleet(t, simulationConfig{seed: *simulationSeed, hostCount: *simulatedHostCount, chunkCounts: chunkCounts}, func(f *simulatedFleet) {
+					f.printRow(load.name+"/"+fleet.name, load.run(f, f.injectFaults(fleet.faults...)))
+				})
+			})
+		}
+	}
+}
+
+func (f *simulatedFleet) fillAll(measured []*simulatedHost, priority Priority) []time.Duration {
+	return f.measureReads(measured, func(ctx context.Context, host *simulatedHost) error {
+		filled := f.versions[host.index%min(len(f.versions), saleVersionCount)]
+		return host.Fill(ctx, filled.id, filled.Hashes, priority)
+	})
+}
+
+func (f *simulatedFleet) runFaultChains(measured []*simulatedHost) []time.Duration {
+	return f.measureReads(measured, func(ctx context.Context, host *simulatedHost) error {
+		return host.faultInSeries(ctx, f.versions[host.index%min(len(f.versions), saleVersionCount)], chainFaultCount)
+	})
+}
+
+// storeSmallVersions stores each on one host.
+func (f *simulatedFleet) storeSmallVersions(measured []*simulatedHost) []time.Duration {
+	return f.measureReads(measured, func(ctx context.Context, host *simulatedHost) (err error) {
+		for index := saleVersionCount + host.index; index < len(f.versions) && err == nil; index += len(f.hosts) {
+			err = host.Fill(ctx, f.versions[index].id, f.versions[index].Hashes, fillAhead)
+		}
+		return err
+	})
+}
+
+// printRow leaves out the hosts that read nothing.
+func (f *simulatedFleet) printRow(name string, durations []time.Duration) {
+	durations = slices.DeleteFunc(durations, func(duration time.Duration) bool { return duration == 0 })
+	var silentCount, receivedBytes int64
+	mostPeers := 0
+	for _, host := range f.hosts {
+		silentCount += origintest.SumMetric(f.t, host.registry, silentPeersMetric)
+		receivedBytes += origintest.SumMetric(f.t, host.registry, "burst_chunk_received_bytes_total")
+		mostPeers = max(mostPeers, host.countDialedAddresses())
+	}
+	hostCount := int64(len(f.hosts))
+	fmt.Printf("%-24s half %5d ms, 90%% %5d, last %5d; origin %.2fx; sent %.2fx of received; a host: %5d messages, %3d silences, up to %d peers\n",
+		name, durations[len(durations)/2].Milliseconds(), durations[len(durations)*9/10].Milliseconds(), durations[len(durations)-1].Milliseconds(),
+		f.getOriginRatio(), float64(f.network.byteCount.Load())/float64(receivedBytes), f.network.messageCount.Load()/hostCount, silentCount/hostCount, mostPeers)
+}
