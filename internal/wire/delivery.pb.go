@@ -220,7 +220,9 @@ type ChunkRequest struct {
 	// A server that lacks the chunk takes the direct route for it instead of going up the tree.
 	Direct bool `protobuf:"varint,6,opt,name=direct,proto3" json:"direct,omitempty"`
 	// No sandbox waits for these bulk chunks, so other bulk chunks go first.
-	Fill          bool `protobuf:"varint,7,opt,name=fill,proto3" json:"fill,omitempty"`
+	Fill bool `protobuf:"varint,7,opt,name=fill,proto3" json:"fill,omitempty"`
+	// Set beside fill for a version without demand, so that other fills go first.
+	Background    bool `protobuf:"varint,8,opt,name=background,proto3" json:"background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +295,13 @@ func (x *ChunkRequest) GetDirect() bool {
 func (x *ChunkRequest) GetFill() bool {
 	if x != nil {
 		return x.Fill
+	}
+	return false
+}
+
+func (x *ChunkRequest) GetBackground() bool {
+	if x != nil {
+		return x.Background
 	}
 	return false
 }
@@ -1225,14 +1234,17 @@ const file_delivery_proto_rawDesc = "" +
 	"\x06reader\x18\x01 \x01(\tR\x06reader\x122\n" +
 	"\brequests\x18\x02 \x03(\v2\x16.burst.v1.ChunkRequestR\brequests\x12)\n" +
 	"\x10cancelled_hashes\x18\x04 \x01(\fR\x0fcancelledHashes\x12\x14\n" +
-	"\x05probe\x18\x06 \x01(\bR\x05probeJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xb8\x01\n" +
+	"\x05probe\x18\x06 \x01(\bR\x05probeJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xd8\x01\n" +
 	"\fChunkRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12.\n" +
 	"\x06report\x18\x05 \x01(\v2\x16.burst.v1.ReaderReportR\x06report\x12\x16\n" +
 	"\x06direct\x18\x06 \x01(\bR\x06direct\x12\x12\n" +
-	"\x04fill\x18\a \x01(\bR\x04fillJ\x04\b\x04\x10\x05\"\xaf\x01\n" +
+	"\x04fill\x18\a \x01(\bR\x04fill\x12\x1e\n" +
+	"\n" +
+	"background\x18\b \x01(\bR\n" +
+	"backgroundJ\x04\b\x04\x10\x05\"\xaf\x01\n" +
 	"\fReaderReport\x12!\n" +
 	"\flost_holders\x18\x01 \x03(\tR\vlostHolders\x12%\n" +
 	"\x0esilent_holders\x18\x02 \x03(\tR\rsilentHolders\x12\x1d\n" +

@@ -29,7 +29,7 @@ type lane struct {
 	hasWriter bool
 }
 
-func (l *lane) addLocked(query Query) {
+func (l *lane) addLocked(query Query) *openQuery {
 	opened := &openQuery{Query: query}
 	if l.queries == nil {
 		l.queries = map[chunk.Hash]*openQuery{}
@@ -41,6 +41,7 @@ func (l *lane) addLocked(query Query) {
 		l.peer.client.faultCount++
 		l.releaseLocked(opened)
 	}
+	return opened
 }
 
 // releaseLocked adds a query to the next message.
@@ -118,7 +119,10 @@ func (l *lane) writeMessageLocked() {
 		options := query.Query
 		if options.Hash = (chunk.Hash{}); group == nil || options != groupOptions {
 			groupOptions = options
-			group = &wire.ChunkRequest{Version: query.Version[:], Level: query.Level, Direct: query.IsDirect, Fill: query.IsFill, Report: query.Report}
+			group = &wire.ChunkRequest{
+				Version: query.Version[:], Level: query.Level, Direct: query.IsDirect, Report: query.Report,
+				Fill: query.Priority >= PriorityFill, Background: query.Priority == PriorityBackground,
+			}
 			message.Requests = append(message.Requests, group)
 		}
 		group.Hashes = append(group.Hashes, query.Hash[:]...)

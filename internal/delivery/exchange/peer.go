@@ -43,9 +43,9 @@ type Query struct {
 	Level         uint32
 	IsBulk        bool
 	IsDirect      bool
-	// IsFill marks a bulk request that no sandbox waits for. Other bulk requests go first, on both nodes.
-	IsFill bool
-	Report *wire.ReaderReport
+	// Priority applies to a bulk request.
+	Priority Priority
+	Report   *wire.ReaderReport
 	// Flow names a group of bulk requests. Groups take turns, and those of one group are sent in order.
 	Flow uint64
 }
@@ -139,20 +139,45 @@ func (p *Peer) RepeatAsFault(hash chunk.Hash) {
 	p.client.mu.Lock()
 	defer p.client.mu.Unlock()
 	first := p.bulk.queries[hash]
-	if first == nil || p.fault.queries[hash] != nil {
-		return
-	}
-	repeated := first.Query
 	switch {
+	case first == nil || p.fault.queries[hash] != nil:
+		return
 	case !first.isSent:
 		p.bulk.removeLocked(hash)
 	case first.Report.GetSearched():
-		return // The origin could grant both requests.
-	case p.client.config.Service == StoreService:
+		p.promoteLocked(first, PriorityAwaited, 0) // The origin could grant a request on each connection.
+		return
+	}
+	p.fault.addLocked(p.copyQuery(first))
+}
+
+// Promote moves an open bulk request to priority and flow, unless it goes first already.
+func (p *Peer) Promote(hash chunk.Hash, priority Priority, flow uint64) {
+	p.client.mu.Lock()
+	defer p.client.mu.Unlock()
+	if first := p.bulk.queries[hash]; first != nil {
+		p.promoteLocked(first, priority, flow)
+	}
+}
+
+// promoteLocked repeats the request on the same connection, where it replaces the first at the server too.
+func (p *Peer) promoteLocked(first *openQuery, priority Priority, flow uint64) {
+	if priority < first.Priority {
+		repeated := p.copyQuery(first)
+		repeated.Priority, repeated.Flow = priority, flow
+		p.bulk.removeLocked(first.Hash)
+		p.bulk.addLocked(repeated).isSent = first.isSent
+	}
+}
+
+// copyQuery marks the copy of a request that a store has received as a hedge, so that it costs no second read.
+func (p *Peer) copyQuery(first *openQuery) Query {
+	repeated := first.Query
+	if first.isSent && p.client.config.Service == StoreService {
 		repeated.Report = &wire.ReaderReport{Hedge: true}
 		proto.Merge(repeated.Report, first.Report)
 	}
-	p.fault.addLocked(repeated)
+	return repeated
 }
 
 // Cancel ends an open request without a reply.

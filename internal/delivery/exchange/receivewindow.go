@@ -21,7 +21,7 @@ const (
 //
 // A server that lacks a chunk requests it at a lower level, so a request waits only for those of its own
 // and lower levels. Otherwise two hosts could fill their windows with requests that wait for each other.
-// Fill requests wait for all others, and no other waits for them.
+// Likewise it waits for none that goes after it by its Priority.
 type receiveWindow struct {
 	window
 	meanChunkBytes float64
@@ -39,9 +39,9 @@ type flow struct {
 }
 
 type flowKey struct {
-	id     uint64
-	level  uint32
-	isFill bool
+	id       uint64
+	level    uint32
+	priority Priority
 }
 
 // receiveReservation is the share of the window of one batch.
@@ -52,7 +52,7 @@ type receiveReservation struct {
 }
 
 func (w *receiveWindow) enqueue(peer *Peer, query *openQuery) {
-	key := flowKey{id: query.Flow, level: query.Level, isFill: query.IsFill}
+	key := flowKey{id: query.Flow, level: query.Level, priority: query.Priority}
 	index := slices.IndexFunc(w.flows, func(queued *flow) bool { return queued.flowKey == key })
 	if index < 0 {
 		index = 0
@@ -92,7 +92,7 @@ func (w *receiveWindow) estimateChunkBytes() int { return max(int(w.meanChunkByt
 func (w *receiveWindow) hasRoom(key flowKey) bool {
 	openCount := 0
 	for _, reservation := range w.reservations {
-		if reservation.level <= key.level && (key.isFill || !reservation.isFill) {
+		if reservation.level <= key.level && reservation.priority <= key.priority {
 			openCount += reservation.openCount
 		}
 	}
@@ -103,7 +103,7 @@ func (w *receiveWindow) releaseBatch(from *flow, now time.Time) {
 	peer := from.peers[0]
 	queue, reservation := from.queues[peer], &receiveReservation{startTime: now, flowKey: from.flowKey}
 	batchBytes := w.getBatchBytes()
-	if from.isFill {
+	if from.priority != PriorityAwaited {
 		batchBytes = w.getFillBatchBytes()
 	}
 	// A remainder of up to half a batch is not worth a message of its own.

@@ -3,7 +3,6 @@ package exchange
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/transport"
@@ -13,8 +12,8 @@ import (
 // links can shrink it to one message, and each slow reader in turn would then stop all others. See journal/cold-searches.md.
 const maxFewWaiterCount, bytesPerWaiter = 16, 16 << 10
 
-// sendWindow admits a server's bulk messages, as fast as its link carries them. They go in order of
-// arrival, except that those with only fill replies go last.
+// sendWindow admits a server's bulk messages, as fast as its link carries them. They go by Priority, and
+// then in order of arrival. A message waits for no acknowledgement of one that goes after it.
 //
 // The link is first in, first out, so a frame from any reader acknowledges all messages that were sent,
 // to any reader, before the one that it echoes. Few messages need an acknowledgement of their own, and a
@@ -34,20 +33,27 @@ type sendReservation struct {
 	startTime time.Time
 	sendTime  time.Time // zero while the message is being loaded
 	byteCount int
+	priority  Priority
 	isUrgent  bool
 }
 
+func (r *sendReservation) addTo(usedBytes *[priorityCount]int) {
+	for priority := r.priority; priority < priorityCount; priority++ {
+		usedBytes[priority] += r.byteCount
+	}
+}
+
 type sendWaiter struct {
-	// isUrgent may become true during the wait.
-	isUrgent *atomic.Bool
+	// priority may change during the wait.
+	priority *atomicPriority
 	granted  chan *sendReservation
 }
 
 // acquire waits for room, and returns a reservation of the size that the message should have.
-func (w *sendWindow) acquire(isUrgent *atomic.Bool) *sendReservation {
+func (w *sendWindow) acquire(priority *atomicPriority) *sendReservation {
 	granted := make(chan *sendReservation, 1)
 	w.mu.Lock()
-	w.waiters = append(w.waiters, sendWaiter{isUrgent, granted})
+	w.waiters = append(w.waiters, sendWaiter{priority, granted})
 	w.admitLocked(time.Now())
 	w.mu.Unlock()
 	return <-granted
@@ -62,7 +68,7 @@ func (w *sendWindow) commit(reservation *sendReservation, byteCount int, isUrgen
 	usedBytes, _ := w.sumReservationsLocked(reservation.sendTime)
 	w.admitLocked(reservation.sendTime)
 	// While half of the window is free, the readers' next requests are acknowledgements enough.
-	if usedBytes < w.limitBytes/2 {
+	if usedBytes[PriorityBackground] < w.limitBytes/2 {
 		return false
 	}
 	w.round.isLimiting = true
@@ -92,9 +98,9 @@ func (w *sendWindow) acknowledge(sample transport.RoundTrip) {
 	}
 }
 
-// sumReservationsLocked returns the bytes of the reservations that have not expired, and when the first of them expires.
+// sumReservationsLocked returns the bytes of the unexpired reservations that each priority waits for, and when the first one expires.
 // An expired reservation is kept, because a late acknowledgement measures a long queue.
-func (w *sendWindow) sumReservationsLocked(now time.Time) (usedBytes int, expiryTime time.Time) {
+func (w *sendWindow) sumReservationsLocked(now time.Time) (usedBytes [priorityCount]int, expiryTime time.Time) {
 	w.reservations = slices.DeleteFunc(w.reservations, func(reservation *sendReservation) bool { return now.Sub(reservation.startTime) >= maxSilence })
 	reservationDuration := w.getReservationDuration()
 	expiryTime = now.Add(reservationDuration)
@@ -102,7 +108,8 @@ func (w *sendWindow) sumReservationsLocked(now time.Time) (usedBytes int, expiry
 		if now.Sub(reservation.startTime) >= reservationDuration {
 			break
 		}
-		usedBytes, expiryTime = usedBytes+reservation.byteCount, reservation.startTime.Add(reservationDuration)
+		reservation.addTo(&usedBytes)
+		expiryTime = reservation.startTime.Add(reservationDuration)
 	}
 	return usedBytes, expiryTime
 }
@@ -110,17 +117,22 @@ func (w *sendWindow) sumReservationsLocked(now time.Time) (usedBytes int, expiry
 func (w *sendWindow) admitLocked(now time.Time) {
 	usedBytes, expiryTime := w.sumReservationsLocked(now)
 	limitBytes := max(w.limitBytes, min((len(w.waiters)-maxFewWaiterCount)*bytesPerWaiter, maxWindowBytes))
-	for len(w.waiters) > 0 && usedBytes < limitBytes {
-		index := slices.IndexFunc(w.waiters, func(waiter sendWaiter) bool { return waiter.isUrgent.Load() })
-		share := (limitBytes - usedBytes) / len(w.waiters)
-		reservation := &sendReservation{startTime: now, byteCount: min(max(share, w.getBatchBytes()), maxBatchBytes)}
-		if index < 0 {
-			index, reservation.byteCount = 0, w.getFillBatchBytes()
+	for priority := range priorityCount {
+		for usedBytes[priority] < limitBytes {
+			index := slices.IndexFunc(w.waiters, func(waiter sendWaiter) bool { return waiter.priority.load() <= priority })
+			if index < 0 {
+				break
+			}
+			reservation := &sendReservation{startTime: now, priority: priority, byteCount: w.getFillBatchBytes()}
+			if priority == PriorityAwaited {
+				share := (limitBytes - usedBytes[priority]) / len(w.waiters)
+				reservation.byteCount = min(max(share, w.getBatchBytes()), maxBatchBytes)
+			}
+			w.reservations = append(w.reservations, reservation)
+			reservation.addTo(&usedBytes)
+			w.waiters[index].granted <- reservation
+			w.waiters = slices.Delete(w.waiters, index, index+1)
 		}
-		w.reservations = append(w.reservations, reservation)
-		usedBytes += reservation.byteCount
-		w.waiters[index].granted <- reservation
-		w.waiters = slices.Delete(w.waiters, index, index+1)
 	}
 	if len(w.waiters) > 0 {
 		resetTimer(&w.timer, expiryTime.Sub(now), w.expireReservations)

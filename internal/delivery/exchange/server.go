@@ -73,7 +73,7 @@ type Request struct {
 	IsBulk bool
 	// IsDirect asks for the route with the fewest hops.
 	IsDirect bool
-	IsFill   bool
+	Priority Priority
 	Report   *wire.ReaderReport
 
 	session *serverConn
@@ -139,11 +139,12 @@ func (s *Server) loadMessage(from *serverConn, buffer []byte) *wire.ChunkReplies
 		message.Replies = from.loadReplies(buffer, chunk.Size)
 	}
 	if from.isBulk {
-		reservation := s.window.acquire(&from.isUrgent)
-		isUrgent := from.isUrgent.Load() || s.IsIdle != nil && s.IsIdle()
+		reservation := s.window.acquire(&from.priority)
+		isFill := from.priority.load() != PriorityAwaited
+		isUrgent := !isFill || s.IsIdle != nil && s.IsIdle()
 		if s.LoadConcurrency <= 1 {
-			runFillWork(!from.isUrgent.Load() && s.HasFastLoads, func() {
-				message.Fill = !from.isUrgent.Load()
+			runFillWork(isFill && s.HasFastLoads, func() {
+				message.Fill = from.priority.load() != PriorityAwaited
 				message.Replies = from.loadReplies(buffer, reservation.byteCount)
 			})
 		}

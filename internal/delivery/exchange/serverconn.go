@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -33,14 +32,14 @@ type serverConn struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	reader   string
-	// isUrgent is set while ready holds a request that is not a fill.
-	isUrgent atomic.Bool
+	// priority is that of the first request in ready, or else of the last one that was there.
+	priority atomicPriority
 
 	mu      sync.Mutex
 	pending map[chunk.Hash]*pendingRequest
-	// ready may include requests that were cancelled since. Its first urgentCount requests are not fills.
-	ready       []*pendingRequest
-	urgentCount int
+	// ready may include requests that were cancelled since.
+	ready       [priorityCount][]*pendingRequest
+	readyCount  int
 	senderCount int
 	// isHandling holds replies back until the server has seen all requests of a message.
 	isHandling  bool
@@ -64,7 +63,7 @@ func (s *serverConn) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	clear(s.pending)
-	s.ready, s.urgentCount = nil, 0
+	s.ready, s.readyCount = [priorityCount][]*pendingRequest{}, 0
 }
 
 // Enqueue schedules the reply. It does nothing if the request has been answered or cancelled.
@@ -74,19 +73,17 @@ func (r Request) Enqueue(load Load) {
 	defer s.mu.Unlock()
 	if pending := s.pending[r.Hash]; pending != nil {
 		pending.load = load
-		if pending.IsFill {
-			s.ready = append(s.ready, pending)
-		} else {
-			s.ready = slices.Insert(s.ready, s.urgentCount, pending)
-			s.setUrgentCountLocked(s.urgentCount + 1)
-		}
+		s.ready[pending.Priority] = append(s.ready[pending.Priority], pending)
+		s.readyCount++
+		s.updatePriorityLocked()
 		s.startSendersLocked()
 	}
 }
 
-func (s *serverConn) setUrgentCountLocked(count int) {
-	s.urgentCount = count
-	s.isUrgent.Store(count > 0)
+func (s *serverConn) updatePriorityLocked() {
+	if index := slices.IndexFunc(s.ready[:], func(queue []*pendingRequest) bool { return len(queue) > 0 }); index >= 0 {
+		s.priority.store(Priority(index))
+	}
 }
 
 // IsPending reports whether the reader still waits for the reply.
@@ -110,7 +107,7 @@ func (s *serverConn) handleMessage(message *wire.ChunkRequests) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.isInline && len(s.ready) == 1 {
+	if s.isInline && s.readyCount == 1 {
 		s.mu.Unlock()
 		s.sendNext()
 		s.mu.Lock()
@@ -146,7 +143,10 @@ func (s *serverConn) applyMessage(message *wire.ChunkRequests) ([]Request, error
 		for _, hash := range hashes {
 			request := Request{
 				Hash: hash, Version: version, Reader: s.reader, Level: group.Level,
-				IsBulk: s.isBulk, IsDirect: group.Direct, IsFill: group.Fill && s.isBulk, Report: group.Report, session: s,
+				IsBulk: s.isBulk, IsDirect: group.Direct, Report: group.Report, session: s,
+			}
+			if s.isBulk {
+				request.Priority = decodePriority(group)
 			}
 			s.pending[hash] = &pendingRequest{Request: request}
 			requests = append(requests, request)
@@ -157,7 +157,7 @@ func (s *serverConn) applyMessage(message *wire.ChunkRequests) ([]Request, error
 
 // startSendersLocked starts goroutines on demand, so that an idle connection has none but its receiver.
 func (s *serverConn) startSendersLocked() {
-	for !s.isHandling && s.senderCount < min(len(s.ready), max(s.server.LoadConcurrency, 1)) && s.isMessageDueLocked() {
+	for !s.isHandling && s.senderCount < min(s.readyCount, max(s.server.LoadConcurrency, 1)) && s.isMessageDueLocked() {
 		s.senderCount++
 		go s.sendReady()
 	}
@@ -166,13 +166,13 @@ func (s *serverConn) startSendersLocked() {
 // isMessageDueLocked starts the linger timer if the ready replies should wait for more.
 func (s *serverConn) isMessageDueLocked() bool {
 	switch {
-	case len(s.ready) == 0:
+	case s.readyCount == 0:
 		return false
-	case !s.isBulk || s.server.LoadConcurrency > 1 || len(s.ready) >= min(minBatchCount, len(s.pending)):
+	case !s.isBulk || s.server.LoadConcurrency > 1 || s.readyCount >= min(minBatchCount, len(s.pending)):
 		return true
 	}
 	now, delay := time.Now(), fillLingerDelay
-	if s.urgentCount > 0 {
+	if s.priority.load() == PriorityAwaited {
 		delay = lingerDelay
 	}
 	if s.lingerDeadline.IsZero() || s.lingerDeadline.Sub(now) > delay {
@@ -200,15 +200,16 @@ func (s *serverConn) sendReady() {
 }
 
 // loadReplies loads ready replies until they hold more than byteLimit bytes, or one if that is zero.
-// Fill replies do not join a message that has others, which they would delay.
+// They have one priority, since later ones would delay the message.
 func (s *serverConn) loadReplies(buffer []byte, byteLimit int) (replies []*wire.ChunkReply) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	isUrgent := s.urgentCount > 0
-	for byteCount := 0; len(s.ready) > 0 && (!isUrgent || s.urgentCount > 0) && len(replies) < maxBatchCount; {
-		pending := s.ready[0]
-		s.ready[0], s.ready = nil, s.ready[1:]
-		s.setUrgentCountLocked(max(s.urgentCount-1, 0))
+	queue := &s.ready[s.priority.load()]
+	for byteCount := 0; len(*queue) > 0 && len(replies) < maxBatchCount; {
+		pending := (*queue)[0]
+		(*queue)[0], *queue = nil, (*queue)[1:]
+		s.readyCount--
+		s.updatePriorityLocked()
 		load := pending.load
 		if load == nil || s.pending[pending.Hash] != pending {
 			continue
@@ -224,11 +225,11 @@ func (s *serverConn) loadReplies(buffer []byte, byteLimit int) (replies []*wire.
 		reply.Hash = pending.Hash[:]
 		replies = append(replies, reply)
 		// A remainder of up to half a message is not worth a message of its own.
-		if byteCount += len(reply.Stored); byteCount >= byteLimit && byteCount+len(s.ready)*byteCount/len(replies) >= byteLimit*3/2 {
+		if byteCount += len(reply.Stored); byteCount >= byteLimit && byteCount+len(*queue)*byteCount/len(replies) >= byteLimit*3/2 {
 			break
 		}
 	}
-	if len(s.ready) == 0 && !s.lingerDeadline.IsZero() {
+	if s.readyCount == 0 && !s.lingerDeadline.IsZero() {
 		s.lingerDeadline = time.Time{}
 		s.lingerTimer.Stop()
 	}

@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"math/rand/v2"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -139,7 +138,7 @@ func TestBothWindowsTellUrgentRoundsFromFills(t *testing.T) {
 		require.Equal(t, isUrgent, receiver.round.isUrgent)
 
 		sender := sendWindow{window: openRound}
-		reservation := sender.acquire(new(atomic.Bool))
+		reservation := sender.acquire(new(atomicPriority))
 		sender.commit(reservation, 1, isUrgent)
 		sender.acknowledge(transport.RoundTrip{SendTime: reservation.sendTime})
 		require.Equal(t, isUrgent, sender.round.isUrgent)
@@ -151,7 +150,7 @@ func TestLaterAcknowledgementReleasesADeadReadersMessage(t *testing.T) {
 	w.roundTrip = time.Hour // No reservation expires.
 	var reservations [2]*sendReservation
 	for index := range reservations {
-		reservations[index] = w.acquire(new(atomic.Bool))
+		reservations[index] = w.acquire(new(atomicPriority))
 		require.True(t, w.commit(reservations[index], initialWindowBytes/2, false))
 	}
 	w.acknowledge(transport.RoundTrip{SendTime: reservations[1].sendTime})
@@ -163,7 +162,7 @@ func TestSendWindowOutlivesUnacknowledgedMessages(t *testing.T) {
 	w := sendWindow{window: newWindow()}
 	startTime := time.Now()
 	for range 3 {
-		reservation := w.acquire(new(atomic.Bool))
+		reservation := w.acquire(new(atomicPriority))
 		w.commit(reservation, initialWindowBytes, false)
 	}
 	require.GreaterOrEqual(t, time.Since(startTime), 2*minReservationDuration)
@@ -172,12 +171,11 @@ func TestSendWindowOutlivesUnacknowledgedMessages(t *testing.T) {
 func TestSlowReadersDoNotStopManyOthers(t *testing.T) {
 	const messageBytes = minWindowBytes / batchesPerWindow
 	for readerCount, expectedBytes := range map[int]int{maxFewWaiterCount: minWindowBytes, 2000: maxWindowBytes} {
-		w, isUrgent := sendWindow{window: window{limitBytes: minWindowBytes, roundTrip: time.Hour}}, new(atomic.Bool)
-		isUrgent.Store(true)
+		w, priority := sendWindow{window: window{limitBytes: minWindowBytes, roundTrip: time.Hour}}, new(atomicPriority)
 		granted := make(chan *sendReservation, readerCount)
 		w.mu.Lock()
 		for range readerCount {
-			w.waiters = append(w.waiters, sendWaiter{isUrgent, granted})
+			w.waiters = append(w.waiters, sendWaiter{priority, granted})
 		}
 		w.admitLocked(time.Now()) // No reader acknowledges.
 		w.timer.Stop()
@@ -208,11 +206,11 @@ func TestReceiveWindowIsSharedByFlowsAndOrdersThemByUrgency(t *testing.T) {
 		}
 		return counts
 	}
-	fill := queueFlow(client, Query{Flow: 1, Level: 2, IsFill: true}, 1000)
+	fill := queueFlow(client, Query{Flow: 1, Level: 2, Priority: PriorityFill}, 1000)
 	windowCount := release(now, fill)[0]
 	require.InDelta(t, initialWindowBytes, windowCount*initialChunkBytes, initialWindowBytes/2)
 
-	otherFill, relay := queueFlow(client, Query{Flow: 2, Level: 2, IsFill: true}, 1000), queueFlow(client, Query{Level: 1, IsFill: true}, 2)
+	otherFill, relay := queueFlow(client, Query{Flow: 2, Level: 2, Priority: PriorityFill}, 1000), queueFlow(client, Query{Level: 1, Priority: PriorityFill}, 2)
 	workingSet := queueFlow(client, Query{Flow: 3, Level: 2}, 10)
 	require.Equal(t, []int{windowCount, 0, 2, 10}, release(now, fill, otherFill, relay, workingSet))
 	require.Equal(t, []int{windowCount, windowCount}, release(now.Add(minReservationDuration), fill, otherFill), "fills take turns, a window at a time")

@@ -20,8 +20,7 @@ const (
 // mode selects the priority and the route of a fetch.
 type mode struct {
 	isBulk, isDirect bool
-	// isFill marks a chunk that no sandbox waits for.
-	isFill bool
+	priority         exchange.Priority
 	// isWhole marks a chunk of a version that this host fetches whole.
 	isWhole bool
 	// flow identifies a subscription, for its share of the bulk window. It is zero for other hosts' requests.
@@ -87,9 +86,26 @@ func (c *fetch) hasWorkingSource(now time.Time) bool {
 	return slices.ContainsFunc(c.attempts, func(open attempt) bool { return open.level < c.level && open.isWorking(now) })
 }
 
+// promote gives the fetch and its open requests the priority of a joining waiter, if that goes first.
+func (c *fetch) promote(joining mode) {
+	switch {
+	case c.isBulk && !joining.isBulk:
+		c.isBulk, c.priority = false, exchange.PriorityAwaited
+		for _, open := range c.attempts {
+			open.peer.RepeatAsFault(c.hash)
+		}
+	case joining.priority < c.priority:
+		c.priority, c.flow = joining.priority, joining.flow
+		for _, open := range c.attempts {
+			open.peer.Promote(c.hash, c.priority, c.flow)
+		}
+	}
+	c.isWhole = c.isWhole || joining.isWhole
+}
+
 // send opens a request, which replaces any other to the same peer.
 func (c *fetch) send(opened attempt, report *wire.ReaderReport) bool {
-	query := exchange.Query{Hash: c.hash, Version: c.version, Level: opened.level, IsBulk: c.isBulk, IsDirect: c.isDirect, IsFill: c.isFill, Report: report, Flow: c.flow}
+	query := exchange.Query{Hash: c.hash, Version: c.version, Level: opened.level, IsBulk: c.isBulk, IsDirect: c.isDirect, Priority: c.priority, Report: report, Flow: c.flow}
 	if !opened.peer.Send(query) {
 		return false
 	}

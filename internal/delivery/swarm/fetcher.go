@@ -112,13 +112,7 @@ func (f *fetcher) join(version, hash chunk.Hash, joining waiter) bool {
 		current.level = min(current.level, joining.level)
 	}
 	current.waiters = append(current.waiters, joining)
-	if current.isBulk && !joining.isBulk {
-		for _, open := range current.attempts {
-			open.peer.RepeatAsFault(hash)
-		}
-	}
-	current.isBulk, current.isFill = current.isBulk && joining.isBulk, current.isFill && joining.isFill
-	current.isWhole = current.isWhole || joining.isWhole
+	current.promote(joining.mode)
 	f.advanceLocked(current)
 	return true
 }

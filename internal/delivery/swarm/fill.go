@@ -14,6 +14,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/exchange"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -52,6 +53,10 @@ const (
 	// FillNow is for a version on which handlers keep faulting. It takes the whole link, in turn with subscriptions.
 	FillNow
 )
+
+var exchangePriorities = [...]exchange.Priority{
+	fillAhead: exchange.PriorityBackground, fillUrgent: exchange.PriorityFill, FillSpare: exchange.PriorityFill, FillNow: exchange.PriorityAwaited,
+}
 
 // fillSet holds what a node's fills share.
 type fillSet struct {
@@ -147,7 +152,7 @@ func (n *Node) fillFrom(ctx context.Context, version chunk.Hash, hashes []chunk.
 	defer cancel(nil)
 	fillPacer, pendingCount := n.fills.getPacer(priority), semaphore.NewWeighted(fillRoundCount)
 	joining := waiter{
-		level: tree.LocalLevel, mode: mode{isBulk: true, isFill: priority != FillNow, isWhole: true, flow: n.subscriptionCount.Add(1)},
+		level: tree.LocalLevel, mode: mode{isBulk: true, priority: exchangePriorities[priority], isWhole: true, flow: n.subscriptionCount.Add(1)},
 		isPending: func() bool { return ctx.Err() == nil },
 		finish: func(reply *wire.ChunkReply, err error) {
 			if err != nil {

@@ -43,7 +43,7 @@ func (s *server) joinFetch(request exchange.Request) {
 			return s.buildReply(reply.GetStored(), reply.GetUtilization())
 		})
 	}
-	joining := waiter{level: request.Level, mode: mode{isBulk: request.IsBulk, isDirect: request.IsDirect, isFill: request.IsFill}, isPending: request.IsPending, finish: finish}
+	joining := waiter{level: request.Level, mode: mode{isBulk: request.IsBulk, isDirect: request.IsDirect, priority: request.Priority}, isPending: request.IsPending, finish: finish}
 	if !s.fetcher.join(request.Version, request.Hash, joining) {
 		s.enqueueCached(request)
 	} else if !request.IsBulk && request.Level != tree.OriginLevel {

@@ -222,7 +222,3 @@ func (h *simulatedHost) countDialedAddresses() int {
 	defer h.mu.Unlock()
 	return len(h.dialedAddresses)
 }
-
-func getLinkDuration(deployed version) time.Duration {
-	return time.Duration(float64(deployed.StoredBytes) / hostBytesPerSecond * float64(time.Second))
-}
