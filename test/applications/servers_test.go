@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -21,6 +20,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/transport/transporttest"
 )
 
 // The applications named *_large_load read a catalog of this size during initialization.
@@ -77,13 +78,6 @@ func startWebServer(t *testing.T) *httptest.Server {
 	return server
 }
 
-func findFreePort(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	return strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
-}
-
 func startProcess(t *testing.T, server *exec.Cmd) {
 	require.NoError(t, server.Start())
 	t.Cleanup(func() {
@@ -95,7 +89,7 @@ func startProcess(t *testing.T, server *exec.Cmd) {
 func startRedis(t *testing.T) (port string) {
 	const script = `for index = 1, ARGV[1] do redis.call("SET", "catalog:" .. index, string.rep(string.format("%10d", index), ARGV[2] / 10)) end
 		return redis.call("SET", "show", "gala")`
-	port = findFreePort(t)
+	port = transporttest.ReservePort(t)
 	startProcess(t, exec.Command("redis-server", "--bind", "127.0.0.1", "--port", port, "--save", "", "--dir", t.TempDir()))
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		reply, _ := exec.Command("redis-cli", "-p", port, "EVAL", script, "0", strconv.Itoa(catalogRecordCount), strconv.Itoa(catalogRecordBytes)).Output()
@@ -125,7 +119,7 @@ func startPostgres(t *testing.T, certificatePEM, keyPEM []byte) (port string) {
 		return command
 	}
 	runCommand(t, newCommand("initdb", "--no-sync", "--auth=scram-sha-256", "--username=shop", "--pwfile=password", "--encoding=UTF8", "--locale=C"))
-	port = findFreePort(t)
+	port = transporttest.ReservePort(t)
 	startProcess(t, newCommand("postgres", "-h", "127.0.0.1", "-k", "", "-p", port, "-F", "-N", "300", "-l", "--ssl_cert_file=../server.crt", "--ssl_key_file=../server.key"))
 	var connection *pgx.Conn
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {

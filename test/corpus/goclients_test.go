@@ -5,7 +5,6 @@ package corpus
 import (
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -20,6 +19,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/transport/transporttest"
 )
 
 // startPostgres returns the address and URL of a new server on the loopback interface.
@@ -39,16 +40,14 @@ func startPostgres(t *testing.T) (address, url string) {
 	output, err := newCommand("initdb", "--no-sync", "--auth=scram-sha-256", "--username=corpus", "--pwfile", passwordFile).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	server := newCommand("postgres", "-h", "127.0.0.1", "-k", "", "-p", fmt.Sprint(listener.Addr().(*net.TCPAddr).Port))
+	port := transporttest.ReservePort(t)
+	address = "127.0.0.1:" + port
+	server := newCommand("postgres", "-h", "127.0.0.1", "-k", "", "-p", port)
 	require.NoError(t, server.Start())
 	t.Cleanup(func() {
 		_ = server.Process.Signal(syscall.SIGINT)
 		_ = server.Wait()
 	})
-	address = listener.Addr().String()
 	url = "postgres://corpus:secret@" + address + "/postgres?sslmode=disable"
 	require.Eventually(t, func() bool {
 		conn, err := pgx.Connect(t.Context(), url)

@@ -21,6 +21,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/host/barrier"
+	"github.com/burst-runtime/burst/internal/transport/transporttest"
 )
 
 // pythonClients has the packages that setup.sh installs from conda-forge.
@@ -34,17 +35,16 @@ var pythonClients = func() *suite {
 }()
 
 func startRedis(t testing.TB) (address string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	server := exec.CommandContext(t.Context(), "redis-server", "--bind", "127.0.0.1", "--port", fmt.Sprint(listener.Addr().(*net.TCPAddr).Port), "--save", "", "--requirepass", "secret")
+	port := transporttest.ReservePort(t)
+	address = "127.0.0.1:" + port
+	server := exec.CommandContext(t.Context(), "redis-server", "--bind", "127.0.0.1", "--port", port, "--save", "", "--requirepass", "secret")
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
 	require.Eventually(t, func() bool {
-		conn, err := net.Dial("tcp", listener.Addr().String())
+		conn, err := net.Dial("tcp", address)
 		return err == nil && conn.Close() == nil
 	}, waitTimeout, 20*time.Millisecond)
-	return listener.Addr().String()
+	return address
 }
 
 // servers are PostgreSQL with SCRAM, Redis with a password, and an HTTPS server that answers "ok".

@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -19,6 +18,7 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/localcluster"
+	"github.com/burst-runtime/burst/internal/transport/transporttest"
 )
 
 const loggingSource = `
@@ -45,10 +45,7 @@ func newCollector(t *testing.T) *collector {
 	c := &collector{binary: filepath.Join(directory, "collector"), outputPath: filepath.Join(directory, "logs.json")}
 	runCommand(t, exec.Command("go", "build", "-C", "testdata/collector", "-o", c.binary))
 	for _, address := range []*string{&c.httpAddress, &c.grpcAddress} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer listener.Close()
-		*address = listener.Addr().String()
+		*address = "127.0.0.1:" + transporttest.ReservePort(t)
 	}
 	return c
 }

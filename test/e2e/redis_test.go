@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"fmt"
-	"net"
 	"os/exec"
 	"strings"
 	"testing"
@@ -15,15 +14,12 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/localcluster"
+	"github.com/burst-runtime/burst/internal/transport/transporttest"
 )
 
 // startRedis returns the port of a new server on the loopback interface.
 func startRedis(t *testing.T) (port string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	_, port, _ = net.SplitHostPort(listener.Addr().String())
-	require.NoError(t, listener.Close())
-
+	port = transporttest.ReservePort(t)
 	server := exec.CommandContext(t.Context(), "redis-server", "--bind", "127.0.0.1", "--port", port, "--save", "", "--dir", t.TempDir())
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
