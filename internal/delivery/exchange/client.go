@@ -31,6 +31,8 @@ type ClientConfig struct {
 	Dial     DialFunc
 	Service  Service
 	Listener Listener
+	// HandleLateness, if set, is called as the methods of Listener are, with requests that are worth repeating at another server.
+	HandleLateness func(peer *Peer, hashes []chunk.Hash)
 	// MinProbeTimeout is the shortest wait for the answer to a probe.
 	MinProbeTimeout time.Duration
 	// Congestion is shared by all clients of a node.
@@ -46,8 +48,9 @@ type Client struct {
 	config ClientConfig
 
 	// mu guards the state of every Peer too.
-	mu     sync.Mutex
-	window receiveWindow
+	mu          sync.Mutex
+	window      receiveWindow
+	hedgeQueues [classCount]hedgeQueue
 	// faultCount is the number of open requests on all fault connections.
 	faultCount int
 	// unflushed lists the lanes that have a message and no writer yet.

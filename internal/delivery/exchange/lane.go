@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"time"
+
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -13,7 +15,15 @@ type openQuery struct {
 	// A bulk query is released by the window, under a reservation, before it is sent.
 	isReleased, isSent bool
 	reservation        *receiveReservation
+	lane               *lane
+	// wasConnected is unset if the wait for the reply includes a handshake.
+	wasConnected bool
+	isLate       bool
+	// The query is late one hedge delay after waitTime, which starts as releaseTime.
+	releaseTime, waitTime time.Time
 }
+
+func (q *openQuery) getClass() int { return getClass(q.lane.isBulk, q.Priority) }
 
 // lane is the reader's side of the fault connection or the bulk connection to a server. Client.mu guards it.
 type lane struct {
@@ -30,7 +40,7 @@ type lane struct {
 }
 
 func (l *lane) addLocked(query Query) *openQuery {
-	opened := &openQuery{Query: query}
+	opened := &openQuery{Query: query, lane: l}
 	if l.queries == nil {
 		l.queries = map[chunk.Hash]*openQuery{}
 	}
@@ -46,7 +56,8 @@ func (l *lane) addLocked(query Query) *openQuery {
 
 // releaseLocked adds a query to the next message.
 func (l *lane) releaseLocked(query *openQuery) {
-	query.isReleased = true
+	query.isReleased, query.wasConnected = true, l.conn != nil
+	l.peer.client.watchQueryLocked(query)
 	if l.releasedCount++; l.releasedCount == 1 {
 		l.peer.startWaitLocked(l)
 	}

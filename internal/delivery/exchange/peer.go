@@ -65,6 +65,7 @@ type Peer struct {
 	// progressTime is the later of the last chunk and the start of the wait.
 	progressTime time.Time
 	watchdog     watchdog
+	avoidances   [classCount]avoidance
 }
 
 func startPeer(client *Client, address string) *Peer {
@@ -265,15 +266,24 @@ func (p *Peer) handleMessage(from *lane, message *wire.ChunkReplies, roundTrip t
 	if message.NeedsAcknowledgement {
 		from.getOutboxLocked()
 	}
+	var answered *openQuery
+	chunkCount := 0
 	replies := slices.DeleteFunc(message.Replies, func(reply *wire.ChunkReply) bool {
 		hash := chunk.Hash(reply.Hash)
-		wasOpen := from.removeLocked(hash) != nil
+		query := from.removeLocked(hash)
+		wasOpen := query != nil
 		if reply.Status == wire.ChunkStatus_CHUNK_STATUS_OK {
+			if wasOpen && !query.releaseTime.IsZero() {
+				answered, chunkCount = query, chunkCount+1
+			}
 			p.progressTime, wasOpen = now, wasOpen || other.queries[hash] != nil
 			other.cancelLocked(hash)
 		}
 		return !wasOpen || other.queries[hash] != nil
 	})
+	if answered != nil {
+		p.client.observeChunksLocked(now, answered, chunkCount)
+	}
 	if !p.isWaitingLocked() {
 		p.stopWatchdogLocked()
 	}

@@ -40,6 +40,10 @@ type watchdog struct {
 func (p *Peer) CheckHealth() {
 	p.client.mu.Lock()
 	defer p.client.mu.Unlock()
+	p.checkHealthLocked()
+}
+
+func (p *Peer) checkHealthLocked() {
 	p.watchdog.isChecking = true
 	if p.watchdog.deadline.IsZero() {
 		p.startWatchdogLocked()

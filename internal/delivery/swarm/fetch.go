@@ -48,6 +48,8 @@ type fetch struct {
 	mode
 	waiters  []waiter
 	attempts []attempt
+	// lateCount is the number of attempts that have been late.
+	lateCount int
 	// route lists the parents that have not been tried.
 	route  []tree.Source
 	origin originPhase
@@ -59,10 +61,10 @@ type fetch struct {
 
 // attempt is an open request.
 type attempt struct {
-	peer      *exchange.Peer
-	level     uint32
-	isStore   bool
-	startTime time.Time
+	peer            *exchange.Peer
+	level           uint32
+	isStore, isLate bool
+	startTime       time.Time
 }
 
 func (a attempt) isWorking(now time.Time) bool {
@@ -84,6 +86,10 @@ func (c *fetch) isReadingOrigin() bool {
 
 func (c *fetch) hasWorkingSource(now time.Time) bool {
 	return slices.ContainsFunc(c.attempts, func(open attempt) bool { return open.level < c.level && open.isWorking(now) })
+}
+
+func (c *fetch) hasTimelySource(now time.Time) bool {
+	return slices.ContainsFunc(c.attempts, func(open attempt) bool { return !open.isLate && open.level < c.level && open.isWorking(now) })
 }
 
 // promote gives the fetch and its open requests the priority of a joining waiter, if that goes first.

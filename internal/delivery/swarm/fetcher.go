@@ -134,11 +134,15 @@ func (f *fetcher) startFetchLocked(version, hash chunk.Hash, first waiter) *fetc
 	return started
 }
 
-// advanceLocked asks the next source unless the fetch has a working one. Earlier requests stay open,
+// advanceLocked asks the next source unless the fetch has a working one that is not late. Earlier requests stay open,
 // and the first chunk to arrive ends the fetch.
 func (f *fetcher) advanceLocked(current *fetch) {
 	now := time.Now()
-	if !current.hasWorkingSource(now) && !f.askParentLocked(current, now) {
+	switch {
+	case current.hasTimelySource(now), f.askParentLocked(current, now):
+	case current.hasWorkingSource(now):
+		f.hedgeAtOriginLocked(current, now)
+	default:
 		f.advanceOriginLocked(current, now)
 	}
 }
@@ -152,6 +156,10 @@ func (f *fetcher) askParentLocked(current *fetch, now time.Time) bool {
 			continue
 		}
 		peer := f.hosts.GetPeer(source.Address)
+		// A host that reaches no store has no source but its proxies, however slow they are.
+		if current.origin.proxyTime.IsZero() && peer.IsAvoided(now, current.isBulk, current.priority) {
+			continue
+		}
 		if health, _ := peer.GetHealth(); health == exchange.Healthy && current.send(attempt{peer: peer, level: source.Level, startTime: now}, nil) {
 			return true
 		}
@@ -162,13 +170,18 @@ func (f *fetcher) askParentLocked(current *fetch, now time.Time) bool {
 // HandleReplies implements exchange.Listener.
 func (f *fetcher) HandleReplies(peer *exchange.Peer, replies []*wire.ChunkReply) {
 	f.metrics.replyMessages.Inc()
+	var avoided []*exchange.Peer
 	for _, reply := range replies {
-		f.updateFetch(chunk.Hash(reply.Hash), func(current *fetch) { f.handleReplyLocked(current, peer, reply) })
+		f.updateFetch(chunk.Hash(reply.Hash), func(current *fetch) { avoided = append(avoided, f.handleReplyLocked(current, peer, reply)...) })
+	}
+	for _, late := range avoided {
+		f.moveQueuedRequests(late)
 	}
 	f.flush()
 }
 
-func (f *fetcher) handleReplyLocked(current *fetch, peer *exchange.Peer, reply *wire.ChunkReply) {
+// handleReplyLocked returns the hosts that the reply has shown to be slow.
+func (f *fetcher) handleReplyLocked(current *fetch, peer *exchange.Peer, reply *wire.ChunkReply) (avoided []*exchange.Peer) {
 	hash := current.hash
 	ended, found := current.removeAttempt(peer)
 	if reply.Status == wire.ChunkStatus_CHUNK_STATUS_OK {
@@ -178,11 +191,12 @@ func (f *fetcher) handleReplyLocked(current *fetch, peer *exchange.Peer, reply *
 			f.searches.recordFound(current.version)
 		}
 		f.arrivalTimes.Add(current.version, time.Now())
+		avoided = f.recordLostRacesLocked(current)
 		f.finishLocked(current, reply, nil)
-		return
+		return avoided
 	}
 	if !found {
-		return
+		return nil
 	}
 	peer.Cancel(hash) // The reply may be to an earlier request than the one that just ended.
 	if ended.isStore {
@@ -193,6 +207,7 @@ func (f *fetcher) handleReplyLocked(current *fetch, peer *exchange.Peer, reply *
 		current.origin.unavailableHosts = append(current.origin.unavailableHosts, peer.Address())
 	}
 	f.advanceLocked(current)
+	return nil
 }
 
 // getCacheClassLocked returns the class of a chunk that has arrived. The host keeps it as its owner also if

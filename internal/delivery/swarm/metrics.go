@@ -11,7 +11,7 @@ import (
 
 type metrics struct {
 	servedBytes, peerBytes, originBytes, silentPeers, refusals prometheus.Counter
-	forwardedFaults, replyMessages                             prometheus.Counter
+	forwardedFaults, replyMessages, avoidedPeers               prometheus.Counter
 	faultSeconds                                               prometheus.Histogram
 	// peerByteCount equals peerBytes, which cannot be read cheaply.
 	peerByteCount atomic.Uint64
@@ -30,6 +30,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		silentPeers: factory.NewCounter(prometheus.CounterOpts{
 			Name: "burst_chunk_silent_peers_total", Help: "Times that a host or store missed a probe and was hedged past.",
+		}),
+		avoidedPeers: factory.NewCounter(prometheus.CounterOpts{
+			Name: "burst_chunk_avoided_peers_total", Help: "Times that a late host lost to a hedge, and was passed over for a while.",
 		}),
 		refusals: factory.NewCounter(prometheus.CounterOpts{
 			Name: "burst_chunk_refused_requests_total", Help: "Requests of other hosts that this host refused because it reached no store.",

@@ -104,8 +104,9 @@ func New(config Config) (*Node, error) {
 	n.fetcher.topology.Store(&topology{})
 	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Dial: config.dial, Listener: n.fetcher, Congestion: &n.fetcher.congestion, HashFailures: hashFailures, IsIdle: n.fills.isIdle}
 	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.HostService, minHostProbeTimeout
+	clientConfig.HandleLateness = n.fetcher.handleLateness
 	n.fetcher.hosts = exchange.NewClient(clientConfig)
-	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.StoreService, minStoreProbeTimeout
+	clientConfig.Service, clientConfig.MinProbeTimeout, clientConfig.HandleLateness = exchange.StoreService, minStoreProbeTimeout, nil
 	n.fetcher.stores = exchange.NewClient(clientConfig)
 	registerWindowGauge(config.Metrics, "peer", n.fetcher.hosts)
 	registerWindowGauge(config.Metrics, "origin", n.fetcher.stores)

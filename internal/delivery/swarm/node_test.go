@@ -227,13 +227,13 @@ func TestSilentPeerIsAvoidedUntilItAnswers(t *testing.T) {
 	require.Less(t, f.getOriginRatio(deployed), originBound)
 
 	peer := others[0].fetcher.hosts.GetPeer(failedHost.endpoint.Address())
-	health, _ := peer.GetHealth()
-	require.NotEqual(t, exchange.Healthy, health)
-	failedHost.endpoint.SetIsolated(false)
-	f.waitUntil(func() bool {
+	isHealthy := func() bool {
 		health, _ := peer.GetHealth()
 		return health == exchange.Healthy
-	})
+	}
+	f.waitUntil(func() bool { return !isHealthy() }) // Hedges may end the reads before the probe's timeout.
+	failedHost.endpoint.SetIsolated(false)
+	f.waitUntil(isHealthy)
 }
 
 func TestStoreFailureInMidTransfer(t *testing.T) {

@@ -148,7 +148,15 @@ func (f *simulatedFleet) startHosts(config simulationConfig) {
 // A machineFault is applied with the machine's mutex held.
 type machineFault func(machine *simulatedMachine)
 
-func startPauses(machine *simulatedMachine)     { machine.isPausing = true }
+func startPauses(machine *simulatedMachine) {
+	machine.meanPauseDuration, machine.meanRunDuration = 80*time.Millisecond, 60*time.Millisecond
+}
+
+// startJitter gives round trips a 90th percentile of about 12 ms, and a 99th of 32.
+func startJitter(machine *simulatedMachine) {
+	machine.meanPauseDuration, machine.meanRunDuration = 8*time.Millisecond, 32*time.Millisecond
+}
+
 func slowDownTenfold(machine *simulatedMachine) { machine.slowdown = 10 }
 func dropPackets(machine *simulatedMachine)     { machine.isUnreachable = true }
 

@@ -26,8 +26,6 @@ const (
 	handshakeCPUTime   = 500 * time.Microsecond
 	cpuTimePerByte     = 4 * time.Nanosecond
 	frameOverheadBytes = 100
-	// A pausing machine alternates between exponentially distributed times of these means.
-	meanPauseDuration, meanRunDuration = 80 * time.Millisecond, 60 * time.Millisecond
 )
 
 // simulatedNetwork connects exchanges in a synctest bubble. Each machine has a processor and a link in each direction,
@@ -44,11 +42,13 @@ type simulatedMachine struct {
 	bytesPerSecond float64
 	processorCount int
 
-	mu                       sync.Mutex
-	slowdown                 int
-	isPausing, isUnreachable bool
-	random                   *rand.Rand
-	pauseStart, pauseEnd     time.Time
+	mu            sync.Mutex
+	slowdown      int
+	isUnreachable bool
+	// The machine alternates between exponentially distributed times of these means, unless they are zero.
+	meanPauseDuration, meanRunDuration time.Duration
+	random                             *rand.Rand
+	pauseStart, pauseEnd               time.Time
 	// These are the times at which each resource has finished its queue.
 	processorTime, uplinkTime, downlinkTime time.Time
 	dialedAddresses                         map[string]bool
@@ -56,9 +56,9 @@ type simulatedMachine struct {
 
 // skipPauseLocked returns the first time from earliest on at which the machine runs.
 func (m *simulatedMachine) skipPauseLocked(earliest time.Time) time.Time {
-	for m.isPausing && !earliest.Before(m.pauseEnd) {
-		m.pauseStart = getLaterTime(m.pauseEnd, earliest.Add(-time.Second)).Add(time.Duration(m.random.ExpFloat64() * float64(meanRunDuration)))
-		m.pauseEnd = m.pauseStart.Add(time.Duration(m.random.ExpFloat64() * float64(meanPauseDuration)))
+	for m.meanPauseDuration > 0 && !earliest.Before(m.pauseEnd) {
+		m.pauseStart = getLaterTime(m.pauseEnd, earliest.Add(-time.Second)).Add(time.Duration(m.random.ExpFloat64() * float64(m.meanRunDuration)))
+		m.pauseEnd = m.pauseStart.Add(time.Duration(m.random.ExpFloat64() * float64(m.meanPauseDuration)))
 	}
 	if earliest.Before(m.pauseStart) {
 		return earliest

@@ -74,19 +74,27 @@ func TestSimulatedSale(t *testing.T) {
 		}},
 	}
 	fleets := []struct {
-		name   string
-		faults []machineFault
+		name      string
+		hasJitter bool
+		faults    []machineFault
 	}{
-		{"healthy", nil},
-		{"pausing", []machineFault{startPauses}},
-		{"slow", []machineFault{slowDownTenfold}},
-		{"mixed", []machineFault{startPauses, slowDownTenfold, startPauses, dropPackets}},
+		{"healthy", false, nil},
+		{"pausing", false, []machineFault{startPauses}},
+		{"slow", false, []machineFault{slowDownTenfold}},
+		{"mixed", false, []machineFault{startPauses, slowDownTenfold, startPauses, dropPackets}},
+		{"jitter", true, nil},
+		{"all", true, []machineFault{startPauses, slowDownTenfold, startPauses, dropPackets}},
 	}
 	for _, load := range loads {
 		for _, fleet := range fleets {
 			t.Run(load.name+"/"+fleet.name, func(t *testing.T) {
 				chunkCounts := slices.Concat(slices.Repeat([]int{saleChunkCount}, saleVersionCount), slices.Repeat([]int{smallChunkCount}, load.smallVersionCount))
 				simulateFleet(t, simulationConfig{seed: *simulationSeed, hostCount: *simulatedHostCount, chunkCounts: chunkCounts}, func(f *simulatedFleet) {
+					for _, machine := range f.network.machines {
+						if fleet.hasJitter {
+							machine.injectFault(startJitter)
+						}
+					}
 					f.printRow(load.name+"/"+fleet.name, load.run(f, f.injectFaults(fleet.faults...)))
 				})
 			})
@@ -120,15 +128,16 @@ func (f *simulatedFleet) storeSmallVersions(measured []*simulatedHost) []time.Du
 // printRow leaves out the hosts that read nothing.
 func (f *simulatedFleet) printRow(name string, durations []time.Duration) {
 	durations = slices.DeleteFunc(durations, func(duration time.Duration) bool { return duration == 0 })
-	var silentCount, receivedBytes int64
+	var silentCount, avoidedCount, receivedBytes int64
 	mostPeers := 0
 	for _, host := range f.hosts {
 		silentCount += origintest.SumMetric(f.t, host.registry, silentPeersMetric)
+		avoidedCount += origintest.SumMetric(f.t, host.registry, "burst_chunk_avoided_peers_total")
 		receivedBytes += origintest.SumMetric(f.t, host.registry, "burst_chunk_received_bytes_total")
 		mostPeers = max(mostPeers, host.countDialedAddresses())
 	}
 	hostCount := int64(len(f.hosts))
-	fmt.Printf("%-24s half %5d ms, 90%% %5d, last %5d; origin %.2fx; sent %.2fx of received; a host: %5d messages, %3d silences, up to %d peers\n",
+	fmt.Printf("%-24s half %5d ms, 90%% %5d, last %5d; origin %.2fx; sent %.2fx of received; a host: %5d messages, %2d silences, %2d avoided, up to %d peers\n",
 		name, durations[len(durations)/2].Milliseconds(), durations[len(durations)*9/10].Milliseconds(), durations[len(durations)-1].Milliseconds(),
-		f.getOriginRatio(), float64(f.network.byteCount.Load())/float64(receivedBytes), f.network.messageCount.Load()/hostCount, silentCount/hostCount, mostPeers)
+		f.getOriginRatio(), float64(f.network.byteCount.Load())/float64(receivedBytes), f.network.messageCount.Load()/hostCount, silentCount/hostCount, avoidedCount/hostCount, mostPeers)
 }

@@ -3,6 +3,7 @@ package tree
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -13,6 +14,8 @@ const (
 	slackDivisor = 16
 	// maxCellSize bounds a host's connections, since it reads from every host of its cell.
 	maxCellSize = 96
+	// With one host in seven slow, backupCount backups leave one stripe in 343 to the parent cell.
+	backupCount = 2
 )
 
 // splitCells omits empty cells, and divides those above maxCellSize by the hash of each host's name.
@@ -78,12 +81,15 @@ func (l *cellLayout) getOwner(stripe int) string {
 	return l.hosts[l.owners[stripe]].Address
 }
 
-// listOwners returns a stripe's owner, then its backup if the cell has one. Each stripe ranks the hosts
+// listOwners returns a stripe's owner, then up to backupCount backups. Each stripe ranks the hosts
 // anew, so the share of a failed owner is spread over many backups.
-func (l *cellLayout) listOwners(stripe int) []string {
-	backup := l.findBestHost(stripe, func(index int) bool { return index != int(l.owners[stripe]) })
-	if backup < 0 {
-		return []string{l.getOwner(stripe)}
+func (l *cellLayout) listOwners(stripe int) (addresses []string) {
+	indexes := []int{int(l.owners[stripe])}
+	for len(indexes) < min(1+backupCount, len(l.hosts)) {
+		indexes = append(indexes, l.findBestHost(stripe, func(index int) bool { return !slices.Contains(indexes, index) }))
 	}
-	return []string{l.getOwner(stripe), l.hosts[backup].Address}
+	for _, index := range indexes {
+		addresses = append(addresses, l.hosts[index].Address)
+	}
+	return addresses
 }

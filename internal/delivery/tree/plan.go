@@ -168,7 +168,7 @@ func (p *Plan) planStripe(stripe int) *Stripe {
 	return planned
 }
 
-// listSources returns the owner and the backup in the cell at a position of the stripe's tree. It stops at
+// listSources returns the owner and the backups in the cell at a position of the stripe's tree. It stops at
 // the planning host, which is then the best source that its cell has left.
 func (p *Plan) listSources(stripe, position int) (sources []Source) {
 	for _, address := range p.getLayout(p.cellTrees[stripe%cellTreeCount][position]).listOwners(stripe) {
@@ -220,11 +220,12 @@ func (p *Plan) ReadsOrigin() bool {
 }
 
 // ListProxies returns the hosts to ask to read a chunk from the origin for this one: the stripe's owner, its
-// backup, the alternates, and then the cell's other hosts.
+// first backup, the alternates, and then the cell's other hosts.
 func (p *Plan) ListProxies(hash chunk.Hash) (proxies []Source) {
 	var owners []string
 	if p.ownCell >= 0 {
 		owners = p.getLayout(p.ownCell).listOwners(p.getStripeIndex(hash))
+		owners = owners[:min(len(owners), 2)]
 	}
 	for _, address := range slices.Concat(owners, p.GetStripe(hash).Alternates, p.listCellPeers()) {
 		proxy := Source{Address: address, Level: TopLevel}
