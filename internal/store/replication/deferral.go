@@ -14,9 +14,10 @@ import (
 // the followers change roles. To Raft, a deferral is a delay of the network. See journal/store-rounds.md.
 
 const (
-	// A commit is late after twice the usual time and minHedgeDelay more, or after maxHedgeDelay.
+	// A commit is late after twice the usual time and minHedgeDelay more. Where that exceeds maxHedgeDelay, a decision cannot afford it,
+	// and both followers get every append at once.
 	minHedgeDelay = time.Millisecond
-	maxHedgeDelay = 10 * time.Millisecond
+	maxHedgeDelay = 6 * time.Millisecond
 )
 
 // deferral is a leader's choice among its two followers.
@@ -33,7 +34,7 @@ func (r *replica) selectDeferredFollower() {
 	r.releaseDeferredAppend()
 	r.deferral = deferral{}
 	e := r.engine
-	if r.leadership == nil || len(r.replicas.Voters) != replicaCount {
+	if r.leadership == nil || len(r.replicas.Voters) != replicaCount || e.getHedgeDelay() > maxHedgeDelay {
 		return
 	}
 	var followers []*peer
@@ -96,6 +97,8 @@ func (e *engine) findOldestHedgeable() (oldest *replica, proposalTime time.Time)
 	return oldest, proposalTime
 }
 
+func (e *engine) getHedgeDelay() time.Duration { return minHedgeDelay + 2*e.rounds.commitTime }
+
 // scheduleHedge sets hedgeTimer to the time at which the oldest batch is late.
 func (e *engine) scheduleHedge() {
 	switch oldest, proposalTime := e.findOldestHedgeable(); {
@@ -104,7 +107,7 @@ func (e *engine) scheduleHedge() {
 		e.hedgeTimer.Stop()
 		e.hedgedProposalTime = proposalTime
 	default:
-		e.hedgeTimer.Reset(min(minHedgeDelay+2*e.rounds.commitTime, maxHedgeDelay) - time.Since(proposalTime))
+		e.hedgeTimer.Reset(e.getHedgeDelay() - time.Since(proposalTime))
 		e.hedgedProposalTime = proposalTime
 	}
 }

@@ -25,6 +25,10 @@ func TestSimulationOfADeferredFollower(t *testing.T) {
 		s.runWithoutTicks()
 		e := s.findServingEngine(1)
 		leader := e.replicas[1]
+		e.rounds.commitTime = maxHedgeDelay / 2
+		leader.selectDeferredFollower()
+		require.Equal(s.t, raft.None, leader.deferral.deferredID, "slow commits leave no time for a hedge")
+		e.rounds.commitTime = 0
 		leader.selectDeferredFollower()
 		s.runWithoutTicks()
 		require.NotEqual(s.t, raft.None, leader.deferral.deferredID)
