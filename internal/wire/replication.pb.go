@@ -1516,8 +1516,10 @@ type PeerHeartbeat struct {
 	AcknowledgedTick int64 `protobuf:"varint,11,opt,name=acknowledged_tick,json=acknowledgedTick,proto3" json:"acknowledged_tick,omitempty"`
 	// The ticks that the sender's last or unfinished write of a payload has taken, whichever is longer. Zero if it has finished none.
 	PayloadWriteTicks int64 `protobuf:"varint,12,opt,name=payload_write_ticks,json=payloadWriteTicks,proto3" json:"payload_write_ticks,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The part of delay_ns for which the sender waits for a processor.
+	LoopDelayNs   int64 `protobuf:"varint,13,opt,name=loop_delay_ns,json=loopDelayNs,proto3" json:"loop_delay_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerHeartbeat) Reset() {
@@ -1630,6 +1632,13 @@ func (x *PeerHeartbeat) GetAcknowledgedTick() int64 {
 func (x *PeerHeartbeat) GetPayloadWriteTicks() int64 {
 	if x != nil {
 		return x.PayloadWriteTicks
+	}
+	return 0
+}
+
+func (x *PeerHeartbeat) GetLoopDelayNs() int64 {
+	if x != nil {
+		return x.LoopDelayNs
 	}
 	return 0
 }
@@ -2975,7 +2984,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x1a<\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x84\x04\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa8\x04\n" +
 	"\rPeerHeartbeat\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12,\n" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12&\n" +
@@ -2990,7 +2999,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x04tick\x18\n" +
 	" \x01(\x03R\x04tick\x12+\n" +
 	"\x11acknowledged_tick\x18\v \x01(\x03R\x10acknowledgedTick\x12.\n" +
-	"\x13payload_write_ticks\x18\f \x01(\x03R\x11payloadWriteTicks\"e\n" +
+	"\x13payload_write_ticks\x18\f \x01(\x03R\x11payloadWriteTicks\x12\"\n" +
+	"\rloop_delay_ns\x18\r \x01(\x03R\vloopDelayNs\"e\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +

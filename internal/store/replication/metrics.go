@@ -12,6 +12,7 @@ type metrics struct {
 	payloadBytes                                                                          prometheus.Counter
 	commitDuration, syncDuration                                                          prometheus.Histogram
 	ledGroups, recoveringReplicas, diskStalled                                            prometheus.Gauge
+	delays                                                                                *prometheus.GaugeVec
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -39,6 +40,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		ledGroups:          newGauge("led_groups", "Groups that this store leads."),
 		recoveringReplicas: newGauge("recovering_replicas", "Replicas that wait for their peers or are catching up."),
 		diskStalled:        newGauge("disk_stalled", "1 while log writes make no progress."),
+		delays: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "burst_raft_delay_seconds", Help: "Mean delays of this store's writes, event loop and best link, by whose sum the stores choose leaders.",
+		}, []string{"part"}),
 	}
 }
 
@@ -51,4 +55,10 @@ func (m *metrics) observeReport(report *wire.StoreReport, isDiskStalled bool) {
 	} else {
 		m.diskStalled.Set(0)
 	}
+}
+
+func (m *metrics) observeDelays(meter *delayMeter) {
+	m.delays.WithLabelValues("write").Set(meter.write.Seconds())
+	m.delays.WithLabelValues("loop").Set(meter.loop.Seconds())
+	m.delays.WithLabelValues("link").Set(meter.link.Seconds())
 }

@@ -54,6 +54,8 @@ type peer struct {
 	healthyTicks int
 	// linkDelay is the mean lateness of the peer's acknowledgements (slowstore.go).
 	linkDelay time.Duration
+	// distrustedUntilTick is the tick before which the peer gets no leadership for balance, because it has been slower under load.
+	distrustedUntilTick int
 	// lastHedge is the value of hedgeCount when a commit last waited too long for this peer.
 	lastHedge uint64
 	// failedProbeCount is the number of the last probes of reachability.go that failed while the peer was live.
@@ -205,6 +207,7 @@ func (p *peer) tick(report *wire.StoreReport) {
 		IsDiskStalled:      e.isDiskStalled(),
 		PayloadWriteTicks:  int64(e.payloadStall.getWriteTicks()),
 		DelayNs:            int64(e.delays.getTotal()),
+		LoopDelayNs:        int64(e.delays.loop),
 		Tick:               int64(e.tickCount),
 		AcknowledgedTick:   p.heartbeat.GetTick(),
 		JoiningId:          e.joiningID,

@@ -78,7 +78,7 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 		return true
 	}
 	isDisplaced := isPlaced && !slices.Contains(placement, e.storeID)
-	fasterVoters := slices.DeleteFunc(slices.Clone(currentVoters), func(id uint64) bool { return id == e.storeID || !e.peers[id].isMuchFaster() })
+	fasterVoters := e.listFasterVoters(currentVoters, len(r.replicas.Voters))
 	for rank, id := range placement {
 		switch target := e.peers[id]; {
 		case id == e.storeID || !slices.Contains(currentVoters, id):
@@ -89,8 +89,8 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 			r.startTransfer(id, "this store's disk lacks space")
 		case target.canRelieveStall():
 			r.startTransfer(id, "this store completes no write")
-		case slices.Contains(fasterVoters, id) && 2*len(fasterVoters) > len(r.replicas.Voters):
-			r.startTransfer(id, "this store is much slower than the others: "+e.delays.describeCause())
+		case slices.Contains(fasterVoters, id):
+			r.startTransfer(id, "this store is slower: "+e.delays.describeCause())
 		// For balance, one group moves at a time, so that few requests are disturbed at once.
 		case rank == 0 && target.healthyTicks >= stableTicks && e.lastTransferTick != e.tickCount && !target.isSlower():
 			r.startTransfer(id, "it is the preferred leader")

@@ -8,8 +8,8 @@ import (
 	"github.com/burst-runtime/burst/internal/store/payload"
 )
 
-// A commit waits for its leader's disk, processor and links, whereas nobody waits for a slow follower. So a store hands over its
-// groups when its delay is much longer than that of a majority. The delay is the sum of three means: of its writes, of the lateness
+// A commit waits for its leader's disk, processor and links, whereas nobody waits for a slow follower. So a store hands over a
+// group when its delay is much longer than another voter's. The delay is the sum of three means: of its writes, of the lateness
 // of its event loop, and of the lateness or losses of its best link. One bad link therefore counts against neither of its stores.
 //
 // Each is a mean over ticks, and not over writes, so that the worse a store is, the sooner it shows: a stalled disk
@@ -24,6 +24,10 @@ const (
 	timelyAcknowledgementTicks, failedLinkTicks = 2, 25
 	// slowStoreTicks is how long a store is slow before the status names it.
 	slowStoreTicks = 500
+	// distrustTicks keeps a store whose pauses come in bursts from getting its groups back between two of them.
+	distrustTicks = 250
+	// A store that proposes loadedCommandRate commands a second has enough writes for a finer comparison.
+	loadedCommandRate = 50
 	// lossDelay is Linux's least retransmission timeout. The link itself has a shorter one, but the store's other connections do not.
 	lossDelay = 200 * time.Millisecond
 )
@@ -52,14 +56,16 @@ func (m *lossMeter) getDelay() time.Duration {
 }
 
 // measureLinkDelay returns the larger of the two estimates, because a loss that is not repaired quickly also makes a heartbeat late.
+// The peer's own pauses do so too, and must not count against a store whose peers all pause.
 func (p *peer) measureLinkDelay() time.Duration {
+	lateness := max(p.linkDelay-time.Duration(p.heartbeat.LoopDelayNs), 0)
 	if p.link == nil {
-		return p.linkDelay
+		return lateness
 	}
 	if p.engine.tickCount%reportIntervalTicks == 0 {
 		p.link.losses.update(p.link.stream.CountSegments())
 	}
-	return max(p.linkDelay, p.link.losses.getDelay())
+	return max(lateness, p.link.losses.getDelay())
 }
 
 // delayMeter holds the means of a store.
@@ -97,6 +103,8 @@ func (e *engine) tickDelays() {
 			e.updateMean(&p.linkDelay, time.Duration(max(lagTicks-timelyAcknowledgementTicks, 0))*tickInterval)
 			if linkDelays = append(linkDelays, p.measureLinkDelay()); p.isMuchFaster() {
 				fasterCount++
+			} else if e.isLonger(p.getDelay(), m.getTotal()) && e.rounds.commandRate >= loadedCommandRate {
+				p.distrustedUntilTick = e.tickCount + distrustTicks
 			}
 		}
 	}
@@ -105,6 +113,9 @@ func (e *engine) tickDelays() {
 	}
 	if m.slowTicks++; fasterCount < 2 || 2*fasterCount <= len(linkDelays) {
 		m.slowTicks = 0
+	}
+	if e.tickCount%reportIntervalTicks == 0 {
+		e.metrics.observeDelays(m)
 	}
 }
 
@@ -155,15 +166,42 @@ func (p *peer) canRelieveStall() bool {
 	return e.stalledTicks >= diskStallTicks || e.payloadStall.stalledTicks >= diskStallTicks && peerTicks > 0 && 4*peerTicks < e.payloadStall.stalledTicks
 }
 
-func (p *peer) isMuchFaster() bool {
-	e := p.engine
-	return e.delays.getTotal() > 2*time.Duration(p.heartbeat.DelayNs)+e.config.FailureTimeout/delayMarginDivisor
+func (p *peer) getDelay() time.Duration { return time.Duration(p.heartbeat.DelayNs) }
+
+func (e *engine) getDelayMargin() time.Duration { return e.config.FailureTimeout / delayMarginDivisor }
+
+func (e *engine) isLonger(delay, otherDelay time.Duration) bool {
+	return delay > otherDelay*3/2+e.getDelayMargin()
 }
 
-// isSlower is a weaker condition than the reverse of isMuchFaster, so that leaders do not move back and forth.
+func (p *peer) isMuchFaster() bool {
+	return p.engine.delays.getTotal() > 2*p.getDelay()+p.engine.getDelayMargin()
+}
+
+// listFasterVoters returns those of candidateIDs that should take over a group with voterCount voters. A loaded store turns to any that is
+// faster, unless that one would pass the group on. An idle one, whose delay costs little, needs a majority that is much faster.
+func (e *engine) listFasterVoters(candidateIDs []uint64, voterCount int) (ids []uint64) {
+	candidateIDs = subtract(candidateIDs, []uint64{e.storeID})
+	isLoaded := e.rounds.commandRate >= loadedCommandRate
+	for _, id := range candidateIDs {
+		p := e.peers[id]
+		isOutranked := slices.ContainsFunc(candidateIDs, func(otherID uint64) bool {
+			return e.peers[otherID].hasRoomToLead() && e.isLonger(p.getDelay(), e.peers[otherID].getDelay())
+		})
+		if isLoaded && e.isLonger(e.delays.getTotal(), p.getDelay()) && !isOutranked || !isLoaded && p.isMuchFaster() {
+			ids = append(ids, id)
+		}
+	}
+	if !isLoaded && 2*len(ids) <= voterCount {
+		return nil
+	}
+	return ids
+}
+
+// isSlower is a weaker condition than the reverse of those of listFasterVoters, so that leaders do not move back and forth.
 func (p *peer) isSlower() bool {
 	e := p.engine
-	return time.Duration(p.heartbeat.DelayNs) > e.delays.getTotal()*3/2+e.config.FailureTimeout/delayMarginDivisor/2
+	return e.tickCount < p.distrustedUntilTick || p.getDelay() > e.delays.getTotal()*5/4+e.getDelayMargin()/2
 }
 
 // describeCause names the largest part of the delay.

@@ -46,6 +46,48 @@ func TestStalledPayloadWriteMovesGroupsOnlyToAFasterStore(t *testing.T) {
 	}
 }
 
+func TestLoadedStoreHandsOverToTheFastestVoter(t *testing.T) {
+	for name, test := range map[string]struct {
+		delaysMs                     [3]float64
+		expectedLoaded, expectedIdle []uint64
+	}{
+		"equal stores":        {[3]float64{3, 2.5, 2}, nil, nil},
+		"one slow store":      {[3]float64{6, 1, 1.5}, []uint64{1, 2}, []uint64{1, 2}},
+		"a little slower":     {[3]float64{4, 1.6, 1.6}, []uint64{1, 2}, nil},
+		"two slow stores":     {[3]float64{6, 6, 1}, []uint64{2}, nil},
+		"three unlike stores": {[3]float64{12, 4, 1}, []uint64{2}, []uint64{1, 2}},
+	} {
+		getDelay := func(index uint64) time.Duration {
+			return time.Duration(test.delaysMs[index] * float64(time.Millisecond))
+		}
+		e := &engine{config: Config{FailureTimeout: 7 * tickInterval}, delays: delayMeter{loop: getDelay(0)}, peers: map[uint64]*peer{}}
+		for _, id := range []uint64{1, 2} {
+			e.peers[id] = &peer{engine: e, heartbeat: &wire.PeerHeartbeat{DelayNs: int64(getDelay(id))}}
+		}
+		require.Equal(t, test.expectedIdle, e.listFasterVoters([]uint64{0, 1, 2}, replicaCount), name)
+		e.rounds.commandRate = loadedCommandRate
+		require.Equal(t, test.expectedLoaded, e.listFasterVoters([]uint64{0, 1, 2}, replicaCount), name)
+	}
+}
+
+func TestPausesOfPeersDoNotCountAgainstAStore(t *testing.T) {
+	for loopDelay, isCounted := range map[time.Duration]bool{0: true, 20 * time.Millisecond: false} {
+		e := &engine{config: Config{FailureTimeout: 7 * tickInterval}, peers: map[uint64]*peer{}, metrics: newMetrics(nil)}
+		e.peers[1], e.peers[2], e.rounds.commandRate = &peer{engine: e}, &peer{engine: e}, loadedCommandRate
+		for e.tickCount = 10; e.tickCount < delayTicks; e.tickCount++ {
+			for _, p := range e.peers {
+				p.heartbeat = &wire.PeerHeartbeat{AcknowledgedTick: int64(e.tickCount - timelyAcknowledgementTicks - 1), DelayNs: int64(loopDelay), LoopDelayNs: int64(loopDelay)}
+			}
+			e.tickDelays()
+		}
+		require.Equal(t, isCounted, e.delays.link > 0)
+		e.peers[1].heartbeat.DelayNs = 0
+		require.Equal(t, !isCounted, e.peers[1].isSlower(), "a slow peer gets no group back at once")
+		e.tickCount += distrustTicks
+		require.False(t, e.peers[1].isSlower())
+	}
+}
+
 func TestWorseDiskIsNoticedSooner(t *testing.T) {
 	const usualTime, never = 1400 * time.Microsecond, time.Minute
 	for name, test := range map[string]struct{ syncTime, duration, minDelay, maxDelay time.Duration }{
@@ -55,7 +97,7 @@ func TestWorseDiskIsNoticedSooner(t *testing.T) {
 		"3 ms":         {3 * time.Millisecond, never, never, never},
 		"a slow flush": {15 * time.Millisecond, 250 * time.Millisecond, never, never},
 	} {
-		e := &engine{config: Config{FailureTimeout: 7 * tickInterval}, delays: delayMeter{write: usualTime}, pendingWriteCount: 1}
+		e := &engine{config: Config{FailureTimeout: 7 * tickInterval}, delays: delayMeter{write: usualTime}, pendingWriteCount: 1, metrics: newMetrics(nil)}
 		other := &peer{engine: e, heartbeat: &wire.PeerHeartbeat{DelayNs: int64(usualTime)}}
 		var elapsed, writeStart time.Duration
 		for ; elapsed < never && !other.isMuchFaster(); elapsed += tickInterval {
