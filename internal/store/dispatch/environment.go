@@ -93,6 +93,10 @@ func (l *leader) CancelReservation(credit *wire.Credit) {
 	l.service.config.Placer.Cancel(credit)
 }
 
+func (l *leader) CountFreeSlots() int {
+	return l.service.config.Placer.CountFreeSlots() / l.group.GetShardCount()
+}
+
 // A pool of permits has one call in flight, however many invocations wait, so these calls have a goroutine each.
 
 func (l *leader) AcquirePermits(request *wire.AcquirePermitsRequest, done func(*wire.PermitGrant)) {

@@ -104,3 +104,9 @@ func (p *Placer) Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse
 func (p *Placer) Cancel(credit *wire.Credit) {
 	p.update(func(time.Time) { p.fleet.ReturnCredit(credit) })
 }
+
+// CountFreeSlots is policy.Fleet.CountFreeSlots.
+func (p *Placer) CountFreeSlots() (slotCount int) {
+	p.update(func(time.Time) { slotCount = p.fleet.CountFreeSlots() })
+	return slotCount
+}

@@ -57,6 +57,8 @@ type Environment interface {
 	// Place passes nil to done if no scheduler answered.
 	Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse))
 	CancelReservation(credit *wire.Credit)
+	// CountFreeSlots returns the shard's share of the slots that the schedulers last reported as free.
+	CountFreeSlots() int
 	// Release first reads storedEventBytes of request.Event from storage, unless that is zero. It
 	// passes nil to done if the host did not answer.
 	Release(address string, request *wire.ReleaseRequest, storedEventBytes int, done func(*wire.ReleaseResponse))

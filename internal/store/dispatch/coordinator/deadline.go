@@ -7,13 +7,32 @@ const (
 	// Only those with a permit are accepted within fullFleetInterval of a scheduler's refusal.
 	maxUnplacedCount  = 256
 	fullFleetInterval = time.Second
+	// shortPlacementTimeout is a round trip to a scheduler that nothing delays, with some margin.
+	shortPlacementTimeout = 5 * time.Millisecond
 	// latePermitInterval is the period at which an admission expires again while its permit is late.
 	latePermitInterval = 2 * time.Millisecond
 )
 
-// startAdmissionTimer limits the wait for a permit and a slot to half of the decision timeout.
+// startAdmissionTimer limits the wait for a permit and a slot to half of the decision timeout. If the fleet has slots for all that the
+// shard may accept without one, a refusal is unlikely, so an arrival waits only for shortPlacementTimeout and leaves the rest to its commit.
 func (c *Coordinator) startAdmissionTimer(inv *invocation) {
-	inv.admission.stopTimer = c.env.StartTimer(inv.admission.decisionTimeout/2, func() { c.expireAdmission(inv) })
+	state, timeout := inv.admission, inv.admission.decisionTimeout/2
+	expire := func() { c.expireAdmission(inv) }
+	if inv.isNested || timeout <= shortPlacementTimeout {
+		state.stopTimer = c.env.StartTimer(timeout, expire)
+		return
+	}
+	state.stopTimer = c.env.StartTimer(shortPlacementTimeout, func() {
+		if inv.isAtStage(stagePlacement) && c.mayAcceptUnplaced(inv) && !c.wasFleetFull() && c.env.CountFreeSlots() >= maxUnplacedCount {
+			expire()
+		} else {
+			state.stopTimer = c.env.StartTimer(timeout-shortPlacementTimeout, expire)
+		}
+	})
+}
+
+func (c *Coordinator) mayAcceptUnplaced(inv *invocation) bool {
+	return !inv.admission.isOffer && !c.mayWaitInBacklog(inv) && c.unplacedCount < maxUnplacedCount
 }
 
 // expireAdmission accepts a call whatever it lacks. It accepts an arrival while its placement goes on, because a slow or
@@ -25,7 +44,7 @@ func (c *Coordinator) expireAdmission(inv *invocation) {
 	case inv.isAtStage(stagePermit):
 		c.expirePermitWait(inv)
 	case !inv.isAtStage(stagePlacement):
-	case inv.isNested || !inv.admission.isOffer && !c.mayWaitInBacklog(inv) && c.unplacedCount < maxUnplacedCount && (inv.hasPermit || !c.wasFleetFull()):
+	case inv.isNested || c.mayAcceptUnplaced(inv) && (inv.hasPermit || !c.wasFleetFull()):
 		// The holder of a permit may be waiting for a sandbox of its own function, whatever another was refused.
 		inv.placement.done = nil
 		c.acceptInvocation(inv, nil)

@@ -49,6 +49,8 @@ type world struct {
 	// schedulerDelay and commitDelay are added to every placement and every commit.
 	schedulerDelay, commitDelay time.Duration
 	placeCount                  int
+	// reportedFreeSlotCount is the result of CountFreeSlots, whatever the hosts have.
+	reportedFreeSlotCount int
 	// callCount counts the leaders' calls of other nodes.
 	callCount int
 	// No request for watermarks reaches unreachableShard.
