@@ -77,10 +77,12 @@ type Gateway struct {
 // invocations and scoped tokens while the returned task runs. checkReady fails while the gateway is cut off.
 func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder Shedder, checkReady func() error, run func(context.Context) error) {
 	config.Tokens.Scoped = new(auth.ScopedTokens)
-	ledger := ledgerclient.New(config.Endpoint, config.Router, invoker.DecisionTimeout)
+	ledger := ledgerclient.New(config.Endpoint, config.Router, invoker.StallTimeout)
 	conn := catalogConn{stores: config.Router}
 	g := &Gateway{Config: config, deploys: newDeployQueue(), catalog: wire.NewCatalogClient(conn), tokens: wire.NewTokensClient(conn), roster: wire.NewRosterClient(conn)}
-	g.invoker = invoker.New(invoker.Config{Router: config.Router, Ledger: ledger, Clock: config.Clock, Tokens: config.Tokens, Metrics: config.Metrics})
+	g.invoker = invoker.New(invoker.Config{
+		Router: config.Router, Ledger: ledger, HasRepliedSince: ledger.HasRepliedSince, Clock: config.Clock, Tokens: config.Tokens, Metrics: config.Metrics,
+	})
 	g.spools.path, g.specs = config.DataDirectory, quota.NewPool(specBudgetBytes)
 	g.chunks = origin.NewReplicaSource(config.Endpoint, config.Router)
 	routes := []struct {

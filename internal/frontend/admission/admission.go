@@ -173,6 +173,17 @@ func (t *Ticket) RecordLateDecision(lateness float64) {
 	t.window.current.lateness += lateness
 }
 
+// IsWindowFull reports whether the gateway has refused a request in this interval or the last.
+func (t *Ticket) IsWindowFull() bool {
+	if t == nil || t == LookupOnly {
+		return t != nil
+	}
+	t.window.mu.Lock()
+	defer t.window.mu.Unlock()
+	t.window.advanceLocked()
+	return t.window.current.refusedCount+t.window.previous.refusedCount > 0
+}
+
 type contextKey struct{}
 
 // WithTicket returns a context from which GetTicket returns ticket.

@@ -23,8 +23,10 @@ import (
 
 const (
 	// DecisionTimeout leaves the rest of the promised 50 ms for the client's round trip and for
-	// scheduling delay. journal/decision-deadline.md has their distribution.
+	// scheduling delay. journal/decision-deadline.md has their distribution. A reply that is likely to come is awaited longer (extension.go).
 	DecisionTimeout = 35 * time.Millisecond
+	// StallTimeout is the silence after which a store gets no more calls. A store that has only paused for less would have decided most of them in time.
+	StallTimeout = 3 * DecisionTimeout
 	// readTimeout is how long a read may wait for a leader, beyond the wait that it asked for.
 	readTimeout = time.Second
 	// OutageTimeout is how long a shard may stay unreachable before a request that may have run gets an error.
@@ -50,11 +52,13 @@ type Ledger interface {
 
 // Config configures an Invoker.
 type Config struct {
-	Router  ShardRouter
-	Ledger  Ledger
-	Clock   *clock.Clock
-	Tokens  auth.Tokens
-	Metrics prometheus.Registerer
+	Router ShardRouter
+	Ledger Ledger
+	// HasRepliedSince is that of *ledgerclient.Client. Without it, no deadline is extended.
+	HasRepliedSince func(shard uint32, since time.Time) bool
+	Clock           *clock.Clock
+	Tokens          auth.Tokens
+	Metrics         prometheus.Registerer
 }
 
 // Invoker is safe for concurrent use.

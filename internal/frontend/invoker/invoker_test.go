@@ -85,7 +85,7 @@ func requireElapsed(t *testing.T, start time.Time, expected time.Duration, scrip
 	isRepeated := strings.Contains(script, "TERM_ENDED") || strings.Contains(script, "NOT_LEADER") || strings.Contains(script, "unsent") ||
 		strings.Contains(script, "SHED ")
 	if expected == 0 && isRepeated {
-		require.Less(t, time.Since(start), DecisionTimeout/2, script)
+		require.Less(t, time.Since(start), DecisionTimeout-minTryTime, script)
 	} else {
 		require.Equal(t, expected, time.Since(start), script)
 	}

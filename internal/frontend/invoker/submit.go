@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/frontend/admission"
 	"github.com/burst-runtime/burst/internal/frontend/problem"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -15,6 +16,8 @@ import (
 const (
 	// A reply after lateReplyDelay tells admission of a queue, before most decisions time out.
 	lateReplyDelay = DecisionTimeout * 5 / 7
+	// Tries are tryInterval apart at first. One with less than minTryTime would probably end open.
+	tryInterval, minTryTime = 2 * time.Millisecond, 6 * time.Millisecond
 	// An event above largeEventBytes gets its replication time on top: three transfers at a third of
 	// 1 Gbit/s.
 	largeEventBytes        = 256 << 10
@@ -143,12 +146,20 @@ func (s *submission) decide(ctx context.Context) (*wire.InvocationState, error) 
 		case isAnswer(state):
 			return state, nil
 		}
-		// A try with less than half of the time would probably end open, and the sooner a refusal leaves during an
-		// outage, the surer it arrives in time.
-		if !isRepeatable || !s.backOff(deadline.Add(-DecisionTimeout/2)) {
+		if !isRepeatable || !s.waitForNextTry(deadline) {
 			return nil, cause
 		}
 	}
+}
+
+// waitForNextTry returns false if that try would start too late. Within the first DecisionTimeout it does not back off, because
+// a leadership transfer takes about half of that.
+func (s *submission) waitForNextTry(deadline time.Time) bool {
+	lastStart := deadline.Add(-minTryTime)
+	if time.Since(s.Event.receivedAt) >= DecisionTimeout {
+		return s.backOff(lastStart)
+	}
+	return tryInterval < time.Until(lastStart) && clock.Sleep(s.ctx, tryInterval)
 }
 
 // sendTry returns nil if no reply arrives in time.
@@ -192,6 +203,9 @@ func (s *submission) exchange(class transport.Class, request *wire.SubmitRequest
 	s.term = call.Term
 	sendTime := time.Now()
 	state := s.receive(deadline)
+	if state == nil && s.ctx.Err() == nil {
+		state = s.receive(s.extendDeadline(sendTime, deadline))
+	}
 	if delay := time.Since(sendTime); delay > lateReplyDelay && class == transport.ClassControl && state.GetStatus() != statusTermEnded {
 		admission.GetTicket(s.ctx).RecordLateDecision(float64(delay) / float64(lateReplyDelay))
 	}

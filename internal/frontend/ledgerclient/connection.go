@@ -27,12 +27,13 @@ type connection struct {
 	// hasReplied is for Client.HasReplied.
 	hasReplied atomic.Bool
 
-	mu           sync.Mutex        // guards the fields below
-	stream       *transport.Stream // nil between streams
-	calls        map[uint64]openCall
-	lastID       uint64
-	lastSendTime time.Time
-	health       peerhealth.Detector
+	mu            sync.Mutex        // guards the fields below
+	stream        *transport.Stream // nil between streams
+	calls         map[uint64]openCall
+	lastID        uint64
+	lastSendTime  time.Time
+	lastReplyTime time.Time
+	health        peerhealth.Detector
 }
 
 type openCall struct {
@@ -135,7 +136,8 @@ func (c *connection) matchReplies(batch *wire.LedgerReplies) []chan<- *wire.Invo
 	channels := make([]chan<- *wire.InvocationState, len(batch.Replies))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.health.ObserveMessage(time.Now())
+	c.lastReplyTime = time.Now()
+	c.health.ObserveMessage(c.lastReplyTime)
 	for index, reply := range batch.Replies {
 		call := c.calls[reply.CallId]
 		if channels[index] = call.replies; call.waitsForResult && reply.State.GetStatus() == wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED {

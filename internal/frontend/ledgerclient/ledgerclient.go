@@ -61,6 +61,18 @@ func (c *Client) HasReplied(address string) bool {
 	return conn != nil && conn.hasReplied.Swap(false)
 }
 
+// HasRepliedSince reports whether the store that leads shard has replied to any small call after since.
+func (c *Client) HasRepliedSince(shard uint32, since time.Time) bool {
+	route, _ := c.router.GetRoute(shard)
+	conn := (*c.connections.Load())[connectionKey{route.Address, transport.ClassControl}]
+	if conn == nil {
+		return false
+	}
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
+	return conn.lastReplyTime.After(since)
+}
+
 // Run keeps the streams open until ctx ends, so that no call waits for a handshake after a failover.
 func (c *Client) Run(ctx context.Context) {
 	var streams sync.WaitGroup

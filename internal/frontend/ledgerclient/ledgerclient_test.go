@@ -94,11 +94,14 @@ func TestEveryCallEndsOnce(t *testing.T) {
 	require.Equal(t, []uint64{cancelled.Id}, (<-s.batches).CancelledIds)
 	sendReply(stream, cancelled, completed)
 
+	sendTime := time.Now()
 	call, replies, _ := s.startCall(t)
 	sendReply(stream, call, accepted)
 	sendReply(stream, call, completed)
 	require.Equal(t, []wire.InvocationStatus{accepted, completed}, []wire.InvocationStatus{(<-replies).Status, (<-replies).Status})
 	require.Empty(t, cancelledReplies)
+	require.True(t, s.client.HasRepliedSince(1, sendTime))
+	require.False(t, s.client.HasRepliedSince(1, time.Now()))
 
 	superseded, supersededReplies, _ := s.startCall(t)
 	s.startTerm()
