@@ -51,7 +51,10 @@ func (h schedulerInterface) UpdatePlan(update *wire.PlanUpdate) {
 	var entries []versions.PlanEntry
 	for _, entry := range update.Entries {
 		if h.canRun(entry.Version) {
-			entries = append(entries, versions.PlanEntry{Version: entry.Version, Level: versions.Level(entry.Level), Priority: entry.Priority, OtherHomeAddress: entry.OtherHomeAddress, IsAwaited: entry.IsAwaited})
+			entries = append(entries, versions.PlanEntry{
+				Version: entry.Version, Level: versions.Level(entry.Level), Priority: entry.Priority,
+				OtherHomeAddress: entry.OtherHomeAddress, IsAwaited: entry.IsAwaited, IsMoved: entry.IsMoved,
+			})
 		}
 	}
 	h.versions.UpdatePlan(update.IsReset, entries)

@@ -302,7 +302,7 @@ func (h *Host) handleLease(state membership.State) {
 func (h *Host) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	var reportedLoad float64
+	var reportedLoad, reportedStolenShare float64
 	var reportedEvictedBytes uint64
 	var reportedExpiry time.Time
 	for {
@@ -316,6 +316,7 @@ func (h *Host) runMaintenance(ctx context.Context) {
 		h.slots.Expire(now)
 		h.versions.EvictUnused(now)
 		reportedLoad = h.reportCPULoadChange(reportedLoad)
+		reportedStolenShare = h.reportStealChange(reportedStolenShare)
 		if evictedBytes := h.swarm.Cache().GetEvictedOwnedBytes(); evictedBytes != reportedEvictedBytes {
 			reportedEvictedBytes = evictedBytes
 			h.sessions.MarkLoadChanged()

@@ -16,6 +16,8 @@ const (
 	idleSampleInterval = time.Second
 	// minReportedLoadChange, in threads for each core, is the change of CPU load that causes a report of its own.
 	minReportedLoadChange = 0.25
+	// minReportedStealChange is the same for the stolen share.
+	minReportedStealChange = 0.15
 )
 
 // reportCPULoadChange covers the times in which no start or result causes a report.
@@ -32,6 +34,16 @@ func (h *Host) reportCPULoadChange(reportedLoad float64) (newReportedLoad float6
 	return load
 }
 
+// reportStealChange lets a host that is avoided for its stolen share get starts again.
+func (h *Host) reportStealChange(reportedShare float64) (newReportedShare float64) {
+	share := h.cpu.GetStolenShare()
+	if math.Abs(share-reportedShare) < minReportedStealChange {
+		return reportedShare
+	}
+	h.sessions.MarkLoadChanged()
+	return share
+}
+
 func (h schedulerInterface) GetLoad() *wire.HostLoad {
 	counts, cache := h.slots.GetCounts(), h.swarm.Cache()
 	cpuLoad, startQueues := h.cpu.GetLoad(0), h.slots.ListStartQueues()
@@ -45,6 +57,7 @@ func (h schedulerInterface) GetLoad() *wire.HostLoad {
 		PeerBytes: h.swarm.GetPeerBytes(), EvictedOwnedBytes: cache.GetEvictedOwnedBytes(), SettledCopiesDigest: h.versions.GetSettledCopiesDigest(),
 	}
 	load.StartQueues, load.CertificateExpiryUnix = startQueues, h.config.Endpoint.GetCertificateExpiry().Unix()
+	load.StolenShare, load.MachineCoreCount = float32(h.cpu.GetStolenShare()), uint32(h.cpu.CountMachineCPUs())
 	load.CpuQueueLength, load.CpuQueueLimit = h.measureCPUQueue(cpuLoad, counts)
 	if err := h.getFault(); err != nil {
 		load.Fault = strings.ToValidUTF8(err.Error(), "\uFFFD")

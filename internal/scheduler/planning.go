@@ -139,6 +139,7 @@ func (p *planning) applyView(view *membership.View) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.planner.SetHosts(view.Hosts())
 	s.planner.SetFleet(fleet)
 	s.planner.RetainPeers(peers)
 }

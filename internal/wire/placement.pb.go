@@ -434,6 +434,10 @@ type HostLoad struct {
 	Fault string `protobuf:"bytes,10,opt,name=fault,proto3" json:"fault,omitempty"`
 	// The threads of any process that run on those processors or wait for one. It exceeds core_count under overload.
 	CpuLoad float32 `protobuf:"fixed32,11,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"`
+	// The share of those processors' work time that the hypervisor has given to other machines, over the last second.
+	StolenShare float32 `protobuf:"fixed32,13,opt,name=stolen_share,json=stolenShare,proto3" json:"stolen_share,omitempty"`
+	// All processors of the machine.
+	MachineCoreCount uint32 `protobuf:"varint,14,opt,name=machine_core_count,json=machineCoreCount,proto3" json:"machine_core_count,omitempty"`
 	// The part of cache_bytes that the plan may take.
 	PlanBytes uint64 `protobuf:"varint,12,opt,name=plan_bytes,json=planBytes,proto3" json:"plan_bytes,omitempty"`
 	// The XOR of the keys, as in VersionReport, of the plan's awaited versions that the host has stored or has no room for.
@@ -546,6 +550,20 @@ func (x *HostLoad) GetFault() string {
 func (x *HostLoad) GetCpuLoad() float32 {
 	if x != nil {
 		return x.CpuLoad
+	}
+	return 0
+}
+
+func (x *HostLoad) GetStolenShare() float32 {
+	if x != nil {
+		return x.StolenShare
+	}
+	return 0
+}
+
+func (x *HostLoad) GetMachineCoreCount() uint32 {
+	if x != nil {
+		return x.MachineCoreCount
 	}
 	return 0
 }
@@ -925,8 +943,10 @@ type PlanEntry struct {
 	Priority float32 `protobuf:"fixed32,3,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Set for a home copy: the host that has the other one.
 	OtherHomeAddress string `protobuf:"bytes,4,opt,name=other_home_address,json=otherHomeAddress,proto3" json:"other_home_address,omitempty"`
-	// A home copy that replaces a lost one. The cluster is not fully replicated without it, so it yields to no other work.
-	IsAwaited     bool `protobuf:"varint,5,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
+	// A home copy on a new host. The cluster is not fully replicated without it. Unless is_moved is set, it yields to no other work.
+	IsAwaited bool `protobuf:"varint,5,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
+	// No home copy was lost: this host has outranked one that still holds the version.
+	IsMoved       bool `protobuf:"varint,6,opt,name=is_moved,json=isMoved,proto3" json:"is_moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -992,6 +1012,13 @@ func (x *PlanEntry) GetOtherHomeAddress() string {
 func (x *PlanEntry) GetIsAwaited() bool {
 	if x != nil {
 		return x.IsAwaited
+	}
+	return false
+}
+
+func (x *PlanEntry) GetIsMoved() bool {
+	if x != nil {
+		return x.IsMoved
 	}
 	return false
 }
@@ -1229,7 +1256,7 @@ const file_placement_proto_rawDesc = "" +
 	"\ademands\x18\x03 \x03(\v2#.burst.v1.DemandReport.DemandsEntryR\ademands\x1a:\n" +
 	"\fDemandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"\xa0\x05\n" +
+	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"\xf1\x05\n" +
 	"\bHostLoad\x12\x1d\n" +
 	"\n" +
 	"busy_count\x18\x01 \x01(\rR\tbusyCount\x12'\n" +
@@ -1245,7 +1272,9 @@ const file_placement_proto_rawDesc = "" +
 	"cacheBytes\x12\x14\n" +
 	"\x05fault\x18\n" +
 	" \x01(\tR\x05fault\x12\x19\n" +
-	"\bcpu_load\x18\v \x01(\x02R\acpuLoad\x12\x1d\n" +
+	"\bcpu_load\x18\v \x01(\x02R\acpuLoad\x12!\n" +
+	"\fstolen_share\x18\r \x01(\x02R\vstolenShare\x12,\n" +
+	"\x12machine_core_count\x18\x0e \x01(\rR\x10machineCoreCount\x12\x1d\n" +
 	"\n" +
 	"plan_bytes\x18\f \x01(\x04R\tplanBytes\x122\n" +
 	"\x15settled_copies_digest\x18( \x01(\x06R\x13settledCopiesDigest\x12*\n" +
@@ -1287,14 +1316,15 @@ const file_placement_proto_rawDesc = "" +
 	"\x12installed_permille\x18\a \x01(\rR\x11installedPermille\x12'\n" +
 	"\x0fprewarmed_count\x18\x14 \x01(\rR\x0eprewarmedCount\x12$\n" +
 	"\x0emakes_no_calls\x18\x15 \x01(\bR\fmakesNoCalls\x12#\n" +
-	"\rexiting_count\x18\x1e \x01(\rR\fexitingCount\"\xcc\x01\n" +
+	"\rexiting_count\x18\x1e \x01(\rR\fexitingCount\"\xe7\x01\n" +
 	"\tPlanEntry\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12)\n" +
 	"\x05level\x18\x02 \x01(\x0e2\x13.burst.v1.PlanLevelR\x05level\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x02R\bpriority\x12,\n" +
 	"\x12other_home_address\x18\x04 \x01(\tR\x10otherHomeAddress\x12\x1d\n" +
 	"\n" +
-	"is_awaited\x18\x05 \x01(\bR\tisAwaited\"\x80\x01\n" +
+	"is_awaited\x18\x05 \x01(\bR\tisAwaited\x12\x19\n" +
+	"\bis_moved\x18\x06 \x01(\bR\aisMoved\"\x80\x01\n" +
 	"\n" +
 	"PlanUpdate\x12\x19\n" +
 	"\bis_reset\x18\x01 \x01(\bR\aisReset\x12-\n" +

@@ -34,9 +34,9 @@ type PlanEntry struct {
 	Priority float32
 	// OtherHomeAddress, if set, is a host that is to have the whole version too.
 	OtherHomeAddress string
-	// IsAwaited marks a home copy that replaces a lost one. Until it is stored, neither a pause nor a busy processor
-	// delays it, or the versions that come before it.
-	IsAwaited bool
+	// IsAwaited marks a home copy on a new host. Until it is stored, neither a pause nor a busy processor delays it, or the
+	// versions that come before it, unless IsMoved says that the previous host still has its copy.
+	IsAwaited, IsMoved bool
 }
 
 // plan is the set of versions that the host is to hold, and the state of the goroutine that stores them.
@@ -100,11 +100,11 @@ func (p *plan) stopStoringLocked(keptPriority float32) {
 	}
 }
 
-// getUrgentPriorityLocked returns the least priority of an awaited version that is not settled, or math.MaxFloat32.
+// getUrgentPriorityLocked returns the least priority of a version that replaces a lost copy and is not settled, or math.MaxFloat32.
 func (p *plan) getUrgentPriorityLocked() float32 {
 	var priority float32 = math.MaxFloat32
 	for _, item := range p.items {
-		if item.IsAwaited && !item.isSettled {
+		if item.IsAwaited && !item.IsMoved && !item.isSettled {
 			priority = min(priority, item.Priority)
 		}
 	}

@@ -26,6 +26,11 @@ const (
 	minSaturatedShare                        = 0.8
 	// runnableWindow is the time over which the instants at which the runnable threads are counted are averaged.
 	runnableWindow = 50 * time.Millisecond
+	// stealWindow is the time over which the stolen share is averaged.
+	stealWindow = time.Second
+	// Waking an idle virtual CPU counts as stolen time, which can equal the work of a quiet machine. The stolen share
+	// therefore refers to at least minWorkShare of the CPUs' time.
+	minWorkShare = 0.5
 )
 
 // GetShortestInterval returns the least Monitor.SampleInterval that is accurate for the allowed CPUs.
@@ -45,14 +50,37 @@ type Monitor struct {
 	previous, current         sample
 	utilization, processShare float64
 	meanRunnableCount         float64
+	steal                     stealAverage
+}
+
+// stealAverage holds CPU seconds whose weight falls with their age. work includes stolen.
+type stealAverage struct{ stolen, work, total float64 }
+
+func (a *stealAverage) add(previous, current sample) {
+	elapsed := current.ownTotal - previous.ownTotal
+	if previous.ownTotal == 0 || current.ownCount != previous.ownCount || elapsed <= 0 {
+		return
+	}
+	weight := math.Exp(-elapsed / float64(current.ownCount) / stealWindow.Seconds())
+	a.stolen, a.work = weight*a.stolen+current.ownStolen-previous.ownStolen, weight*a.work+current.ownWork-previous.ownWork
+	a.total = weight*a.total + elapsed
+}
+
+func (a *stealAverage) getShare() float64 {
+	if a.stolen <= 0 {
+		return 0
+	}
+	return min(1, a.stolen/max(a.work, minWorkShare*a.total))
 }
 
 // sample holds CPU seconds since boot.
 type sample struct {
 	// ownBusy and ownTotal cover the ownCount allowed CPUs, and machineBusy all CPUs and all threads.
 	ownBusy, ownTotal, machineBusy float64
-	ownCount                       int
-	processBusy                    float64
+	// ownWork is ownBusy with the threads of the idle class, and ownStolen the part of it that the hypervisor has taken.
+	ownWork, ownStolen     float64
+	ownCount, machineCount int
+	processBusy            float64
 }
 
 // GetLoad returns the mean number of running and waiting threads since the previous sample. It takes a new
@@ -111,6 +139,20 @@ func (m *Monitor) GetProcessUtilization() float64 {
 	return min(m.utilization, 2*m.processShare)
 }
 
+// GetStolenShare returns the share of the CPUs' recent work time that the hypervisor has given to other machines. It takes no sample.
+func (m *Monitor) GetStolenShare() float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.steal.getShare()
+}
+
+// CountMachineCPUs returns the number of CPUs in the last sample, allowed or not.
+func (m *Monitor) CountMachineCPUs() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.current.machineCount
+}
+
 func (m *Monitor) refreshLocked(maxAge time.Duration) {
 	if now := time.Now(); now.Sub(m.sampledAt) >= max(maxAge, cmp.Or(m.SampleInterval, defaultSampleInterval)) {
 		current := readSample()
@@ -121,6 +163,7 @@ func (m *Monitor) refreshLocked(maxAge time.Duration) {
 			m.utilization = (current.ownBusy - m.current.ownBusy) / ownTime
 			m.processShare = (current.processBusy - m.current.processBusy) / ownTime
 		}
+		m.steal.add(m.current, current)
 		m.previous, m.current, m.sampledAt = m.current, current, now
 	}
 }
@@ -166,8 +209,10 @@ func (s *sample) addCPUTimes(stat string, allowed *unix.CPUSet) {
 			times[column] = parseNumber(fields[column]) * tick.Seconds()
 		}
 		busy := times[0] + times[1] + times[2] + times[5] + times[6] + times[7]
+		s.machineCount++
 		if s.machineBusy += busy; allowed.IsSet(index) {
 			s.ownBusy, s.ownTotal, s.ownCount = s.ownBusy+busy, s.ownTotal+busy+times[3]+times[4], s.ownCount+1
+			s.ownWork, s.ownStolen = s.ownBusy, s.ownStolen+times[7]
 		}
 	}
 }

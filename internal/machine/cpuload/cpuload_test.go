@@ -36,5 +36,23 @@ func TestSampleSumsTheLinesOfTheAllowedCPUs(t *testing.T) {
 	allowed.Set(1)
 	var actual sample
 	actual.addCPUTimes("cpu  9 9 9 9 9 9 9 9 9 9\ncpu0 100 0 0 700 0 0 0 0 0 0\ncpu1 100 200 300 4000 1000 100 100 200 50 50\nintr 1 2 3\nprocs_running 7\n", &allowed)
-	require.Equal(t, sample{ownBusy: 10, ownTotal: 60, machineBusy: 11, ownCount: 1}, actual)
+	require.Equal(t, sample{ownBusy: 10, ownTotal: 60, machineBusy: 11, ownWork: 10, ownStolen: 2, ownCount: 1, machineCount: 2}, actual)
+}
+
+func TestStolenShareFollowsTheLastSecondsAndDiscountsWakeUps(t *testing.T) {
+	var average stealAverage
+	current := sample{ownTotal: 1, ownCount: 8}
+	runFor := func(seconds, busyCoreCount, stolenShare float64) float64 {
+		for range int(10 * seconds) {
+			previous := current
+			current.ownTotal += 0.8
+			current.ownWork += busyCoreCount / 10
+			current.ownStolen += stolenShare * busyCoreCount / 10
+			average.add(previous, current)
+		}
+		return average.getShare()
+	}
+	require.Less(t, runFor(1, 0.5, 0.5), 0.1)
+	require.InDelta(t, 0.55, runFor(3, 6, 0.55), 0.05)
+	require.Less(t, runFor(3, 4, 0), 0.05)
 }

@@ -66,6 +66,8 @@ type Cell struct {
 	recentStall     decay.Sum
 	storingPausedAt time.Time
 	areHomesStale   bool
+	// latestOpeningBeganAt is the latest beginning of an opening that has succeeded.
+	latestOpeningBeganAt time.Time
 }
 
 // Host is one host's session with a Cell. Only its methods change the exported fields.
@@ -77,6 +79,7 @@ type Host struct {
 	Load *wire.HostLoad
 
 	cell      *Cell
+	machine   *machine
 	hash      uint64
 	isRemoved bool
 	evictedAt time.Time
@@ -90,6 +93,11 @@ type Host struct {
 	unexplainedLoad     float64
 	// localStall sums the seconds for which the host has lately served faults from its disk. Nothing else shows a slow disk.
 	localStall decay.Sum
+	// awaitingCount counts the runs of the versions that the host is fetching for their handlers.
+	awaitingCount int
+	// openings is in the order of their beginning. finishedLag is the result of getFetchLag when the last one ended.
+	openings    []opening
+	finishedLag decay.Sum
 
 	sets []*replicaSet
 	storagePlan
@@ -126,6 +134,8 @@ type holding struct {
 	runCount int
 	// unsettledRuns counts the runs whose stall is probably not reported in full.
 	unsettledRuns decay.Sum
+	// recentStall sums the seconds for which the runs have lately waited for pages.
+	recentStall decay.Sum
 	// pendingReuseCount of the pendingCount placements take an idle sandbox.
 	pendingCount, pendingReuseCount, prefetchingCount int
 	// prewarmingCount sums the sandbox counts of unanswered prefetches.
@@ -135,6 +145,10 @@ type holding struct {
 func (h *holding) getFreeIdleCount() int { return max(0, h.idleCount-h.pendingReuseCount) }
 
 func (h *holding) isOpen() bool { return h.state == wire.VersionState_VERSION_STATE_OPEN }
+
+func (h *holding) isStored() bool { return h.storedPermille >= filledPermille }
+
+func (h *holding) countAwaiting() int { return h.busyCount * countIf(h.usage.GetIsAwaited()) }
 
 func (h *holding) isOpening() bool {
 	return !h.isOpen() && (h.state == wire.VersionState_VERSION_STATE_LOADING || h.busyCount+h.pendingCount+h.prefetchingCount > 0)
@@ -164,6 +178,7 @@ func (c *Cell) setActive(isActive bool) {
 	}
 	clear(c.sets)
 	for _, h := range c.hosts {
+		h.machine.replicaCount -= len(h.sets)
 		h.sets, h.planned, h.isReset = nil, nil, false
 		h.markStale()
 	}
@@ -174,7 +189,7 @@ func (c *Cell) setActive(isActive bool) {
 func (c *Cell) AddHost(member *wire.Member, commander Commander) *Host {
 	h := &Host{
 		cell: c, Member: member, hash: xxhash.Sum64String(member.Name), Commander: commander, IsDraining: member.Draining,
-		holdings: make(map[*Version]*holding),
+		holdings: make(map[*Version]*holding), machine: c.planner.getMachine(member),
 	}
 	c.hosts = append(c.hosts, h)
 	return h
@@ -240,6 +255,7 @@ func (h *Host) ApplyReport(report *wire.HostReport, now time.Time) {
 		if v.busyCount == 0 {
 			v.makesNoCalls = state.MakesNoCalls
 		}
+		h.recordOpening(v, state, now)
 		h.updateHolding(v, func(held *holding) {
 			if previous != nil {
 				h.recordUsage(v, held, state.Usage, now)
@@ -310,6 +326,7 @@ func (h *Host) updateHolding(v *Version, change func(*holding)) {
 	change(held)
 	busyChange, pendingChange := held.busyCount-before.busyCount, held.pendingCount-before.pendingCount
 	h.pendingCount += pendingChange
+	h.awaitingCount += held.countAwaiting() - before.countAwaiting()
 	h.newRestoreCount += max(0, pendingChange-(held.pendingReuseCount-before.pendingReuseCount))
 	v.busyCount += busyChange
 	v.addToFunction(busyChange, pendingChange)
@@ -386,15 +403,17 @@ func (c *Cell) findVersion(descriptor *wire.Version) *Version {
 	return c.versions[KeyOf(descriptor.GetManifest())]
 }
 
-// getWarmth returns that of the warmest host.
+// getWarmth returns that of the warmest host. Stores send a full share of a surge to each of the warmest cells, so a
+// version that a set has only opened counts for nothing, and one without a copy to spare for no more than a stored one.
 func (v *Version) getWarmth() (warmth wire.Warmth) {
+	set := v.cell.sets[v.function]
 	for _, held := range v.holdings {
 		switch {
 		case held.getFreeIdleCount() > 0:
 			return wire.Warmth_WARMTH_IDLE
-		case held.isOpen():
+		case held.isOpen() && held.isStored() && (set == nil || !set.isSaturated):
 			warmth = wire.Warmth_WARMTH_USED
-		case held.state == wire.VersionState_VERSION_STATE_STORED:
+		case held.isStored() || held.isOpen() && (set == nil || held.usage.GetEndedCount() > 0):
 			warmth = max(warmth, wire.Warmth_WARMTH_CACHED)
 		}
 	}

@@ -40,6 +40,8 @@ type functionDemand struct {
 	total, longTermAverage float64
 	// hostShare is the share of all hosts that the demand justifies.
 	hostShare float64
+	// demandShare is total as a share of all functions' demand.
+	demandShare float64
 	// peak is the highest total that the catalog lacks. It was reached at peakAt.
 	peak   float64
 	peakAt time.Time
@@ -100,7 +102,8 @@ func (p *Planner) updateDemand(now time.Time) {
 	surgingShare := 0.0
 	for _, f := range t.tracked {
 		if f.hostShare = p.countWorthwhileHosts(f) / float64(max(1, p.fleetHostCount)); f.hostShare > 0 {
-			f.hostShare, t.hot = min(f.hostShare, f.total/fleetTotal), append(t.hot, f)
+			f.demandShare = f.total / fleetTotal
+			f.hostShare, t.hot = min(f.hostShare, f.demandShare), append(t.hot, f)
 		}
 		surgingShare += f.hostShare * float64(countIf(f.total > max(minSurgeDemand, 2*f.longTermAverage)))
 	}
@@ -143,12 +146,14 @@ func (p *Planner) ListHistory(now time.Time) map[string]*wire.DemandHistory {
 func (p *Planner) TakeDemandReport(now time.Time) *wire.DemandReport {
 	t := &p.demand
 	report := &wire.DemandReport{IsComplete: now.Sub(t.refreshedAt) >= DemandRefreshInterval, Demands: make(map[string]float32)}
-	hadDemand := false
+	// One message carries every function that is half due, so those that grow together cause no messages of their own.
+	getChange := func(f *function) float64 { return math.Abs(f.local-f.reported) / (1 + 2*significantChange*f.reported) }
+	hadDemand, isDue := false, slices.ContainsFunc(t.tracked, func(f *function) bool { return getChange(f) > 1 })
 	for _, f := range t.tracked {
 		if report.IsComplete {
 			hadDemand, f.reported = hadDemand || f.reported > 0, 0
 		}
-		if f.local > negligibleDemand && report.IsComplete || math.Abs(f.local-f.reported) > 1+2*significantChange*f.reported {
+		if f.local > negligibleDemand && report.IsComplete || isDue && getChange(f) > 0.5 {
 			report.Demands[f.name], f.reported = float32(f.local), f.local
 		}
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -18,8 +19,12 @@ const (
 	maxSampleWeight = 32
 	// localFaultShare is the cost of a fault that the disk serves, relative to one that leaves the host.
 	localFaultShare = 0.1
+	// installShare is the time to install a stored version, relative to the time to transfer it.
+	installShare = 0.5
 	// halvingRunCount is the number of runs whose faults halve those of the next on the same host.
 	halvingRunCount = 16
+	// remoteStallFactor weighs a wait for remote pages, each of which also takes the time of an owner and of two links.
+	remoteStallFactor = 3
 	// reservedHostFactor is the delay that opening a version causes to the sets of a host, in first runs.
 	reservedHostFactor = 4
 
@@ -42,6 +47,8 @@ type costs struct {
 	stall movingAverage
 	// shortRunAt is when a run within MaxShortRunTime was last reported.
 	shortRunAt time.Time
+	// needsWholeVersion is set once a host has had to fetch or install a whole version for a handler.
+	needsWholeVersion bool
 }
 
 // movingAverage forgets old samples as new ones arrive, and not with time.
@@ -96,12 +103,15 @@ func (v *Version) GetFirstRunCPUTime(now time.Time) time.Duration {
 
 func (h *holding) getMissingShare() float64 { return 1 - float64(h.storedPermille)/1000 }
 
+func (h *holding) getUninstalledShare() float64 {
+	return float64(max(0, h.storedPermille-h.installedPermille)) / 1000
+}
+
 // getExposure returns the share of a first run's stall that the next run has. While the version is awaited, the
 // earlier runs still wait too, and counting them would draw more starts to the wait.
 func (h *holding) getExposure() float64 {
-	uninstalledShare := float64(max(0, h.storedPermille-h.installedPermille)) / 1000
 	finishedCount := h.runCount * countIf(!h.usage.GetIsAwaited())
-	return (h.getMissingShare() + localFaultShare*uninstalledShare) / (1 + float64(finishedCount)/halvingRunCount)
+	return (h.getMissingShare() + localFaultShare*h.getUninstalledShare()) / (1 + float64(finishedCount)/halvingRunCount)
 }
 
 // recordUsage learns from the growth of a version's totals on the host. held is the state in which that occurred.
@@ -124,10 +134,13 @@ func (h *Host) recordUsage(v *Version, held *holding, usage *wire.VersionUsage, 
 		f.costs.shortRunAt = now
 	}
 
+	f.costs.needsWholeVersion = f.costs.needsWholeVersion || usage.IsAwaited
+
 	runCount := subtract((*wire.VersionUsage).GetRunCount)
 	settledCount := held.unsettledRuns.Add(runCount, reportWindow, now)
 	// This is a least-squares fit of stall to exposure, so a host that has the version says little about one that does not.
 	exposure, stall := held.getExposure(), secondsPerMicrosecond*subtract((*wire.VersionUsage).GetStallUs)
+	held.recentStall.Add(stall, reportWindow, now)
 	h.localStall.Add(stall*(1-held.getMissingShare()), cpuWindow, now)
 	f.costs.stall.add(exposure*stall/h.getSlowdown(now), exposure*exposure*settledCount)
 
@@ -150,11 +163,11 @@ func (h *Host) recordLoad(now time.Time) {
 // not only when the host has measured them, so a batch does not go to the one host that last looked idle.
 func (h *Host) getSlowdown(now time.Time) float64 {
 	load := max(0, h.unexplainedLoad-h.loadLag.GetSum(reportWindow, now)) + h.placedWork.GetRate(cpuWindow, now)
-	// Threads that wait for the disk use no CPU, but further ones queue behind them.
-	load += float64(h.CountRestores()) + h.localStall.GetRate(cpuWindow, now)
+	// Threads that wait for the disk or for a fill use no CPU, but further ones queue behind them.
+	load += float64(h.CountRestores()+h.awaitingCount) + h.localStall.GetRate(cpuWindow, now)
 	coreCount := float64(max(1, h.Load.GetCoreCount()))
 	// The second term is processor sharing. The first is the chance of a wait while cores are free on average.
-	return max(1+load*load/(coreCount*(coreCount+load)), (load+1)/coreCount)
+	return max(1+load*load/(coreCount*(coreCount+load)), (load+1)/coreCount) / h.getSpeed()
 }
 
 func (h *Host) getFreeSlots() int {
@@ -173,15 +186,24 @@ func (h *Host) estimateCost(v *Version, costs *versionCosts, set *replicaSet, no
 		return h.getUtilization(), 0
 	}
 	stall := costs.stall * held.getExposure()
+	remoteStall := min(stall, costs.stall*held.getMissingShare())
+	localStall := stall - remoteStall
+	// Such a run waits for the fill, however many have run before. The shares are weighted by use, so more bytes remain than they say.
+	if v.function.costs.needsWholeVersion {
+		remoteStall = max(remoteStall, costs.transfer*math.Sqrt(held.getMissingShare()))
+		localStall = max(localStall, installShare*costs.transfer*held.getUninstalledShare())
+	}
 	work = costs.cpu + stall
-	// Short runs of which none has ended here will probably wait for pages as long as they have so far. Each further one would
+	cost = costs.cpu + localStall
+	// Short runs of which none has ended here will probably wait for pages as long as they have lately. Each further one would
 	// take a fresh sandbox for that time, and all would need a CPU at once afterwards.
-	if held.busyCount > 0 && held.usage.GetEndedCount() == 0 && v.hasShortRuns(now) {
-		cost += (time.Duration(held.usage.GetStallUs()) * time.Microsecond).Seconds()
+	if held.busyCount > 0 && held.usage.GetEndedCount() == 0 && held.installedPermille < filledPermille && v.hasShortRuns(now) {
+		cost += held.recentStall.GetSum(reportWindow, now)
 	}
 	if held.getFreeIdleCount() == 0 {
 		work += costs.start
-		cost += costs.warmUp + costs.start*h.getUtilization() // A full host leaves later starts no choice.
+		// A full host leaves later starts no choice, and its crash repeats all of its runs at once.
+		cost += costs.start + costs.warmUp + (costs.start+costs.cpu)*h.getUtilization()
 	}
 	switch {
 	case held.isOpen():
@@ -189,14 +211,17 @@ func (h *Host) estimateCost(v *Version, costs *versionCosts, set *replicaSet, no
 		cost += costs.opening / 2
 	case slices.Contains(h.sets, set):
 		cost += costs.opening
+	case set == nil && held.isStored():
+		cost += costs.opening
 	default:
 		// No plan needs these pages here, so their bytes and memory count as much as the wait for them.
-		cost += costs.opening + (costs.opening+stall)*(1+reservedHostFactor*h.getReservedShare())
+		cost += 2*costs.opening + stall + (costs.opening+localStall+remoteStallFactor*remoteStall)*reservedHostFactor*h.getReservedShare()
 	}
 	// Under processor sharing, an arrival that is slowed by a factor adds the square of it to the total delay.
 	// A remote fault mostly waits, which delays no other thread.
-	slowdown, remoteStall := h.getSlowdown(now), min(stall, costs.stall*held.getMissingShare())
-	return (cost+work-remoteStall)*slowdown*slowdown + remoteStall*slowdown + h.GetStartWait(v.key)*MaxStartWait.Seconds(), work
+	slowdown := h.getSlowdown(now)
+	cost = cost*slowdown*slowdown + h.GetStartWait(v.key)*MaxStartWait.Seconds()
+	return cost + remoteStall*(slowdown+remoteStallFactor-1) + h.getFetchLag(now)*held.getMissingShare(), work
 }
 
 // Candidate is a type that embeds *Host.

@@ -176,6 +176,66 @@ func TestHostThatLacksAVersionIsToldOfPeers(t *testing.T) {
 	require.Empty(t, f.hosts[1].ListPeers(f.cells[0].GetVersion(version)))
 }
 
+// The function has had short runs, and those of its surge hold their sandboxes.
+func TestHostThatHasFinishedItsFillIsNotChargedForEarlierStalls(t *testing.T) {
+	f := newFixture(1, 3, 0)
+	version := f.deploy(1)[0]
+	f.hosts[2].report(version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_OPEN, Usage: &wire.VersionUsage{ShortRunCount: 1}})
+	state := newFilledReport()
+	state.BusyCount, state.Usage = 10, &wire.VersionUsage{RunCount: 10, StallUs: 20_000_000}
+	f.hosts[0].report(version, state)
+	f.now = f.now.Add(time.Second)
+	require.Equal(t, 3, f.place(version, 3)[f.hosts[0]])
+}
+
+func TestSearchStaysOnABusyCopyWhereALookupLeavesIt(t *testing.T) {
+	for _, wasAwaited := range []bool{false, true} {
+		f := newFixture(1, 2, 0)
+		version, state := f.deploy(1)[0], newFilledReport()
+		state.Usage = &wire.VersionUsage{EndedCount: 100, CpuUs: 5_000_000, IsAwaited: wasAwaited}
+		f.hosts[0].hostLoad.CpuLoad = 3
+		f.hosts[0].report(version, state)
+		f.hosts[1].report(version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_OPEN, StoredPermille: 900, InstalledPermille: 900})
+		f.now = f.now.Add(time.Minute)
+		require.Equal(t, wasAwaited, f.place(version, 1)[f.hosts[0]] == 1)
+	}
+}
+
+func TestRareVersionStartsWhereItIsStoredAlthoughASetHasThatHost(t *testing.T) {
+	f := newFixture(1, 60, 0)
+	versions := f.deploy(2)
+	f.setDemands(versions, 6)
+	holder := f.listHosts(versions[0], resident)[0]
+	versions[1].StoredBytes = 35 << 20
+	holder.hostLoad.CpuLoad = 1
+	holder.report(versions[1], &wire.VersionReport{State: wire.VersionState_VERSION_STATE_STORED, StoredPermille: 1000})
+	f.now = f.now.Add(time.Second)
+	require.Contains(t, f.place(versions[1], 1), holder)
+}
+
+func TestCellIsWarmestOnlyWhileItHasACopyToSpare(t *testing.T) {
+	f := newFixture(1, 4, 0)
+	versions := f.deploy(1)
+	getWarmth := func() wire.Warmth {
+		f.now = f.now.Add(10 * time.Second)
+		f.setDemands(versions, 200)
+		f.cells[0].TakeWarmthChanges()
+		return f.cells[0].ListWarmth()[KeyOf(versions[0].Manifest)]
+	}
+	require.Equal(t, wire.Warmth_WARMTH_COLD, getWarmth(), "the set has only opened the version")
+	h := f.hosts[0]
+	h.report(versions[0], &wire.VersionReport{State: wire.VersionState_VERSION_STATE_OPEN, StoredPermille: 1000})
+	require.Equal(t, wire.Warmth_WARMTH_CACHED, getWarmth())
+	h.report(versions[0], newFilledReport())
+	require.Equal(t, wire.Warmth_WARMTH_USED, getWarmth())
+	for _, load := range []*wire.HostLoad{{CoreCount: 2, BusyCount: 100}, {CoreCount: 2, CpuLoad: 6}, {CoreCount: 2, StolenShare: 0.6}} {
+		h.ApplyReport(&wire.HostReport{Load: load}, f.now)
+		require.Equal(t, wire.Warmth_WARMTH_CACHED, getWarmth(), "%v", load)
+		h.ApplyReport(&wire.HostReport{Load: h.hostLoad}, f.now)
+		require.Equal(t, wire.Warmth_WARMTH_USED, getWarmth())
+	}
+}
+
 func BenchmarkChooseHosts(b *testing.B) {
 	const batchSize = 16
 	f := newFixture(1, 64, 1)

@@ -92,8 +92,12 @@ func newFixture(cellCount, hostsPerCell, diskVersionCount int) *fixture {
 
 func (f *fixture) addHost(cell, name string, diskVersionCount int) *testHost {
 	load := &wire.HostLoad{CoreCount: 2, ResidencyBytes: 4 << 30, PlanBytes: uint64(diskVersionCount) * testStoredBytes}
+	return f.addMember(cell, &wire.Member{Name: name, Address: name, Slots: 100}, load)
+}
+
+func (f *fixture) addMember(cell string, member *wire.Member, load *wire.HostLoad) *testHost {
 	h := &testHost{fixture: f, hostLoad: load, plan: make(map[VersionKey]*wire.PlanEntry)}
-	h.Host = f.GetCell(cell).AddHost(&wire.Member{Name: name, Address: name, Slots: 100}, h)
+	h.Host = f.GetCell(cell).AddHost(member, h)
 	h.ApplyReport(&wire.HostReport{Load: load}, f.now)
 	return h
 }

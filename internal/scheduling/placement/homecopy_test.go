@@ -1,10 +1,13 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 func TestHomeHostsAreToldOfEachOther(t *testing.T) {
@@ -53,4 +56,47 @@ func TestOnlyCopiesThatReplaceLostOnesAreAwaited(t *testing.T) {
 		f.publish(newVersion(version.Function, 1), nil)
 	}
 	require.Zero(t, countLackingHosts())
+}
+
+func TestHomeCopyIsUrgentAfterALossAndNotAfterAJoin(t *testing.T) {
+	f := newFixture(1, 4, 0)
+	versions := f.deploy(40)
+	countCopies := func() (movedCount, urgentCount int) {
+		f.advance(0)
+		for _, h := range f.hosts {
+			for _, entry := range h.plan {
+				if !h.isRemoved && !f.cells[0].findVersion(entry.Version).getHolding(h.Host).isStored() {
+					movedCount, urgentCount = movedCount+countIf(entry.IsMoved), urgentCount+countIf(entry.IsAwaited && !entry.IsMoved)
+				}
+			}
+		}
+		return movedCount, urgentCount
+	}
+	storeCopies := func() {
+		for _, h := range f.hosts {
+			for _, entry := range h.plan {
+				h.report(entry.Version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_STORED, StoredPermille: 1000})
+			}
+		}
+	}
+	storeCopies()
+	f.hosts[0].Remove()
+	movedCount, urgentCount := countCopies()
+	require.Zero(t, movedCount)
+	require.Positive(t, urgentCount)
+	storeCopies()
+
+	fleet := []CellSize{{Name: "cell-0", HostCount: 20, IsActive: true}, {Name: "cell-1", HostCount: 20, IsActive: true}}
+	f.SetFleet(fleet)
+	for index := range 37 {
+		f.hosts = append(f.hosts, f.addHost(fleet[index/20].Name, fmt.Sprint("joined-", index), 0))
+		f.advance(0)
+	}
+	movedCount, urgentCount = countCopies()
+	require.Greater(t, movedCount, len(versions))
+	require.Zero(t, urgentCount)
+
+	f.SetFleet(fleet[:1])
+	_, urgentCount = countCopies()
+	require.Positive(t, urgentCount, "a cell is lost")
 }

@@ -55,6 +55,8 @@ type Planner struct {
 	demand   demandTracker
 
 	cells []*Cell
+	// machines is by the host part of an address.
+	machines map[string]*machine
 	// fleet lists the cells of all schedulers, which have fleetHostCount hosts.
 	fleet          []CellSize
 	fleetHostCount int
@@ -85,6 +87,8 @@ type function struct {
 	// awaitsHomeCopies is set if homeHosts have changed since the version's deploy, which a host's new session also does.
 	// A deploy alone loses no copy, and leaves the cluster fully replicated.
 	awaitsHomeCopies bool
+	// hasLostHomeCopy is set if they have changed because a host or a cell has left, and not because one has joined.
+	hasLostHomeCopy bool
 }
 
 // CellSize describes one cell of the fleet.
@@ -100,7 +104,7 @@ func NewPlanner(options Options) *Planner {
 	options.LinkBitsPerSecond = cmp.Or(options.LinkBitsPerSecond, defaultLinkBitsPerSecond)
 	return &Planner{
 		OnChange: func() {}, options: options, functions: make(map[string]*function), byKey: make(map[VersionKey]*function),
-		demand: demandTracker{byPeer: make(map[string]map[*function]float64)},
+		machines: make(map[string]*machine), demand: demandTracker{byPeer: make(map[string]map[*function]float64)},
 	}
 }
 
@@ -118,6 +122,12 @@ func (p *Planner) SetFleet(fleet []CellSize) {
 	areHomesStale := !slices.EqualFunc(p.fleet, fleet, func(a, b CellSize) bool {
 		return a.Name == b.Name && a.Zone == b.Zone && getHomeWeight(a.HostCount) == getHomeWeight(b.HostCount)
 	})
+	hasShrunk := make(map[string]bool)
+	for _, previous := range p.fleet {
+		hasShrunk[previous.Name] = areHomesStale && !slices.ContainsFunc(fleet, func(size CellSize) bool {
+			return size.Name == previous.Name && getHomeWeight(size.HostCount) >= getHomeWeight(previous.HostCount)
+		})
+	}
 	p.fleet, p.fleetHostCount = fleet, 0
 	for _, size := range fleet {
 		p.fleetHostCount += size.HostCount
@@ -125,7 +135,10 @@ func (p *Planner) SetFleet(fleet []CellSize) {
 	}
 	if areHomesStale {
 		for _, f := range p.deployed {
-			p.assignHomeCells(f)
+			previous := f.homeCells
+			if p.assignHomeCells(f); f.homeCells != previous && (hasShrunk[previous[0]] || hasShrunk[previous[1]]) {
+				f.hasLostHomeCopy = true
+			}
 		}
 	}
 }
@@ -163,7 +176,7 @@ func (p *Planner) updateFunction(f *function, state *wire.FunctionState) {
 		p.byKey[KeyOf(f.version.Manifest)] = f
 		p.assignHomeCells(f)
 		if p.hasFunctions && KeyOf(previous.GetManifest()) != KeyOf(f.version.Manifest) {
-			f.awaitsHomeCopies = false
+			f.awaitsHomeCopies, f.hasLostHomeCopy = false, false
 		}
 	}
 	for _, c := range p.cells {

@@ -14,6 +14,8 @@ const (
 	// filledPermille is the share of a version from which a fill counts as finished.
 	filledPermille = 950
 	maxPeerCount   = 2
+	// A deploy does not wait for the slowest one in stragglerDivisor of its hosts. Starts pass them over until they are ready.
+	stragglerDivisor = 5
 )
 
 // prefetch is a command to open a version, and perhaps to restore sandboxes.
@@ -51,13 +53,20 @@ func (h *Host) finishPrefetches(results []*wire.PrefetchResult) {
 			})
 		}
 		isFilling := p.result.GetSucceeded() && h.Load.ResidencyBytes > 0 && h.planned[p.version.key].GetLevel() == wire.PlanLevel_PLAN_LEVEL_RESIDENT &&
-			p.version.getHolding(h).storedPermille < filledPermille
+			!h.isFilled(p.version)
 		if p.result == nil && !h.isRemoved || p.awaitsFill && isFilling {
 			return false
 		}
 		p.done(p.result)
 		return true
 	})
+}
+
+// isFilled reports whether the host has stored v, and installed it if it has ample memory for that.
+func (h *Host) isFilled(v *Version) bool {
+	held := v.getHolding(h)
+	needsInstalling := v.descriptor.SnapshotBytes <= h.Load.ResidencyBytes/2
+	return held.isStored() && (!needsInstalling || held.installedPermille >= filledPermille)
 }
 
 // ListPeers returns the addresses of hosts that have run v, if h has neither run nor installed it.
@@ -91,12 +100,14 @@ func (p *Planner) setNextVersion(f *function, descriptor *wire.Version, now time
 
 // Preseed prepares the active cells for a version that is about to become current. The function's replicas fill it.
 // Hosts with sandboxes of the current version open it, or else its first home host. Preseed returns the number of
-// hosts, and calls done once for each: when a replica in demand is filled, or another host has the working set.
+// hosts, and calls done once for each: when a replica in demand is filled, or another host has the working set,
+// or only stragglers are left.
 func (p *Planner) Preseed(descriptor *wire.Version, done func(), now time.Time) (hostCount int) {
 	f := p.getFunction(descriptor.Function)
 	p.demand.track(f)
 	p.setNextVersion(f, descriptor, now)
 	homeCell := p.findHomeCells(f)[0]
+	filling, opening := &quorum{done: done}, &quorum{done: done}
 	for _, c := range p.cells {
 		set, current := c.sets[f], c.findVersion(f.version)
 		isAwaited := func(h *Host) bool { return set.findReplica(h) != nil && set.quota > 0 }
@@ -108,11 +119,32 @@ func (p *Planner) Preseed(descriptor *wire.Version, done func(), now time.Time) 
 			targets = append(targets, home)
 		}
 		for _, h := range targets {
-			h.startPrefetch(&wire.Prefetch{Version: descriptor}, isAwaited(h), func(*wire.PrefetchResult) { done() })
+			group := opening
+			if isAwaited(h) {
+				group = filling
+			}
+			group.hostCount++
+			h.startPrefetch(&wire.Prefetch{Version: descriptor}, isAwaited(h), group.finishHost)
 		}
 		hostCount += len(targets)
 	}
 	return hostCount
+}
+
+// quorum calls done hostCount times, the last ones as soon as only stragglers are left.
+type quorum struct {
+	done                     func()
+	hostCount, finishedCount int
+}
+
+func (q *quorum) finishHost(*wire.PrefetchResult) {
+	stragglerCount := q.hostCount / stragglerDivisor
+	if q.finishedCount++; q.finishedCount > q.hostCount-stragglerCount {
+		return
+	}
+	for range 1 + stragglerCount*countIf(q.finishedCount == q.hostCount-stragglerCount) {
+		q.done()
+	}
 }
 
 // Prewarm grows the function's replica set to twice the slots of the requested idle sandboxes, and spreads them
@@ -141,7 +173,7 @@ func (c *Cell) Prewarm(request *wire.PrewarmCellRequest, done func(sandboxCount 
 		targets, room = append(targets, r.host), room+countRoom(r.host)
 	}
 	for room < 2*remaining {
-		h := set.findBestHost(func(h *Host) bool { return countRoom(h) > 0 })
+		h := set.findBestHost(func(h *Host) bool { return countRoom(h) > 0 }, now)
 		if h == nil {
 			break
 		}

@@ -22,6 +22,10 @@ const (
 	// pauseHysteresis is the factor by which the price must exceed the saving to stop a fill that has begun.
 	pauseHysteresis = 1.5
 
+	// A set may always have minQuotaLimit hosts, and the slots for slotHeadroom times its demand.
+	minQuotaLimit, slotHeadroom = 3, 3
+	// A host from which work would take maxSpareSlowdown times as long has nothing to spare.
+	maxSpareSlowdown = 2
 	// openingTurnCount is the number of turns in which a set fetches a version's working set ahead of its starts.
 	openingTurnCount = 5
 	// holdTime is how long a set keeps the hosts that its demand no longer needs, unless others do.
@@ -41,6 +45,8 @@ type replicaSet struct {
 	quota float64
 	// neededAt is when the set last had no surplus hosts.
 	neededAt time.Time
+	// isSaturated is set unless a host with a slot and CPU time to spare has installed the version.
+	isSaturated bool
 	// prewarmedQuota is the least quota until prewarmedUntil.
 	prewarmedQuota float64
 	prewarmedUntil time.Time
@@ -73,8 +79,11 @@ func (c *Cell) planResidency(now time.Time) (work int) {
 			c.sets[f] = &replicaSet{cell: c, function: f}
 		}
 	}
+	speculativeHostCount, meanSlotCount := c.measureCapacity()
 	for f, set := range c.sets {
-		if set.quota = f.hostShare * hostCount; now.Before(set.prewarmedUntil) {
+		neededSlotCount := slotHeadroom * f.total * hostCount / float64(max(1, c.planner.fleetHostCount))
+		limit := max(minQuotaLimit, f.demandShare*speculativeHostCount, neededSlotCount/meanSlotCount)
+		if set.quota = min(f.hostShare*hostCount, limit); now.Before(set.prewarmedUntil) {
 			set.quota = max(set.quota, set.prewarmedQuota)
 		}
 	}
@@ -89,9 +98,26 @@ func (c *Cell) planResidency(now time.Time) (work int) {
 		work += set.grow(set.discountQuota(0.5, 0), now, func(h *Host) bool { return h.getReservedShare() < significantChange })
 		set.shrink(now)
 		set.commandFills(now)
+		set.updateSaturation(now)
 		work += len(set.replicas)
 	}
 	return work + len(c.planner.demand.hot) + len(sets)
+}
+
+func (s *replicaSet) updateSaturation(now time.Time) {
+	v, isSaturated := s.cell.findVersion(s.function.version), s.quota > 0
+	if v == nil {
+		return
+	}
+	for h, held := range v.holdings {
+		if held.installedPermille >= filledPermille && h.IsEligible() && h.getFreeSlots() > 0 && h.getSlowdown(now) < maxSpareSlowdown {
+			isSaturated = false
+			break
+		}
+	}
+	if isSaturated != s.isSaturated {
+		s.isSaturated, s.cell.changedVersions[v] = isSaturated, struct{}{}
+	}
 }
 
 // discountQuota subtracts deviationCount standard deviations of the measured demand, and at least minShare, so
@@ -126,7 +152,7 @@ func (s *replicaSet) findReplica(h *Host) *replica {
 func (s *replicaSet) grow(hostCount int, now time.Time, isAllowed func(*Host) bool) (work int) {
 	for len(s.replicas) < hostCount && s.function.version != nil {
 		work += len(s.cell.hosts)
-		h := s.findBestHost(func(h *Host) bool { return isAllowed(h) && s.canDisplace(s.listDisplaced(h)) })
+		h := s.findBestHost(func(h *Host) bool { return isAllowed(h) && s.canDisplace(s.listDisplaced(h)) }, now)
 		if h == nil {
 			break
 		}
@@ -136,11 +162,11 @@ func (s *replicaSet) grow(hostCount int, now time.Time, isAllowed func(*Host) bo
 }
 
 // findBestHost returns the best host to add among those that isAllowed accepts, or nil.
-func (s *replicaSet) findBestHost(isAllowed func(*Host) bool) (best *Host) {
+func (s *replicaSet) findBestHost(isAllowed func(*Host) bool, now time.Time) (best *Host) {
 	bestCost, v := math.Inf(1), s.cell.findVersion(s.function.version)
 	for _, h := range s.cell.hosts {
 		if h.canHold(s.function.version) && !slices.Contains(h.sets, s) {
-			if cost := getJoinCost(h, v); cost < bestCost && isAllowed(h) {
+			if cost := getJoinCost(h, v, now); cost < bestCost && isAllowed(h) {
 				best, bestCost = h, cost
 			}
 		}
@@ -148,13 +174,16 @@ func (s *replicaSet) findBestHost(isAllowed func(*Host) bool) (best *Host) {
 	return best
 }
 
-// getJoinCost puts first the hosts that other sets need least, that have v already, and that other load has not reached.
-func getJoinCost(h *Host, v *Version) float64 {
+// getJoinCost puts first the hosts that other sets need least, that have v already, that other load has not reached, and
+// whose machine is fast and has few other replicas.
+func getJoinCost(h *Host, v *Version, now time.Time) float64 {
 	held := v.getHolding(h)
 	otherUtilization := h.getUtilization() - float64(held.busyCount+held.pendingCount)/float64(max(1, h.Member.Slots))
 	missingShare := (held.getMissingShare() + float64(countIf(!held.isOpen() && !held.isOpening()))) / 2
+	crowding := float64(h.machine.replicaCount-len(h.sets)) / float64(max(1, h.machine.hostCount))
+	slowness := 1/h.getSpeed() - 1 + h.getFetchLag(now)*held.getMissingShare()
 	// Hosts that are otherwise equal differ in the versions that they could be asked for later.
-	return h.getReservedShare() + missingShare + otherUtilization + float64(len(h.sets))/maxStoredCount
+	return h.getReservedShare() + missingShare + otherUtilization + crowding + slowness + float64(len(h.sets))/maxStoredCount
 }
 
 // listDisplaced returns the sets that must leave h to make room for s, those of the least demand first. One
@@ -201,11 +230,13 @@ func (s *replicaSet) addHost(h *Host, now time.Time) {
 	}
 	s.replicas, s.neededAt, h.sets = append(s.replicas, &replica{host: h, isPaused: true}), now, append(h.sets, s)
 	s.cell.FillCount++
+	h.machine.replicaCount++
 }
 
 func (s *replicaSet) removeHost(h *Host) {
 	s.replicas = slices.DeleteFunc(s.replicas, func(r *replica) bool { return r.host == h })
 	h.sets = slices.DeleteFunc(h.sets, func(other *replicaSet) bool { return other == s })
+	h.machine.replicaCount--
 	h.sendPlanEntries(s.function)
 }
 
@@ -220,7 +251,7 @@ func (s *replicaSet) shrink(now time.Time) {
 		s.neededAt = now
 	}
 	for v := s.cell.findVersion(descriptor); now.Sub(s.neededAt) >= holdTime && float64(len(s.replicas)) > math.Ceil(s.quota); {
-		s.removeHost(slices.MaxFunc(s.replicas, func(a, b *replica) int { return cmp.Compare(getJoinCost(a.host, v), getJoinCost(b.host, v)) }).host)
+		s.removeHost(slices.MaxFunc(s.replicas, func(a, b *replica) int { return cmp.Compare(getJoinCost(a.host, v, now), getJoinCost(b.host, v, now)) }).host)
 	}
 	if len(s.replicas) == 0 && (s.quota == 0 || descriptor == nil) {
 		delete(s.cell.sets, s.function)

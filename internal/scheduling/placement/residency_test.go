@@ -174,6 +174,23 @@ func TestRedeployWaitsForTheSetToFillTheSuccessor(t *testing.T) {
 	require.Empty(t, f.listHosts(versions[0], resident))
 }
 
+func TestRedeployWaitsForInstalledCopiesButNotForStragglers(t *testing.T) {
+	f := newFixture(1, 10, 10)
+	versions := f.deploy(1)
+	f.setDemands(versions, 200)
+	next, doneCount := newVersion(versions[0].Function, 1), 0
+	require.Equal(t, 10, f.Preseed(next, func() { doneCount++ }, f.now))
+	for _, h := range f.hosts {
+		h.finishPrefetches()
+		h.report(next, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_OPEN, StoredPermille: 1000})
+	}
+	require.Zero(t, doneCount)
+	for index, expectedCount := range []int{1, 2, 3, 4, 5, 6, 7, 10, 10, 10} {
+		f.hosts[index].report(next, newFilledReport())
+		require.Equal(t, expectedCount, doneCount)
+	}
+}
+
 func TestAbandonedDeployLeavesThePlans(t *testing.T) {
 	f := newFixture(1, 4, 10)
 	versions := f.deploy(1)

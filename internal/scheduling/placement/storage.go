@@ -129,11 +129,24 @@ func (f *function) setHomeHosts(hosts [homeCopyCount]*Host) {
 		for _, h := range slices.Concat(hosts[:], f.homeHosts[:]) {
 			h.markStale()
 		}
+		f.updateLoss()
 		f.homeHosts, f.awaitsHomeCopies = hosts, f.version != nil && f.hasHomeCopies()
 	}
 }
 
-// isCopyAwaited reports whether h is to replace a lost home copy of f's current version.
+// updateLoss sets hasLostHomeCopy before homeHosts change. An earlier loss is over if all that this planner knows have the version.
+func (f *function) updateLoss() {
+	var isLost, isKnown, isIncomplete bool
+	for _, h := range f.homeHosts {
+		if h != nil {
+			isLost, isKnown = isLost || !h.IsEligible(), true
+			isIncomplete = isIncomplete || !h.cell.findVersion(f.version).getHolding(h).isStored()
+		}
+	}
+	f.hasLostHomeCopy = isLost || f.hasLostHomeCopy && (isIncomplete || !isKnown)
+}
+
+// isCopyAwaited reports whether h is to replace a home copy of f's current version.
 func (h *Host) isCopyAwaited(f *function) bool {
 	return f.awaitsHomeCopies && slices.Contains(f.homeHosts[:], h) && h.getStoragePriority(f) >= 1
 }
@@ -288,11 +301,12 @@ func (h *Host) sendPlanEntry(f *function, descriptor *wire.Version) {
 		}
 	}
 	isAwaited := isCurrent && level != wire.PlanLevel_PLAN_LEVEL_NONE && h.isCopyAwaited(f)
-	if sent := h.planned[key]; sent.GetIsAwaited() != isAwaited || sent.GetLevel() != level || sent.GetPriority() != priority || sent.GetOtherHomeAddress() != otherHomeAddress {
+	isMoved := isAwaited && !f.hasLostHomeCopy
+	if sent := h.planned[key]; sent.GetIsAwaited() != isAwaited || sent.GetIsMoved() != isMoved || sent.GetLevel() != level || sent.GetPriority() != priority || sent.GetOtherHomeAddress() != otherHomeAddress {
 		if h.planned == nil {
 			h.planned = make(map[VersionKey]*wire.PlanEntry)
 		}
-		entry := &wire.PlanEntry{Version: descriptor, Level: level, Priority: priority, OtherHomeAddress: otherHomeAddress, IsAwaited: isAwaited}
+		entry := &wire.PlanEntry{Version: descriptor, Level: level, Priority: priority, OtherHomeAddress: otherHomeAddress, IsAwaited: isAwaited, IsMoved: isMoved}
 		if h.planned[key] = entry; level == wire.PlanLevel_PLAN_LEVEL_NONE {
 			delete(h.planned, key)
 		}

@@ -85,7 +85,7 @@ type candidate struct {
 // been freed since.
 //
 // It samples two cells by their free slots: one among those where the version is warmest, and one among all.
-// The warmer wins unless it is much busier. A version that no cell holds is warmest in its home cell.
+// The warmer wins unless it is much busier. A version that no cell holds is warmest in its home cell, unless it surges.
 func (f *Fleet) chooseCell(p *pool, mayBeFull bool, now time.Time) *cellEstimate {
 	if f.isNearSandboxCap(p) {
 		return f.chooseCellNearCap(p, mayBeFull)
@@ -118,7 +118,7 @@ func (f *Fleet) chooseCell(p *pool, mayBeFull bool, now time.Time) *cellEstimate
 		}
 		return f.sampleCandidate(wire.Warmth_WARMTH_COLD).cell
 	}
-	if warmest == wire.Warmth_WARMTH_COLD && !f.config.IgnoreCache {
+	if warmest == wire.Warmth_WARMTH_COLD && !f.config.IgnoreCache && !p.isRestoring(now) {
 		warmest = wire.Warmth_WARMTH_CACHED
 		f.candidates[placement.FindHomeCell(version.Function, len(f.candidates), func(index int) (string, int) {
 			return f.candidates[index].cell.name, int(f.candidates[index].cell.summary.HostCount)

@@ -2,9 +2,10 @@
 //
 //	go test ./internal/scheduling/simulation -run '^$' -bench . -benchtime 1x
 //
-// prints the comparison of placement strategies that journal/measured-placement.md quotes.
+// prints the comparison of placement strategies that journal/measured-placement.md quotes, and the sales of
+// journal/placement-in-the-sale.md.
 //
-// A modelled host has cores, which restores, page faults, working sets and fills share, and one link. Senders, fault
-// samples and the CPU time of stores and schedulers are not modelled. Only the measured_sale scenarios include commits,
-// with the times of journal/onsale.md; the others compare strategies and do not predict a real cluster's latency.
+// The hosts of a modelled machine share its link and its cores, of which other tenants may take a part. Restores, page faults,
+// working sets and fills use both. The origin, the disk, fault samples and the CPU time of stores and schedulers are not
+// modelled. Only the sales include commits, with fitted times, so the model compares policies and predicts no cluster's latency.
 package simulation

@@ -14,32 +14,34 @@ const (
 	restoreTime       = 5 * time.Millisecond
 	deliverySetupTime = 5 * time.Millisecond
 	linkTimePerByte   = 8 * time.Nanosecond
+	// openingRoundCount requests in series fetch a manifest and a working set.
+	openingRoundCount = 6
 	// workingSetCPUPerByte covers receiving a byte and the new page that holds it.
 	workingSetCPUPerByte = 10 * time.Nanosecond
 	cacheBytes           = 256 << 20
 	residencyBytes       = 4 << 30
-	cpuSampleInterval    = 100 * time.Millisecond
 )
 
 // host models one host. It implements placement.Commander, with the network delay.
 type host struct {
 	*world
+	*machine
+	cellIndex      int
 	restoringCount int
 	running        []*invocation
 	reservations   map[uint64]*sandbox
-	coreFreeAt     []time.Duration
-	// threadTime sums the times for which work has run or waited for a core, since cpuLoad was sampled.
-	threadTime, sampledAt time.Duration
-	cpuLoad               float64
-	linkFreeAt            time.Duration
-	holdings              map[*wire.Version]*holding
+	holdings       map[*wire.Version]*holding
 	// idle holds one entry for each idle sandbox, and cached each working set, both oldest first.
 	idle, cached             []*wire.Version
 	cachedBytes              uint64
 	plan                     []*wire.PlanEntry
 	pausedUntil              time.Duration
 	isFetching, isInstalling bool
-	isDead                   bool
+	// awaited lists the versions that handlers wait for, in order.
+	awaited []*wire.Version
+	// reportedLoad is from the last report.
+	reportedLoad float64
+	isDead       bool
 	// report and disconnect are nil when no scheduler listens.
 	report     func(*wire.HostReport)
 	disconnect func()
@@ -54,22 +56,6 @@ type holding struct {
 	storedBytes                       uint64
 	enterableAt                       time.Duration
 	waiters                           []func()
-}
-
-// useCPU calls done when the first core to become free has run for duration.
-func (h *host) useCPU(duration time.Duration, done func()) {
-	core := &h.coreFreeAt[slices.Index(h.coreFreeAt, slices.Min(h.coreFreeAt))]
-	*core = max(*core, h.elapsed) + duration
-	h.schedule(*core-h.elapsed, done)
-}
-
-// runThread is useCPU for work that counts as CPU load.
-func (h *host) runThread(duration time.Duration, done func()) {
-	startedAt := h.elapsed
-	h.useCPU(duration, func() {
-		h.threadTime += h.elapsed - startedAt
-		done()
-	})
 }
 
 // crash returns the invocations that were running.
@@ -190,7 +176,8 @@ func (h *host) takeSandbox(version *wire.Version) *sandbox {
 // runRestore calls done at the handler's entry. Every sandbox waits for the pages that the host's first one faults on.
 func (h *host) runRestore(held *holding, done func()) {
 	if held.enterableAt == 0 {
-		faultTime := float64(firstEntryLocalTime)*(1-weighByUse(held.installedFraction)) + float64(firstEntryRemoteTime)*(1-weighByUse(held.storedFraction))
+		faultTime := float64(firstEntryLocalTime)*(1-weighByUse(held.installedFraction)) +
+			float64(firstEntryFaultCount*(remoteFaultTime+h.drawQueueDelay()))*(1-weighByUse(held.storedFraction))
 		held.enterableAt = h.elapsed + time.Duration(faultTime*min(1, float64(held.storedBytes)/largeStoredBytes))
 	}
 	h.schedule(max(0, held.enterableAt-h.elapsed), func() { h.runThread(restoreTime, done) })
@@ -210,7 +197,12 @@ func (h *host) removeIdle(index int) *wire.Version {
 
 func (h *host) runHandler(call *invocation, cpuTime time.Duration) {
 	call.latency = h.elapsed - call.arrivedAt
-	h.runFaults(call, cpuTime+call.cpuTime, func() {
+	call.host = h
+	run, isFirstRun := h.runFaults, cpuTime == firstHandlerCPUTime
+	if h.searchFunctions[call.version.Function] {
+		run, call.cpuTime = h.runSearch, searchCPUTime
+	}
+	run(call, cpuTime+call.cpuTime, func() {
 		call.overhead = h.elapsed - call.arrivedAt + h.drawPathTime(h.resultTime)
 		h.schedule(call.duration, func() {
 			index := slices.Index(h.running, call)
@@ -219,6 +211,11 @@ func (h *host) runHandler(call *invocation, cpuTime time.Duration) {
 			held.busyCount--
 			held.usage.EndedCount++
 			held.usage.CpuUs += uint64((cpuTime + call.cpuTime).Microseconds())
+			held.usage.ShortRunCount += uint64(countIf(h.elapsed-call.arrivedAt < placement.MaxShortRunTime))
+			if isFirstRun {
+				held.usage.FirstRunCount++
+				held.usage.FirstRunCpuUs += uint64((cpuTime + call.cpuTime).Microseconds())
+			}
 			if !call.version.Config.GetNoReuse() {
 				h.addIdle(call.version)
 			}
@@ -244,8 +241,7 @@ func (h *host) load(version *wire.Version, done func()) {
 	arrivedAt := h.elapsed
 	if held.storedFraction == 0 {
 		h.deliveredBytes += version.WorkingSetBytes
-		h.linkFreeAt = max(h.linkFreeAt, h.elapsed+deliverySetupTime) + time.Duration(version.WorkingSetBytes)*linkTimePerByte
-		arrivedAt = h.linkFreeAt
+		arrivedAt += h.useLink(version.WorkingSetBytes, deliverySetupTime) + openingRoundCount*h.drawQueueDelay()
 	}
 	finish := func() {
 		h.addToCache(version)
@@ -277,18 +273,17 @@ func (h *host) addToCache(version *wire.Version) {
 }
 
 func (h *host) getLoad() *wire.HostLoad {
-	if age := h.elapsed - h.sampledAt; age >= cpuSampleInterval {
-		h.cpuLoad, h.threadTime, h.sampledAt = float64(h.threadTime)/float64(age), 0, h.elapsed
-	}
+	h.reportedLoad = h.sampleCPULoad()
 	return &wire.HostLoad{
 		BusyCount: uint32(len(h.running)), RestoringCount: uint32(h.restoringCount), CoreCount: uint32(len(h.coreFreeAt)),
-		CpuLoad: float32(h.cpuLoad), ResidencyBytes: residencyBytes, PlanBytes: h.planBytes, FreeMemoryBytes: 1 << 40,
+		MachineCoreCount: uint32(len(h.coreFreeAt)), StolenShare: float32(h.measureStolenShare()),
+		CpuLoad: float32(h.reportedLoad), ResidencyBytes: residencyBytes, PlanBytes: h.planBytes, FreeMemoryBytes: 1 << 40,
 	}
 }
 
 // reportLoadChange is a host's periodic check, which covers the times without other reports.
 func (h *host) reportLoadChange() {
-	if previous := h.cpuLoad; !h.isDead && (previous > 0 || h.threadTime > 0) {
+	if !h.isDead && (h.reportedLoad > 0 || h.sampleCPULoad() > 0) {
 		h.report(&wire.HostReport{Load: h.getLoad()})
 	}
 	h.schedule(250*time.Millisecond, h.reportLoadChange)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -17,17 +18,48 @@ type world struct {
 	// arrivals has its own generator, so that every strategy sees the same ones.
 	random, arrivals *rand.Rand
 	place            func(*invocation)
-	deploy           func([]*wire.FunctionState)
-	onRestore        func()
+	publish          func(*wire.FunctionUpdate)
+	// preseed calls done when the hosts are ready for a version.
+	preseed func(version *wire.Version, done func())
+	// addLateHosts raises joinedCount to all hosts.
+	addLateHosts    func()
+	joinedCount     int
+	searchFunctions map[string]bool
+	// successors holds the versions that have replaced others. The last did so at acknowledgedAt, relative to the burst.
+	successors     map[*wire.Version]*wire.Version
+	acknowledgedAt time.Duration
+	machines       []*machine
+	onRestore      func()
 	// storedUntil ends the time before the scenario, in which the hosts have stored their plans.
-	storedUntil  time.Duration
-	fillingCount int
-	hosts        []*host
-	holders      map[*wire.Version][]*host
-	invocations  []*invocation // indexed by ID
+	storedUntil time.Duration
+	hosts       []*host
+	holders     map[*wire.Version][]*host
+	invocations []*invocation // indexed by ID
 
 	rejectedCount, demandReportCount int
 	deliveredBytes                   uint64
+	// saved is nil unless the scenario has ended its totals before the end of the run.
+	saved *totals
+}
+
+// totals are the fleet's costs.
+type totals struct {
+	deliveredBytes uint64
+	cpuTime        time.Duration
+}
+
+func (w *world) resetTotals() {
+	w.deliveredBytes = 0
+	for _, m := range w.machines {
+		m.usedCPUTime = 0
+	}
+}
+
+func (w *world) saveTotals() {
+	w.saved = &totals{deliveredBytes: w.deliveredBytes}
+	for _, m := range w.machines {
+		w.saved.cpuTime += m.usedCPUTime
+	}
 }
 
 type invocation struct {
@@ -41,6 +73,8 @@ type invocation struct {
 	remoteFaultCount  int
 	wasCold, isRerun  bool
 	onEnd             func() // may be nil
+	// host is nil until the handler has begun.
+	host *host
 }
 
 type fleet struct {
@@ -49,8 +83,16 @@ type fleet struct {
 	// releaseTime is the median from a credit to the delivery of its event, and resultTime that from a handler's return to the
 	// client. They cover the commits and the network, and are zero where strategies are compared.
 	releaseTime, resultTime time.Duration
-	// sharedLinkTimePerByte is that of a host's part of a link, on which all fill at once.
-	sharedLinkTimePerByte time.Duration
+	// hostsPerMachine hosts share the cores and the link. Zero means one.
+	hostsPerMachine int
+	// The last lateHostCount hosts join with the world's addLateHosts.
+	lateHostCount int
+	// hasOtherTenants takes 40 to 70% of the CPU time of one machine in seven, and 5 to 15% of the others'.
+	hasOtherTenants bool
+	// waitsForSlowOwners stops a fill for slowOwnerDelay at each step that it reads from a slow machine.
+	waitsForSlowOwners bool
+	// installsAhead makes hosts install the large versions that they store.
+	installsAhead bool
 }
 
 // drawPathTime returns a log-normal time whose 99th percentile is 3.6 times median.
@@ -77,12 +119,15 @@ type scenario struct {
 type population struct {
 	p50, p99, overheadP50, overheadP99           time.Duration
 	coldPercent, faultingPercent, refusedPercent float64
+	// slowMachinePercent ran on a machine that loses minSlowShare or more.
+	slowMachinePercent float64
 }
 
 type outcome struct {
 	sale, tail                       population
 	rejectedCount, demandReportCount int
-	deliveredBytes                   uint64
+	totals
+	acknowledgedAt time.Duration
 	// largeFillCount counts the fills of large versions.
 	largeFillCount int
 	// largeOpenCount counts the large versions on all hosts, filled or not.
@@ -137,7 +182,7 @@ func (w *world) deployVersions(versions []*wire.Version, isPreseeded bool, surge
 		history := &wire.DemandHistory{PeakDemand: uint32(burstCount * countIf(index < surgedCount))}
 		states = append(states, &wire.FunctionState{Name: version.Function, Version: version, History: history})
 	}
-	w.deploy(states)
+	w.publish(&wire.FunctionUpdate{IsComplete: true, Functions: states})
 }
 
 func (w *world) drawUniform(versions []*wire.Version) func() *wire.Version {
@@ -162,7 +207,10 @@ func (w *world) addArrivals(count int, start, period, duration time.Duration, dr
 
 func (w *world) scheduleArrivals() {
 	for _, call := range w.invocations {
-		w.schedule(call.arrivedAt, func() { w.place(call) })
+		w.schedule(call.arrivedAt, func() {
+			call.version = cmp.Or(w.successors[call.version], call.version)
+			w.place(call)
+		})
 	}
 }
 
@@ -187,17 +235,21 @@ func newBurstScenario(hosts fleet, leadIn time.Duration, storedShare float64) sc
 			versions = appendVersions(versions, int(float64(hosts.planBytes/largeStoredBytes)/storedShare), largeWorkingSetBytes, largeStoredBytes)
 		}
 		w.deployVersions(versions, storedShare > 0, 0)
-		if leadIn > 0 {
-			w.addArrivals(runningCount, time.Second, time.Second, time.Hour, draw)
-		}
-		start := time.Second + leadIn
-		sale = w.addArrivals(burstCount, start, burstDuration, time.Hour, draw)
-		w.scheduleArrivals()
-		w.runUntil(start + burstDuration/10)
-		sale = append(sale, w.crashBusiestHost()...)
-		w.runUntil(start + burstDuration + drainDuration)
-		return sale, nil
+		return w.runBurst(leadIn, draw), nil
 	}}
+}
+
+func (w *world) runBurst(leadIn time.Duration, draw func() *wire.Version) (sale []*invocation) {
+	if leadIn > 0 {
+		w.addArrivals(runningCount, time.Second, time.Second, time.Hour, draw)
+	}
+	start := time.Second + leadIn
+	sale = w.addArrivals(burstCount, start, burstDuration, time.Hour, draw)
+	w.scheduleArrivals()
+	w.runUntil(start + burstDuration/10)
+	sale = append(sale, w.crashBusiestHost()...)
+	w.runUntil(start + burstDuration + 4*drainDuration)
+	return sale
 }
 
 // mixedScenario is the benchmark's mixed profile: Zipf traffic over 5 large and 240 small versions, all
@@ -247,29 +299,6 @@ func newOnSaleScenario(hostCount, versionCount int, isPreseeded bool, surgedCoun
 	}}
 }
 
-// newMeasuredSaleScenario is the benchmark's onsale profile for each 2,000 hosts, on the machines of journal/onsale.md.
-func newMeasuredSaleScenario(hostCount int) scenario {
-	const start, leadIn, saleDuration, tailCount = 30 * time.Second, 10 * time.Second, 15 * time.Second, 5997
-	const tailStoredBytes = 35e6 // mostly the interpreter
-	hosts := fleet{
-		hostCount: hostCount, slotsPerHost: 256, coreCount: 8, planBytes: 1275e6,
-		releaseTime: 16 * time.Millisecond, resultTime: 14 * time.Millisecond, sharedLinkTimePerByte: 120 * time.Nanosecond,
-	}
-	return scenario{fleet: hosts, run: func(w *world) (sale, tail []*invocation) {
-		versions := appendVersions(newHeapVersions(), 3+tailCount, smallWorkingSetBytes, tailStoredBytes)
-		w.storedUntil = start - leadIn
-		w.deployVersions(versions, true, 0)
-		drawSale, drawTail := w.drawUniform(versions[:3]), w.drawZipf(versions[3:])
-		count := func(duration time.Duration) int { return int(duration.Seconds()) * hostCount / 10 }
-		w.addArrivals(count(leadIn), start-leadIn, leadIn, time.Second, drawSale)
-		tail = w.addArrivals(count(leadIn+saleDuration), start-leadIn, leadIn+saleDuration, 20*time.Millisecond, drawTail)
-		sale = w.addArrivals(20*hostCount, start, saleDuration, time.Hour, drawSale)
-		w.scheduleArrivals()
-		w.runUntil(start + saleDuration + 2*time.Second)
-		return sale, tail
-	}}
-}
-
 // newOrdinaryScenario runs a minute of traffic on four one-core hosts, of which the second half is measured.
 func newOrdinaryScenario(functionCount int, addTraffic func(*world, []*wire.Version, time.Duration) []*invocation) scenario {
 	const period = time.Minute
@@ -315,16 +344,37 @@ var (
 
 func newWorld(install strategy, hosts fleet, seed uint64) *world {
 	w := &world{
-		random:      rand.New(rand.NewPCG(seed, 0)),
-		arrivals:    rand.New(rand.NewPCG(seed, 1)),
-		fleet:       hosts,
-		storedUntil: time.Second,
-		deploy:      func([]*wire.FunctionState) {},
-		onRestore:   func() {},
-		holders:     make(map[*wire.Version][]*host),
+		random:          rand.New(rand.NewPCG(seed, 0)),
+		arrivals:        rand.New(rand.NewPCG(seed, 1)),
+		fleet:           hosts,
+		storedUntil:     time.Second,
+		publish:         func(*wire.FunctionUpdate) {},
+		joinedCount:     hosts.hostCount - hosts.lateHostCount,
+		searchFunctions: make(map[string]bool),
+		successors:      make(map[*wire.Version]*wire.Version),
+		onRestore:       func() {},
+		holders:         make(map[*wire.Version][]*host),
 	}
-	for range hosts.hostCount {
-		w.hosts = append(w.hosts, &host{world: w, coreFreeAt: make([]time.Duration, hosts.coreCount), holdings: make(map[*wire.Version]*holding)})
+	tenants, hostsPerMachine := rand.New(rand.NewPCG(seed, 2)), max(1, hosts.hostsPerMachine)
+	for index := range (hosts.hostCount + hostsPerMachine - 1) / hostsPerMachine {
+		added := &machine{clock: &w.engine, index: index, coreFreeAt: make([]time.Duration, hosts.coreCount)}
+		if hosts.hasOtherTenants && index%7 == 6 {
+			added.stolenShare = minSlowShare + 0.3*tenants.Float64()
+		} else if hosts.hasOtherTenants {
+			added.stolenShare = 0.05 + 0.1*tenants.Float64()
+		}
+		w.machines = append(w.machines, added)
+	}
+	for index := range hosts.hostCount {
+		w.hosts = append(w.hosts, &host{world: w, machine: w.machines[index/hostsPerMachine], holdings: make(map[*wire.Version]*holding)})
+	}
+	if hostsPerMachine > 1 { // Hosts that start together register in any order.
+		for _, group := range [][]*host{w.hosts[:w.joinedCount], w.hosts[w.joinedCount:]} {
+			tenants.Shuffle(len(group), func(a, b int) { group[a], group[b] = group[b], group[a] })
+		}
+	}
+	for index, h := range w.hosts {
+		h.cellIndex = index / cellSize
 	}
 	w.place = install(w)
 	return w
@@ -333,15 +383,18 @@ func newWorld(install strategy, hosts fleet, seed uint64) *world {
 func simulate(install strategy, s scenario, seed uint64) outcome {
 	w := newWorld(install, s.fleet, seed)
 	sale, tail := s.run(w)
+	if w.saved == nil {
+		w.saveTotals()
+	}
 	result := outcome{
 		sale: describe(sale), tail: describe(tail),
-		rejectedCount: w.rejectedCount, demandReportCount: w.demandReportCount, deliveredBytes: w.deliveredBytes,
+		rejectedCount: w.rejectedCount, demandReportCount: w.demandReportCount, totals: *w.saved, acknowledgedAt: w.acknowledgedAt,
 	}
 	for _, h := range w.hosts {
 		previousCount := result.largeOpenCount
 		result.usedHostCount, result.mostRunningCount = result.usedHostCount+countIf(len(h.running) > 0), max(result.mostRunningCount, len(h.running))
 		for version, held := range h.holdings {
-			if version.StoredBytes > smallStoredBytes && (held.cached || held.runCount > 0) {
+			if version.StoredBytes > tailStoredBytes && (held.cached || held.runCount > 0) {
 				result.largeOpenCount++
 				result.largeFillCount += countIf(held.isFilled)
 			}
@@ -356,11 +409,12 @@ func describe(invocations []*invocation) population {
 		return population{}
 	}
 	var latencies, overheads []time.Duration
-	var coldCount, faultingCount int
+	var coldCount, faultingCount, slowMachineCount int
 	for _, call := range invocations {
 		if call.overhead > 0 {
 			latencies, overheads = append(latencies, call.latency), append(overheads, call.overhead)
 		}
+		slowMachineCount += countIf(call.host != nil && call.host.stolenShare >= minSlowShare)
 		coldCount += countIf(call.wasCold)
 		faultingCount += countIf(call.remoteFaultCount > 0)
 	}
@@ -368,13 +422,14 @@ func describe(invocations []*invocation) population {
 	slices.Sort(overheads)
 	toPercent := func(count int) float64 { return 100 * float64(count) / float64(len(invocations)) }
 	return population{
-		p50:             latencies[len(latencies)/2],
-		p99:             latencies[len(latencies)*99/100],
-		overheadP50:     overheads[len(overheads)/2],
-		overheadP99:     overheads[len(overheads)*99/100],
-		coldPercent:     toPercent(coldCount),
-		faultingPercent: toPercent(faultingCount),
-		refusedPercent:  toPercent(len(invocations) - len(latencies)),
+		p50:                latencies[len(latencies)/2],
+		p99:                latencies[len(latencies)*99/100],
+		overheadP50:        overheads[len(overheads)/2],
+		overheadP99:        overheads[len(overheads)*99/100],
+		slowMachinePercent: toPercent(slowMachineCount),
+		coldPercent:        toPercent(coldCount),
+		faultingPercent:    toPercent(faultingCount),
+		refusedPercent:     toPercent(len(invocations) - len(latencies)),
 	}
 }
 

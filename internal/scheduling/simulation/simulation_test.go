@@ -136,16 +136,16 @@ func TestStaleGreedyViewHerdsAndProductionDoesNot(t *testing.T) {
 	require.Zero(t, simulate(defaultStrategy, s, 4).rejectedCount)
 }
 
+type namedScenario struct {
+	name string
+	scenario
+}
+
 func BenchmarkScenarios(b *testing.B) {
-	type namedScenario struct {
-		name string
-		scenario
-	}
 	scenarios := []namedScenario{
 		{"mixed", mixedScenario}, {"compute", computeScenario}, {"steady", steadyScenario}, {"periodic", periodicScenario},
 		{"onsale_2000", newOnSaleScenario(2000, 6000, true, 0)},
 		{"onsale_2000_with_history", newOnSaleScenario(2000, 6000, true, 2)},
-		{"measured_sale_2000", newMeasuredSaleScenario(2000)}, {"measured_sale_20000", newMeasuredSaleScenario(20000)},
 	}
 	for _, hosts := range []fleet{denseFleet, sparseFleet} {
 		suffix := fmt.Sprintf("_%d_hosts", hosts.hostCount)
@@ -158,29 +158,34 @@ func BenchmarkScenarios(b *testing.B) {
 	}
 	for _, s := range scenarios {
 		for _, each := range strategies {
-			b.Run(fmt.Sprintf("%s/%s", s.name, each.name), func(b *testing.B) {
-				var actual outcome
-				for b.Loop() {
-					actual = simulate(each.install, s.scenario, 1)
-				}
-				for name, kind := range map[string]population{"sale": actual.sale, "tail": actual.tail} {
-					if kind == (population{}) {
-						continue
-					}
-					b.ReportMetric(kind.p50.Seconds()*1000, name+"-start-p50-ms")
-					b.ReportMetric(kind.p99.Seconds()*1000, name+"-start-p99-ms")
-					b.ReportMetric(kind.overheadP50.Seconds()*1000, name+"-overhead-p50-ms")
-					b.ReportMetric(kind.overheadP99.Seconds()*1000, name+"-overhead-p99-ms")
-					b.ReportMetric(kind.faultingPercent, name+"-faulting-%")
-					b.ReportMetric(kind.refusedPercent, name+"-refused-%")
-				}
-				b.ReportMetric(float64(actual.usedHostCount), "used-hosts")
-				b.ReportMetric(float64(actual.mostRunningCount), "most-running")
-				b.ReportMetric(float64(actual.rejectedCount), "host-rejections")
-				b.ReportMetric(float64(actual.largeFillCount), "large-fills")
-				b.ReportMetric(float64(actual.largeOpenCount), "large-openings")
-				b.ReportMetric(float64(actual.deliveredBytes)/1e9, "delivered-GB")
-			})
+			b.Run(fmt.Sprintf("%s/%s", s.name, each.name), func(b *testing.B) { reportOutcome(b, each.install, s.scenario, 1) })
 		}
 	}
+}
+
+func reportOutcome(b *testing.B, install strategy, s scenario, seed uint64) {
+	var actual outcome
+	for b.Loop() {
+		actual = simulate(install, s, seed)
+	}
+	for name, kind := range map[string]population{"sale": actual.sale, "tail": actual.tail} {
+		if kind == (population{}) {
+			continue
+		}
+		b.ReportMetric(kind.p50.Seconds()*1000, name+"-start-p50-ms")
+		b.ReportMetric(kind.p99.Seconds()*1000, name+"-start-p99-ms")
+		b.ReportMetric(kind.overheadP50.Seconds()*1000, name+"-overhead-p50-ms")
+		b.ReportMetric(kind.overheadP99.Seconds()*1000, name+"-overhead-p99-ms")
+		b.ReportMetric(kind.faultingPercent, name+"-faulting-%")
+		b.ReportMetric(kind.refusedPercent, name+"-refused-%")
+		b.ReportMetric(kind.slowMachinePercent, name+"-on-slow-machines-%")
+	}
+	b.ReportMetric(float64(actual.usedHostCount), "used-hosts")
+	b.ReportMetric(float64(actual.mostRunningCount), "most-running")
+	b.ReportMetric(float64(actual.rejectedCount), "host-rejections")
+	b.ReportMetric(float64(actual.largeFillCount), "large-fills")
+	b.ReportMetric(float64(actual.largeOpenCount), "large-openings")
+	b.ReportMetric(float64(actual.deliveredBytes)/1e9, "delivered-GB")
+	b.ReportMetric(actual.cpuTime.Seconds(), "cpu-s")
+	b.ReportMetric(actual.acknowledgedAt.Seconds(), "deploy-acknowledged-s")
 }

@@ -21,6 +21,8 @@ const (
 	staleViewRefresh  = 100 * time.Millisecond
 )
 
+var schedulerMember = &wire.Member{Role: wire.Role_ROLE_SCHEDULER, Epoch: 1 << 32}
+
 // strategy installs itself in a world, and returns the function that places one invocation.
 type strategy func(*world) (place func(*invocation))
 
@@ -45,30 +47,35 @@ func newProductionStrategy(options placement.Options) strategy {
 		for index := range p.schedulerCount {
 			p.addPlanner(index, options)
 		}
-		var members []*wire.Member
-		for index := range w.hosts {
-			members = append(members, &wire.Member{
-				Name: fmt.Sprintf("cell-%d/%d", index/cellSize, index%cellSize), Role: wire.Role_ROLE_HOST, Epoch: uint64(index + 1),
-				Cell: fmt.Sprint("cell-", index/cellSize), Slots: uint32(w.slotsPerHost),
-			})
-		}
-		view := membership.NewView(append(members, &wire.Member{Role: wire.Role_ROLE_SCHEDULER, Epoch: uint64(len(members) + 1)}))
 		for range placerCount {
-			p.addPlacer(view, options)
+			p.addPlacer(options)
 		}
-		for cellMembers := range slices.Chunk(members, cellSize) {
-			p.addCell(cellMembers)
+		p.addHosts(0)
+		w.addLateHosts = func() {
+			first := w.joinedCount
+			w.joinedCount = len(w.hosts)
+			p.addHosts(first)
 		}
-		w.deploy = func(states []*wire.FunctionState) {
+		w.publish = func(update *wire.FunctionUpdate) {
 			for _, planner := range p.planners {
-				planner.UpdateFunctions(&wire.FunctionUpdate{IsComplete: true, Functions: states})
+				planner.UpdateFunctions(update)
+			}
+		}
+		w.preseed = func(version *wire.Version, done func()) {
+			remainingCount := 0
+			for _, planner := range p.planners {
+				remainingCount += planner.Preseed(version, func() {
+					if remainingCount--; remainingCount == 0 {
+						done()
+					}
+				}, p.getTime())
 			}
 		}
 		return p.place
 	}
 }
 
-func (p *production) addPlacer(view *membership.View, options placement.Options) {
+func (p *production) addPlacer(options placement.Options) {
 	added, timerCount := new(placer), 0
 	added.fleet = policy.NewFleet(policy.FleetConfig{Options: policy.Options{Options: options}, Random: p.random, ScheduleTick: func(at time.Time) {
 		timerCount++
@@ -79,7 +86,7 @@ func (p *production) addPlacer(view *membership.View, options placement.Options)
 			}
 		})
 	}})
-	added.link = added.fleet.SetView(view, p.getTime())[""]
+	added.link = added.fleet.SetView(membership.NewView([]*wire.Member{schedulerMember}), p.getTime())[""]
 	reply := func(grant *wire.CreditGrant) {
 		p.schedule(networkDelay, func() {
 			added.fleet.ApplyUpdate(added.link, &wire.PlacerUpdate{Grants: []*wire.CreditGrant{grant}}, p.getTime())
@@ -102,11 +109,6 @@ func (p *production) addPlacer(view *membership.View, options placement.Options)
 func (p *production) addPlanner(index int, options placement.Options) {
 	planner := placement.NewPlanner(options)
 	p.planners = append(p.planners, planner)
-	var fleet []placement.CellSize
-	for hosts := range slices.Chunk(p.hosts, cellSize) {
-		fleet = append(fleet, placement.CellSize{Name: fmt.Sprint("cell-", len(fleet)), HostCount: len(hosts), IsActive: len(fleet)%p.schedulerCount == index})
-	}
-	planner.SetFleet(fleet)
 	var step func()
 	step = func() {
 		planner.Step(p.getTime())
@@ -124,12 +126,32 @@ func (p *production) addPlanner(index int, options placement.Options) {
 	step()
 }
 
-func (p *production) addCell(members []*wire.Member) {
-	index, name := len(p.cells), members[0].Cell
-	cell := policy.NewCell(name, p.planners[index%p.schedulerCount].GetCell(name), 1)
-	p.cells[name] = cell
-	for _, member := range members {
-		h := p.hosts[member.Epoch-1]
+// addHosts has the hosts from the index first to the world's joinedCount join.
+func (p *production) addHosts(first int) {
+	var members []*wire.Member
+	for index, h := range p.hosts[:p.joinedCount] {
+		members = append(members, &wire.Member{
+			Name: fmt.Sprintf("cell-%d/%d", h.cellIndex, index%cellSize), Role: wire.Role_ROLE_HOST, Epoch: uint64(index + 1),
+			Cell: fmt.Sprint("cell-", h.cellIndex), Slots: uint32(p.slotsPerHost), Address: fmt.Sprintf("machine-%d:%d", h.index, index),
+		})
+	}
+	view := membership.NewView(append(slices.Clone(members), schedulerMember))
+	for _, each := range p.placers {
+		each.fleet.SetView(view, p.getTime())
+	}
+	for index, planner := range p.planners {
+		var fleet []placement.CellSize
+		for cellMembers := range slices.Chunk(members, cellSize) {
+			fleet = append(fleet, placement.CellSize{Name: cellMembers[0].Cell, HostCount: len(cellMembers), IsActive: len(fleet)%p.schedulerCount == index})
+		}
+		planner.SetHosts(members)
+		planner.SetFleet(fleet)
+	}
+	for _, member := range members[first:] {
+		if p.cells[member.Cell] == nil {
+			p.addCell(member.Cell)
+		}
+		h, cell := p.hosts[member.Epoch-1], p.cells[member.Cell]
 		session := cell.AddHost(member, h)
 		h.reservations = make(map[uint64]*sandbox)
 		h.report = func(report *wire.HostReport) { cell.ApplyReport(session, report, p.getTime()) }
@@ -137,6 +159,11 @@ func (p *production) addCell(members []*wire.Member) {
 		h.report(&wire.HostReport{Load: h.getLoad()})
 		h.reportLoadChange()
 	}
+}
+
+func (p *production) addCell(name string) {
+	cell := policy.NewCell(name, p.planners[len(p.cells)%p.schedulerCount].GetCell(name), 1)
+	p.cells[name] = cell
 	var tick func()
 	tick = func() {
 		if p.elapsed%cleanupInterval == 0 {
