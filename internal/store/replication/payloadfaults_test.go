@@ -178,11 +178,8 @@ func TestDamagedPayloadOfAnEntryThatOnlyOneReplicaHasBlocksNothing(t *testing.T)
 	c.waitForPayloads([]kv.Payload{c.addPayload(payloadKeep)}, []kv.Payload{named})
 }
 
-// Under the race detector, other tests of this process can delay the write of the payload beyond diskStallTicks at every try.
 func TestStateTransferSendsALargePayloadInSmallMessages(t *testing.T) {
-	if !isRaceDetectorEnabled {
-		t.Parallel()
-	}
+	t.Parallel()
 	c := startCluster(t, replicationtest.Config{ShardCount: 1}, useShortLog)
 	var named kv.Payload
 	require.Eventually(t, func() bool {
