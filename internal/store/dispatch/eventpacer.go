@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/scheduling/decay"
@@ -30,6 +31,9 @@ type eventPacer struct {
 	lastForegroundTime time.Time
 	// handlerEvents is the part of submits that handlers have queued.
 	submits, handlerEvents decay.Sum
+	// freeStartCount has a start for each Event that a handler has queued, up to those of about a submitRateWindow. These are part of requests
+	// that have passed admission, so they need no turn. A rate would lag behind a step, and take seconds to catch up.
+	freeStartCount int
 	// hasLateEvent is set if an event that risks expiry has been reserved since the last adjustment. catchUpRate does not apply then.
 	hasLateEvent    bool
 	starts, endings pace
@@ -50,18 +54,22 @@ func (p *eventPacer) recordSubmit(submit *wire.SubmitRequest, now time.Time) {
 		p.lastForegroundTime = now
 	case submit.IsQueued && submit.CallDepth > 0:
 		p.handlerEvents.Add(1, submitRateWindow, now)
+		p.freeStartCount++
 	}
 }
 
 // reserveStart returns how long after now the caller may start one event.
 func (p *eventPacer) reserveStart(isLate bool, now time.Time) time.Duration {
 	p.hasLateEvent = p.hasLateEvent || isLate
+	if p.freeStartCount = min(p.freeStartCount, int(math.Round(p.handlerEvents.GetSum(submitRateWindow, now)))); p.freeStartCount > 0 {
+		p.freeStartCount--
+		return 0
+	}
 	if p.adjustRate(&p.starts, now) {
 		if !p.hasLateEvent {
-			p.starts.rate = min(p.starts.rate, catchUpRate+p.submits.GetRate(submitRateWindow, now))
+			p.starts.rate = min(p.starts.rate, catchUpRate+p.submits.GetRate(submitRateWindow, now)-p.handlerEvents.GetRate(submitRateWindow, now))
 		}
-		// The Events of handlers are part of requests that have passed admission, so they keep up with those on a busy store too.
-		p.starts.rate, p.hasLateEvent = max(p.starts.rate, minEventRate+p.handlerEvents.GetRate(submitRateWindow, now)), false
+		p.hasLateEvent = false
 	}
 	return p.reserveAction(&p.starts, now)
 }

@@ -88,3 +88,27 @@ func TestEventsOfHandlersKeepUpWithTheirRequestsOnABusyStore(t *testing.T) {
 	}
 	require.InEpsilon(t, orderRate+minEventRate, float64(startCount)/time.Minute.Seconds(), 0.04)
 }
+
+func TestEventsOfHandlersDoNotWaitAfterAStepInTheirRate(t *testing.T) {
+	now, pacer := time.Unix(1e9, 0), &eventPacer{getUtilization: func() float64 { return 1 }}
+	sendOrder := func() {
+		pacer.recordSubmit(&wire.SubmitRequest{}, now)
+		pacer.recordSubmit(&wire.SubmitRequest{IsQueued: true, CallDepth: 1}, now)
+	}
+	for _, interval := range []time.Duration{time.Second, 5 * time.Millisecond} {
+		for range 100 {
+			sendOrder()
+			require.Zero(t, pacer.reserveStart(false, now.Add(time.Millisecond)))
+			now = now.Add(interval)
+		}
+	}
+
+	// Events that could not start, as those of a paused function, earn no later burst.
+	for range 100 {
+		sendOrder()
+	}
+	now = now.Add(time.Minute)
+	pacer.recordSubmit(&wire.SubmitRequest{}, now)
+	pacer.reserveStart(false, now)
+	require.Positive(t, pacer.reserveStart(false, now))
+}
