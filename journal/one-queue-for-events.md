@@ -42,4 +42,4 @@ An Event takes three commits and not two, waits for the other shards' watermarks
 | Its p99, ms | 1,169, 103, 140, 40 | 2,110, 1,014, 716, 802 |
 
 The first pair ran on a disturbed machine. The buyer's figures are within the noise. The stores use about 1 ms more for each order, and the ticket is sent about 0.3 s later during the step, though not before or after it.
-Which wait causes that delay was not traced.
+That delay was [the pace](bugs/events-of-handlers-lagged-a-step.md), which no longer applies to these Events.

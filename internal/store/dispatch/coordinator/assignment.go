@@ -32,6 +32,9 @@ type runState struct {
 	// isFirstPoll is set from a suspension in this term until a poll has had to wait. The move that ends a suspension returns its attempt
 	// unless the calls were answered at once. A caller could otherwise lose all of them in races for the room in a full queue.
 	isFirstPoll bool
+	// isRejectedEvent is set from a host's rejection of a queued event that has not run until its next assignment.
+	// It then competes for a slot as it did in the backlog, and not as accepted work.
+	isRejectedEvent bool
 	// avoidEpoch is the host that last failed the invocation.
 	avoidEpoch uint64
 	// failedAddresses lists the hosts that have cost the invocation an attempt, and excludedAddresses those
@@ -51,7 +54,7 @@ type runState struct {
 // startAssignment acts on a newly committed or adopted record.
 func (c *Coordinator) startAssignment(inv *invocation, record *wire.LedgerRecord) {
 	isAcceptance := inv.record == nil
-	inv.record, inv.run.mayHaveRun = record, false
+	inv.record, inv.run.mayHaveRun, inv.run.isRejectedEvent = record, false, false
 	if record.State == wire.RecordState_RECORD_STATE_ASSIGNED {
 		c.setState(inv, stateRunning)
 		c.setUnplaced(inv, false)
@@ -113,6 +116,7 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 			c.noteRunning(inv, response)
 		case wire.ReleaseStatus_RELEASE_STATUS_REJECTED:
 			c.metrics.rejectedReleases.Inc()
+			inv.run.isRejectedEvent = record.BacklogPosition.GetClass() == backlogEvent && record.Attempt == 1
 			c.leaveAssignment(inv)
 		default:
 			c.env.StartTimer(computeBackoff(failureCount, maxReleaseDelay), func() {
@@ -227,7 +231,13 @@ func (c *Coordinator) findSlot(inv *invocation) {
 		case call.response.GetCredit() == nil:
 			// The avoided host may be the only one with room.
 			inv.run.avoidEpoch = 0
-			if inv.state == stateStarting && isWaitingRetry(record) {
+			if inv.run.isRejectedEvent {
+				c.schedulePoll(&c.eventSlotPolls, record.Function, minPlacementInterval-c.env.Now().Sub(startTime), func() {
+					if inv.isInState(stateMoving, record) {
+						c.findSlot(inv)
+					}
+				})
+			} else if inv.state == stateStarting && isWaitingRetry(record) {
 				c.postponeRetry(inv, startTime)
 			} else if inv.state == stateStarting && inv.hasPermit && len(record.Version.GetConfig().GetAllowInvoke()) > 0 {
 				c.yieldPermit(inv) // The callers that fill the slots may wait for a deeper call of this function.
@@ -241,7 +251,7 @@ func (c *Coordinator) findSlot(inv *invocation) {
 					c.observeOutcome(inv, outcome)
 				})
 			})
-			if !isWaitingRetry(record) {
+			if !isWaitingRetry(record) && !inv.run.isRejectedEvent {
 				c.expandProbes(record)
 			}
 		}
@@ -253,6 +263,8 @@ func (c *Coordinator) findSlot(inv *invocation) {
 	request := &wire.PlaceRequest{Version: record.Version, Accepted: true, CallDepth: record.CallDepth, ExcludedAddresses: c.listExcludedAddresses(inv)}
 	if isWaitingRetry(record) {
 		request.Accepted, request.CallDepth, request.BacklogPosition = false, 0, &wire.BacklogPosition{Class: backlogEvent, DueUnixNs: record.RetryUnixNs}
+	} else if inv.run.isRejectedEvent {
+		request.Accepted, request.CallDepth, request.BacklogPosition = false, 0, record.BacklogPosition
 	}
 	if inv.run.avoidEpoch != 0 {
 		request.AvoidEpochs = []uint64{inv.run.avoidEpoch}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/clusterversion"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -165,9 +164,11 @@ func TestEventWhoseReleaseIsRejectedLeavesRoomForArrivals(t *testing.T) {
 	require.Len(t, w.checker.promotions, 1)
 	w.faults.stalePlacement, w.keptSlotCount = 0, 1
 	w.advanceTime(10 * time.Second)
-	knownfailure.Expect(t, "an event whose host has rejected it takes a slot that is kept for arrivals", func(t require.TestingT) {
-		require.Empty(t, event.runs)
-	})
+	require.Empty(t, event.runs)
+	w.queueShare = 0
+	require.Equal(t, statusCounts{statusCompleted: 1}, w.submitAndDecide(1, smallEvent))
+	w.advanceTime(time.Minute)
+	require.Len(t, event.runs, 1)
 }
 
 func listFunctionNames(count int) (names []string) {

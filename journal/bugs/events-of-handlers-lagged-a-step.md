@@ -1,0 +1,12 @@
+# The Events of handlers waited half a second after a step in the load
+
+**Found by** a model, in `burst bench checkout`: the ticket's Event took 220 to 530 ms at the median, against 11 to 26 at ebdd70f1 ([the figures](../one-queue-for-events.md#cost)).
+
+**Cause.** A busy store started events at the mean rate of handlers' Events over a second, plus 20 a second. After a step that mean lags, by a second's Events in all, and 20 a second take 7 s to make up for 133.
+The suspects that I read first, the watermarks and the schedulers' CPU limit for events, had no visible part in it.
+
+**Fix.** Each Event that a handler queues earns its store one start without a turn. Unused ones expire with the same mean, so a paused function earns no burst.
+
+At 90 orders a second on five cores of a busy Xeon, one run each, the ticket's p50 / p99 went from 61 / 671 to 10 / 59 ms, and in the step's first two seconds the p50 from about 450 to 10 to 29.
+
+**Test.** `TestEventsOfHandlersDoNotWaitAfterAStepInTheirRate`.
