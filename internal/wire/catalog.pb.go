@@ -1192,7 +1192,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\bburst.v1\x1a\rbacklog.proto\x1a\fcommon.proto\x1a\fledger.proto\x1a\rrouting.proto\"\x9b\x01\n" +
+	"\rcatalog.proto\x12\bburst.v1\x1a\rbacklog.proto\x1a\fcommon.proto\x1a\vfence.proto\x1a\fledger.proto\x1a\rrouting.proto\"\x9b\x01\n" +
 	"\x11FunctionSequences\x12H\n" +
 	"\tsequences\x18\x01 \x03(\v2*.burst.v1.FunctionSequences.SequencesEntryR\tsequences\x1a<\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
@@ -1298,7 +1298,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\tscheduled\x18\x01 \x01(\bR\tscheduled\x12#\n" +
 	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x03 \x01(\rR\thostCount2\xfd\b\n" +
+	"host_count\x18\x03 \x01(\rR\thostCount2\xab\t\n" +
 	"\aCatalog\x121\n" +
 	"\vBeginChange\x12\x10.burst.v1.Change\x1a\x10.burst.v1.Change\x123\n" +
 	"\fRefuseChange\x12\x11.burst.v1.Refusal\x1a\x10.burst.v1.Change\x12C\n" +
@@ -1310,7 +1310,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0eDeleteFunction\x12\x14.burst.v1.VersionKey\x1a\x0f.burst.v1.Empty\x12;\n" +
 	"\rChangeRouting\x12\x17.burst.v1.RoutingChange\x1a\x11.burst.v1.Version\x12@\n" +
 	"\vCancelQueue\x12\x17.burst.v1.CancelRequest\x1a\x18.burst.v1.CancelResponse\x12V\n" +
-	"\x17ListFunctionDifferences\x12\x1b.burst.v1.FunctionSequences\x1a\x1c.burst.v1.SetFunctionRequest0\x01\x125\n" +
+	"\x17ListFunctionDifferences\x12\x1b.burst.v1.FunctionSequences\x1a\x1c.burst.v1.SetFunctionRequest0\x01\x12,\n" +
+	"\bGetFence\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Fence\x125\n" +
 	"\n" +
 	"GetVersion\x12\x14.burst.v1.VersionKey\x1a\x11.burst.v1.Version\x12;\n" +
 	"\fListVersions\x12\x14.burst.v1.VersionKey\x1a\x15.burst.v1.VersionList\x126\n" +
@@ -1365,6 +1366,7 @@ var file_catalog_proto_goTypes = []any{
 	(*Empty)(nil),                // 27: burst.v1.Empty
 	(*CancelResponse)(nil),       // 28: burst.v1.CancelResponse
 	(*SetFunctionRequest)(nil),   // 29: burst.v1.SetFunctionRequest
+	(*Fence)(nil),                // 30: burst.v1.Fence
 }
 var file_catalog_proto_depIdxs = []int32{
 	17, // 0: burst.v1.FunctionSequences.sequences:type_name -> burst.v1.FunctionSequences.SequencesEntry
@@ -1397,35 +1399,37 @@ var file_catalog_proto_depIdxs = []int32{
 	24, // 27: burst.v1.Catalog.ChangeRouting:input_type -> burst.v1.RoutingChange
 	26, // 28: burst.v1.Catalog.CancelQueue:input_type -> burst.v1.CancelRequest
 	0,  // 29: burst.v1.Catalog.ListFunctionDifferences:input_type -> burst.v1.FunctionSequences
-	6,  // 30: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
-	6,  // 31: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
-	9,  // 32: burst.v1.Catalog.ChangeLabels:input_type -> burst.v1.LabelChange
-	10, // 33: burst.v1.Catalog.EditFunction:input_type -> burst.v1.FunctionEdit
-	27, // 34: burst.v1.Catalog.ListRuntimes:input_type -> burst.v1.Empty
-	27, // 35: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
-	14, // 36: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
-	15, // 37: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
-	1,  // 38: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
-	1,  // 39: burst.v1.Catalog.RefuseChange:output_type -> burst.v1.Change
-	4,  // 40: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
-	22, // 41: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
-	27, // 42: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
-	27, // 43: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
-	22, // 44: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
-	27, // 45: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
-	22, // 46: burst.v1.Catalog.ChangeRouting:output_type -> burst.v1.Version
-	28, // 47: burst.v1.Catalog.CancelQueue:output_type -> burst.v1.CancelResponse
-	29, // 48: burst.v1.Catalog.ListFunctionDifferences:output_type -> burst.v1.SetFunctionRequest
-	22, // 49: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
-	7,  // 50: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
-	27, // 51: burst.v1.Catalog.ChangeLabels:output_type -> burst.v1.Empty
-	11, // 52: burst.v1.Catalog.EditFunction:output_type -> burst.v1.EditOutcome
-	7,  // 53: burst.v1.Catalog.ListRuntimes:output_type -> burst.v1.VersionList
-	13, // 54: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
-	27, // 55: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
-	16, // 56: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
-	38, // [38:57] is the sub-list for method output_type
-	19, // [19:38] is the sub-list for method input_type
+	27, // 30: burst.v1.Catalog.GetFence:input_type -> burst.v1.Empty
+	6,  // 31: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
+	6,  // 32: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
+	9,  // 33: burst.v1.Catalog.ChangeLabels:input_type -> burst.v1.LabelChange
+	10, // 34: burst.v1.Catalog.EditFunction:input_type -> burst.v1.FunctionEdit
+	27, // 35: burst.v1.Catalog.ListRuntimes:input_type -> burst.v1.Empty
+	27, // 36: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
+	14, // 37: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
+	15, // 38: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
+	1,  // 39: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
+	1,  // 40: burst.v1.Catalog.RefuseChange:output_type -> burst.v1.Change
+	4,  // 41: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
+	22, // 42: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
+	27, // 43: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
+	27, // 44: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
+	22, // 45: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
+	27, // 46: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
+	22, // 47: burst.v1.Catalog.ChangeRouting:output_type -> burst.v1.Version
+	28, // 48: burst.v1.Catalog.CancelQueue:output_type -> burst.v1.CancelResponse
+	29, // 49: burst.v1.Catalog.ListFunctionDifferences:output_type -> burst.v1.SetFunctionRequest
+	30, // 50: burst.v1.Catalog.GetFence:output_type -> burst.v1.Fence
+	22, // 51: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
+	7,  // 52: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
+	27, // 53: burst.v1.Catalog.ChangeLabels:output_type -> burst.v1.Empty
+	11, // 54: burst.v1.Catalog.EditFunction:output_type -> burst.v1.EditOutcome
+	7,  // 55: burst.v1.Catalog.ListRuntimes:output_type -> burst.v1.VersionList
+	13, // 56: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
+	27, // 57: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
+	16, // 58: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
+	39, // [39:59] is the sub-list for method output_type
+	19, // [19:39] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -1438,6 +1442,7 @@ func file_catalog_proto_init() {
 	}
 	file_backlog_proto_init()
 	file_common_proto_init()
+	file_fence_proto_init()
 	file_ledger_proto_init()
 	file_routing_proto_init()
 	type x struct{}

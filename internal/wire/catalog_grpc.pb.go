@@ -30,6 +30,7 @@ const (
 	Catalog_ChangeRouting_FullMethodName           = "/burst.v1.Catalog/ChangeRouting"
 	Catalog_CancelQueue_FullMethodName             = "/burst.v1.Catalog/CancelQueue"
 	Catalog_ListFunctionDifferences_FullMethodName = "/burst.v1.Catalog/ListFunctionDifferences"
+	Catalog_GetFence_FullMethodName                = "/burst.v1.Catalog/GetFence"
 	Catalog_GetVersion_FullMethodName              = "/burst.v1.Catalog/GetVersion"
 	Catalog_ListVersions_FullMethodName            = "/burst.v1.Catalog/ListVersions"
 	Catalog_ChangeLabels_FullMethodName            = "/burst.v1.Catalog/ChangeLabels"
@@ -71,6 +72,8 @@ type CatalogClient interface {
 	CancelQueue(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*CancelResponse, error)
 	// ListFunctionDifferences sends the entries that make a shard's function table equal to the catalog's.
 	ListFunctionDifferences(ctx context.Context, in *FunctionSequences, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SetFunctionRequest], error)
+	// GetFence returns everything that the catalog has withdrawn, for a shard that has lost its fence.
+	GetFence(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Fence, error)
 	// GetVersion returns a retained version; an empty manifest means the current one.
 	GetVersion(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Version, error)
 	// ListVersions returns a function's retained versions, newest first, or with no function the
@@ -217,6 +220,16 @@ func (c *catalogClient) ListFunctionDifferences(ctx context.Context, in *Functio
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Catalog_ListFunctionDifferencesClient = grpc.ServerStreamingClient[SetFunctionRequest]
 
+func (c *catalogClient) GetFence(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Fence, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Fence)
+	err := c.cc.Invoke(ctx, Catalog_GetFence_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogClient) GetVersion(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Version, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Version)
@@ -328,6 +341,8 @@ type CatalogServer interface {
 	CancelQueue(context.Context, *CancelRequest) (*CancelResponse, error)
 	// ListFunctionDifferences sends the entries that make a shard's function table equal to the catalog's.
 	ListFunctionDifferences(*FunctionSequences, grpc.ServerStreamingServer[SetFunctionRequest]) error
+	// GetFence returns everything that the catalog has withdrawn, for a shard that has lost its fence.
+	GetFence(context.Context, *Empty) (*Fence, error)
 	// GetVersion returns a retained version; an empty manifest means the current one.
 	GetVersion(context.Context, *VersionKey) (*Version, error)
 	// ListVersions returns a function's retained versions, newest first, or with no function the
@@ -387,6 +402,9 @@ func (UnimplementedCatalogServer) CancelQueue(context.Context, *CancelRequest) (
 }
 func (UnimplementedCatalogServer) ListFunctionDifferences(*FunctionSequences, grpc.ServerStreamingServer[SetFunctionRequest]) error {
 	return status.Error(codes.Unimplemented, "method ListFunctionDifferences not implemented")
+}
+func (UnimplementedCatalogServer) GetFence(context.Context, *Empty) (*Fence, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetFence not implemented")
 }
 func (UnimplementedCatalogServer) GetVersion(context.Context, *VersionKey) (*Version, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetVersion not implemented")
@@ -624,6 +642,24 @@ func _Catalog_ListFunctionDifferences_Handler(srv interface{}, stream grpc.Serve
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Catalog_ListFunctionDifferencesServer = grpc.ServerStreamingServer[SetFunctionRequest]
 
+func _Catalog_GetFence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).GetFence(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_GetFence_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).GetFence(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Catalog_GetVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(VersionKey)
 	if err := dec(in); err != nil {
@@ -814,6 +850,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CancelQueue",
 			Handler:    _Catalog_CancelQueue_Handler,
+		},
+		{
+			MethodName: "GetFence",
+			Handler:    _Catalog_GetFence_Handler,
 		},
 		{
 			MethodName: "GetVersion",

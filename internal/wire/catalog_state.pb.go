@@ -669,9 +669,11 @@ type CatalogCounters struct {
 	// Set by the first issue_change. Until then, changes follow the rules of cluster versions 2 and 3.
 	HasIssuedChange bool `protobuf:"varint,20,opt,name=has_issued_change,json=hasIssuedChange,proto3" json:"has_issued_change,omitempty"`
 	// That of the last skip_lost_history.
-	LastLossTerm  uint64 `protobuf:"varint,30,opt,name=last_loss_term,json=lastLossTerm,proto3" json:"last_loss_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastLossTerm uint64 `protobuf:"varint,30,opt,name=last_loss_term,json=lastLossTerm,proto3" json:"last_loss_term,omitempty"`
+	// Set from a restore until the next issue_change. Cluster version 8.
+	IsNewlyRestored bool `protobuf:"varint,31,opt,name=is_newly_restored,json=isNewlyRestored,proto3" json:"is_newly_restored,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CatalogCounters) Reset() {
@@ -765,6 +767,13 @@ func (x *CatalogCounters) GetLastLossTerm() uint64 {
 		return x.LastLossTerm
 	}
 	return 0
+}
+
+func (x *CatalogCounters) GetIsNewlyRestored() bool {
+	if x != nil {
+		return x.IsNewlyRestored
+	}
+	return false
 }
 
 // CatalogNode is what the catalog remembers about a node name between epochs.
@@ -1605,7 +1614,7 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2\x1c.burst.v1.SetDrainingRequestR\arequest\x12#\n" +
 	"\ractive_stores\x18\x02 \x03(\tR\factiveStores\x12&\n" +
 	"\x0fmin_store_count\x18\x03 \x01(\rR\rminStoreCountB\v\n" +
-	"\toperation\"\xdd\x02\n" +
+	"\toperation\"\x89\x03\n" +
 	"\x0fCatalogCounters\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -1616,7 +1625,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x0elast_change_id\x18\x06 \x01(\x04R\flastChangeId\x12%\n" +
 	"\x0etoken_revision\x18\a \x01(\x04R\rtokenRevision\x12*\n" +
 	"\x11has_issued_change\x18\x14 \x01(\bR\x0fhasIssuedChange\x12$\n" +
-	"\x0elast_loss_term\x18\x1e \x01(\x04R\flastLossTerm\"\xba\x01\n" +
+	"\x0elast_loss_term\x18\x1e \x01(\x04R\flastLossTerm\x12*\n" +
+	"\x11is_newly_restored\x18\x1f \x01(\bR\x0fisNewlyRestored\"\xba\x01\n" +
 	"\vCatalogNode\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x123\n" +

@@ -586,8 +586,10 @@ func (x *LedgerMetadata) GetSyncedLossTerm() uint64 {
 
 // LedgerPermitAccount holds every shard's permits of one function.
 type LedgerPermitAccount struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holdings      []*PermitHolding       `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Holdings []*PermitHolding       `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	// The first term after the last accepted loss since which every shard has stated its holding. Cluster version 8.
+	LossTerm      uint64 `protobuf:"varint,2,opt,name=loss_term,json=lossTerm,proto3" json:"loss_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -627,6 +629,13 @@ func (x *LedgerPermitAccount) GetHoldings() []*PermitHolding {
 		return x.Holdings
 	}
 	return nil
+}
+
+func (x *LedgerPermitAccount) GetLossTerm() uint64 {
+	if x != nil {
+		return x.LossTerm
+	}
+	return 0
 }
 
 // LedgerCommand is one entry of a shard's log.
@@ -1424,9 +1433,11 @@ func (x *LedgerCommand_SplitResult) GetInvocationId() string {
 }
 
 type LedgerCommand_GrantPermits struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       *AcquirePermitsRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Recalled      []*PermitHolding       `protobuf:"bytes,2,rep,name=recalled,proto3" json:"recalled,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Request  *AcquirePermitsRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Recalled []*PermitHolding       `protobuf:"bytes,2,rep,name=recalled,proto3" json:"recalled,omitempty"`
+	// See LedgerPermitAccount. Cluster version 8.
+	LossTerm      uint64 `protobuf:"varint,3,opt,name=loss_term,json=lossTerm,proto3" json:"loss_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1473,6 +1484,13 @@ func (x *LedgerCommand_GrantPermits) GetRecalled() []*PermitHolding {
 		return x.Recalled
 	}
 	return nil
+}
+
+func (x *LedgerCommand_GrantPermits) GetLossTerm() uint64 {
+	if x != nil {
+		return x.LossTerm
+	}
+	return 0
 }
 
 // AdvanceTime carries monotonic time, so that a wrong wall clock cannot expire a result early.
@@ -1863,9 +1881,10 @@ const file_ledger_state_proto_rawDesc = "" +
 	"hasResults\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12&\n" +
-	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"J\n" +
+	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"g\n" +
 	"\x13LedgerPermitAccount\x123\n" +
-	"\bholdings\x18\x01 \x03(\v2\x17.burst.v1.PermitHoldingR\bholdings\"\xe8\x16\n" +
+	"\bholdings\x18\x01 \x03(\v2\x17.burst.v1.PermitHoldingR\bholdings\x12\x1b\n" +
+	"\tloss_term\x18\x02 \x01(\x04R\blossTerm\"\x86\x17\n" +
 	"\rLedgerCommand\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
@@ -1917,10 +1936,11 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x0fstarted_unix_ns\x18\x03 \x01(\x03R\rstartedUnixNs\x1aN\n" +
 	"\vSplitResult\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
-	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x1a~\n" +
+	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x1a\x9b\x01\n" +
 	"\fGrantPermits\x129\n" +
 	"\arequest\x18\x01 \x01(\v2\x1f.burst.v1.AcquirePermitsRequestR\arequest\x123\n" +
-	"\brecalled\x18\x02 \x03(\v2\x17.burst.v1.PermitHoldingR\brecalled\x1ao\n" +
+	"\brecalled\x18\x02 \x03(\v2\x17.burst.v1.PermitHoldingR\brecalled\x12\x1b\n" +
+	"\tloss_term\x18\x03 \x01(\x04R\blossTerm\x1ao\n" +
 	"\vAdvanceTime\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x12!\n" +

@@ -116,8 +116,11 @@ type Cancellations struct {
 	DeletionSequence uint64                 `protobuf:"varint,1,opt,name=deletion_sequence,json=deletionSequence,proto3" json:"deletion_sequence,omitempty"`
 	WaitingSequence  uint64                 `protobuf:"varint,2,opt,name=waiting_sequence,json=waitingSequence,proto3" json:"waiting_sequence,omitempty"`
 	RunningSequence  uint64                 `protobuf:"varint,3,opt,name=running_sequence,json=runningSequence,proto3" json:"running_sequence,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The IDs of those two changes, whose earlier tries may have reached a shard at cluster version 7.
+	WaitingChangeId uint64 `protobuf:"varint,4,opt,name=waiting_change_id,json=waitingChangeId,proto3" json:"waiting_change_id,omitempty"`
+	RunningChangeId uint64 `protobuf:"varint,5,opt,name=running_change_id,json=runningChangeId,proto3" json:"running_change_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Cancellations) Reset() {
@@ -167,6 +170,20 @@ func (x *Cancellations) GetWaitingSequence() uint64 {
 func (x *Cancellations) GetRunningSequence() uint64 {
 	if x != nil {
 		return x.RunningSequence
+	}
+	return 0
+}
+
+func (x *Cancellations) GetWaitingChangeId() uint64 {
+	if x != nil {
+		return x.WaitingChangeId
+	}
+	return 0
+}
+
+func (x *Cancellations) GetRunningChangeId() uint64 {
+	if x != nil {
+		return x.RunningChangeId
 	}
 	return 0
 }
@@ -400,11 +417,13 @@ const file_routing_proto_rawDesc = "" +
 	"\rcancellations\x18\x06 \x01(\v2\x17.burst.v1.CancellationsR\rcancellations\x1a:\n" +
 	"\fAliasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x92\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xea\x01\n" +
 	"\rCancellations\x12+\n" +
 	"\x11deletion_sequence\x18\x01 \x01(\x04R\x10deletionSequence\x12)\n" +
 	"\x10waiting_sequence\x18\x02 \x01(\x04R\x0fwaitingSequence\x12)\n" +
-	"\x10running_sequence\x18\x03 \x01(\x04R\x0frunningSequence\"G\n" +
+	"\x10running_sequence\x18\x03 \x01(\x04R\x0frunningSequence\x12*\n" +
+	"\x11waiting_change_id\x18\x04 \x01(\x04R\x0fwaitingChangeId\x12*\n" +
+	"\x11running_change_id\x18\x05 \x01(\x04R\x0frunningChangeId\"G\n" +
 	"\x06Canary\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12!\n" +
 	"\fbasis_points\x18\x02 \x01(\rR\vbasisPoints\"\x81\x02\n" +

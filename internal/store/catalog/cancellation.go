@@ -57,15 +57,16 @@ func describeCancellation(id uint64, cancel *wire.CatalogCommand_CancelQueue) ch
 	return changeRequest{id: id, description: description, subjects: []string{"cancel/" + cancel.Function}}
 }
 
-func (s *state) cancelQueue(store kv.ReadWriter, cancel *wire.CatalogCommand_CancelQueue) outcome {
+func (s *state) cancelQueue(store kv.ReadWriter, changeID uint64, cancel *wire.CatalogCommand_CancelQueue) outcome {
 	if len(s.functions.rows[cancel.Function].GetVersions()) == 0 && !cancel.HasInvocations {
 		return outcome{err: newUnknownFunctionError(cancel.Function)}
 	}
 	return s.updateRouting(store, cancel.Function, nil, func(function *wire.CatalogFunction) {
-		function.Cancellations = cmp.Or(function.Cancellations, &wire.Cancellations{})
-		if function.Cancellations.WaitingSequence = function.Sequence; cancel.IncludesRunning {
-			function.Cancellations.RunningSequence = function.Sequence
+		cancellations := cmp.Or(function.Cancellations, &wire.Cancellations{})
+		if cancellations.WaitingSequence, cancellations.WaitingChangeId = function.Sequence, changeID; cancel.IncludesRunning {
+			cancellations.RunningSequence, cancellations.RunningChangeId = function.Sequence, changeID
 		}
+		function.Cancellations = cancellations
 	})
 }
 

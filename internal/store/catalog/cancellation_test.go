@@ -208,3 +208,30 @@ func TestEachLeaderHasEveryShardCompareItsFunctions(t *testing.T) {
 	f.Kill(index)
 	waitForSyncs()
 }
+
+// Its first try has reached the shard at cluster version 7, whose leader may not have ended the earlier invocations.
+func TestCancellationThatIsRepeatedAtClusterVersion8CoversOnlyEarlierArrivals(t *testing.T) {
+	m := &cancellationModel{catalog: newMachine(), shard: ledger.New(), store: ledgertest.State{}}
+	require.NoError(t, m.catalog.commitIntent(m.catalog.openIntent(m.catalog.issueID()).intentID, 1).err)
+	m.Propagate(nil)
+	acceptRun := func(arrivalUnixNs int64) ledger.Key {
+		record := &wire.LedgerRecord{Function: functionName, InvocationId: fmt.Sprint(arrivalUnixNs), ArrivalUnixNs: arrivalUnixNs, Slot: &wire.LedgerSlot{HostEpoch: 1}}
+		m.applyToShard(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Accept_{Accept: &wire.LedgerCommand_Accept{Record: record}}})
+		return ledger.GetRecordKey(record)
+	}
+	cancelAll := func(changeID uint64) {
+		cancel := &wire.CatalogCommand_CancelQueue{Function: functionName, IncludesRunning: true}
+		require.NoError(t, m.catalog.apply(&wire.CatalogCommand{ChangeId: changeID, Operation: &wire.CatalogCommand_CancelQueue_{CancelQueue: cancel}}).err)
+		m.Propagate(nil)
+	}
+	earlier, changeID := acceptRun(1), m.catalog.issueID()
+	firstTry := &wire.LedgerCommand_CancelBacklog{Function: functionName, ChangeId: changeID, NowUnixNs: 2}
+	m.applyToShard(&wire.LedgerCommand{Kind: &wire.LedgerCommand_CancelBacklog_{CancelBacklog: firstTry}})
+	later := acceptRun(3)
+
+	cancelAll(changeID)
+	require.False(t, m.shard.HasRecord(earlier))
+	require.True(t, m.shard.HasRecord(later))
+	cancelAll(m.catalog.issueID())
+	require.False(t, m.shard.HasRecord(later))
+}

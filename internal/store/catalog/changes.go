@@ -83,13 +83,14 @@ func describeDrain(id uint64, request *wire.SetDrainingRequest) changeRequest {
 	return changeRequest{id: id, description: description, subjects: []string{"node/" + request.Name}}
 }
 
-func (s *state) issueChange(store kv.ReadWriter, request *wire.Change) outcome {
+func (s *state) issueChange(store kv.ReadWriter, request *wire.Change, unixMs int64) outcome {
 	if !s.counters.HasIssuedChange {
 		s.adoptEarlierChanges(store)
 	}
 	if id := s.findKeyedChange(store, request); id != 0 {
 		return outcome{changeID: id}
 	}
+	s.skipIDsOfOtherRestores(unixMs)
 	s.counters.LastChangeId++
 	s.changeOwners.set(store, s.counters.LastChangeId, request)
 	owner, maxCount := s.getOwner(s.counters.LastChangeId), retainedScopedChangeCount

@@ -58,9 +58,19 @@ func AmendRestored(restored kv.Reader, store kv.ReadWriter, filter AccessFilter)
 	}
 	if s.counters.HasIssuedChange { // Under the earlier rules, the counter also decides which IDs are valid.
 		s.counters.LastChangeId += restoredChangeIDGap
-		store.Set([]byte(countersKey), encodeRow(s.counters))
 	}
+	s.counters.IsNewlyRestored = true
+	store.Set([]byte(countersKey), encodeRow(s.counters))
 	return nil
+}
+
+// skipIDsOfOtherRestores precedes the first change of a restored cluster. Every store must write the same amendment, so only a
+// command can set this restore's IDs apart from those of another one of the same backup, which has issued less than one in each millisecond.
+func (s *state) skipIDsOfOtherRestores(unixMs int64) {
+	if s.counters.IsNewlyRestored {
+		s.counters.IsNewlyRestored = false
+		s.counters.LastChangeId += uint64(max(unixMs, 0))
+	}
 }
 
 // listRollbackTargets returns every version that a rollback can make current, newest first. They share their settings with function.

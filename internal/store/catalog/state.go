@@ -169,7 +169,7 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 	case *wire.CatalogCommand_BeginChange:
 		return s.beginChange(store, operation.BeginChange.TokenId)
 	case *wire.CatalogCommand_IssueChange:
-		return s.issueChange(store, operation.IssueChange)
+		return s.issueChange(store, operation.IssueChange, command.UnixMs)
 	case *wire.CatalogCommand_RefuseChange:
 		return s.refuseChange(store, id, command.Refusal)
 	case *wire.CatalogCommand_BeginDeploy:
@@ -187,7 +187,7 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 		name := operation.DeleteFunction.Function
 		return applyChange(describeDeletion(id, name), func() outcome { return s.deleteFunction(store, name, command.Version) })
 	case *wire.CatalogCommand_CancelQueue_:
-		return applyChange(describeCancellation(id, operation.CancelQueue), func() outcome { return s.cancelQueue(store, operation.CancelQueue) })
+		return applyChange(describeCancellation(id, operation.CancelQueue), func() outcome { return s.cancelQueue(store, id, operation.CancelQueue) })
 	case *wire.CatalogCommand_ChangeRouting:
 		return applyChange(describeRoutingChange(id, operation.ChangeRouting), func() outcome { return s.changeRouting(store, id, operation.ChangeRouting) })
 	case *wire.CatalogCommand_ChangeLabels:

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/change"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -35,6 +36,9 @@ func (s *server) Cancel(ctx context.Context, request *wire.CancelRequest) (*wire
 	}
 	if request.ChangeId = change.GetID(ctx); request.ChangeId == 0 && request.InvocationId == "" {
 		return nil, status.Errorf(codes.InvalidArgument, "cancel the queue of function %q: the call has no change ID", request.Function)
+	}
+	if request.InvocationId == "" && s.service.config.Endpoint.GetClusterVersion() >= clusterversion.V8 { // The catalog may have had a later try.
+		return nil, status.Errorf(codes.Unavailable, "cancel the queue of function %q: the upgrade was finalized meanwhile; send the request again", request.Function)
 	}
 	l, err := s.service.getLeader(request.Shard)
 	if err != nil {

@@ -45,11 +45,22 @@ func (l *Ledger) applyCancellations(state kv.ReadWriter, commandVersion uint32, 
 	if !entry.Deleted && !isDeletion && !includesWaiting {
 		return nil
 	}
-	backlogCount := l.cancelBacklog(state, function)
+	// A change that has reached this shard at cluster version 7, or was overtaken there, covers nothing that has arrived since.
+	earlier := l.GetBacklogAccount(function)
+	isNew := func(changeID uint64) bool {
+		return earlier.GetCancellationChangeId() == 0 || changeID > earlier.CancellationChangeId
+	}
+	var backlogCount int64
+	if entry.Deleted || isDeletion || isNew(cancellations.WaitingChangeId) {
+		backlogCount = l.cancelBacklog(state, function)
+	}
 	var cancelled []CancelledRecord
 	for _, record := range l.records {
 		isQueuedCall := getState(record) == wire.RecordState_RECORD_STATE_QUEUED && !mayHaveRun(record)
-		if record.Function == function && (includesRunning || includesWaiting && record.Slot == nil || isDeletion && isQueuedCall) {
+		isEarlier := record.ArrivalUnixNs <= earlier.GetCancellationUnixNs()
+		isCovered := includesRunning && (isEarlier || isNew(cancellations.RunningChangeId)) ||
+			includesWaiting && record.Slot == nil && (isEarlier || isNew(cancellations.WaitingChangeId))
+		if record.Function == function && (isCovered || isDeletion && isQueuedCall) {
 			cancelled = append(cancelled, CancelledRecord{Record: convertRecord(record)})
 		}
 	}

@@ -54,7 +54,7 @@ func (l *simLeader) ExchangeWatermarks(request *wire.WatermarkRequest, done func
 	callShard = func() {
 		callFromLeader(l, func(reply func(*wire.WatermarkResponse)) {
 			if request.Shard != l.world.unreachableShard {
-				l.world.shards[request.Shard-1].routeRequest(func(peer *simLeader) { reply(peer.coordinator.ExchangeWatermarks(request)) })
+				l.world.shards[request.Shard-1].routeRequest(func(peer *simLeader) { peer.coordinator.ExchangeWatermarks(request, reply) })
 			}
 		}, func(response *wire.WatermarkResponse) {
 			if response == nil && l.world.now < deadline {
@@ -172,8 +172,12 @@ type simCatalog struct {
 // cancelWithNextChange returns the check that follows the acknowledgement of that change.
 func (s *simCatalog) cancelWithNextChange(includesRunning bool) (checkCancelled func()) {
 	w, function := s.world, s.version.Function
-	if s.cancellations = (&wire.Cancellations{WaitingSequence: s.sequence + 1, RunningSequence: s.cancellations.GetRunningSequence()}); includesRunning {
-		s.cancellations.RunningSequence = s.sequence + 1
+	changeID := uint64(w.eventCount)
+	s.cancellations = &wire.Cancellations{
+		WaitingSequence: s.sequence + 1, WaitingChangeId: changeID, RunningSequence: s.cancellations.GetRunningSequence(), RunningChangeId: s.cancellations.GetRunningChangeId(),
+	}
+	if includesRunning {
+		s.cancellations.RunningSequence, s.cancellations.RunningChangeId = s.sequence+1, changeID
 	}
 	var covered []ledger.Key
 	for key, past := range w.checker.histories {
