@@ -41,5 +41,4 @@ Two earlier schedules for the paused gateway showed no loss with either build, p
 **Cost.** A field in the directory, in the announcement and in both requests. A batch that meets a change of the list is repeated after about 100 ms. A store that was replaced
 after 2 minutes and returns with its disk also counts as having left.
 
-**Not covered**, from reading the code and not reproduced: the catalog's leader checks the list just before it proposes the commit. That one goroutine would have to stall in between
-while two stores leave and the same process audits the new list.
+The time between the check and the commit was [closed later](deploy-committed-after-the-audit.md).

@@ -32,12 +32,15 @@ func (s server) CommitDeploy(ctx context.Context, request *wire.CommitDeployRequ
 	if byteCount := proto.Size(request.Version); byteCount > maxVersionBytes {
 		return nil, status.Errorf(codes.InvalidArgument, "commit deploy: the version's description has %d bytes, above the limit of %d", byteCount, maxVersionBytes)
 	}
-	if err := s.checkUploadStores(ctx, request); err != nil {
+	l, err := s.getLeader()
+	if err != nil {
 		return nil, err
 	}
-	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_CommitDeploy{CommitDeploy: request}}
-	result, err := s.commitAndPropagate(ctx, request.Version.Function, command)
-	return result.version, err
+	result, err := l.commitUploadedVersion(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return result.version, l.waitForPropagation(ctx, request.Version.Function, result.sequence)
 }
 
 func (s server) AbortDeploy(ctx context.Context, intent *wire.DeployIntent) (*wire.Empty, error) {

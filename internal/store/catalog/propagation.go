@@ -96,14 +96,25 @@ func (s *Service) commitAndPropagate(ctx context.Context, name string, command *
 		return outcome{}, err
 	}
 	result, err := l.propose(ctx, command)
+	if err == nil {
+		err = l.waitForPropagation(ctx, name, result.sequence)
+	}
+	if err != nil {
+		return outcome{}, err
+	}
+	return result, nil
+}
+
+// waitForPropagation returns once every shard has the function's change with the given sequence, or a later one.
+func (l *leader) waitForPropagation(ctx context.Context, name string, sequence uint64) (err error) {
 	for err == nil {
-		changed := s.state.functionsChanged.getChannel()
-		function := s.state.getFunction(name)
+		changed := l.state.functionsChanged.getChannel()
+		function := l.state.getFunction(name)
 		// The state is reloaded only on a follower, so it is trusted only if the term outlasts the read.
-		if (function == nil || function.PropagatedSequence >= result.sequence) && l.termCtx.Err() == nil {
-			return result, nil
+		if (function == nil || function.PropagatedSequence >= sequence) && l.termCtx.Err() == nil {
+			return nil
 		}
 		err = l.waitForChange(ctx, changed)
 	}
-	return outcome{}, err
+	return err
 }

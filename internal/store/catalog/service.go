@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -118,6 +119,8 @@ type leader struct {
 	leases  *leaseTable
 	// storeDrains is held from reading the store directory to proposing what was decided from it.
 	storeDrains *semaphore.Weighted
+	// deployCommits is held with weight 1 from the check of a deploy's stores until its command is applied.
+	deployCommits *semaphore.Weighted
 	// unreachableAddresses holds those of the members whose lease was revoked.
 	unreachableAddresses sync.Map
 }
@@ -130,7 +133,8 @@ func (m stateMachine) Lead(ctx context.Context, group *replication.Group, term u
 		group:   group,
 		leases:  newLeaseTable(m.service.config.LeaseDuration, time.Now()),
 
-		storeDrains: semaphore.NewWeighted(1),
+		storeDrains:   semaphore.NewWeighted(1),
+		deployCommits: semaphore.NewWeighted(math.MaxInt64),
 	}
 	if !l.skipLostHistory(term) {
 		return

@@ -14,9 +14,19 @@ import (
 
 // ListStoredVersions includes the retired versions, whose chunks are collected only after ListRoots has forgotten them.
 func (s server) ListStoredVersions(ctx context.Context, known *wire.StoredVersions) (*wire.StoredVersions, error) {
+	l, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	if err := l.waitForCheckedDeploys(ctx); err != nil {
+		return nil, err
+	}
 	var functions map[string]*wire.CatalogFunction
 	stored := &wire.StoredVersions{}
-	if err := s.readLatestState(ctx, func(state *state) error {
+	if err := l.group.ConfirmLeader(ctx); err != nil {
+		return nil, err
+	}
+	if err := l.readState(func(state *state) error {
 		functions, stored.Versions = maps.Clone(state.functions.rows), state.listRuntimesLocked()
 		return nil
 	}); err != nil {
