@@ -10,6 +10,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -87,6 +88,9 @@ func (s *Service) sendEventPayload(link *hostLink, r *release, payload kv.Payloa
 				r.request.Event, r.request.IsEventOmitted = event, false
 				s.sendRelease(link, r)
 			} else {
+				if r.leader.isCurrent() && replication.IsPayloadLost(err) {
+					r.leader.coordinator.EndWithLostEvent(r.request, payload)
+				}
 				r.finish(nil)
 			}
 			s.sendWaitingEvents(link)

@@ -281,6 +281,9 @@ func (r *replica) readPayload(ctx context.Context, named kv.Payload, firstIndex,
 	return data, err
 }
 
+// IsPayloadLost reports whether the error of a read shows that the file is missing or damaged on every replica.
+func IsPayloadLost(err error) bool { return payload.IsLost(err) && errors.Is(err, errNoOtherCopy) }
+
 // openExportedState is openSavedState, and keeps the view's payloads until release is called.
 func (r *replica) openExportedState() (view *pebble.Snapshot, state *wire.AppliedState, release func()) {
 	release = r.payloads.files.KeepForView(func() { view, state = r.applier.openSavedState() })
@@ -296,7 +299,7 @@ func (r *replica) exportValue(key, value []byte) ([]byte, error) {
 	}
 	data, err := r.readPayload(r.engine.ctx, named, 0, payload.CountParts(named))
 	mayOmit := r.engine.config.Endpoint.GetClusterVersion() >= clusterversion.V8 // The previous release refuses an empty value.
-	if mayOmit && payload.IsLost(err) && errors.Is(err, errNoOtherCopy) && r.hasRecord(key) {
+	if mayOmit && IsPayloadLost(err) && r.hasRecord(key) {
 		r.logger.Error("exporting a state without a payload that every replica has lost", "payload", named, "error", err)
 		return nil, nil
 	}
