@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/bench/probe"
@@ -111,7 +112,12 @@ func (s *runState) injectResultLoss(ctx context.Context, fault *plannedFault) er
 		return err
 	}
 	if probe.Sleep(ctx, leaderReturnInterval) {
-		s.faultCaller.readStates(ctx, s.faultCaller.invocations)
+		// The fault has dropped the results of all earlier faults too.
+		var reads sync.WaitGroup
+		for batch := range slices.Chunk(s.faultCaller.invocations, len(s.faultCaller.invocations)/batchConcurrency+1) {
+			reads.Go(func() { s.faultCaller.readStates(ctx, batch) })
+		}
+		reads.Wait()
 	}
 	return ctx.Err()
 }

@@ -1,0 +1,17 @@
+# Why `store:drop-results-and-wipe` takes longer each time
+
+**Problem.** Eleven injections on a starved machine had taken from 20 to 130 s each, and that run was stopped before its check.
+
+**Run.** 56da41de with `--seed 897607161 --faults 12 --rate 150 --clients 16 --hosts 2 --state-mb 2 --deploy-interval 60s --ignore-timing`, on three cores of a busy virtual machine, which other tests shared from the fourth fault on.
+It made 202,402 invocations in 1,233 s. **No result was lost or wrong**: every rule that was checked held, except that 558 decisions took over 50 ms. The longest outage was 8.7 s.
+
+| Fault | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Earlier invocations, thousands | 0 | 10 | 21 | 33 | 45 | 60 | 73 | 89 | 109 | 131 | 149 | 174 |
+| From the restart to the last installed snapshot, s | 2 | 5 | 7 | 7 | 8 | 10 | 19 | 29 | 16 | 33 | 24 | 46 |
+| From then to the next fault's restart, s | 54 | 43 | 55 | 62 | 69 | 63 | 85 | 82 | 126 | 100 | 143 | |
+
+**The stores' part grows with the results by design**, by about 0.2 s for each thousand here. The empty store copies every shard. The damaged one fetches a whole state to prove that it has no record that the leader lacks,
+and then copies the shard. An empty store that has copied the damaged one does both too. Fetching only the buckets whose sums differ would gain nothing under this fault, which touches every bucket.
+
+**Most of the time was the verifier's.** Each injection adds 3,200 invocations of its own, drops the results of all of them, and read them all back one at a time: 38,400 after the twelfth. It now reads eight at once.
