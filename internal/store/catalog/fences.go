@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -45,8 +46,9 @@ func (l *leader) endHostEpochs(hosts []*wire.Member) error {
 	if err := l.group.ConfirmLeader(ctx); err != nil {
 		return err
 	}
-	view, _ := l.state.getViewUpdate(0)
-	raised, endedEpochs := &wire.Fence{LastEpoch: view.LastEpoch}, []uint64{}
+	l.state.mu.RLock()
+	raised, endedEpochs := l.state.buildEpochFenceLocked(), []uint64{}
+	l.state.mu.RUnlock()
 	// The previous call may have ended some after they were listed.
 	if hosts = slices.DeleteFunc(hosts, func(host *wire.Member) bool { return !l.state.isEpochLive(host.Epoch) }); len(hosts) == 0 {
 		return nil
@@ -54,16 +56,25 @@ func (l *leader) endHostEpochs(hosts []*wire.Member) error {
 	for _, host := range hosts {
 		endedEpochs = append(endedEpochs, host.Epoch)
 	}
-	for _, member := range view.Members {
-		if !slices.Contains(endedEpochs, member.Epoch) {
-			raised.LiveEpochs = append(raised.LiveEpochs, member.Epoch)
-		}
-	}
-	slices.Sort(raised.LiveEpochs)
+	raised.LiveEpochs = slices.DeleteFunc(raised.LiveEpochs, func(epoch uint64) bool { return slices.Contains(endedEpochs, epoch) })
 	if err := fence.Raise(ctx, l.config.Router, raised, endedEpochs, l.leases.getDurationWithMargin()); err != nil {
 		return err
 	}
 	return l.endEpochs(hosts, "lease_expired")
+}
+
+// buildEpochFenceLocked returns the fence of the epochs that have ended.
+func (s *state) buildEpochFenceLocked() *wire.Fence {
+	return &wire.Fence{LastEpoch: s.counters.LastEpoch, LiveEpochs: slices.Sorted(maps.Keys(s.members.rows))}
+}
+
+func (s server) GetFence(ctx context.Context, _ *wire.Empty) (current *wire.Fence, err error) {
+	err = s.readLatestState(ctx, func(state *state) error {
+		current = state.buildEpochFenceLocked()
+		current.TokenRevision = state.counters.TokenRevision
+		return nil
+	})
+	return current, err
 }
 
 // fenceTokens stops the shards from confirming any list of tokens that is older than the current one.

@@ -12,6 +12,7 @@ import (
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -22,6 +23,8 @@ func (l *leader) GetClusterTime() time.Time { return l.service.config.Clock.Now(
 func (l *leader) GetClusterVersion() uint32 { return l.service.config.Endpoint.GetClusterVersion() }
 
 func (l *leader) GetShardCount() int { return l.group.GetShardCount() }
+
+func (l *leader) GetLossTerm() uint64 { return replication.GetLossTerm(l.term) }
 
 func (l *leader) IsOwnKey(key ledger.Key) bool {
 	return router.SelectShard(key.Function, key.InvocationID, l.GetShardCount()) == l.groupID
@@ -71,5 +74,5 @@ func (s *server) ExchangeWatermarks(ctx context.Context, request *wire.Watermark
 	if request.SenderShard < 1 || int(request.SenderShard) > l.GetShardCount() {
 		return nil, status.Errorf(codes.InvalidArgument, "sender_shard is %d, and the cluster has %d shards", request.SenderShard, l.GetShardCount())
 	}
-	return askLeader(ctx, l, func(reply func(*wire.WatermarkResponse)) { reply(l.coordinator.ExchangeWatermarks(request)) })
+	return askLeader(ctx, l, func(reply func(*wire.WatermarkResponse)) { l.coordinator.ExchangeWatermarks(request, reply) })
 }

@@ -59,7 +59,7 @@ func (s *server) SyncFunctions(ctx context.Context, request *wire.ShardStatusReq
 	return &wire.Empty{}, l.syncFunctions(ctx, l.setFunction)
 }
 
-// syncAfterLoss returns once the function table lacks nothing that an accepted loss has taken, or false if the term ends first.
+// syncAfterLoss returns once the function table and the fence lack nothing that an accepted loss has taken, or false if the term ends first.
 // It precedes the coordinator, so until then the shard answers and starts nothing.
 func (l *leader) syncAfterLoss() bool {
 	for l.ledger.GetSyncedLossTerm() < replication.GetLossTerm(l.term) {
@@ -99,11 +99,23 @@ func (l *leader) syncFunctions(ctx context.Context, commit func(context.Context,
 		return cmp.Or(commits.Wait(), err)
 	})
 	lossTerm := replication.GetLossTerm(l.term)
-	if err != nil || l.ledger.GetSyncedLossTerm() >= lossTerm || l.service.config.Endpoint.GetClusterVersion() < clusterversion.V8 {
+	if err != nil || l.ledger.GetSyncedLossTerm() >= lossTerm {
+		return err
+	}
+	if err := l.syncFence(ctx); err != nil || l.service.config.Endpoint.GetClusterVersion() < clusterversion.V8 {
 		return err
 	}
 	mark := &wire.LedgerCommand_MarkFunctionsSynced{LossTerm: lossTerm}
 	return l.commitOutsideLoop(ctx, &wire.LedgerCommand{Kind: &wire.LedgerCommand_MarkFunctionsSynced_{MarkFunctionsSynced: mark}})
+}
+
+// syncFence commits the catalog's fence. Without the one that it has lost, the shard could extend an ended lease or a revoked token.
+func (l *leader) syncFence(ctx context.Context) error {
+	current, err := router.CallMethod(ctx, l.service.config.Router, router.CatalogGroup, wire.NewCatalogClient, wire.CatalogClient.GetFence, &wire.Empty{})
+	if err != nil {
+		return err
+	}
+	return l.commitOutsideLoop(ctx, &wire.LedgerCommand{Kind: &wire.LedgerCommand_RaiseFence{RaiseFence: current}})
 }
 
 // commitOutsideLoop is for a command whose outcome no coordinator has to follow.

@@ -48,6 +48,9 @@ func (s *server) AwaitBacklogProgress(ctx context.Context, request *wire.Backlog
 			return nil, err
 		}
 		if watermark.UnixNs >= awaited.UnixNs || checkCount == maxWatermarkCheckCount || !clock.Sleep(ctx, watermarkCheckInterval) {
+			if err := l.group.ConfirmLeader(ctx); err != nil { // A deposed leader lacks its successor's events.
+				return nil, err
+			}
 			return &wire.BacklogProgress{WatermarkUnixNs: watermark.UnixNs}, nil
 		}
 	}

@@ -21,6 +21,13 @@ func (l *Ledger) GetHoldings(function string) Holdings {
 	return l.accounts[function].GetHoldings()
 }
 
+// GetAccountLossTerm returns wire.LedgerPermitAccount.LossTerm of a function.
+func (l *Ledger) GetAccountLossTerm(function string) uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.accounts[function].GetLossTerm()
+}
+
 // Merge returns the holdings with statement in place of its shard's entry. It returns them
 // unchanged, and false, if that entry is as recent as statement.
 func (h Holdings) Merge(statement *wire.PermitHolding) (merged Holdings, changed bool) {
@@ -63,7 +70,7 @@ func (l *Ledger) applyGrantPermits(state kv.ReadWriter, grant *wire.LedgerComman
 		Sequence: request.Holding.GetSequence(),
 		Count:    max(grantedCount, request.Holding.GetCount()),
 	})
-	account := &wire.LedgerPermitAccount{Holdings: holdings}
+	account := &wire.LedgerPermitAccount{Holdings: holdings, LossTerm: max(l.GetAccountLossTerm(request.Function), grant.LossTerm)}
 	state.Set(encodeFunctionKey(tableAccounts, request.Function), encodeMessage(account))
 	l.mu.Lock()
 	defer l.mu.Unlock()

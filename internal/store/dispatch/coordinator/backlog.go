@@ -36,6 +36,8 @@ type BacklogEnvironment interface {
 	// GetClusterVersion returns the active version, which no later proposal's is below.
 	GetClusterVersion() uint32
 	GetShardCount() int
+	// GetLossTerm returns the first term after the shard's last accepted loss, or zero.
+	GetLossTerm() uint64
 	// IsOwnKey reports whether an invocation belongs to this shard.
 	IsOwnKey(key ledger.Key) bool
 	// FindBacklogRecord returns nil unless the invocation is in the backlog.

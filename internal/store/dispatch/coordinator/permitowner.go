@@ -2,11 +2,13 @@ package coordinator
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -34,7 +36,24 @@ func (c *Coordinator) getExpectedHoldings(function string) ledger.Holdings {
 	for _, holding := range slices.Concat(account.statements, account.grants) {
 		holdings, _ = holdings.Merge(holding)
 	}
-	return holdings
+	if !c.mayLackGrants(function) {
+		return holdings
+	}
+	// A shard may hold every permit until it has made a statement in this term.
+	var assumed ledger.Holdings
+	for index := range c.env.GetShardCount() {
+		holding := &wire.PermitHolding{Shard: uint32(index + 1), Count: math.MaxUint32}
+		if isOfShard := func(held *wire.PermitHolding) bool { return held.Shard == holding.Shard }; slices.ContainsFunc(account.statements, isOfShard) {
+			holding = holdings[slices.IndexFunc(holdings, isOfShard)]
+		}
+		assumed = append(assumed, holding)
+	}
+	return assumed
+}
+
+// mayLackGrants reports whether an accepted loss of this shard's writes may have taken grants from the function's account.
+func (c *Coordinator) mayLackGrants(function string) bool {
+	return c.config.Ledger.GetAccountLossTerm(function) < c.env.GetLossTerm()
 }
 
 // permitRecall is the owner's state for one request that needs other shards' idle permits.
@@ -123,11 +142,15 @@ func (c *Coordinator) maybeDecideGrant(recall *permitRecall) {
 	}
 	demandedCount := c.countPrecedingDemand(request, len(request.Ranks))
 	isCapReached := demandedCount > 0 || recall.usedCount+request.NeededCount > request.MaxConcurrency
+	account := &c.getQueue(request.Function).uncommitted
 	if grantableCount == 0 {
+		if c.mayLackGrants(request.Function) { // Shards that keep asking would answer no recall with a statement.
+			account.statements, _ = account.statements.Merge(request.Holding)
+		}
 		reply(&wire.PermitGrant{IsCapReached: isCapReached})
 		return
 	}
-	account, expected := &c.getQueue(request.Function).uncommitted, proto.CloneOf(request.Holding)
+	expected := proto.CloneOf(request.Holding)
 	expected.Count += uint32(grantableCount)
 	account.grants = append(account.grants, expected)
 	// The lower cap keeps the permits for which other shards wait out of the grant.
@@ -135,6 +158,9 @@ func (c *Coordinator) maybeDecideGrant(recall *permitRecall) {
 		Function: request.Function, Holding: request.Holding, NeededCount: request.NeededCount,
 		MaxConcurrency: request.MaxConcurrency - uint32(min(demandedCount, recall.countFreePermits()-grantableCount)),
 	}}
+	if c.env.GetClusterVersion() >= clusterversion.V8 {
+		grant.LossTerm = c.env.GetLossTerm()
+	}
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_GrantPermits_{GrantPermits: grant}}, func(outcome ledger.Outcome) {
 		account.grants = slices.DeleteFunc(account.grants, func(other *wire.PermitHolding) bool { return other == expected })
 		reply(&wire.PermitGrant{Count: outcome.GrantedCount, IsCapReached: isCapReached})

@@ -36,6 +36,8 @@ type simShard struct {
 	committed replica
 	// leaders holds the leader of each term. A deposed one may still run, unaware of its successor.
 	leaders []*simLeader
+	// lossTerm is the first term after the last accepted loss.
+	lossTerm uint64
 }
 
 func (w *world) newShard(id uint32) *simShard {
@@ -142,6 +144,8 @@ func (l *simLeader) schedule(delay time.Duration, run func()) {
 }
 
 func (l *simLeader) GetClusterVersion() uint32 { return l.world.clusterVersion }
+
+func (l *simLeader) GetLossTerm() uint64 { return l.shard.lossTerm }
 
 func (l *simLeader) Now() time.Time     { return l.world.getTime() }
 func (l *simLeader) DrawRandom() uint64 { return l.world.random.Uint64() }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/wire"
@@ -77,12 +78,24 @@ func (c *Coordinator) reportWatermarks(order *dueOrder) {
 func (c *Coordinator) scheduleExchange(peer *peerShard) {
 	if !peer.isSending {
 		peer.isSending = true
-		c.env.StartTimer(0, func() { c.sendExchange(peer) })
+		c.env.StartTimer(0, func() {
+			reportCount := min(len(peer.reports), maxWatermarkCount)
+			c.confirmReports(peer.reports[:reportCount], func() { c.sendExchange(peer, reportCount) })
+		})
 	}
 }
 
-func (c *Coordinator) sendExchange(peer *peerShard) {
-	reportCount := min(len(peer.reports), maxWatermarkCount)
+// confirmReports calls send once reports may leave. A deposed leader lacks the events that its successor has accepted, and
+// its watermarks would let later ones overtake them. Only a serial function may not overtake a shard whose leader has failed.
+func (c *Coordinator) confirmReports(reports []*wire.Watermark, send func()) {
+	if slices.ContainsFunc(reports, func(report *wire.Watermark) bool { return c.isSerial(report.Function) }) {
+		c.env.ConfirmLeader(send)
+	} else {
+		send()
+	}
+}
+
+func (c *Coordinator) sendExchange(peer *peerShard, reportCount int) {
 	request := &wire.WatermarkRequest{Shard: peer.shard, SenderShard: c.config.Shard, Reports: peer.reports[:reportCount:reportCount]}
 	for ; len(peer.unsent) > 0 && len(request.Awaited) < maxWatermarkCount; peer.unsent = peer.unsent[1:] {
 		order := peer.unsent[0]
@@ -152,7 +165,7 @@ func (c *Coordinator) scheduleHeartbeat(peer *peerShard) {
 }
 
 // ExchangeWatermarks serves the request of another shard's leader.
-func (c *Coordinator) ExchangeWatermarks(request *wire.WatermarkRequest) *wire.WatermarkResponse {
+func (c *Coordinator) ExchangeWatermarks(request *wire.WatermarkRequest, reply func(*wire.WatermarkResponse)) {
 	peer, response := c.getPeer(request.SenderShard), &wire.WatermarkResponse{Term: c.config.Term}
 	c.applyReports(peer, request.Reports)
 	for _, awaited := range request.Awaited {
@@ -162,5 +175,5 @@ func (c *Coordinator) ExchangeWatermarks(request *wire.WatermarkRequest) *wire.W
 			progress.watchedUnixNs = awaited.UnixNs
 		}
 	}
-	return response
+	c.confirmReports(response.Reports, func() { reply(response) })
 }
