@@ -28,6 +28,8 @@ func TestShardThatIsFoundedDuringAnUpgradeHasItsFunctions(t *testing.T) {
 	require.NoError(t, err)
 	c := adoptCluster(t, cluster)
 	d := c.deployExample(t, previousVersion, examples.Payment, 1)
+	previousVersion.run(t, c.environment, "alias", "set", d.Function, "live", d.Version.Version)
+	c.deployExample(t, previousVersion, examples.Payment, 2)
 	waitForStatus := func(isExpected func(api.Status) bool) {
 		t.Helper()
 		require.EventuallyWithT(t, func(collect *assert.CollectT) {
@@ -67,6 +69,9 @@ func TestShardThatIsFoundedDuringAnUpgradeHasItsFunctions(t *testing.T) {
 		request := d.newRequest(fmt.Sprint("after-", index), workload.Event{}, 0)
 		request.IsQueued, request.Delay = true, time.Hour
 		_, err := c.client.Enqueue(newContext(t), request)
+		require.NoError(t, err)
+		request.Function, request.ID = d.Function+":live", fmt.Sprint("aliased-", index)
+		_, err = c.client.Enqueue(newContext(t), request)
 		require.NoError(t, err)
 	}
 }
