@@ -143,7 +143,9 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 	dashboard.Mount(mux)
 	gauges := new(health.Gauges)
 	config.Metrics.MustRegister(gauges)
-	handler = functionurl.NewHandler(functionurl.Config{Invoker: g.invoker, Tokens: config.Tokens, Address: config.HTTPAddress}, mux)
+	handler = functionurl.NewHandler(functionurl.Config{
+		Invoker: g.invoker, Tokens: config.Tokens, Address: config.HTTPAddress, GetClusterVersion: config.Endpoint.GetClusterVersion,
+	}, mux)
 	cutOff := &cutOffDetector{listLeaders: config.Router.ListShardLeaders, hasReplied: ledger.HasReplied, ping: pingStore(config.Endpoint)}
 	lateness := &latenessDetector{cutOff: cutOff, readPeerCounts: g.readLateProbeCounts}
 	lateness.registerMetrics(config.Metrics)

@@ -7,4 +7,7 @@ got a preflight or a request without the alias. The repeat of a completed `Idemp
 
 **Fix.** In its answer to a URL's request, the shard reports the current version's generation. It reuses the field, so gateways of the previous release are right too, and nothing stored changes.
 
-**Test.** `TestCORSFollowsTheCurrentVersionWhicheverVersionRan`.
+While stores of the release remained, another tester (a model) still got outdated settings in 4 of 2,356 requests. Until `burst finalize`, a gateway therefore reads the settings again after each result
+that may be another version's than the current one. That costs such a request one round trip to a store.
+
+**Tests.** `TestCORSFollowsTheCurrentVersionWhicheverVersionRan` and `TestURLOfAnAliasFollowsCORSSettingsWhileTheStoresAreNotUpgraded`.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/frontend/auth"
 	"github.com/burst-runtime/burst/internal/frontend/invoker"
 	"github.com/burst-runtime/burst/internal/frontend/problem"
@@ -36,6 +37,8 @@ type Config struct {
 	Tokens  auth.Tokens
 	// Address is the HOST:PORT that the gateway advertises for HTTP.
 	Address string
+	// GetClusterVersion returns the active version.
+	GetClusterVersion func() uint32
 }
 
 type handler struct {
@@ -209,7 +212,9 @@ func (x *exchange) invoke(ctx context.Context, id string) error {
 	if err := invoker.CheckAccepted(x.w, x.function, id, outcome.InvocationState); err != nil {
 		return err
 	}
-	if outcome.Generation > x.current.Generation {
+	// A store of cluster version 7 reports the generation of the version that ran, which need not be the current one.
+	mayBeOfOtherVersion := x.GetClusterVersion() < clusterversion.V8 && (x.qualifier != "" || outcome.Generation != x.current.Generation)
+	if outcome.Generation > x.current.Generation || mayBeOfOtherVersion {
 		_ = x.refreshSettings() // after a failure, the result goes out with the earlier CORS settings
 	}
 	x.w.Header().Set(api.HeaderInvocationID, id)
