@@ -16,6 +16,8 @@ const (
 	// From busyCommandRate commands a second, rounds are busyRoundInterval apart, and so have 1.5 commands or more. See journal/store-rounds.md.
 	busyCommandRate   = 750
 	busyRoundInterval = 2 * time.Millisecond
+	// Below that rate a longer wait for the previous round gathers few commands, and adds to the decisions that are late already.
+	maxQuietRoundInterval = time.Millisecond
 	// rateSmoothing is the inverse of the weight of a tick.
 	rateSmoothing = 4
 )
@@ -52,13 +54,15 @@ func (p *roundPacer) updateRate() {
 // getDueTime returns the earliest start of the next round. isWriteDue is set if the round could share the sync of a follower's write.
 func (p *roundPacer) getDueTime(hasRequestsInFlight, isWriteDue bool) time.Time {
 	var interval time.Duration
+	inFlightInterval := min(p.commitTime, maxQuietRoundInterval)
 	if p.commandRate >= busyCommandRate {
+		inFlightInterval = p.commitTime
 		if interval = busyRoundInterval; isWriteDue {
 			interval /= 2
 		}
 	}
 	if hasRequestsInFlight {
-		interval = max(interval, p.commitTime)
+		interval = max(interval, inFlightInterval)
 	}
 	return p.lastStart.Add(interval)
 }

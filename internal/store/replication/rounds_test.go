@@ -30,6 +30,7 @@ func TestRoundsAreSpacedOnlyWhileTheStoreIsBusy(t *testing.T) {
 	require.Equal(t, p.commitTime, getInterval(true, true))
 	runTicks(0, 1)
 	require.Zero(t, getInterval(false, false))
+	require.Equal(t, maxQuietRoundInterval, getInterval(true, false))
 }
 
 // While a round is scheduled, no request wakes the event loop, so it would wait for the next tick.
