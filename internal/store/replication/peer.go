@@ -54,8 +54,7 @@ type peer struct {
 	healthyTicks int
 	// linkDelay is the mean lateness of the peer's acknowledgements (slowstore.go).
 	linkDelay time.Duration
-	// distrustedUntilTick is the tick before which the peer gets no leadership for balance, because it has been slower under load.
-	distrustedUntilTick int
+	holdDown  holdDown
 	// lastHedge is the value of hedgeCount when a commit last waited too long for this peer.
 	lastHedge uint64
 	// failedProbeCount is the number of the last probes of reachability.go that failed while the peer was live.
@@ -243,7 +242,7 @@ func (e *engine) attachLink(link *peerLink) {
 	}
 	if !slices.Contains(p.runIDs, link.hello.RunId) {
 		p.runIDs = append(p.runIDs, link.hello.RunId)
-		p.heartbeat, p.report = nil, nil
+		p.heartbeat, p.report, p.holdDown = nil, nil, holdDown{}
 		p.resetDetector()
 	}
 	p.link, p.zone, p.healthyTicks, p.failedProbeCount = link, link.hello.Sender.Zone, 0, 0

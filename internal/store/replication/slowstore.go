@@ -24,8 +24,6 @@ const (
 	timelyAcknowledgementTicks, failedLinkTicks = 2, 25
 	// slowStoreTicks is how long a store is slow before the status names it.
 	slowStoreTicks = 500
-	// distrustTicks keeps a store whose pauses come in bursts from getting its groups back between two of them.
-	distrustTicks = 250
 	// A store that proposes loadedCommandRate commands a second has enough writes for a finer comparison.
 	loadedCommandRate = 50
 	// lossDelay is Linux's least retransmission timeout. The link itself has a shorter one, but the store's other connections do not.
@@ -103,9 +101,10 @@ func (e *engine) tickDelays() {
 			e.updateMean(&p.linkDelay, time.Duration(max(lagTicks-timelyAcknowledgementTicks, 0))*tickInterval)
 			if linkDelays = append(linkDelays, p.measureLinkDelay()); p.isMuchFaster() {
 				fasterCount++
-			} else if e.isLonger(p.getDelay(), m.getTotal()) && e.rounds.commandRate >= loadedCommandRate {
-				p.distrustedUntilTick = e.tickCount + distrustTicks
 			}
+		}
+		if e.isLoaded() && (p.isSuspected() || e.isLonger(p.getDelay(), m.getTotal())) {
+			p.holdDown.extend(e.tickCount)
 		}
 	}
 	if m.link = 0; len(linkDelays) > 1 {
@@ -178,30 +177,31 @@ func (p *peer) isMuchFaster() bool {
 	return p.engine.delays.getTotal() > 2*p.getDelay()+p.engine.getDelayMargin()
 }
 
+func (e *engine) isLoaded() bool { return e.rounds.commandRate >= loadedCommandRate }
+
 // listFasterVoters returns those of candidateIDs that should take over a group with voterCount voters. A loaded store turns to any that is
-// faster, unless that one would pass the group on. An idle one, whose delay costs little, needs a majority that is much faster.
-func (e *engine) listFasterVoters(candidateIDs []uint64, voterCount int) (ids []uint64) {
+// faster and not held down, unless that one would pass the group on. Otherwise it needs a majority that is much faster.
+func (e *engine) listFasterVoters(candidateIDs []uint64, voterCount int) []uint64 {
 	candidateIDs = subtract(candidateIDs, []uint64{e.storeID})
-	isLoaded := e.rounds.commandRate >= loadedCommandRate
-	for _, id := range candidateIDs {
+	fasterIDs := slices.DeleteFunc(slices.Clone(candidateIDs), func(id uint64) bool {
 		p := e.peers[id]
-		isOutranked := slices.ContainsFunc(candidateIDs, func(otherID uint64) bool {
-			return e.peers[otherID].hasRoomToLead() && e.isLonger(p.getDelay(), e.peers[otherID].getDelay())
+		return !e.isLoaded() || !e.isLonger(e.delays.getTotal(), p.getDelay()) || p.holdDown.isActive(e.tickCount) || !p.hasRoomToLead()
+	})
+	if len(fasterIDs) > 0 {
+		return slices.DeleteFunc(slices.Clone(fasterIDs), func(id uint64) bool {
+			return slices.ContainsFunc(fasterIDs, func(otherID uint64) bool { return e.isLonger(e.peers[id].getDelay(), e.peers[otherID].getDelay()) })
 		})
-		if isLoaded && e.isLonger(e.delays.getTotal(), p.getDelay()) && !isOutranked || !isLoaded && p.isMuchFaster() {
-			ids = append(ids, id)
-		}
 	}
-	if !isLoaded && 2*len(ids) <= voterCount {
-		return nil
+	if fasterIDs = slices.DeleteFunc(candidateIDs, func(id uint64) bool { return !e.peers[id].isMuchFaster() }); 2*len(fasterIDs) > voterCount {
+		return fasterIDs
 	}
-	return ids
+	return nil
 }
 
 // isSlower is a weaker condition than the reverse of those of listFasterVoters, so that leaders do not move back and forth.
 func (p *peer) isSlower() bool {
 	e := p.engine
-	return e.tickCount < p.distrustedUntilTick || p.getDelay() > e.delays.getTotal()*5/4+e.getDelayMargin()/2
+	return p.holdDown.isActive(e.tickCount) || p.getDelay() > e.delays.getTotal()*5/4+e.getDelayMargin()/2
 }
 
 // describeCause names the largest part of the delay.

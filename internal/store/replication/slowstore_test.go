@@ -67,6 +67,25 @@ func TestLoadedStoreHandsOverToTheFastestVoter(t *testing.T) {
 		require.Equal(t, test.expectedIdle, e.listFasterVoters([]uint64{0, 1, 2}, replicaCount), name)
 		e.rounds.commandRate = loadedCommandRate
 		require.Equal(t, test.expectedLoaded, e.listFasterVoters([]uint64{0, 1, 2}, replicaCount), name)
+		e.peers[1].holdDown.extend(0)
+		e.peers[2].holdDown.extend(0)
+		require.Equal(t, test.expectedIdle, e.listFasterVoters([]uint64{0, 1, 2}, replicaCount), name)
+	}
+}
+
+func TestHoldDownDoublesWithEachRelapse(t *testing.T) {
+	var h holdDown
+	tick := 0
+	for _, step := range []struct{ quietTicks, expectedTicks int }{
+		{0, minHoldDownTicks}, {0, 2 * minHoldDownTicks}, {100, 4 * minHoldDownTicks}, {0, maxHoldDownTicks}, {0, maxHoldDownTicks}, {maxHoldDownTicks, minHoldDownTicks},
+	} {
+		tick += step.quietTicks
+		h.extend(tick)
+		tick++
+		h.extend(tick)
+		tick += step.expectedTicks
+		require.True(t, h.isActive(tick-1), "%+v", step)
+		require.False(t, h.isActive(tick), "%+v", step)
 	}
 }
 
@@ -74,8 +93,11 @@ func TestPausesOfPeersDoNotCountAgainstAStore(t *testing.T) {
 	for loopDelay, isCounted := range map[time.Duration]bool{0: true, 20 * time.Millisecond: false} {
 		e := &engine{config: Config{FailureTimeout: 7 * tickInterval}, peers: map[uint64]*peer{}, metrics: newMetrics(nil)}
 		e.peers[1], e.peers[2], e.rounds.commandRate = &peer{engine: e}, &peer{engine: e}, loadedCommandRate
+		e.peers[1].resetDetector()
+		e.peers[2].resetDetector()
 		for e.tickCount = 10; e.tickCount < delayTicks; e.tickCount++ {
 			for _, p := range e.peers {
+				p.detector.ObserveMessage(e.getTickTime())
 				p.heartbeat = &wire.PeerHeartbeat{AcknowledgedTick: int64(e.tickCount - timelyAcknowledgementTicks - 1), DelayNs: int64(loopDelay), LoopDelayNs: int64(loopDelay)}
 			}
 			e.tickDelays()
@@ -83,7 +105,7 @@ func TestPausesOfPeersDoNotCountAgainstAStore(t *testing.T) {
 		require.Equal(t, isCounted, e.delays.link > 0)
 		e.peers[1].heartbeat.DelayNs = 0
 		require.Equal(t, !isCounted, e.peers[1].isSlower(), "a slow peer gets no group back at once")
-		e.tickCount += distrustTicks
+		e.tickCount += minHoldDownTicks
 		require.False(t, e.peers[1].isSlower())
 	}
 }
