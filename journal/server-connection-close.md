@@ -11,7 +11,7 @@ Only this design was built. The others were rejected by reasoning, so they have 
 
 | Option | Why not |
 | --- | --- |
-| Take a reset without a response for an unread request | A server that has read the head, run the route and left the body unread sends the same reset. The route would run twice. |
+| Take a reset without a response for an unread request | A server that has read the head, run the route and left the body unread sends the same reset. The route would run twice. [With the head sent alone](bugs/server-that-shuts-down-fails-an-unread-request.md) it is exact, and was added later. |
 | Read the accept queue or the peer's receive queue | Both are gone once the process has exited. Polling them needs `sock_diag`, which a kernel may lack, or `/proc/net/tcp`, which takes milliseconds. |
 | Give `waitQuiescent` more than 10 ms of CPU | It is one more threshold, delays every busy server, and misses a crash in a sandbox that is not frozen yet. |
 | An empty connection before every request | It doubles the connections of a warm server, for a case that needs input or an overdue timer. |

@@ -10,6 +10,4 @@ Its report of an unsent request also raced with the exit, which ends the session
 the adapter first opens an empty connection and waits until the server closes it. [The options](../server-connection-close.md) are recorded apart.
 `TestServerBeforeAndAfterARequest` fails without it. The tester's script and its control pass.
 
-**What remains.** A server that begins to shut down by a timer of its own, between that connection and the request, still fails the request.
-With `uvicorn --limit-max-requests 3`, the tester saw 1 `HTTP.InvalidResponse` in 80 requests before the fix. One run of 200 requests had 1 after it, and one on the release had none. These were not traced.
-The reset that such a server sends is also that of one which has run the route, so no fix was built. `TestServerThatShutsDownByItselfHasNotRunAnUnreadRequest` is expected to fail.
+A server that shuts down by a timer of its own [needed a further fix](server-that-shuts-down-fails-an-unread-request.md).

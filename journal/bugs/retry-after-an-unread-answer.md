@@ -1,6 +1,6 @@
 # A handler's retry charged again if its answer was written but not read
 
-**Status.** Fixed, except for botocore with an answer of over 4 KiB.
+**Status.** Fixed.
 
 **Found by** an independent tester (a model).
 
@@ -20,8 +20,11 @@ A reset proves an unread answer only for some clients, which [an earlier attempt
 | One request ID for all identical calls | Not built. A buyer who takes two seats would pay for one. |
 | Every reset takes the answer back | Wrong. botocore returns after the header, so a handler that ignores a large body resets too, and so does any client with `SO_LINGER` 0. Its second call would be lost. |
 | **A reset of an SDK that collects the whole body, or of botocore after a single write of at most 4 KiB** | Chosen. Python's first read takes 8 KiB, so it leaves nothing of such a response. |
-| Send the body only after `sock_diag` shows that the header was read | Not built. It is exact, but needs a netlink socket in each sandbox's namespace, and polling before every large answer. |
+| **Otherwise send a first part alone, and the rest once `sock_diag` shows that it was read** | Added later. Until the rest is sent, a reset proves that the client has used nothing. |
 
-**Open.** botocore blocks in its read, so only an answer that arrives between its timeout and its `close` is unread. Above 4 KiB that still runs the call again. The same window exists for the SDKs of Java and .NET.
+**The second fix.** With the first, botocore still ran a call again if an answer of over 4 KiB arrived between its timeout and its `close`, and other SDKs did at any size. The first part is 4 KiB for botocore, and one byte for any other
+client that sends `amz-sdk-invocation-id`, because Apache's client resets connections whose answers it has read. The feared netlink socket for each sandbox was not needed: the relay already queried `sock_diag` from a thread that enters the namespace.
+Such an answer waits for the client's first read, which the host polls for from 50 µs on. `/proc/net/tcp` took 45 ms for each read on a machine with many sockets. A kernel without `tcp_diag` keeps the earlier behavior.
+The SDKs of Java and .NET were imitated by their headers and their reset, and not run.
 
-**Tests.** `TestRetryAfterAnUnreadAnswerJoinsItsCall`, whose subtest for the open case is an expected failure, `TestRetryThatOverlapsAnUnreadAnswerIsNotRefused` and `TestClosedRequestThatItsRetryHasOvertakenStartsNoCall`.
+**Tests.** `TestRetryAfterAnUnreadAnswerJoinsItsCall`, `TestRetryThatOverlapsAnUnreadAnswerIsNotRefused` and `TestClosedRequestThatItsRetryHasOvertakenStartsNoCall`.

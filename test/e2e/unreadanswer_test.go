@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -71,7 +70,7 @@ func TestIdenticalCallsThatReadOnlyTheStatusAllRun(t *testing.T) {
 // sdkSource returns the index in the request ID of each call that reads its answer. idle_count further connections make
 // the host announce the end of each connection.
 const sdkSource = `
-import http.client, json, os, select, socket, uuid
+import http.client, json, os, select, socket, struct, uuid
 
 def send_call(action, user_agent, byte_count):
     connection = http.client.HTTPConnection(os.environ["AWS_ENDPOINT_URL_LAMBDA"].removeprefix("http://"))
@@ -83,6 +82,8 @@ def send_call(action, user_agent, byte_count):
     elif action == "s":  # reads only the status
         connection.getresponse().close()
     else:
+        if action == "a":  # aborts its connection after the answer, as Apache's client does
+            connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         index = json.load(connection.getresponse())[-1]
     connection.close()
     return index
@@ -100,15 +101,13 @@ def handler(event, context):
 func TestRetryAfterAnUnreadAnswerJoinsItsCall(t *testing.T) {
 	var results []string
 	require.NoError(t, json.Unmarshal([]byte(invokePaymentCaller(t, sdkSource, `[
-		[0, "Boto3/1.40.0 Botocore/1.40.0", 10000, "tr"],
 		[0, "aws-sdk-js/3.900.0", 1, "trrttr"], [0, "aws-sdk-js/3.900.0", 1000000, "trrttr"], [0, "Boto3/1.40.0 Botocore/1.40.0", 2, "trsstr"],
 		[0, "Boto3/1.40.0 Botocore/1.40.0", 20000, "sssr"], [0, "Boto3/1.40.0 Botocore/1.40.0", 1000001, "sssr"],
-		[10, "aws-sdk-js/3.900.0", 3, "trrttr"], [10, "Boto3/1.40.0 Botocore/1.40.0", 4, "trsstr"]]`)), &results))
-	require.Equal(t, []string{"-01--2", "-01--2", "-0---3", "---3", "---3", "-01--2", "-0---3"}, results[1:])
-	// botocore returns after the header, so this reset may also come from a handler that ignores the body.
-	t.Run("large answer to botocore", func(t *testing.T) {
-		knownfailure.Expect(t, "a handler's retry runs again if botocore times out with an answer of over 4 KiB in its socket", func(t require.TestingT) {
-			require.Equal(t, "-0", results[0])
-		})
-	})
+		[0, "Boto3/1.40.0 Botocore/1.40.0", 10000, "trsstr"], [0, "Boto3/1.40.0 Botocore/1.40.0", 1000002, "trsstr"],
+		[0, "aws-sdk-java/2.30.0", 5, "traatr"], [0, "aws-sdk-dotnet-coreclr/3.7.400", 20001, "trsatr"],
+		[10, "aws-sdk-js/3.900.0", 3, "trrttr"], [10, "Boto3/1.40.0 Botocore/1.40.0", 4, "trsstr"],
+		[10, "Boto3/1.40.0 Botocore/1.40.0", 10001, "trsstr"], [10, "aws-sdk-java/2.30.0", 6, "traatr"]]`)), &results))
+	require.Equal(t, []string{
+		"-01--2", "-01--2", "-0---3", "---3", "---3", "-0---3", "-0---3", "-012-3", "-0-2-3", "-01--2", "-0---3", "-0---3", "-012-3",
+	}, results)
 }

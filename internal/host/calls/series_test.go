@@ -46,7 +46,7 @@ func newClosedReceipt(t *testing.T) *receipt.Receipt {
 	require.NoError(t, client.Close())
 	_, err = server.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
-	return receipt.New(server)
+	return receipt.New(server, nil)
 }
 
 // A paused host finds several tries of a handler's retry loop in its backlog, and serves them in any order.

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/host/calls/receipt"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 )
 
@@ -108,12 +109,12 @@ func (s Server) Run(session *runtimeapi.Session) {
 		serverConn, err := s.connectForEvent(hasBacklog())
 		var result []byte
 		var failure *functionError
-		switch {
-		case err != nil:
+		if err != nil {
 			failure = s.describeExchangeError(err)
-		case session.BeginServerRequest():
-			result, failure = s.handleEvent(serverConn, header, event)
-		default:
+		} else if requestReceipt := session.BeginServerRequest(serverConn); requestReceipt != nil {
+			result, failure = s.handleEvent(receiptConn{serverConn, requestReceipt}, header, event)
+			requestReceipt.Finish()
+		} else {
 			failure = &functionError{Type: runtimeapi.ErrorTypeExit}
 		}
 		hasBacklog = s.WatchBacklog()
@@ -128,6 +129,20 @@ func (s Server) Run(session *runtimeapi.Session) {
 			return
 		}
 	}
+}
+
+// receiptConn writes a request through its receipt.
+type receiptConn struct {
+	conn io.Reader
+	*receipt.Receipt
+}
+
+func (c receiptConn) Read(buffer []byte) (int, error) {
+	byteCount, err := c.conn.Read(buffer)
+	if byteCount > 0 {
+		c.MarkRead()
+	}
+	return byteCount, err
 }
 
 // connectForEvent opens a new connection, because the server's timeout for an idle one would be overdue after a freeze.

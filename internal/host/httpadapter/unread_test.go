@@ -2,7 +2,10 @@ package httpadapter
 
 import (
 	"errors"
+	"io"
 	"net"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -10,34 +13,76 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
-func TestServerThatShutsDownByItselfHasNotRunAnUnreadRequest(t *testing.T) {
+func waitForInput(conn *net.TCPConn) {
+	raw, _ := conn.SyscallConn() // fails only for a nil connection
+	_ = raw.Read(func(fd uintptr) bool {
+		_, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK)
+		return !errors.Is(err, unix.EAGAIN)
+	})
+}
+
+func countUnreadBytes(conn *net.TCPConn) (byteCount int, err error) {
+	raw, _ := conn.SyscallConn() // fails only for a nil connection
+	controlErr := raw.Control(func(fd uintptr) { byteCount, err = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+	return byteCount, errors.Join(controlErr, err)
+}
+
+// invokeClosingServer returns the result of an event of eventBytes, whose server closes the connection after serve.
+func invokeClosingServer(t *testing.T, eventBytes int, serve func(*net.TCPConn)) runtimeapi.Result {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer listener.Close()
+	conn, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	require.NoError(t, err)
+	serverConn, err := listener.AcceptTCP()
+	require.NoError(t, err)
+	isClosed := make(chan struct{})
 	go func() {
-		if conn, err := listener.AcceptTCP(); err == nil {
-			raw, _ := conn.SyscallConn() // fails only for a nil connection
-			_ = raw.Read(func(fd uintptr) bool {
-				_, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK)
-				return !errors.Is(err, unix.EAGAIN)
-			})
-			conn.Close()
-		}
+		defer close(isClosed)
+		serve(serverConn)
+		serverConn.Close()
 	}()
 	session := runtimeapi.NewSession()
 	defer session.Fail(errors.New("the test has ended"))
+	session.SetUnreadCounter(func(syscall.Conn) (int, error) {
+		byteCount, err := countUnreadBytes(serverConn)
+		if err != nil {
+			<-isClosed
+			return 0, io.EOF
+		}
+		return byteCount, nil
+	})
 	go Server{
-		Connect:      func() (ServerConn, error) { return net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr)) },
+		Connect:      func() (ServerConn, error) { return conn, nil },
 		IsExiting:    func() bool { return false },
 		WatchBacklog: func() func() bool { return func() bool { return false } },
 	}.Run(session)
-	result, err := session.Invoke(t.Context(), runtimeapi.Invocation{ID: "id", Timeout: time.Minute})
+	event := `"` + strings.Repeat("x", eventBytes) + `"`
+	result, err := session.Invoke(t.Context(), runtimeapi.Invocation{ID: "id", Event: []byte(event), Timeout: time.Minute})
 	require.NoError(t, err)
 	require.Equal(t, errorTypeExchange, result.FunctionError)
-	knownfailure.Expect(t, "a server that shuts down by itself can fail a request that it has not read", func(t require.TestingT) {
-		require.True(t, result.FailedBeforeHandler)
-	})
+	return result
+}
+
+func TestServerThatShutsDownByItselfHasNotRunAnUnreadRequest(t *testing.T) {
+	for _, eventBytes := range []int{0, 100_000} {
+		require.True(t, invokeClosingServer(t, eventBytes, waitForInput).FailedBeforeHandler, eventBytes)
+		require.True(t, invokeClosingServer(t, eventBytes, func(*net.TCPConn) {}).FailedBeforeHandler, eventBytes)
+	}
+}
+
+func TestServerThatHasReadOrAnsweredMayHaveRunItsRoute(t *testing.T) {
+	readOnce := func(conn *net.TCPConn) { _, _ = conn.Read(make([]byte, 4096)) }
+	require.False(t, invokeClosingServer(t, 0, readOnce).FailedBeforeHandler)
+	require.False(t, invokeClosingServer(t, 100_000, func(conn *net.TCPConn) {
+		readOnce(conn)
+		waitForInput(conn) // The rest of the body stays unread, so the close is a reset.
+	}).FailedBeforeHandler)
+	require.False(t, invokeClosingServer(t, 0, func(conn *net.TCPConn) {
+		waitForInput(conn)
+		_ = conn.SetNoDelay(true)
+		_, _ = io.WriteString(conn, "HTTP/1.1 200")
+	}).FailedBeforeHandler)
 }

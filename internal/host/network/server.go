@@ -3,9 +3,12 @@ package network
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"net"
 	"net/netip"
 	"os"
+	"syscall"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -54,6 +57,40 @@ func getConnectResult(fd int, port uint16) error {
 	}
 	_, err := unix.Getpeername(fd)
 	return err
+}
+
+// unreadBytesOffset is in struct inet_diag_msg.
+const unreadBytesOffset = 56
+
+// CountUnreadBytes is a receipt.UnreadCounter for the host's end of a TCP connection in this network.
+func (n *Network) CountUnreadBytes(conn syscall.Conn) (byteCount int, err error) {
+	var addresses [2]*net.TCPAddr
+	err = getRawConn(conn).Control(func(fd uintptr) {
+		for index, getAddress := range []func(int) (unix.Sockaddr, error){unix.Getsockname, unix.Getpeername} {
+			if address, _ := getAddress(int(fd)); address != nil { // A connection that has been reset has no peer.
+				if inet, isIPv4 := address.(*unix.SockaddrInet4); isIPv4 {
+					addresses[index] = &net.TCPAddr{IP: inet.Addr[:], Port: inet.Port}
+				}
+			}
+		}
+	})
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	host, peer := addresses[0], addresses[1]
+	if err != nil || host == nil || peer == nil || n.namespace == nil {
+		return 0, net.ErrClosed
+	}
+	err = n.namespace.run(func() error {
+		count, err := querySocketField(peer, host, unreadBytesOffset)
+		if byteCount = int(count); errors.Is(err, unix.ENOENT) {
+			// A kernel without tcp_diag gives this error for every socket.
+			if _, err = findSocketInode(host, peer); err == nil {
+				return io.EOF
+			}
+		}
+		return err
+	})
+	return byteCount, err
 }
 
 // IsListening reports whether a TCP socket listens on port. Unlike Connect, it leaves no trace in the server, but it takes milliseconds.

@@ -35,6 +35,26 @@ func CallEnvironment() map[string]string {
 	return map[string]string{"AWS_ENDPOINT_URL_LAMBDA": "http://" + Address, "AWS_ACCESS_KEY_ID": "burst", "AWS_SECRET_ACCESS_KEY": "unchecked"}
 }
 
+// SetUnreadCounter must precede the first connection. Without it, no message waits for the read of its first part.
+func (s *Session) SetUnreadCounter(countUnread receipt.UnreadCounter) { s.countUnread = countUnread }
+
+type threadWaiterKey struct{}
+
+// SetThreadWaiter must precede the first connection. wait returns once the sandbox's threads have done the work that is due.
+func (s *Session) SetThreadWaiter(wait func(context.Context)) { s.waitForThreads = wait }
+
+// WithThreadWaiter returns the context of a call from the sandbox whose argument of SetThreadWaiter is wait.
+func WithThreadWaiter(ctx context.Context, wait func(context.Context)) context.Context {
+	return context.WithValue(ctx, threadWaiterKey{}, wait)
+}
+
+// WaitForThreads takes the context of a call.
+func WaitForThreads(ctx context.Context) {
+	if wait, _ := ctx.Value(threadWaiterKey{}).(func(context.Context)); wait != nil {
+		wait(ctx)
+	}
+}
+
 func startsWithCall(reader *bufio.Reader) bool {
 	prefix, _ := reader.Peek(len(callPrefix)) // after an error, the parser gets it too
 	return string(prefix) == callPrefix
@@ -58,7 +78,7 @@ func (s *Session) serveCalls(conn net.Conn, reader *bufio.Reader, answerReceipt 
 		}
 	}}
 	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
-		return receipt.NewContext(journal.WithHistory(ctx, &s.callHistory), answerReceipt)
+		return receipt.NewContext(journal.WithHistory(WithThreadWaiter(ctx, s.waitForThreads), &s.callHistory), answerReceipt)
 	}
 	s.mu.Lock()
 	server.SetKeepAlivesEnabled(len(s.connections) <= maxKeptConnections)
@@ -85,7 +105,7 @@ func deleteConnection(connections []net.Conn, conn net.Conn) []net.Conn {
 }
 
 func (s *Session) serveCall(w http.ResponseWriter, r *http.Request) {
-	receipt.FromContext(r.Context()).SetUserAgent(r.UserAgent())
+	receipt.FromContext(r.Context()).SetClient(r.UserAgent(), r.Header.Get("Amz-Sdk-Invocation-Id") != "")
 	s.recordEventReceived()
 	var calls http.Handler
 	s.mu.Lock()
@@ -131,11 +151,11 @@ func (c *lentConn) Read(buffer []byte) (int, error) {
 }
 
 func (c *lentConn) Write(data []byte) (int, error) {
-	if !bytes.Equal(data, replyContinue) {
-		c.hasAnswered.Store(true)
-		c.receipt.RecordWrite(len(data))
+	if bytes.Equal(data, replyContinue) {
+		return c.Conn.Write(data)
 	}
-	return c.Conn.Write(data)
+	c.hasAnswered.Store(true)
+	return c.receipt.Write(data)
 }
 
 // Close leaves the connection to serveConnection, which finishes its receipt first.

@@ -76,7 +76,7 @@ func (s *Session) serveConnection(conn net.Conn) {
 		if lastReceipt.Finish(); err != nil {
 			return
 		} else if startsWithCall(reader) {
-			lastReceipt = receipt.New(conn)
+			lastReceipt = receipt.New(conn, s.countUnread)
 			limited.R, isOpen = s.serveCalls(conn, reader, lastReceipt)
 		} else {
 			heldReply, isOpen = s.serveRequest(conn, reader, limited, heldReply)

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/calls/receipt"
 )
 
 var (
@@ -39,6 +41,8 @@ type run struct {
 	eventConn        net.Conn
 	isPollOverdue    bool
 	isHandlerSkipped bool
+	// requestReceipt is nil unless the event has gone to an HTTP server.
+	requestReceipt *receipt.Receipt
 }
 
 // Invoke sends an event to the process and returns its result once the process
@@ -173,7 +177,7 @@ func (s *Session) finishRun(current *run, cause error, timeout time.Duration) (R
 	defer s.mu.Unlock()
 	s.run = nil
 	result, err := current.getResult(cause, timeout)
-	result.FailedBeforeHandler = current.isHandlerSkipped && result.FunctionError != ""
+	result.FailedBeforeHandler = result.FunctionError != "" && (current.isHandlerSkipped || current.requestReceipt.IsUnread())
 	return result, err
 }
 

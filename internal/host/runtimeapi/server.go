@@ -1,6 +1,11 @@
 package runtimeapi
 
-import "context"
+import (
+	"context"
+	"io"
+
+	"github.com/burst-runtime/burst/internal/host/calls/receipt"
+)
 
 // An HTTP server polls for no event. In Python and Node.js, a preload brings it to its snapshot point:
 //
@@ -43,13 +48,14 @@ func (s *Session) ReportAdapterStarted() {
 	s.updateServer(func(server *serverState) { server.hasAdapter = true })
 }
 
-// BeginServerRequest returns false if the session has ended. The event must not be sent then, because it may run again.
-func (s *Session) BeginServerRequest() bool {
+// BeginServerRequest returns the receipt through which the event goes to conn. A run whose server leaves it unread has failed
+// before the handler too. It is nil if the session has ended, and the event must not be sent then, because it may run again.
+func (s *Session) BeginServerRequest(conn io.Writer) *receipt.Receipt {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.cause != nil || s.run == nil {
-		return false
+		return nil
 	}
-	s.run.isHandlerSkipped = false
-	return true
+	s.run.isHandlerSkipped, s.run.requestReceipt = false, receipt.NewForRequest(conn, s.countUnread)
+	return s.run.requestReceipt
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
+	"github.com/burst-runtime/burst/internal/host/calls/receipt"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 )
 
@@ -30,7 +31,9 @@ const (
 
 // Session is the Runtime API server of one sandbox.
 type Session struct {
-	callHistory journal.History
+	callHistory    journal.History
+	countUnread    receipt.UnreadCounter
+	waitForThreads func(context.Context)
 
 	log             logTail
 	generatorStates atomic.Pointer[[]entropy.Span]

@@ -1,37 +1,60 @@
-// Package receipt finds out whether a client in a sandbox has closed its connection without reading the answer to its call.
+// Package receipt finds out whether a process in a sandbox has closed its connection without reading a message, which is the
+// answer to its call or the request to its server.
 //
-// The client's kernel resets a TCP connection that is closed with unread bytes, and loopback delivers the reset before
-// close returns. See journal/bugs/retry-after-an-unread-answer.md.
+// Its kernel resets a TCP connection that is closed with unread bytes, and loopback delivers the reset before close returns.
+// A process may also act on the head of a message and leave the rest unread. So the first part of a long message goes alone,
+// and the rest once that has been read. See journal/bugs/retry-after-an-unread-answer.md.
 package receipt
 
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// maxBufferedBytes is below the size of the buffer into which Python reads the header of a response.
-const maxBufferedBytes = 4096
+const (
+	// bufferBytes is at most the size of the first read of botocore, and of the common HTTP servers.
+	bufferBytes = 4096
+	// The delay between the checks for a read grows by a quarter each time.
+	minCheckDelay, maxCheckDelay = 50 * time.Microsecond, 10 * time.Millisecond
+)
 
-// Receipt belongs to one request. It is safe for concurrent use, and nil is the receipt of a client that reads its answer.
+// UnreadCounter returns how many bytes wait in the socket at the other end of conn. Its error is io.EOF if that socket is gone.
+type UnreadCounter func(conn syscall.Conn) (byteCount int, err error)
+
+// Receipt belongs to one message. It is safe for concurrent use, and nil is the receipt of a process that reads its message.
 type Receipt struct {
+	conn        io.Writer
+	countUnread UnreadCounter
+
 	mu sync.Mutex
-	// conn is nil once isUnread is final.
-	conn     net.Conn
-	isUnread bool
-	// readsWholeBody is set for an SDK that returns an answer only after its last byte, and isBuffered for one that returns
-	// it after the header. Other clients may reset a connection after they have used the answer.
-	readsWholeBody, isBuffered bool
-	writeCount, byteCount      int
+	// isFinal is set once isUnread no longer changes.
+	isFinal, isUnread bool
+	// readsWholeBody is set for an SDK that returns an answer only after its last byte.
+	readsWholeBody bool
+	// firstPartBytes is a length that the reader cannot act on while it leaves some of it unread, or zero. Without either
+	// field, a process may reset a connection after it has used the message.
+	firstPartBytes int
+	// writtenBytes is the length of the first write, or zero.
+	writtenBytes int
 }
 
-// New returns the receipt of the next request on conn.
-func New(conn net.Conn) *Receipt { return &Receipt{conn: conn} }
+// New returns the receipt of the answer to the next request on conn. countUnread may be nil.
+func New(conn io.Writer, countUnread UnreadCounter) *Receipt {
+	return &Receipt{conn: conn, countUnread: countUnread}
+}
+
+// NewForRequest returns the receipt of a request to the server at the other end of conn.
+func NewForRequest(conn io.Writer, countUnread UnreadCounter) *Receipt {
+	return &Receipt{conn: conn, countUnread: countUnread, firstPartBytes: bufferBytes}
+}
 
 type contextKey struct{}
 
@@ -46,24 +69,62 @@ func FromContext(ctx context.Context) *Receipt {
 	return r
 }
 
-// SetUserAgent must precede the response.
-func (r *Receipt) SetUserAgent(userAgent string) {
+// SetClient must precede the response. hasSDKID tells an SDK that gives each call an ID, and so its handler's retry a new one.
+func (r *Receipt) SetClient(userAgent string, hasSDKID bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if _, isTCP := r.conn.(*net.TCPConn); isTCP {
-		r.readsWholeBody = strings.Contains(userAgent, "aws-sdk-js/") || strings.Contains(userAgent, "aws-sdk-go-v2/")
-		r.isBuffered = strings.Contains(userAgent, "Botocore/")
+	switch _, isTCP := r.conn.(*net.TCPConn); {
+	case !isTCP:
+	case strings.Contains(userAgent, "aws-sdk-js/") || strings.Contains(userAgent, "aws-sdk-go-v2/"):
+		r.readsWholeBody = true
+	case strings.Contains(userAgent, "Botocore/"):
+		r.firstPartBytes = bufferBytes
+	case hasSDKID: // Some abort every connection, so only a reset before the rest has been sent proves anything.
+		r.firstPartBytes = 1
 	}
 }
 
-// RecordWrite precedes each write of the final response.
-func (r *Receipt) RecordWrite(byteCount int) {
+// Write sends the message. Its calls must not overlap.
+func (r *Receipt) Write(data []byte) (int, error) {
+	byteCount, mustWait, err := r.writeFirstPart(data)
+	if err != nil || byteCount == len(data) {
+		return byteCount, err
+	} else if mustWait {
+		r.waitForRead()
+		r.Finish()
+	}
+	restCount, err := r.conn.Write(data[byteCount:])
+	return byteCount + restCount, err
+}
+
+// writeFirstPart writes nothing after the first call, or if the message needs no first part. That part fits into the socket.
+func (r *Receipt) writeFirstPart(data []byte) (byteCount int, mustWait bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.writeCount == 0 && r.isUnreadLocked() {
-		r.conn, r.isUnread = nil, true
+	if r.writtenBytes == 0 && r.isUnreadLocked() {
+		r.isFinal, r.isUnread = true, true
 	}
-	r.writeCount, r.byteCount = r.writeCount+1, r.byteCount+byteCount
+	if r.writtenBytes == 0 && r.firstPartBytes > 0 {
+		data = data[:min(len(data), r.firstPartBytes)]
+		byteCount, err = r.conn.Write(data)
+	}
+	if r.writtenBytes == 0 {
+		r.writtenBytes = len(data)
+	}
+	return byteCount, r.firstPartBytes > 0 && !r.isFinal, err
+}
+
+// waitForRead returns once the peer has read some of the first part, or the connection has ended, or nothing can tell.
+func (r *Receipt) waitForRead() {
+	socket, isSocket := r.conn.(syscall.Conn)
+	for delay := minCheckDelay; isSocket && r.countUnread != nil; delay = min(delay*5/4, maxCheckDelay) {
+		time.Sleep(delay)
+		// A socket is gone a moment before its reset arrives.
+		unreadBytes, err := r.countUnread(socket)
+		if !errors.Is(err, io.EOF) && (err != nil || unreadBytes < r.writtenBytes) || IsClosed(r.conn) {
+			return
+		}
+	}
 }
 
 // IsPending reports whether the server must leave it to the client to end the connection, because a reset would make IsUnread true.
@@ -74,10 +135,10 @@ func (r *Receipt) IsPending() bool {
 }
 
 func (r *Receipt) isPendingLocked() bool {
-	return r.conn != nil && r.writeCount > 0 && (r.readsWholeBody || r.isBuffered && r.writeCount == 1 && r.byteCount <= maxBufferedBytes)
+	return !r.isFinal && r.writtenBytes > 0 && (r.readsWholeBody || r.firstPartBytes > 0)
 }
 
-// IsUnread reports whether the client is known to have given up on its request, before or after the response was written.
+// IsUnread reports whether the process is known to have closed the connection without the message, before or after that was written.
 func (r *Receipt) IsUnread() bool {
 	if r == nil {
 		return false
@@ -89,11 +150,12 @@ func (r *Receipt) IsUnread() bool {
 
 func (r *Receipt) isUnreadLocked() bool {
 	switch {
-	case r.conn != nil && r.writeCount == 0:
+	case !r.isFinal && r.writtenBytes == 0:
 		return IsClosed(r.conn)
 	case r.isPendingLocked():
-		events, _ := pollEvents(r.conn, 0) // A connection that the host has closed proves nothing.
-		return events != 0
+		events, _ := pollEvents(r.conn, unix.POLLRDHUP) // A connection that the host has closed proves nothing.
+		// A FIN acknowledges all that its socket has received. Later bytes get their reset only once that close has finished.
+		return events&^unix.POLLRDHUP != 0 || events != 0 && hasUnacknowledgedBytes(r.conn)
 	default:
 		return r.isUnread
 	}
@@ -104,18 +166,34 @@ func (r *Receipt) Finish() {
 	if r != nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.conn, r.isUnread = nil, r.isUnreadLocked()
+		r.isFinal, r.isUnread = true, r.isUnreadLocked()
 	}
 }
 
+// MarkRead makes IsUnread false for good, because the process has replied.
+func (r *Receipt) MarkRead() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.isFinal, r.isUnread = true, false
+}
+
 // IsClosed reports whether either end has closed conn, also if its reader has not noticed that yet.
-func IsClosed(conn net.Conn) bool {
+func IsClosed(conn io.Writer) bool {
 	events, err := pollEvents(conn, unix.POLLRDHUP)
 	return err != nil || events != 0
 }
 
+func hasUnacknowledgedBytes(conn io.Writer) bool {
+	var byteCount int
+	if socket, isSocket := conn.(syscall.Conn); isSocket {
+		raw, _ := socket.SyscallConn() // fails only for a nil connection
+		_ = raw.Control(func(fd uintptr) { byteCount, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+	}
+	return byteCount > 0
+}
+
 // pollEvents also returns POLLERR and POLLHUP. While the server's end is open, only a reset causes those on a TCP connection.
-func pollEvents(conn net.Conn, events int16) (int16, error) {
+func pollEvents(conn io.Writer, events int16) (int16, error) {
 	socket, isSocket := conn.(syscall.Conn)
 	if !isSocket {
 		return 0, nil
