@@ -1,5 +1,7 @@
 # Replay without causing timeouts
 
+[Repeating the wait](repeating-the-wait.md) has since replaced rules 2 to 4, and closed both open cases at the end of this entry.
+
 **Problem.** An independent tester (a model) gave handlers their own timers, SDK retries and a database whose latency differs between runs. Reruns then [released paid seats](bugs/probe-releases-a-paid-seat.md),
 [diverged after an optional call](bugs/rerun-diverges-after-a-timed-out-call.md) or [a slow query](bugs/rerun-diverges-on-query-latency.md), and [never ended](bugs/rerun-suspended-in-its-probe.md).
 [The journal](call-journal.md) matched writes by their age and withheld answers for recorded times. Its model had no handler with both a timer and concurrent work.

@@ -219,10 +219,13 @@ type JournalEntry struct {
 	Kind isJournalEntry_Kind `protobuf_oneof:"kind"`
 	// For write, answer, next_try and closure: the index of the call's entry.
 	CallIndex uint32 `protobuf:"varint,10,opt,name=call_index,json=callIndex,proto3" json:"call_index,omitempty"`
-	// For an output: the age of the run's oldest unanswered call.
+	// For an output: the age of the run's oldest unanswered call. For an answer: that of its call, or zero from earlier releases.
 	WaitMs uint32 `protobuf:"varint,11,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// For an output: the time since the start of its run.
-	ElapsedMs     uint32 `protobuf:"varint,12,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	ElapsedMs uint32 `protobuf:"varint,12,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// For a call beside an unanswered one, and for a write beside its own: how the run had spent its time before that call
+	// (journal.stepTimes). Since cluster version 8.
+	StepMs        []uint32 `protobuf:"varint,13,rep,packed,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +349,13 @@ func (x *JournalEntry) GetElapsedMs() uint32 {
 		return x.ElapsedMs
 	}
 	return 0
+}
+
+func (x *JournalEntry) GetStepMs() []uint32 {
+	if x != nil {
+		return x.StepMs
+	}
+	return nil
 }
 
 type isJournalEntry_Kind interface {
@@ -794,7 +804,7 @@ const file_journal_proto_rawDesc = "" +
 	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\";\n" +
 	"\aJournal\x120\n" +
-	"\aentries\x18\x01 \x03(\v2\x16.burst.v1.JournalEntryR\aentries\"\xc4\x03\n" +
+	"\aentries\x18\x01 \x03(\v2\x16.burst.v1.JournalEntryR\aentries\"\xdd\x03\n" +
 	"\fJournalEntry\x12+\n" +
 	"\x04call\x18\x01 \x01(\v2\x15.burst.v1.JournalCallH\x00R\x04call\x12.\n" +
 	"\x05write\x18\x02 \x01(\v2\x16.burst.v1.JournalWriteH\x00R\x05write\x121\n" +
@@ -808,7 +818,8 @@ const file_journal_proto_rawDesc = "" +
 	" \x01(\rR\tcallIndex\x12\x17\n" +
 	"\await_ms\x18\v \x01(\rR\x06waitMs\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\f \x01(\rR\telapsedMsB\x06\n" +
+	"elapsed_ms\x18\f \x01(\rR\telapsedMs\x12\x17\n" +
+	"\astep_ms\x18\r \x03(\rR\x06stepMsB\x06\n" +
 	"\x04kind\"\xd6\x01\n" +
 	"\vJournalCall\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12!\n" +

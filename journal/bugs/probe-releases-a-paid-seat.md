@@ -1,6 +1,6 @@
 # A rerun timed out on a withheld answer, and released a paid seat
 
-**Status.** Fixed for timeouts that close the request. One case of a timer that leaves it open remains.
+**Status.** Fixed, for timers that leave the request open only by [a later design](../repeating-the-wait.md). [A rerun that computes for longer](slower-rerun-meets-a-timer.md) is still open.
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # A concurrent query kept a release from being recorded
 
-**Status.** Fixed at cluster version 8 for a timer that expires 0.25 s or more after the last reply, if the recorded writes before it were replies. Otherwise open.
+**Status.** Fixed at cluster version 8.
 
 **Found by** an independent tester (a model).
 
@@ -8,6 +8,6 @@
 
 **Cause.** A further write beside an open call was recorded only at three times the age of the last one.
 
-**Fix.** Writes that follow no input have a threshold of their own, and a different write that follows one does not repeat them. [The decision](../replay-without-causing-timeouts.md#after-a-second-test) has the numbers.
+**Fix.** The first gave writes that follow no input a threshold of their own, and missed a timer just after a reply. Now an entry covers every write beside an open call, and [a rerun repeats the wait](../repeating-the-wait.md) up to the last.
 
-**Tests.** "expired open timeout beside steady queries" and "beside a query of uneven latency" in `TestRerunRepeatsTheReleaseAfterAnExpiredTimer`. `TestTimerJustAfterAConcurrentReplyIsReplayed` is an expected failure.
+**Tests.** "expired open timeout beside steady queries" and "beside a query of uneven latency" in `TestRerunRepeatsTheReleaseAfterAnExpiredTimer`. `TestTimerJustAfterAConcurrentReplyIsReplayed`.

@@ -1,9 +1,11 @@
 package calls
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -24,7 +27,8 @@ func runAtEachVersion(t *testing.T, test func(*testing.T, *fakeCluster)) {
 			f.server.getClusterVersion = func() uint32 { return version }
 			test(t, f)
 			hasV8Entry := slices.ContainsFunc(f.journals.entries["order-1"], func(entry *wire.JournalEntry) bool {
-				return entry.GetClosure() != nil || entry.GetCall().GetRecordsClosures() || entry.GetWrite().GetFingerprint() != 0 || entry.GetWrite().GetFollowsInput()
+				return entry.GetClosure() != nil || entry.GetCall().GetRecordsClosures() || entry.GetWrite().GetFingerprint() != 0 || entry.GetWrite().GetFollowsInput() ||
+					len(entry.StepMs) > 0
 			})
 			require.False(t, hasV8Entry && version < clusterversion.V8)
 		})
@@ -39,7 +43,10 @@ func payBesideAWrite(t *testing.T, run Caller, writeAge time.Duration) (id strin
 
 func TestTimeoutThatAProbeHasCausedHasNoEffect(t *testing.T) {
 	runAtEachVersion(t, func(t *testing.T, f *fakeCluster) {
-		id := payBesideAWrite(t, f.startRun(t, 0, nil), 300*time.Millisecond)
+		first := f.startRun(t, 0, nil)
+		time.Sleep(500 * time.Millisecond) // The rerun is ahead by this step, so its probe is extended.
+		id := payBesideAWrite(t, first, 300*time.Millisecond)
+		require.NotEmpty(t, sendPayload(t, first, "mail", time.Hour))
 		run, hasExpired := f.startRun(t, 0, nil), make(chan struct{})
 		run.StartClock(func() time.Duration { return 0 }, sync.OnceFunc(func() { close(hasExpired) }))
 		require.Empty(t, sendPayload(t, run, "pay", 1100*time.Millisecond))
@@ -53,10 +60,33 @@ func TestTimeoutThatAProbeHasCausedHasNoEffect(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, isReplay)
 		next.StartClock(func() time.Duration { return 0 }, func() {})
-		require.Equal(t, id, sendPayload(t, next, "pay", time.Millisecond))
+		require.Equal(t, id, sendPayload(t, next, "pay", 500*time.Millisecond))
 		require.NotEmpty(t, sendPayload(t, next, "mail", time.Hour))
 		require.Nil(t, next.Restart())
 		require.Nil(t, finishRun(t, next, nil))
+	})
+}
+
+func TestProbeRepeatsTheWaitUpToTheLastWrite(t *testing.T) {
+	runAtEachVersion(t, func(t *testing.T, f *fakeCluster) {
+		id := payBesideAWrite(t, f.startRun(t, 0, nil), 300*time.Millisecond)
+		run, startedAt := f.startRun(t, 0, nil), time.Now()
+		require.Equal(t, id, sendPayload(t, run, "pay", time.Hour))
+		require.Equal(t, 400*time.Millisecond, time.Since(startedAt))
+		require.Nil(t, run.Restart())
+		require.Nil(t, finishRun(t, run, nil))
+	})
+}
+
+func TestProbeEndsOnlyAfterTheThreadsHaveRun(t *testing.T) {
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		first := f.startRun(t, 0, nil)
+		time.AfterFunc(300*time.Millisecond, func() { assert.NoError(t, first.BeforeNetworkWrite(anyWrite)) })
+		sendCall(t.Context(), first, "RequestResponse")
+		run, startedAt := f.startRun(t, 0, nil), time.Now()
+		ctx := runtimeapi.WithThreadWaiter(t.Context(), func(context.Context) { time.Sleep(time.Second) })
+		require.Equal(t, http.StatusOK, sendCall(ctx, run, "RequestResponse").Code)
+		require.Equal(t, 1400*time.Millisecond, time.Since(startedAt))
 	})
 }
 
@@ -78,6 +108,7 @@ func TestLongProbeIsNeitherBlockedNorALossThatARerunAvoids(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		id := payBesideAWrite(t, first, 300*time.Millisecond)
 		run := f.startRun(t, 0, nil)
+		time.AfterFunc(150*time.Second, func() { assert.NoError(t, run.BeforeNetworkWrite(anyWrite)) })
 		time.AfterFunc(2*time.Minute, func() {
 			assert.Greater(t, run.GetLoss().Total, time.Minute)
 			assert.Zero(t, run.GetLoss().Blocked)
@@ -162,12 +193,15 @@ func TestHeldReplyThatRepeatsAWriteRestartsTheRun(t *testing.T) {
 		time.AfterFunc(300*time.Millisecond, func() { assert.NoError(t, first.BeforeNetworkWrite(query)) })
 		sendPayload(t, first, "pay", time.Hour)
 
+		var hasExpired atomic.Bool
 		run := f.startRun(t, 0, nil)
+		run.StartClock(func() time.Duration { return 0 }, func() { hasExpired.Store(true) })
 		require.Empty(t, sendPayload(t, run, "pay", 1100*time.Millisecond))
 		var group sync.WaitGroup
 		group.Go(func() { assert.Error(t, run.BeforeNetworkWrite(releaseWrite)) })
 		group.Go(func() {
 			time.Sleep(time.Second)
+			assert.False(t, hasExpired.Load())
 			assert.NoError(t, run.BeforeNetworkWrite(journal.Write{Destination: query.Destination}))
 			assert.Error(t, run.BeforeNetworkWrite(query))
 		})

@@ -15,6 +15,7 @@ import (
 	"github.com/burst-runtime/burst/internal/frontend/lambdaapi"
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
 	"github.com/burst-runtime/burst/internal/host/calls/receipt"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -164,7 +165,7 @@ func (c *caller) Restart() Caller {
 	var next *caller
 	c.updateJournal(func(j *journal.Journal) {
 		c.abandonClosedRequestsLocked()
-		if j.EndRun(time.Now()); j.NeedsRestart() {
+		if j.EndRun(); j.NeedsRestart() {
 			next = c.newCaller(c.release)
 			next.followJournal(j.Restart())
 			next.committedCount = c.committedCount
@@ -188,8 +189,8 @@ func (c *caller) waitForReplay(ctx context.Context, mayProceed func(*journal.Jou
 	return c.waitForJournal(ctx, func(j *journal.Journal) time.Duration {
 		if mayProceed(j) {
 			return 0
-		} else if !j.MustEnd() && j.HasDiverged() {
-			if remainingTime := j.GetReplayTimeout() - c.getProgress(); remainingTime > 0 {
+		} else if timeout := j.GetReplayTimeout(); timeout > 0 {
+			if remainingTime := timeout - c.getProgress(); remainingTime > 0 {
 				return max(remainingTime, minRetryDelay)
 			}
 		}
@@ -250,7 +251,7 @@ func (c *caller) beginJournalWait() *wait {
 // withholdAnswer stops the run's clock, because the same wait may not have counted in the recorded run.
 func (c *caller) withholdAnswer(ctx context.Context, call *journal.Call) error {
 	var endWait func()
-	err := c.waitForJournal(ctx, func(j *journal.Journal) time.Duration {
+	getDelay := func(j *journal.Journal) time.Duration {
 		delay := j.WithholdAnswer(call, time.Now())
 		if j.MustEnd() {
 			c.expire()
@@ -258,11 +259,18 @@ func (c *caller) withholdAnswer(ctx context.Context, call *journal.Call) error {
 			endWait = c.stalls.beginWithheldWait()
 		}
 		return delay
-	})
-	if endWait != nil {
-		endWait()
 	}
-	return err
+	err := c.waitForJournal(ctx, getDelay)
+	if endWait == nil {
+		return err
+	}
+	defer endWait()
+	if err != nil {
+		return err
+	}
+	// A thread that a timer has woken, and that still waits for a CPU, would find the answer first.
+	runtimeapi.WaitForThreads(ctx)
+	return c.waitForJournal(ctx, getDelay)
 }
 
 // startAppend returns nil if the first entryCount entries have committed, or never will.

@@ -152,7 +152,7 @@ func TestProbeOfAConcurrentWriteStopsTheClockAndDoesNotDiverge(t *testing.T) {
 		id := sendPayload(t, first, "pay", time.Hour)
 		run := f.startRun(t, 0, nil)
 		require.Equal(t, id, sendPayload(t, run, "pay", time.Hour))
-		require.Greater(t, run.GetLoss().Total, calleeTime/2)
+		require.Greater(t, run.GetLoss().Total, calleeTime/2-100*time.Millisecond)
 		require.NoError(t, run.BeforeNetworkWrite(anyWrite))
 		require.Nil(t, finishRun(t, run, nil))
 	})

@@ -8,10 +8,19 @@ import (
 // HasDiverged reports whether the run, if it ended now, would have omitted a recorded output.
 func (j *Journal) HasDiverged() bool { return len(j.unrepeated) > 0 }
 
-// GetReplayTimeout requires HasDiverged. It returns the reading of the run's clock at which a run with a waiting output is
-// ended, because it is taken never to make the next recorded one. See journal/wait-of-a-diverged-run.md.
+// GetReplayTimeout returns the reading of the run's clock at which a run with a waiting output is ended, because it is taken never
+// to make the next recorded one. It is zero if no such output can end the wait. See journal/wait-of-a-diverged-run.md.
 func (j *Journal) GetReplayTimeout() time.Duration {
-	return 2*toDuration(j.entries[j.unrepeated[0]].ElapsedMs) + replayMargin
+	awaited := j.unrepeated
+	for _, call := range j.unsettled {
+		if len(awaited) == 0 && call.mayHaveReacted() {
+			awaited = j.getProbe(call).missing
+		}
+	}
+	if j.mustEnd || len(awaited) == 0 {
+		return 0
+	}
+	return 2*toDuration(j.entries[awaited[0]].ElapsedMs) + replayMargin
 }
 
 // ListCalls returns the recorded calls in order.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -82,6 +81,20 @@ func buildSteadyQueries(latencies ...time.Duration) func(*run) bool {
 	}
 }
 
+// payWithColdSDK loses 0.7 s before its timer in each rerun. In a first run, the SDK takes that long to send the call.
+func payWithColdSDK(r *run) bool {
+	var sendTime time.Duration
+	if r.failingOperation = ""; r.runCount > 1 {
+		r.sleep(14 * tick)
+	} else if r.history.isEmpty() {
+		sendTime = 14 * tick
+	}
+	if r.runWithTimeout(paymentTimeout, func() bool { r.sleep(sendTime); return r.call("payment charge " + r.order + " takes=6s") }) {
+		return r.sendRequest("mailer mail " + r.order)
+	}
+	return !r.sendRequest("returns release seat-12")
+}
+
 var expiredTimerHandlers = []modelHandler{
 	{"expired open timeout, release of uneven latency", failed, buildExpiredTimer(releaseWithUnevenLatency)},
 	{"expired open timeout, release by a call before a cold query", failed, buildExpiredTimer(releaseBeforeColdQuery)},
@@ -91,6 +104,7 @@ var expiredTimerHandlers = []modelHandler{
 		r.startThread(r, func() { buildQueries(0, 12*tick)(r) })
 		return buildExpiredTimer(releaseWithUnevenLatency)(r)
 	}},
+	{"expired open timeout, cold SDK", failed, payWithColdSDK},
 	{"expired long timer, slow step in a rerun", failed, payAfterAStepThatIsSlowInARerun},
 	{"expired open timeout, cold client before the release", failed, buildExpiredTimer(withColdClient(byEgress))},
 	{"expired open timeout, cold client before a release by a call", failed, buildExpiredTimer(withColdClient(byCall))},
@@ -112,9 +126,7 @@ func TestRerunRepeatsTheReleaseAfterAnExpiredTimer(t *testing.T) {
 func TestTimerJustAfterAConcurrentReplyIsReplayed(t *testing.T) {
 	handler := timedCheckout{nil, buildSteadyQueries(10*tick, 8*tick), payWithOpenTimeout, "3s", byEgress, byEgress}
 	counts := countOutcomes(handler.handle, timedKillTime, rules{})
-	knownfailure.Expect(t, "concurrent writes can keep the reaction to a timer that leaves its call open from being recorded", func(t require.TestingT) {
-		require.Zero(t, counts[wrong], "%v", counts)
-	})
+	require.Zero(t, counts[diverged]+counts[wrong], "%v", counts)
 }
 
 // The callee outlasts both runs, so no answer is withheld. The rerun's first query is faster.
@@ -127,7 +139,7 @@ func TestRunThatEndsBesideARunningCallHasRepeatedItsEarlierWrite(t *testing.T) {
 		write, now := Write{Destination: "database:5432", ByteCount: 100}, j.StartedAt.Add(writeAge)
 		require.True(t, j.AdmitWrite(write, now))
 		j.BeginWrite(write, now)
-		j.EndRun(now)
+		j.EndRun()
 		return j
 	}
 	entries := executeRun(nil, time.Second).ListEntries()

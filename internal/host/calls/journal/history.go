@@ -44,6 +44,15 @@ func GetHistory(ctx context.Context) *History {
 
 func shortenHash(call *wire.JournalCall) uint32 { return binary.BigEndian.Uint32(call.RequestHash) }
 
+func (h *History) isEmpty() bool {
+	if h == nil {
+		return true
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.calls) == 0
+}
+
 // addCall takes the run's previous call of the same function, or nil.
 func (h *History) addCall(call, previous *wire.JournalCall) {
 	if h == nil {

@@ -8,7 +8,7 @@
 //   - A new call waits until the run has repeated every recorded output, unless it fills a cache (history.go).
 //   - A run that has not repeated every recorded output has diverged, and its result is not saved.
 //
-// An output beside an open call is concurrent work or the reaction to a timer, and a probe finds out which (probe.go).
+// An output beside an open call is concurrent work or the reaction to a timer, so a rerun repeats that wait (probe.go).
 //
 // Answers after the last output are never recorded, because nothing depends on them. A retry can therefore repeat
 // the calls that failed last.
@@ -60,33 +60,38 @@ type Call struct {
 
 	// index and answerIndex are positions in Journal.entries. The latter is math.MaxInt without such an entry.
 	index, answerIndex int
-	// unrepeatedWrites holds the call's write entries that this run has yet to repeat.
+	// unrepeatedWrites holds the call's write entries after a closure or failure that this run has yet to repeat.
 	unrepeatedWrites []recordedWrite
+	// openWrites holds the write entries that earlier runs have added while the call was open. No run has to repeat them.
+	openWrites []recordedWrite
+	// answerAge is the call's age at its first recorded answer, or zero.
+	answerAge time.Duration
 	// recordedClosureCount is math.MaxInt if an earlier release has recorded that there were closures.
 	recordedClosureCount int
 	recordsClosures      bool
-	// unprobedOutputs holds the indexes of the outputs for which an earlier run on this host has ruled out a timer on this call.
-	unprobedOutputs map[int]bool
-	// shortProbes holds those for which such a run has made a late output, which may have been its slow reaction to that timer.
-	shortProbes []int
+	probeLimits
 
 	// The fields below describe this run.
 	startedAt, answeredAt time.Time
-	// timedOutAt is the time of the late write, or else of the last closure.
-	timedOutAt time.Time
+	// startSteps is Journal.steps at startedAt.
+	startSteps stepTimes
 	isAnswered bool
 	// requestCount is the number of open requests, and retryCount that of the closures which a request has followed.
 	requestCount, closureCount, retryCount int
-	// outputAge is the age of the call from which the next write is an output. A write that follows no input is one from
-	// spontaneousOutputAge too, so that a series of queries does not hide the reaction to a timer.
-	outputAge, spontaneousOutputAge time.Duration
+	// lastWriteAge is the call's age at the last write while it was open.
+	lastWriteAge time.Duration
+	// hasWrittenAfterEnd is set by the first write after the call's answer or last closure.
+	hasWrittenAfterEnd bool
 	// outputCountAtEnd is Journal.outputCount at the call's answer or last closure.
 	outputCountAtEnd int
-	// isProbed is set once a probe has withheld the answer. The other two are set by an output that may have reacted to that.
-	isProbed, hasLateCall, hasLateWrite bool
-	// nextShortProbes is added to shortProbes by a restart.
-	nextShortProbes []int
+	probeState
+
+	// coveredAge and fingerprints describe the writes that any run has recorded while the call was open.
+	coveredAge   time.Duration
+	fingerprints []uint32
 }
+
+func (c *Call) isOpen() bool { return !c.isAnswered && c.requestCount > 0 }
 
 func (c *Call) isClosed() bool { return !c.isAnswered && c.requestCount == 0 }
 
@@ -133,13 +138,19 @@ type Journal struct {
 	// writeEntryCount is the number of entries up to the last write that this run has added.
 	writeEntryCount int
 	// writeCounts counts this run's writes by their fingerprint.
-	writeCounts map[uint32]writeTally
-	lastWriteAt time.Time
+	writeCounts               map[uint32]writeTally
+	lastWriteAt, lastAnswerAt time.Time
 	// outputCount counts this run's calls and writes, and lastCall is its latest call.
 	outputCount int
 	lastCall    *Call
 	// isReordered is set once the run has made calls of one function in another order than the recorded run.
-	isReordered           bool
+	isReordered bool
+	// openWriteCount is the number of write entries for open calls, and hasPendingRace is set while the answer to such a call is pending.
+	openWriteCount int
+	hasPendingRace bool
+	timeline
+	// skipsEarlyCalls is set once an extension for a call at less than minTimeout has ended in a restart.
+	skipsEarlyCalls       bool
 	mustEnd, needsRestart bool
 }
 
@@ -149,7 +160,7 @@ func New(entries []*wire.JournalEntry) *Journal {
 	for index, entry := range entries {
 		j.addEntry(entry)
 		j.bodyBytes += len(entry.GetAnswer().GetBody()) + len(entry.GetFailure().GetBody())
-		if entry.GetCall() != nil || entry.GetWrite() != nil {
+		if entry.GetCall() != nil || entry.GetWrite() != nil && !entry.GetWrite().IsCallOpen {
 			j.unrepeated = append(j.unrepeated, index)
 		}
 		if call := j.callsByIndex[entry.CallIndex]; entry.GetWrite() != nil {
@@ -174,19 +185,34 @@ func (j *Journal) addEntry(entry *wire.JournalEntry) {
 		}
 		j.calls[callKey{string(recorded.RequestHash), recorded.Occurrence}], j.callsByIndex[uint32(index)] = call, call
 	case *wire.JournalEntry_Answer:
-		call.Answer, call.answerIndex = kind.Answer, min(call.answerIndex, index)
+		if !call.hasRecordedAnswer() {
+			call.answerIndex, call.answerAge = index, toDuration(entry.WaitMs)
+		}
+		call.Answer = kind.Answer
+	case *wire.JournalEntry_Write:
+		if kind.Write.IsCallOpen {
+			j.coverWrite(call, kind.Write)
+		}
 	case *wire.JournalEntry_NextTry:
 		call.TryIndex++
 	}
 }
 
-func (j *Journal) addOutput(entry *wire.JournalEntry, now time.Time) {
+func (j *Journal) addPendingEntries() {
 	for _, pending := range j.pendingEntries {
 		j.addEntry(pending)
 	}
-	j.pendingEntries, entry.ElapsedMs = nil, uint32(now.Sub(j.StartedAt).Milliseconds())
+	j.pendingEntries, j.hasPendingRace = nil, false
+}
+
+// addOutput takes the value of the entry's StepMs.
+func (j *Journal) addOutput(entry *wire.JournalEntry, steps stepTimes, now time.Time) {
+	j.addPendingEntries()
+	entry.ElapsedMs = toMilliseconds(now.Sub(j.StartedAt))
 	if oldest := slices.IndexFunc(j.unsettled, func(call *Call) bool { return !call.isAnswered }); oldest >= 0 {
-		entry.WaitMs = uint32(now.Sub(j.unsettled[oldest].startedAt).Milliseconds())
+		if entry.WaitMs = toMilliseconds(now.Sub(j.unsettled[oldest].startedAt)); j.MayRecordV8 {
+			entry.StepMs = steps.encode()
+		}
 	}
 	j.addEntry(entry)
 }
@@ -222,12 +248,15 @@ func (j *Journal) CountSuccesses(requestHash []byte, occurrence uint32) int {
 //
 // history, which may be nil, belongs to the run's sandbox. RecordAnswer or AbandonCall must follow each returned call.
 func (j *Journal) BeginCall(draft *wire.JournalCall, history *History, now time.Time) (call *Call, err error) {
+	if j.advanceSteps(now); len(j.lastCalls) == 0 && history.isEmpty() {
+		j.steps[coldStep] = j.steps[localStep]
+	}
 	if j.mustEnd {
 		return nil, nil
 	} else if call = j.FindCall(draft.RequestHash, draft.Occurrence); call == nil {
 		if len(j.calls) >= MaxCallCount {
 			return nil, ErrFull
-		} else if !j.admitNewCall(now) {
+		} else if !j.admitNewCall() {
 			return nil, nil
 		} else if j.HasDiverged() && !j.isCacheFill(draft) {
 			j.scheduleWriteHold(draft, now)
@@ -235,22 +264,22 @@ func (j *Journal) BeginCall(draft *wire.JournalCall, history *History, now time.
 		}
 		j.addHistory(history)
 		draft.RecordsClosures = j.MayRecordV8
-		j.addOutput(&wire.JournalEntry{Kind: &wire.JournalEntry_Call{Call: draft}}, now)
+		j.addOutput(&wire.JournalEntry{Kind: &wire.JournalEntry_Call{Call: draft}}, j.steps, now)
 		call = j.FindCall(draft.RequestHash, draft.Occurrence)
-	} else if call.startedAt.IsZero() && !j.admitRecordedCall(now) {
+	} else if call.startedAt.IsZero() && !j.admitRecordedCall() {
 		return nil, nil
 	}
 	if call.startedAt.IsZero() {
-		call.startedAt, call.outputAge, j.unsettled = now, minTimeout, append(j.unsettled, call)
+		call.startedAt, call.startSteps, j.unsettled = now, j.steps, append(j.unsettled, call)
+		j.stepIndex = localStep
 		j.markRepeated(call.index)
 		j.detectReordering(call)
 		j.outputCount, j.lastCall = j.outputCount+1, call
 		history.addCall(draft, j.lastCalls[draft.Function])
 		j.hasWrittenBetweenCalls = j.hasWrittenBetweenCalls || j.endsWithWrite && len(j.lastCalls) > 0
 		j.lastCalls[draft.Function], j.endsWithWrite = draft, false
-	} else if call.isClosed() {
-		call.outputAge = minTimeout
 	}
+	call.timeoutAge = 0
 	call.requestCount, call.retryCount = call.requestCount+1, call.closureCount
 	return call, nil
 }
@@ -275,7 +304,7 @@ func (j *Journal) mayReactToNewCall(write Write, now time.Time) bool {
 		return false
 	}
 	last := j.entries[j.unrepeated[len(j.unrepeated)-1]]
-	return last.GetCall() != nil && now.Sub(j.StartedAt) > toDuration(last.ElapsedMs)+maxTimerJitter
+	return last.GetCall() != nil && now.Sub(j.StartedAt) > toDuration(last.ElapsedMs)+minCallTimeout
 }
 
 func (j *Journal) hasUnrepeatedCall(function string) bool {
@@ -284,12 +313,11 @@ func (j *Journal) hasUnrepeatedCall(function string) bool {
 
 // AbandonCall notes that the handler has closed a request of call.
 func (j *Journal) AbandonCall(call *Call, now time.Time) {
+	j.advanceSteps(now)
 	if call.requestCount--; call.isAnswered {
 		return
 	}
-	if call.outputCountAtEnd = j.outputCount; !call.hasLateWrite {
-		call.timedOutAt = now
-	}
+	call.outputCountAtEnd = j.outputCount
 	if call.closureCount < maxClosureCount {
 		if call.closureCount++; j.MayRecordV8 && call.recordsClosures && call.closureCount > call.recordedClosureCount {
 			j.pendingEntries = append(j.pendingEntries, &wire.JournalEntry{Kind: &wire.JournalEntry_Closure{Closure: &wire.Empty{}}, CallIndex: uint32(call.index)})
@@ -299,10 +327,14 @@ func (j *Journal) AbandonCall(call *Call, now time.Time) {
 		call.retryCount = call.closureCount
 		return
 	}
-	call.outputAge = 0
+	call.hasWrittenAfterEnd = false
+	if call.closureCount > call.recordedClosureCount && call.isProbed {
+		call.timeoutAge = now.Sub(call.startedAt)
+	}
 	// The recorded run has ended here too, and no answer will end the tentative writes.
-	if !call.hasRecordedAnswer() && !call.hasLateWrite && call.closureCount == call.recordedClosureCount {
-		j.markWritesRepeated(call, func(write recordedWrite) bool { return write.IsCallOpen || j.hasMadeWrite(call, write.JournalWrite) })
+	if !call.hasRecordedAnswer() && !call.hasHeldOutput && call.closureCount == call.recordedClosureCount {
+		call.isExtended = false
+		j.markWritesRepeated(call, func(write recordedWrite) bool { return j.hasMadeWrite(call, write.JournalWrite) })
 	}
 }
 
@@ -318,20 +350,24 @@ func (j *Journal) RecordAnswer(call *Call, answer *wire.JournalAnswer, now time.
 	if call.isAnswered {
 		return
 	}
+	j.advanceSteps(now)
 	j.markWritesRepeated(call, call.isTentative)
 	if index, isFound := j.findAwaitedOutput(call); isFound && call.wasGivenUp() {
 		j.overtakenCount = max(j.overtakenCount, index+1)
 	}
-	call.answeredAt, call.outputCountAtEnd = now, j.outputCount
+	call.answeredAt, call.outputCountAtEnd, j.stepIndex, j.lastAnswerAt = now, j.outputCount, localStep, now
 	// A success whose body was omitted runs again once its result has expired, and can then fail.
 	if call.Answer == nil || call.Answer.FunctionError != answer.FunctionError {
 		if j.bodyBytes+len(answer.Body) > maxBodyBytes {
 			answer.Body, answer.IsBodyOmitted = nil, true
 		}
 		call.Answer, j.bodyBytes = answer, j.bodyBytes+len(answer.Body)
-		j.pendingEntries = append(j.pendingEntries, &wire.JournalEntry{Kind: &wire.JournalEntry_Answer{Answer: answer}, CallIndex: uint32(call.index)})
+		j.pendingEntries = append(j.pendingEntries, &wire.JournalEntry{
+			Kind: &wire.JournalEntry_Answer{Answer: answer}, CallIndex: uint32(call.index), WaitMs: toMilliseconds(now.Sub(call.startedAt)),
+		})
+		j.hasPendingRace = j.hasPendingRace || call.coveredAge > 0 && !call.HasFailed()
 	}
-	if call.isAnswered, call.outputAge = true, 0; !call.HasFailed() {
+	if call.isAnswered, call.hasWrittenAfterEnd = true, false; !call.HasFailed() {
 		j.unsettled = slices.DeleteFunc(j.unsettled, func(other *Call) bool { return other == call })
 	}
 }

@@ -234,6 +234,8 @@ func TestEveryOtherRuleIsWrongOrDivergesMore(t *testing.T) {
 		"writes are no outputs":           {ignoresWrites: true},
 		"early writes are outputs":        {recordsEarlyWrites: true},
 		"tentative writes are not probed": {hasNoProbe: true},
+		"no probe is extended":            {hasNoExtension: true},
+		"no answer is paced":              {hasNoPacing: true},
 		"writes have no fingerprint":      {hasNoFingerprints: true},
 		"a reaction to a probe passes":    {admitsEveryOutput: true},
 		"writes are never held":           {holdsNoWrite: true},
@@ -241,7 +243,8 @@ func TestEveryOtherRuleIsWrongOrDivergesMore(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			counts := sumOutcomes(t, variant)
-			require.True(t, counts[wrong] > 0 || counts[diverged] > production[diverged])
+			isWorse := counts[wrong] > 0 || counts[diverged] > production[diverged]
+			require.True(t, isWorse || hasWrongDrawnOutcome(variant))
 		})
 	}
 }

@@ -1,59 +1,72 @@
 package journal
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
-
-	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// An earlier run may have made an output beside an open call because a timer had expired. A probe withholds the call's
-// answer until the output is repeated, or until any such timer would have expired again.
+// An earlier run may have made an output beside an open call because a timer had expired. No host can tell that from concurrent
+// work, so it does not try. A probe withholds the call's answer for as long as that run had waited, and the handler's own timers
+// then decide as they did. Outputs pass meanwhile, because the recorded run has survived the same wait.
 //
-// A probe can outlast a timer that had never expired, and the handler's reaction to that must have no effect. So an
-// output that the record does not explain waits. If the probe has shown by then that no timer caused the recorded
-// output, the run restarts without it. Otherwise the replay cannot tell, and the run diverges.
+// That does not repeat a timer over several steps if this run is ahead (timeline.go). If such a run has not made the outputs, it
+// restarts with paced answers. If it is still ahead, the probe is extended. An extension can outlast a timer that had never
+// expired, so only recorded outputs leave the host during it:
+//
+//   - A run that closes the call after all such timers restarts without the extension.
+//   - So does one that stays silent, if an earlier run has acted on the answer.
+//   - After any other output the replay cannot tell, and the run diverges.
+//
+// A run that is behind must not shorten the wait, so only recorded outputs leave the host at the end of its probe too.
+//
+// See journal/repeating-the-wait.md.
 
-// maxTimerJitter is how much later than in the recorded run the first output after a timer may come.
-const maxTimerJitter = 500 * time.Millisecond
+const (
+	// timerJitter is how much later than in the recorded run a timer may expire.
+	timerJitter = 50 * time.Millisecond
+	// maxIgnoredLead is the lead up to which a probe just waits that much longer.
+	maxIgnoredLead = 100 * time.Millisecond
+	// maxIgnoredLag covers the handshakes of a cold sandbox.
+	maxIgnoredLag = 250 * time.Millisecond
+)
 
 // Forever is the delay of an answer in a run that must end.
 const Forever time.Duration = math.MaxInt64
 
-// probe is an unrepeated output of an earlier run. A timer that has caused it expires between two ages of the call: the
-// recorded one if it began with the call, and the recorded run's own age if it began with the run.
+// probeLimits is what earlier runs on this host have found out about a call.
+type probeLimits struct {
+	// skipsExtension is set once no timer over several steps can have caused the missing outputs.
+	skipsExtension bool
+	// hasTightTimeout is set once the handler has closed the call during a probe. Its answer then waits for no margin, and is not paced.
+	hasTightTimeout bool
+}
+
+// probeState describes a call in this run.
+type probeState struct {
+	// isProbed is set if a probe or pacing is the last reason for which the answer has waited.
+	isProbed bool
+	// timeoutAge is the call's age at a closure after that which no run has recorded. A retry resets it.
+	timeoutAge time.Duration
+	// isExtended is set during an extension, and hasHeldOutput by an output that may have reacted to it.
+	isExtended, hasHeldOutput bool
+	// hasRepeatedOutput is set by a recorded output during the extension. A timer may have caused it, so no restart may skip that.
+	hasRepeatedOutput bool
+	// isBehind is set once a slower run may have reached a timer that the recorded run had met.
+	isBehind bool
+}
+
+// probe describes the outputs that earlier runs have made beside a call, in ages of that call.
 type probe struct {
-	minAge, maxAge time.Duration
-	// index is the position of the output in Journal.entries.
-	index int
-	// write is nil for a call.
-	write *wire.JournalWrite
-	// isMade is set if this run has made the write without that timer. A cold sandbox's further writes can look the same.
-	isMade bool
-	// isShort is set for an output in Call.shortProbes.
-	isShort bool
+	// recordedAge is that of the last write or missing call, and endAge that by which a timer on the call itself has expired again.
+	recordedAge, endAge time.Duration
+	// missing holds the positions in Journal.entries of the outputs that this run has not made.
+	missing []int
+	// By requiredAge, any timer that has caused one of those has expired again. callLead is the part of it that pacing can remove.
+	requiredAge, callLead time.Duration
+	// hasOnlyEarlyCalls is set if those are calls at less than minTimeout, or calls of an earlier release.
+	hasOnlyEarlyCalls bool
 }
-
-func (p probe) getEndAge() time.Duration {
-	if p.isMade {
-		return p.minAge + minTimeout
-	} else if p.isShort {
-		return p.maxAge + minTimeout
-	}
-	return p.maxAge + withholdingMargin
-}
-
-// isRuledOut reports whether the output is known not to depend on a timer, once the call has been open for age.
-func (p probe) isRuledOut(age time.Duration) bool {
-	if p.write == nil { // A mistake about a call still ends in a divergence.
-		return age > p.maxAge+maxReactionTime
-	}
-	return p.isMade || age > p.maxAge+maxTimerJitter
-}
-
-func (p probe) isLate(age time.Duration) bool { return age > p.minAge+maxReactionTime }
 
 // wasGivenUp reports whether an earlier run may have closed call for good, and this run has not gone beyond that closure.
 func (c *Call) wasGivenUp() bool {
@@ -62,15 +75,8 @@ func (c *Call) wasGivenUp() bool {
 
 // findAwaitedOutput returns the last unrepeated output that was recorded while call was unanswered, and is not tentative.
 func (j *Journal) findAwaitedOutput(call *Call) (index int, isFound bool) {
-	return j.findAwaitedOutputExcept(call, nil)
-}
-
-func (j *Journal) findAwaitedOutputExcept(call *Call, skippedIndexes map[int]bool) (index int, isFound bool) {
 	position, _ := slices.BinarySearch(j.unrepeated, call.answerIndex)
 	for _, index = range slices.Backward(j.unrepeated[:position]) {
-		if skippedIndexes[index] {
-			continue
-		}
 		owner := j.callsByIndex[j.entries[index].CallIndex]
 		if j.entries[index].GetWrite() == nil || slices.ContainsFunc(owner.unrepeatedWrites, func(write recordedWrite) bool { return write.index == index && !owner.isTentative(write) }) {
 			return index, index > call.index && !call.isAnswered
@@ -87,26 +93,101 @@ func (j *Journal) detectReordering(call *Call) {
 	}
 }
 
-// listProbes returns the probes for writes first.
-func (j *Journal) listProbes(call *Call) (probes []probe) {
-	if call.isAnswered {
-		return nil
+// getAgeAtOutput returns the age of call at the output at index. That of the oldest call stands in if two runs have recorded them.
+func (j *Journal) getAgeAtOutput(call *Call, index int) time.Duration {
+	output, startMs := j.entries[index], j.entries[call.index].ElapsedMs
+	if output.ElapsedMs < startMs {
+		return toDuration(output.WaitMs)
 	}
-	for _, write := range call.unrepeatedWrites {
-		if call.isTentative(write) && !call.unprobedOutputs[write.index] {
-			probes = append(probes, probe{
-				minAge: toDuration(write.CallAgeMs), maxAge: toDuration(j.entries[write.index].ElapsedMs), index: write.index, write: write.JournalWrite,
-				isMade: write.isHeld || j.hasMadeWrite(call, write.JournalWrite), isShort: slices.Contains(call.shortProbes, write.index),
-			})
+	return toDuration(min(output.WaitMs, output.ElapsedMs-startMs))
+}
+
+func (j *Journal) getProbe(call *Call) probe {
+	p := probe{}
+	addMissing := func(index int, age time.Duration) {
+		lead, callLead := j.measureLead(call, index, age)
+		p.missing, p.recordedAge = append(p.missing, index), max(p.recordedAge, age)
+		p.requiredAge, p.callLead = max(p.requiredAge, age+lead), max(p.callLead, callLead)
+		p.hasOnlyEarlyCalls = (p.hasOnlyEarlyCalls || len(p.missing) == 1) && j.entries[index].GetCall() != nil && (age < minTimeout || len(j.entries[index].StepMs) == 0)
+	}
+	for _, write := range slices.Concat(call.openWrites, call.unrepeatedWrites) {
+		if age := toDuration(write.CallAgeMs); write.IsCallOpen || call.isTentative(write) {
+			if p.recordedAge = max(p.recordedAge, age); !write.isHeld && !j.hasMadeWrite(call, write.JournalWrite) {
+				addMissing(write.index, age)
+			}
 		}
+	}
+	if p.recordedAge > 0 {
+		p.endAge = call.addMargin(p.recordedAge)
+	}
+	// The wait for a recorded answer is no longer than it was, because a timer may have been about to expire.
+	if call.answerAge >= p.recordedAge {
+		p.endAge = min(p.endAge, call.answerAge)
 	}
 	// A pool of workers that takes its tasks in another order needs each answer before its next call.
-	if index, isFound := j.findAwaitedOutputExcept(call, call.unprobedOutputs); isFound && j.overtakenCount == 0 && !call.wasGivenUp() {
-		if entry := j.entries[index]; !j.isReordered || entry.GetCall().GetFunction() != call.Function {
-			probes = append(probes, probe{minAge: toDuration(entry.WaitMs), maxAge: toDuration(entry.ElapsedMs), index: index, isShort: slices.Contains(call.shortProbes, index)})
+	if index, isFound := j.findAwaitedOutput(call); isFound && j.overtakenCount == 0 && !call.wasGivenUp() {
+		if !j.isReordered || j.entries[index].GetCall().GetFunction() != call.Function {
+			age := j.getAgeAtOutput(call, index)
+			p.endAge = max(p.endAge, call.addMargin(age))
+			addMissing(index, age)
 		}
 	}
-	return probes
+	return p
+}
+
+// addMargin returns the age by which a timer has expired to which a recorded run has reacted at age.
+func (c *Call) addMargin(age time.Duration) time.Duration {
+	if c.hasTightTimeout {
+		return age
+	}
+	return getCoveredAge(age) + timerJitter
+}
+
+// getSafeAge returns the age of call from which slower queries can make a timer over several steps expire, although an earlier
+// run has got the answer in time.
+func (j *Journal) getSafeAge(call *Call, p probe) time.Duration {
+	if len(call.openWrites) > 0 && call.hasRecordedAnswer() {
+		if lag := j.measureLag(call, call.openWrites[len(call.openWrites)-1].index); lag > maxIgnoredLag {
+			return max(minTimeout, p.recordedAge-lag)
+		}
+	}
+	return Forever
+}
+
+// getProbeDelay returns how long the probe of call goes on. It begins and ends its extension.
+func (j *Journal) getProbeDelay(call *Call, age time.Duration) time.Duration {
+	p := j.getProbe(call)
+	if call.hasHeldOutput { // A held write may yet show that the missing ones were concurrent work.
+		delay := p.requiredAge + replayMargin - age
+		if j.restartIfExplained(); delay <= 0 {
+			j.endProbedRun()
+		}
+		return delay
+	}
+	if safeAge := j.getSafeAge(call, p); age < safeAge && safeAge < p.endAge {
+		return safeAge - age
+	} else if safeAge <= age && age < p.endAge {
+		call.isBehind = true
+	}
+	endAge, lead := p.endAge, max(0, p.requiredAge-p.recordedAge)
+	switch {
+	case len(p.missing) == 0 || call.skipsExtension || p.hasOnlyEarlyCalls && j.skipsEarlyCalls:
+		call.isExtended = false
+		return endAge - age
+	case !call.isExtended && (lead <= maxIgnoredLead || age >= endAge+lead): // The callee itself may have taken that long.
+		return endAge + lead - age
+	case age < endAge:
+		return endAge - age
+	case !call.isExtended && p.callLead > timerJitter && j.enablePacing():
+		j.mustEnd, j.needsRestart = true, true
+	case call.hasRepeatedOutput || !call.hasRecordedAnswer() || lead <= maxReactionTime: // A late reaction contradicts nothing, or is unlikely.
+		call.isExtended = true
+		return endAge + lead - age
+	case age >= endAge+lead+withholdingMargin: // The reaction to a timer that has just expired may be yet to come.
+		j.restartWithoutExtension(call, p)
+	}
+	call.isExtended = true
+	return endAge + lead + withholdingMargin - age
 }
 
 // WithholdAnswer returns how long the available answer of call must wait, unless the journal changes.
@@ -116,155 +197,120 @@ func (j *Journal) listProbes(call *Call) (probes []probe) {
 func (j *Journal) WithholdAnswer(call *Call, now time.Time) time.Duration {
 	var delay time.Duration
 	age := now.Sub(call.startedAt)
-	for _, p := range j.listProbes(call) {
-		delay = max(delay, p.getEndAge()-age)
+	if !call.isAnswered && !j.mustEnd {
+		if delay = max(0, j.getProbeDelay(call, age)); !call.hasTightTimeout {
+			delay = max(delay, j.getPacingDelay(call, now))
+		}
 	}
-	if call.hasLateWrite && j.HasDiverged() {
-		// Until then a held write may show that the recorded one was concurrent work.
-		delay = max(0, delay, j.GetReplayTimeout()-age)
-		j.mustEnd = j.mustEnd || delay == 0
-	} else if call.hasLateCall && delay == 0 && len(j.listProbes(call)) > 0 {
-		j.restartWithoutProbe(call)
-	}
-	call.isProbed = call.isProbed || delay > 0
 	if j.mustEnd {
 		return Forever
+	} else if delay > 0 {
+		call.isProbed = true
 	} else if index, isFound := j.findAwaitedOutput(call); isFound && j.overtakenCount == 0 && call.wasGivenUp() {
-		return max(delay, 2*toDuration(j.entries[index].WaitMs)+withholdingMargin-age)
+		call.isProbed, delay = false, max(0, 2*toDuration(j.entries[index].WaitMs)+withholdingMargin-age)
 	}
 	return delay
 }
 
-// mayHaveTimedOut reports whether the handler may be reacting to the probe of call. A retry ends that for a closure.
-func (j *Journal) mayHaveTimedOut(call *Call) bool {
-	return call.hasLateWrite || call.isClosed() && call.closureCount > call.recordedClosureCount && len(j.listProbes(call)) > 0
-}
+// mayHaveReacted reports whether the handler may be reacting to a timer that only the replay has made expire.
+func (c *Call) mayHaveReacted() bool { return !c.isAnswered && (c.hasHeldOutput || c.timeoutAge > 0) }
 
-func areRuledOut(probes []probe, age time.Duration) bool {
-	return !slices.ContainsFunc(probes, func(p probe) bool { return !p.isRuledOut(age) })
-}
-
-// admitOutput returns false if the handler may be reacting to a probe. It calls checkOpenCall for each probed call that is still open.
-func (j *Journal) admitOutput(now time.Time, checkOpenCall func(call *Call, probes []probe, age time.Duration)) bool {
-	canRestart := !j.mustEnd
+// restartIfExplained restarts the run if no call that the handler may have timed out on can have needed the rest of its probe.
+func (j *Journal) restartIfExplained() {
 	var timedOut []*Call
 	for _, call := range j.unsettled {
-		if !call.isProbed || call.isAnswered {
+		if !call.mayHaveReacted() {
 			continue
 		}
-		probes := j.listProbes(call)
-		if len(probes) > 0 && !call.isClosed() && !call.hasLateWrite {
-			checkOpenCall(call, probes, now.Sub(call.startedAt))
+		p := j.getProbe(call)
+		// If the restarted run omits a call it diverges, but nothing would show an omitted write.
+		isRuledOut := len(p.missing) == 0 || p.hasOnlyEarlyCalls || call.skipsExtension || !call.hasHeldOutput && call.timeoutAge >= p.requiredAge
+		wouldRecur := call.isBehind && call.hasHeldOutput || call.timeoutAge > 0 && call.hasTightTimeout
+		if j.mustEnd || !isRuledOut || wouldRecur || call.hasRepeatedOutput && !p.hasOnlyEarlyCalls {
+			return
 		}
-		if !j.mayHaveTimedOut(call) {
-			continue
-		}
-		// A handler without any timer can be late too. If the restarted run omits a call it diverges, but nothing would show an omitted write.
-		if call.hasLateWrite {
-			probes = slices.DeleteFunc(probes, func(p probe) bool { return p.write == nil })
-		}
-		canRestart, timedOut = canRestart && areRuledOut(probes, call.timedOutAt.Sub(call.startedAt)), append(timedOut, call)
+		timedOut = append(timedOut, call)
 	}
-	if canRestart {
-		for _, call := range timedOut {
-			j.restartWithoutProbe(call)
+	for _, call := range timedOut {
+		call.hasTightTimeout = call.hasTightTimeout || call.timeoutAge > 0 && !call.isExtended
+		j.restartWithoutExtension(call, j.getProbe(call))
+	}
+}
+
+func (j *Journal) restartWithoutExtension(call *Call, p probe) {
+	j.mustEnd, j.needsRestart, call.skipsExtension = true, true, true
+	j.skipsEarlyCalls = j.skipsEarlyCalls || p.hasOnlyEarlyCalls
+}
+
+// endProbedRun makes the run diverge, unless it restarts.
+func (j *Journal) endProbedRun() {
+	j.mustEnd = true
+	if index := slices.IndexFunc(j.unsettled, (*Call).mayHaveReacted); index >= 0 && !j.HasDiverged() {
+		call := j.unsettled[index]
+		j.unrepeated = append(j.getProbe(call).missing, call.index)[:1]
+	}
+}
+
+// admitOutput returns false if the handler may be reacting to a probe. It calls isExplained for each call that allows only recorded outputs.
+func (j *Journal) admitOutput(isExplained func(*Call) bool) bool {
+	for _, call := range j.unsettled {
+		if call.isOpen() && !call.hasHeldOutput && (call.isBehind || call.isExtended && len(j.getProbe(call).missing) > 0) {
+			call.hasHeldOutput = !isExplained(call)
+			call.hasRepeatedOutput = call.hasRepeatedOutput || !call.hasHeldOutput
 		}
 	}
-	return len(timedOut) == 0 && !j.mustEnd
+	j.restartIfExplained()
+	return !j.mustEnd && !slices.ContainsFunc(j.unsettled, (*Call).mayHaveReacted)
+}
+
+// isRecordedWrite reports whether an earlier run has made a write like write beside call, and for the same kind of cause.
+func (c *Call) isRecordedWrite(write Write) bool {
+	return slices.ContainsFunc(slices.Concat(c.openWrites, c.unrepeatedWrites), func(recorded recordedWrite) bool {
+		return recorded.Fingerprint == 0 || recorded.Fingerprint == write.getFingerprint() && recorded.FollowsInput == write.followsInput()
+	})
 }
 
 // AdmitWrite returns false while write must wait. MustEnd may then be true.
 func (j *Journal) AdmitWrite(write Write, now time.Time) bool {
-	checkOpenCall := func(call *Call, probes []probe, age time.Duration) {
-		// A write is explained if it may be the recorded output, or concurrent work that leads to it.
-		isExplained := slices.ContainsFunc(probes, func(p probe) bool {
-			isSame := p.write != nil && !p.isMade && (p.write.Fingerprint == 0 || p.write.Fingerprint == write.getFingerprint())
-			if isSame && (!p.write.FollowsInput || !j.interruptsRequest(write, now)) {
-				return !call.hasLateCall || !isRepeatedReply(p.write, write)
-			}
-			return !p.isLate(age) || !p.isRuledOut(age) && !j.interruptsRequest(write, now)
-		})
-		if write.ByteCount > 0 && !isExplained {
-			call.hasLateWrite, call.timedOutAt = true, now
-		}
-	}
-	if j.admitOutput(now, checkOpenCall) {
-		j.mustEnd = j.mayReactToNewCall(write, now)
+	mayReactToNewCall := j.mayReactToNewCall(write, now)
+	write = j.countAnswerAsInput(write, now)
+	isHarmless := write.ByteCount == 0 && !slices.ContainsFunc(j.unsettled, (*Call).mayHaveReacted)
+	if isHarmless || j.admitOutput(func(call *Call) bool { return call.isRecordedWrite(write) }) {
+		j.mustEnd = j.mustEnd || mayReactToNewCall
 		return !j.mustEnd
 	}
 	for _, call := range j.unsettled {
-		for position, recorded := range call.unrepeatedWrites {
-			if isRepeatedReply(recorded.JournalWrite, write) {
-				call.unrepeatedWrites[position].isHeld = true
+		for _, writes := range [][]recordedWrite{call.openWrites, call.unrepeatedWrites} {
+			for position, recorded := range writes {
+				writes[position].isHeld = recorded.isHeld || isRepeatedReply(recorded.JournalWrite, write)
 			}
 		}
 	}
-	j.admitOutput(now, checkOpenCall)
+	j.restartIfExplained()
 	return false
 }
 
-// admitNewCall lets the probe for a write go on, because the call waits until that is repeated.
-func (j *Journal) admitNewCall(now time.Time) bool {
-	return j.admitOutput(now, func(call *Call, probes []probe, age time.Duration) {
-		if !slices.ContainsFunc(probes, func(p probe) bool { return !p.isLate(age) }) {
-			if call.hasLateCall = true; probes[0].write == nil {
-				j.restartWithoutProbe(call)
-			}
-		}
-	})
-}
+func (j *Journal) admitNewCall() bool { return j.admitOutput(func(*Call) bool { return false }) }
 
 // admitRecordedCall keeps a call from ending a probe on which the handler may have timed out. An earlier release has not
 // recorded closures, so one of its calls may be closed just as it was then.
-func (j *Journal) admitRecordedCall(now time.Time) bool {
+func (j *Journal) admitRecordedCall() bool {
 	mustWait := slices.ContainsFunc(j.unsettled, func(call *Call) bool {
-		return call.isProbed && (call.recordsClosures || call.hasLateWrite) && j.mayHaveTimedOut(call)
+		return (call.recordsClosures || call.hasHeldOutput) && call.mayHaveReacted()
 	})
-	return !mustWait || j.admitOutput(now, func(*Call, []probe, time.Duration) {})
+	return j.admitOutput(func(*Call) bool { return true }) || !mustWait && !j.mustEnd
 }
 
 // EndRun notes that the handler has ended, possibly because of a probe.
-func (j *Journal) EndRun(now time.Time) {
+func (j *Journal) EndRun() {
+	if !j.admitNewCall() {
+		j.endProbedRun()
+		return
+	}
+	// The handler has not acted on the answers that it never got.
 	for _, call := range j.unsettled {
-		if call.isAnswered {
-			continue
-		}
-		j.markWritesRepeated(call, func(write recordedWrite) bool {
-			// A timer over several steps expires at a lower age of the call if those were slower. A restart would skip that timer.
-			mayFollowTimer := !write.FollowsInput && !call.isClosed() && !call.hasLateWrite
-			isEarly := (mayFollowTimer || !call.isProbed) && j.hasMadeWrite(call, write.JournalWrite)
-			return call.isTentative(write) && (isEarly || call.unprobedOutputs[write.index])
-		})
+		j.markWritesRepeated(call, func(write recordedWrite) bool { return !call.isAnswered && call.isTentative(write) })
 	}
-	j.admitOutput(now, func(call *Call, _ []probe, _ time.Duration) { call.hasLateWrite, call.timedOutAt = true, now })
-	j.mustEnd = j.mustEnd || slices.ContainsFunc(j.unsettled, func(call *Call) bool { return call.isProbed && j.mayHaveTimedOut(call) })
-}
-
-// restartWithoutProbe keeps the probes for the outputs that this run has repeated, because a timer may have caused those.
-// It only shortens a probe that the time of a late write has ruled out, because a cold sandbox reacts to a timer slowly.
-func (j *Journal) restartWithoutProbe(call *Call) {
-	j.mustEnd = true
-	for _, p := range j.listProbes(call) {
-		j.needsRestart = true
-		if call.hasLateWrite && !p.isMade && !p.isShort && p.isRuledOut(call.timedOutAt.Sub(call.startedAt)) {
-			call.nextShortProbes = append(call.nextShortProbes, p.index)
-			continue
-		}
-		call.skipProbe(p.index)
-		for _, index := range j.unrepeated {
-			// The probe for a call also covers the earlier outputs beside call, except its own writes.
-			if entry := j.entries[index]; p.write == nil && index > call.index && index < p.index && (entry.GetWrite() == nil || int(entry.CallIndex) != call.index) {
-				call.skipProbe(index)
-			}
-		}
-	}
-}
-
-func (c *Call) skipProbe(index int) {
-	if c.unprobedOutputs == nil {
-		c.unprobedOutputs = map[int]bool{}
-	}
-	c.unprobedOutputs[index] = true
 }
 
 // MustEnd reports whether the run gets no further answer, write or new call. It has diverged unless NeedsRestart.
@@ -273,12 +319,12 @@ func (j *Journal) MustEnd() bool { return j.mustEnd }
 // NeedsRestart reports whether the result of the run must be discarded.
 func (j *Journal) NeedsRestart() bool { return j.needsRestart }
 
-// Restart returns the state of the run that replaces this one. Each restart shortens at least one probe, or ends it for good.
+// Restart returns the state of the run that replaces this one. Each restart enables pacing, or sets one of a call's probeLimits.
 func (j *Journal) Restart() *Journal {
 	next := New(j.ListEntries())
+	next.pacedTime, next.skipsEarlyCalls = j.pacedTime, j.skipsEarlyCalls
 	for index, call := range j.callsByIndex {
-		nextCall := next.callsByIndex[index]
-		nextCall.unprobedOutputs, nextCall.shortProbes = maps.Clone(call.unprobedOutputs), slices.Concat(call.shortProbes, call.nextShortProbes)
+		next.callsByIndex[index].probeLimits = call.probeLimits
 	}
 	return next
 }

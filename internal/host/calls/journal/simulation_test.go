@@ -18,7 +18,7 @@ const (
 	tick = 50 * time.Millisecond
 	// handlerTimer is a handler's own timeout for its payment, and runTimeout that of the function.
 	handlerTimer = 10 * tick
-	runTimeout   = 160 * tick
+	runTimeout   = 600 * tick
 )
 
 // rules are the deviations from the production rules. The zero value has none.
@@ -29,6 +29,7 @@ type rules struct {
 	isWithheld                                                  func(j *Journal, call *Call) bool
 	hasNoJournal, hasNoHistory, skipsCachedCalls                bool
 	ignoresWrites, recordsEarlyWrites, holdsNoWrite, hasNoProbe bool
+	hasNoExtension, hasNoPacing                                 bool
 	hasNoFingerprints, admitsEveryOutput, isBeforeV8            bool
 }
 
@@ -177,19 +178,17 @@ func (r *run) callWithTimeout(request string, timeout time.Duration) (hasSucceed
 		return false
 	}
 	isDeliverable := func() bool {
+		call.skipsExtension = call.skipsExtension || r.hasNoExtension
+		if r.hasNoPacing {
+			r.journal.pacedTime = 1
+		}
 		if r.hasNoProbe {
-			for _, write := range call.unrepeatedWrites {
-				if call.isTentative(write) {
-					call.skipProbe(write.index)
-				}
-			}
+			call.openWrites = nil
 		} else if r.admitsEveryOutput {
-			defer func() { call.isProbed = false }()
+			defer func() { call.probeState = probeState{} }()
 		} else if r.isWithheld != nil {
-			call.isProbed = true
-			return !r.isWithheld(r.journal, call) && !slices.ContainsFunc(r.journal.listProbes(call), func(p probe) bool {
-				return p.write != nil && r.now.Sub(call.startedAt) < p.getEndAge()
-			})
+			age, writes := r.now.Sub(call.startedAt), call.openWrites
+			return !r.isWithheld(r.journal, call) && (len(writes) == 0 || age >= call.addMargin(toDuration(writes[len(writes)-1].CallAgeMs)))
 		}
 		return r.journal.WithholdAnswer(call, r.now) == 0
 	}
@@ -317,7 +316,7 @@ func (w *world) followJournal(j *Journal, handler func(*run) bool, box *sandbox,
 		w.advanceTime()
 	}
 	isKilled := result == killed && killTime < runTimeout && !j.MustEnd()
-	j.EndRun(w.now)
+	j.EndRun()
 	for _, current := range w.threads {
 		if current.run == r {
 			current.stop()

@@ -181,10 +181,39 @@ var timedHandlers = []modelHandler{
 	{"open timeout on a call that follows a recorded one", diverged, timedCheckout{nil, withSeatCall(unevenQueries, 0), payWithOpenTimeout, "500ms", byEgress, byEgress}.handle},
 }
 
-// The rerun's release looks like the cold first write of a concurrent branch, or like a reaction to a timer that began with the run.
+// The rerun is ahead by the slow call, and never makes the write. A probe that made up for that would outlast the timer.
 func TestProbeForAWriteOfAWarmSandboxCausesNoRelease(t *testing.T) {
 	counts := countOutcomes(timedCheckout{holdSlowly, sendMetricsIfWarm, payWithOpenTimeout, "500ms", byEgress, byCall}.handle, timedKillTime, rules{})
-	knownfailure.Expect(t, "a replay can outlast a timer that leaves its call open, after steps that took longer than that timer", func(t require.TestingT) {
+	require.Equal(t, outcomeCounts{confirmed: int(*seedCount)}, counts)
+}
+
+// countOutcomesAfterDelay has a timer that covers delayStep, which must take 1.7 s in each rerun, and a payment beside a query.
+func countOutcomesAfterDelay(delayStep func(*run, time.Duration)) outcomeCounts {
+	return countOutcomes(func(r *run) bool {
+		r.failingOperation = ""
+		if !r.runWithTimeout(2*time.Second, func() bool {
+			delayStep(r, time.Duration(min(r.runCount-1, 1))*34*tick)
+			r.startThread(r, func() { buildSteadyQueries(10*tick, 0)(r) })
+			return r.call("payment charge " + r.order + " takes=600ms")
+		}) {
+			return !r.sendRequest("returns release seat-12")
+		}
+		r.sendRequest("mailer mail " + r.order)
+		r.sleep(time.Second)
+		return true
+	}, timedKillTime, rules{})
+}
+
+func TestProbeAfterASlowerQueryCausesNoRelease(t *testing.T) {
+	counts := countOutcomesAfterDelay(func(r *run, delay time.Duration) { r.query("select seat", delay) })
+	require.Positive(t, counts[diverged])
+	require.Zero(t, counts[wrong], "%v", counts)
+}
+
+// Every cold start is slower, so that alone must not make a run diverge.
+func TestProbeAfterASlowerComputationCausesNoRelease(t *testing.T) {
+	counts := countOutcomesAfterDelay((*run).sleep)
+	knownfailure.Expect(t, "a rerun that computes for longer can run into a timer that the first run has met", func(t require.TestingT) {
 		require.Zero(t, counts[wrong], "%v", counts)
 	})
 }

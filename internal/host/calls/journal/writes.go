@@ -9,9 +9,13 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// A further write beside an open call is an output once the call's age has grown by outputAgeFactor, so that concurrent
-// work does not hide the reaction to a timer.
-const outputAgeFactor = 3
+// Any write beside an open call may react to a timer, so an entry covers each. It needs a new one if its fingerprint is new, or if
+// it comes more than minCoverage, or a coverageDivisor-th of the call's age, after the last entry.
+const minCoverage, coverageDivisor = 50 * time.Millisecond, 16
+
+// These bound the entries for new fingerprints beside one call, and those for open calls in a journal. Beyond the latter, as before
+// cluster version 8, a write needs an entry only once the call's age has grown by outputAgeFactor.
+const maxFingerprintCount, maxOpenWriteCount, outputAgeFactor = 32, 8192, 3
 
 // maxReactionTime is how soon after its cause, which is an input, an answer or a timer, a handler is taken to act.
 const maxReactionTime = 250 * time.Millisecond
@@ -26,6 +30,11 @@ type Write struct {
 }
 
 func (w Write) followsInput() bool { return w.SinceInput < maxReactionTime }
+
+func (j *Journal) countAnswerAsInput(write Write, now time.Time) Write {
+	write.SinceInput = min(write.SinceInput, now.Sub(j.lastAnswerAt))
+	return write
+}
 
 // getFingerprint is stored state. Its 16 bits bound Journal.writeCounts.
 func (w Write) getFingerprint() uint32 {
@@ -44,15 +53,42 @@ type recordedWrite struct {
 }
 
 func (c *Call) addRecordedWrite(index int, write *wire.JournalWrite) {
-	if c.recordedClosureCount == 0 && !write.IsCallOpen && !write.HasCallFailed {
+	if write.IsCallOpen {
+		c.openWrites = append(c.openWrites, recordedWrite{JournalWrite: write, index: index})
+		return
+	} else if c.recordedClosureCount == 0 && !write.HasCallFailed {
 		c.recordedClosureCount = math.MaxInt
 	}
 	c.unrepeatedWrites = append(c.unrepeatedWrites, recordedWrite{JournalWrite: write, index: index, closureCount: c.recordedClosureCount})
 }
 
-// isTentative reports whether write may have been concurrent work: the call was open, or its client was about to repeat it.
+// getCoveredAge returns the age of a call up to which the entry of a write at age stands for later ones.
+func getCoveredAge(age time.Duration) time.Duration {
+	return age + max(minCoverage, age/coverageDivisor)
+}
+
+func (j *Journal) coverWrite(call *Call, write *wire.JournalWrite) {
+	call.coveredAge = max(call.coveredAge, getCoveredAge(toDuration(write.CallAgeMs)))
+	if j.openWriteCount++; len(call.fingerprints) < maxFingerprintCount && !slices.Contains(call.fingerprints, write.Fingerprint) {
+		call.fingerprints = append(call.fingerprints, write.Fingerprint)
+	}
+}
+
+// needsEntry reports whether write is an output of call, which is open.
+func (j *Journal) needsEntry(call *Call, write Write, age time.Duration) bool {
+	if write.ByteCount == 0 || age < minTimeout {
+		return false
+	} else if !j.MayRecordV8 || j.openWriteCount >= maxOpenWriteCount {
+		return age >= outputAgeFactor*(call.coveredAge-minCoverage)
+	}
+	// A recorded answer has decided the race, and the waits of its reruns must not add up.
+	return age > call.coveredAge && !call.hasRecordedAnswer() ||
+		len(call.fingerprints) < maxFingerprintCount && !slices.Contains(call.fingerprints, write.getFingerprint())
+}
+
+// isTentative reports whether write, which has followed a closure, may have been concurrent work while the client was about to repeat the call.
 func (c *Call) isTentative(write recordedWrite) bool {
-	return !write.HasCallFailed && (write.IsCallOpen || c.hasRecordedAnswer() || c.retryCount >= write.closureCount)
+	return !write.HasCallFailed && (c.hasRecordedAnswer() || c.retryCount >= write.closureCount)
 }
 
 // interruptsRequest reports whether the run's last write has long been without a reply, so that something else has caused write.
@@ -66,13 +102,6 @@ func isRepeatedReply(recorded *wire.JournalWrite, write Write) bool {
 	return recorded.GetFollowsInput() && write.followsInput() && recorded.Fingerprint == write.getFingerprint()
 }
 
-// hasOtherCause reports whether write differs from the recorded one, and an input has caused only one of them. A recorded
-// reply must also have been made already, because a cold sandbox can take longer to react to its input.
-func (j *Journal) hasOtherCause(call *Call, recorded *wire.JournalWrite, write Write) bool {
-	return recorded.Fingerprint != 0 && recorded.Fingerprint != write.getFingerprint() && recorded.FollowsInput != write.followsInput() &&
-		(!recorded.FollowsInput || j.hasMadeWrite(call, recorded))
-}
-
 // writeTally describes a run's writes with one fingerprint.
 type writeTally struct {
 	count  uint32
@@ -80,10 +109,13 @@ type writeTally struct {
 }
 
 // hasMadeWrite reports whether this run has made a write like the recorded one. Only a reply to an input can have moved before
-// call. Otherwise such a write is a further one of a cold sandbox.
+// call. Otherwise such a write is a further one of a cold sandbox. Without a fingerprint, only the ages can be compared.
 func (j *Journal) hasMadeWrite(call *Call, write *wire.JournalWrite) bool {
+	if write.Fingerprint == 0 {
+		return 2*call.lastWriteAge >= toDuration(write.CallAgeMs)
+	}
 	tally := j.writeCounts[write.Fingerprint]
-	return write.FingerprintCount > 0 && tally.count >= write.FingerprintCount && (write.FollowsInput || !tally.lastAt.Before(call.startedAt))
+	return tally.count >= write.FingerprintCount && (write.FollowsInput || !tally.lastAt.Before(call.startedAt))
 }
 
 func (j *Journal) markWritesRepeated(call *Call, isRepeated func(recordedWrite) bool) (isAnyRepeated bool) {
@@ -100,62 +132,63 @@ func (j *Journal) markWritesRepeated(call *Call, isRepeated func(recordedWrite) 
 
 // BeginWrite must follow AdmitWrite. The write may leave once MayWrite is true and the first entryCount entries have committed.
 func (j *Journal) BeginWrite(write Write, now time.Time) (entryCount int) {
+	write = j.countAnswerAsInput(write, now)
 	if j.endsWithWrite = true; !j.holdsWritesAt.IsZero() && !now.Before(j.holdsWritesAt) {
 		j.HoldWrites()
 	}
+	j.advanceSteps(now)
 	if j.outputCount++; write.ByteCount > 0 {
-		j.lastWriteAt = now
+		j.lastWriteAt, j.stepIndex = now, write.getStepIndex()
 	}
 	j.writeCounts[write.getFingerprint()] = writeTally{j.writeCounts[write.getFingerprint()].count + 1, now}
 	for _, call := range j.unsettled {
-		age, isOpen := now.Sub(call.startedAt), !call.isAnswered && !call.isClosed()
-		if isOpen && write.ByteCount == 0 {
-			continue
-		}
-		isSpontaneous := isOpen && j.MayRecordV8 && !write.followsInput()
-		if !j.repeatWrite(call, write, age) {
-			if age < call.outputAge && (!isSpontaneous || age < max(call.spontaneousOutputAge, minTimeout)) {
-				continue
+		age := now.Sub(call.startedAt)
+		if call.isOpen() {
+			if write.ByteCount > 0 {
+				call.lastWriteAge = age
 			}
-			j.recordWrite(call, write, now)
+			if j.needsEntry(call, write, age) {
+				j.recordWrite(call, write, now)
+			}
+		} else if isRepeated := j.repeatWrite(call); isRepeated || !call.hasWrittenAfterEnd {
+			// Only the first write after a closure tells whether a run has given up on the call.
+			if call.hasWrittenAfterEnd = true; !isRepeated {
+				j.recordWrite(call, write, now)
+			}
 		}
-		// Only the first write after a closure tells whether a run has given up on the call.
-		if call.outputAge = math.MaxInt64; isOpen {
-			call.outputAge = max(outputAgeFactor*age, minTimeout)
-		}
-		if isSpontaneous {
-			call.spontaneousOutputAge = call.outputAge
-		}
+	}
+	// The write may act on an answer that has won against a timer, so no rerun may withhold that answer for longer.
+	if j.hasPendingRace {
+		j.addPendingEntries()
+		j.writeEntryCount = len(j.entries)
 	}
 	j.unsettled = slices.DeleteFunc(j.unsettled, func(call *Call) bool { return call.isAnswered })
 	return j.writeEntryCount
 }
 
 func (j *Journal) recordWrite(call *Call, write Write, now time.Time) {
-	recorded := &wire.JournalWrite{HasCallFailed: call.isAnswered, CallAgeMs: uint32(now.Sub(call.startedAt).Milliseconds()), IsCallOpen: !call.isAnswered && !call.isClosed()}
+	recorded := &wire.JournalWrite{HasCallFailed: call.isAnswered, CallAgeMs: toMilliseconds(now.Sub(call.startedAt)), IsCallOpen: call.isOpen()}
 	if j.MayRecordV8 && write.ByteCount > 0 {
 		recorded.Fingerprint, recorded.FingerprintCount = write.getFingerprint(), j.writeCounts[write.getFingerprint()].count
 		recorded.FollowsInput = write.followsInput()
 	}
-	j.addOutput(&wire.JournalEntry{Kind: &wire.JournalEntry_Write{Write: recorded}, CallIndex: uint32(call.index)}, now)
+	j.addOutput(&wire.JournalEntry{Kind: &wire.JournalEntry_Write{Write: recorded}, CallIndex: uint32(call.index)}, call.startSteps, now)
 	j.writeEntryCount = len(j.entries)
 }
 
-// repeatWrite goes by the position after a failure or a closure. Beside an open call it compares the ages, because a
-// timer expires at a similar one in every run.
-func (j *Journal) repeatWrite(call *Call, made Write, age time.Duration) (isRepeated bool) {
-	if call.isClosed() && j.markWritesRepeated(call, func(write recordedWrite) bool {
-		return !write.HasCallFailed && (write.closureCount <= call.closureCount || write.closureCount == math.MaxInt)
-	}) {
-		return true
-	}
+// repeatWrite matches a write after the failure or a closure of call by its position.
+func (j *Journal) repeatWrite(call *Call) (isRepeated bool) {
 	return j.markWritesRepeated(call, func(write recordedWrite) bool {
-		isMatch := !isRepeated && write.HasCallFailed == call.isAnswered &&
-			(call.isAnswered || 2*age >= toDuration(write.CallAgeMs) && !j.hasOtherCause(call, write.JournalWrite, made))
+		if call.isClosed() {
+			return !write.HasCallFailed && (write.closureCount <= call.closureCount || write.closureCount == math.MaxInt)
+		}
+		isMatch := !isRepeated && write.HasCallFailed
 		isRepeated = isRepeated || isMatch
 		return isMatch
 	})
 }
+
+func toMilliseconds(duration time.Duration) uint32 { return uint32(duration.Milliseconds()) }
 
 func toDuration(milliseconds uint32) time.Duration {
 	return time.Duration(milliseconds) * time.Millisecond
