@@ -88,9 +88,11 @@ type CheckCallRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Call  *AwaitedCall           `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
 	// The depth at which the call would be submitted. With zero, an unknown ID is never pending.
-	CallDepth     uint32 `protobuf:"varint,3,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallDepth uint32 `protobuf:"varint,3,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	// If set, call has no invocation_id. It stands for the shard's unfinished event of that serial function which holds back those with this due time.
+	BlockedDueUnixNs int64 `protobuf:"varint,4,opt,name=blocked_due_unix_ns,json=blockedDueUnixNs,proto3" json:"blocked_due_unix_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CheckCallRequest) Reset() {
@@ -144,6 +146,13 @@ func (x *CheckCallRequest) GetCallDepth() uint32 {
 	return 0
 }
 
+func (x *CheckCallRequest) GetBlockedDueUnixNs() int64 {
+	if x != nil {
+		return x.BlockedDueUnixNs
+	}
+	return 0
+}
+
 type CallStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A submit of the call would not be answered now: the callee is unfinished, or the shard has no room for it.
@@ -153,8 +162,10 @@ type CallStatus struct {
 	AwaitedCallDepth uint32         `protobuf:"varint,3,opt,name=awaited_call_depth,json=awaitedCallDepth,proto3" json:"awaited_call_depth,omitempty"`
 	// Set if the callee is pending because it is an event that waits in the backlog: its due time.
 	QueuedDueUnixNs int64 `protobuf:"varint,4,opt,name=queued_due_unix_ns,json=queuedDueUnixNs,proto3" json:"queued_due_unix_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For blocked_due_unix_ns: the ID of that event, or empty if the shard has none.
+	BlockerId     string `protobuf:"bytes,5,opt,name=blocker_id,json=blockerId,proto3" json:"blocker_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallStatus) Reset() {
@@ -213,6 +224,13 @@ func (x *CallStatus) GetQueuedDueUnixNs() int64 {
 		return x.QueuedDueUnixNs
 	}
 	return 0
+}
+
+func (x *CallStatus) GetBlockerId() string {
+	if x != nil {
+		return x.BlockerId
+	}
+	return ""
 }
 
 // QueueRank orders the invocations that wait in a function's queues, in all shards. The lowest starts first.
@@ -276,19 +294,22 @@ const file_queue_proto_rawDesc = "" +
 	"\vAwaitedCall\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x19\n" +
-	"\bis_async\x18\x03 \x01(\bR\aisAsync\"r\n" +
+	"\bis_async\x18\x03 \x01(\bR\aisAsync\"\xa1\x01\n" +
 	"\x10CheckCallRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12)\n" +
 	"\x04call\x18\x02 \x01(\v2\x15.burst.v1.AwaitedCallR\x04call\x12\x1d\n" +
 	"\n" +
-	"call_depth\x18\x03 \x01(\rR\tcallDepth\"\xc2\x01\n" +
+	"call_depth\x18\x03 \x01(\rR\tcallDepth\x12-\n" +
+	"\x13blocked_due_unix_ns\x18\x04 \x01(\x03R\x10blockedDueUnixNs\"\xe1\x01\n" +
 	"\n" +
 	"CallStatus\x12\x1d\n" +
 	"\n" +
 	"is_pending\x18\x01 \x01(\bR\tisPending\x12:\n" +
 	"\rawaited_calls\x18\x02 \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x12,\n" +
 	"\x12awaited_call_depth\x18\x03 \x01(\rR\x10awaitedCallDepth\x12+\n" +
-	"\x12queued_due_unix_ns\x18\x04 \x01(\x03R\x0fqueuedDueUnixNs\"A\n" +
+	"\x12queued_due_unix_ns\x18\x04 \x01(\x03R\x0fqueuedDueUnixNs\x12\x1d\n" +
+	"\n" +
+	"blocker_id\x18\x05 \x01(\tR\tblockerId\"A\n" +
 	"\tQueueRank\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\rR\x05class\x12\x1e\n" +
 	"\vdue_unix_ns\x18\x02 \x01(\x03R\tdueUnixNsB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"

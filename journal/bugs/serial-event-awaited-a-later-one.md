@@ -10,7 +10,8 @@ queued events called the second by its `DurableExecutionName`, directly or throu
 **Fix.** A call's status has the due time of a callee that is a queued event. A suspended event whose search reaches a later event of its own serial function has found a cycle, and saves `Sandbox.Timeout`
 whatever its key, since no other invocation can see that cycle. A leader of the previous release omits the field, and the event then waits until that shard has a new leader.
 
-**Still open.** Two serial functions whose unfinished events await each other's later events by name wait until one of those expires or is cancelled: no result after 150 s, where the release took 62 s.
-The search would have to find the other function's unfinished event in any shard, which was not attempted. `TestSerialQueuesThatAwaitEachOthersLaterEventsFinish` is expected to fail.
+**Second fix.** Two serial functions whose unfinished events awaited each other's later events still had no result after 150 s, where the release took 62 s. The search of a serial event now asks each shard in turn for the event
+that holds a queued one back, and goes on from there. Every such cycle contains a serial event, and a function has only one, so other callers' polls cost no more. Of the blockers in a cycle, the one with the greatest key saves the timeout.
+A leader of the previous release knows no blocker, and the search then starts again.
 
-**Test.** `TestSerialEventThatAwaitsALaterOneSavesTheTimeoutOfADeadlock`.
+**Tests.** `TestSerialEventThatAwaitsALaterOneSavesTheTimeoutOfADeadlock` and `TestSerialQueuesThatAwaitEachOthersLaterEventsFinish`.

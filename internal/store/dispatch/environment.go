@@ -123,7 +123,9 @@ func (l *leader) CheckCall(request *wire.CheckCallRequest, done func(*wire.CallS
 	go func() {
 		var status *wire.CallStatus
 		if l.service.config.Router.WaitReady(l.ctx) == nil {
-			request.Shard = l.service.config.Router.ShardFor(request.Call.Function, request.Call.InvocationId)
+			if request.Shard == 0 {
+				request.Shard = l.service.config.Router.ShardFor(request.Call.Function, request.Call.InvocationId)
+			}
 			status = callShard(l, request.Shard, checkCallTimeout, wire.LedgerClient.CheckCall, request)
 		}
 		l.post(func() { done(status) })

@@ -67,7 +67,7 @@ type Environment interface {
 	AcquirePermits(request *wire.AcquirePermitsRequest, done func(*wire.PermitGrant))
 	// RecallPermits passes nil to done if the shard did not answer.
 	RecallPermits(request *wire.RecallPermitsRequest, done func(*wire.PermitHolding))
-	// CheckCall sets request.Shard and calls that shard. It passes nil to done on failure.
+	// CheckCall calls request.Shard, which it sets to that of the call if it is zero. It passes nil to done on failure.
 	CheckCall(request *wire.CheckCallRequest, done func(*wire.CallStatus))
 }
 

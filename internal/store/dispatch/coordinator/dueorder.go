@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/store/ledger"
@@ -97,14 +98,28 @@ func (c *Coordinator) getEarliestUnfinishedDue(order *dueOrder) int64 {
 	return unixNs
 }
 
+// getSerialEvents returns the due times of this shard's events that hold back the later ones of function until they have ended.
+func (c *Coordinator) getSerialEvents(function string) map[*invocation]int64 {
+	if order := c.dueOrders[dueOrderKey{function, backlogEvent}]; order != nil && c.isSerial(function) {
+		return order.unfinished
+	}
+	return nil
+}
+
 // isBlockingEvent reports whether an event of function with this due time stays in the backlog until inv has ended.
 func (c *Coordinator) isBlockingEvent(inv *invocation, function string, dueUnixNs int64) bool {
-	order := c.dueOrders[dueOrderKey{function, backlogEvent}]
-	if order == nil || !c.isSerial(function) {
-		return false
-	}
-	ownDueUnixNs, isUnfinished := order.unfinished[inv]
+	ownDueUnixNs, isUnfinished := c.getSerialEvents(function)[inv]
 	return isUnfinished && ownDueUnixNs < dueUnixNs
+}
+
+// findBlockerID returns the ID of the earliest event for which isBlockingEvent holds, or an empty string.
+func (c *Coordinator) findBlockerID(function string, dueUnixNs int64) (id string) {
+	for inv, ownDueUnixNs := range c.getSerialEvents(function) {
+		if cmp.Or(cmp.Compare(ownDueUnixNs, dueUnixNs), cmp.Compare(inv.key.InvocationID, id)) < 0 {
+			id, dueUnixNs = inv.key.InvocationID, ownDueUnixNs
+		}
+	}
+	return id
 }
 
 // trackUnfinished follows a change of the state of inv.

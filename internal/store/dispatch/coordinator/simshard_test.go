@@ -292,7 +292,11 @@ func (l *simLeader) Release(address string, request *wire.ReleaseRequest, stored
 
 func (l *simLeader) CheckCall(request *wire.CheckCallRequest, done func(*wire.CallStatus)) {
 	callFromLeader(l, func(reply func(*wire.CallStatus)) {
-		l.world.findShard(getCallKey(request.Call)).routeRequest(func(callee *simLeader) { callee.coordinator.CheckCall(request, reply) })
+		shard := l.world.findShard(getCallKey(request.Call))
+		if request.Shard != 0 {
+			shard = l.world.shards[request.Shard-1]
+		}
+		shard.routeRequest(func(callee *simLeader) { callee.coordinator.CheckCall(request, reply) })
 	}, func(status *wire.CallStatus) {
 		l.world.checker.noteCallStatus(request.Call, status)
 		done(proto.CloneOf(status))

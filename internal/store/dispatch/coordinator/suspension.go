@@ -25,6 +25,10 @@ const (
 func (c *Coordinator) CheckCall(request *wire.CheckCallRequest, reply func(*wire.CallStatus)) {
 	c.env.ConfirmLeader(func() {
 		call, status := request.Call, &wire.CallStatus{}
+		if request.BlockedDueUnixNs != 0 {
+			reply(&wire.CallStatus{BlockerId: c.findBlockerID(call.GetFunction(), request.BlockedDueUnixNs)})
+			return
+		}
 		switch inv := c.findInvocation(getCallKey(call)); {
 		case inv != nil:
 			// An invocation stays in the table from the commit of its result until that proposal's callback.
@@ -71,7 +75,8 @@ func (c *Coordinator) scheduleCallPoll(inv *invocation, record *wire.LedgerRecor
 	})
 }
 
-// callPoll is a breadth-first search from a suspended invocation through the suspended invocations that it waits for.
+// callPoll is a breadth-first search from a suspended invocation through the suspended invocations that it waits for. That of a
+// serial function's event also goes from a queued event to the one that holds it back, because any such cycle contains one.
 // It stops at the first call that can still be answered. One that finds none has found that all of the invocation's
 // calls are answered, or a deadlock. The calls in a record do not change, so the search needs no consistent snapshot.
 type callPoll struct {
@@ -85,8 +90,9 @@ type callPoll struct {
 	// isVisited holds the suspended invocations that were reached, and hasGreaterKey is set if one is greater than that of inv.
 	isVisited     map[ledger.Key]bool
 	hasGreaterKey bool
-	// blocksOwnCall is set if the search has reached an event that cannot start before inv has ended. Only inv can see that cycle.
-	blocksOwnCall bool
+	// blocksOwnCall is set if the search has reached an event that cannot start before inv has ended. Only the blockers of
+	// queued events can see such a cycle, and hasBlocker is set if it has reached another one.
+	blocksOwnCall, hasBlocker, hasGreaterBlocker bool
 }
 
 func (p *callPoll) addChecks(calls []*wire.AwaitedCall, callDepth uint32) {
@@ -105,17 +111,44 @@ func (p *callPoll) applyStatus(status *wire.CallStatus, isBlockedByCaller bool) 
 	case status == nil || status.IsPending && len(status.AwaitedCalls) == 0:
 		return false
 	case !status.IsPending && isOwn:
-		if p.hasAnswer = true; len(p.isVisited) == 0 {
+		if p.hasAnswer = true; len(p.isVisited) == 0 && !p.hasBlocker {
 			p.answeredCount++
 		}
 	case !status.IsPending:
 		return p.hasAnswer // Otherwise the caller that has this answer runs first.
 	case !p.isVisited[key]:
 		p.isVisited[key] = true
-		order := cmp.Or(cmp.Compare(key.Function, p.inv.key.Function), cmp.Compare(key.InvocationID, p.inv.key.InvocationID))
+		order := p.compareWithOwnKey(key)
 		if p.hasGreaterKey = p.hasGreaterKey || order > 0; order != 0 {
 			p.addChecks(status.AwaitedCalls, status.AwaitedCallDepth)
 		}
+	}
+	return true
+}
+
+func (p *callPoll) compareWithOwnKey(key ledger.Key) int {
+	return cmp.Or(cmp.Compare(key.Function, p.inv.key.Function), cmp.Compare(key.InvocationID, p.inv.key.InvocationID))
+}
+
+// advancePoll takes the status of the first check, and reports whether the search goes on.
+func (c *Coordinator) advancePoll(poll *callPoll, status *wire.CallStatus) bool {
+	check, dueUnixNs := poll.checks[0], status.GetQueuedDueUnixNs()
+	function := check.Call.GetFunction()
+	_, isSerialEvent := c.getSerialEvents(poll.inv.key.Function)[poll.inv]
+	isBlockedByCaller := c.isBlockingEvent(poll.inv, function, dueUnixNs)
+	switch {
+	case status.GetBlockerId() != "":
+		// The blocker's end answers no call, so it is never checked as one of the own calls.
+		blocker := &wire.AwaitedCall{Function: function, InvocationId: status.BlockerId}
+		poll.checks, poll.ownCheckCount = append(poll.checks[1:], &wire.CheckCallRequest{Call: blocker}), poll.ownCheckCount-1
+		poll.hasBlocker, poll.hasGreaterBlocker = true, poll.hasGreaterBlocker || poll.compareWithOwnKey(getCallKey(blocker)) > 0
+	case check.BlockedDueUnixNs != 0:
+		poll.checks[0] = &wire.CheckCallRequest{Shard: check.Shard + 1, Call: check.Call, BlockedDueUnixNs: check.BlockedDueUnixNs}
+		return status != nil && int(check.Shard) < c.env.GetShardCount()
+	case dueUnixNs != 0 && isSerialEvent && !isBlockedByCaller && c.isSerial(function):
+		poll.checks[0] = &wire.CheckCallRequest{Shard: 1, Call: &wire.AwaitedCall{Function: function}, BlockedDueUnixNs: dueUnixNs}
+	default:
+		return poll.applyStatus(status, isBlockedByCaller)
 	}
 	return true
 }
@@ -127,16 +160,16 @@ func (c *Coordinator) continuePoll(poll *callPoll) {
 	case !inv.isInState(stateSuspended, poll.record):
 	case len(poll.checks) > 0:
 		c.env.CheckCall(poll.checks[0], func(status *wire.CallStatus) {
-			if poll.applyStatus(status, c.isBlockingEvent(inv, poll.checks[0].Call.GetFunction(), status.GetQueuedDueUnixNs())) {
+			if c.advancePoll(poll, status) {
 				c.continuePoll(poll)
 			} else {
 				pollAgain()
 			}
 		})
-	case len(poll.isVisited) == 0, isInCycle && poll.hasAnswer: // The handler may need only one of its answers.
+	case len(poll.isVisited) == 0 && !poll.hasBlocker, isInCycle && poll.hasAnswer: // The handler may need only one of its answers.
 		inv.run.isFirstPoll = inv.run.isFirstPoll && poll.pollCount == 0 && !isInCycle
 		c.enqueueRecord(inv, c.computeRank(poll.record))
-	case isInCycle && !poll.hasGreaterKey, poll.blocksOwnCall: // The others in the cycle get this error as their answer.
+	case isInCycle && !poll.hasGreaterKey && !poll.hasBlocker, poll.blocksOwnCall && !poll.hasGreaterBlocker: // The others in the cycle get this error as their answer.
 		call := poll.record.AwaitedCalls[0]
 		c.endInvocation(inv, timeoutError, fmt.Sprintf("Task timed out in a deadlock: it waits for invocation %s of %s, and its calls wait for its own result",
 			call.InvocationId, call.Function))
