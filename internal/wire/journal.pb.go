@@ -593,6 +593,8 @@ type JournalAnswer struct {
 	Body          []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
 	// The body is only in the callee's result.
 	IsBodyOmitted bool `protobuf:"varint,5,opt,name=is_body_omitted,json=isBodyOmitted,proto3" json:"is_body_omitted,omitempty"`
+	// The number under which manifest is published, if the call has a qualifier. Since cluster version 8.
+	VersionNumber uint64 `protobuf:"varint,6,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +662,13 @@ func (x *JournalAnswer) GetIsBodyOmitted() bool {
 		return x.IsBodyOmitted
 	}
 	return false
+}
+
+func (x *JournalAnswer) GetVersionNumber() uint64 {
+	if x != nil {
+		return x.VersionNumber
+	}
+	return 0
 }
 
 // JournalHistory describes the calls that the first run's sandbox had made for earlier invocations.
@@ -838,13 +847,14 @@ const file_journal_proto_rawDesc = "" +
 	"isCallOpen\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\rR\vfingerprint\x12+\n" +
 	"\x11fingerprint_count\x18\x05 \x01(\rR\x10fingerprintCount\x12#\n" +
-	"\rfollows_input\x18\x06 \x01(\bR\ffollowsInput\"\xa6\x01\n" +
+	"\rfollows_input\x18\x06 \x01(\bR\ffollowsInput\"\xcd\x01\n" +
 	"\rJournalAnswer\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12%\n" +
 	"\x0efunction_error\x18\x03 \x01(\tR\rfunctionError\x12\x12\n" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12&\n" +
-	"\x0fis_body_omitted\x18\x05 \x01(\bR\risBodyOmitted\"o\n" +
+	"\x0fis_body_omitted\x18\x05 \x01(\bR\risBodyOmitted\x12%\n" +
+	"\x0eversion_number\x18\x06 \x01(\x04R\rversionNumber\"o\n" +
 	"\x0eJournalHistory\x12%\n" +
 	"\x0erequest_hashes\x18\x01 \x03(\aR\rrequestHashes\x126\n" +
 	"\x17followed_request_hashes\x18\x02 \x03(\aR\x15followedRequestHashes\"\x85\x01\n" +

@@ -10,14 +10,13 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
 	"github.com/aws/aws-sdk-go-v2/service/lambda/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 var shopName = aws.String("shop")
@@ -234,8 +233,7 @@ def handler(event, context):
 		return string(invocation.Body)
 	}
 	require.Equal(t, []string{"204", "404"}, []string{call("shop:live", "DryRun"), call("shop:missing", "DryRun")})
-	executedVersion := call("shop:live", "RequestResponse")
-	knownfailure.Expect(t, "a handler's call of an alias gets the version ID as ExecutedVersion", func(t require.TestingT) {
-		require.Equal(t, `"1"`, executedVersion)
-	})
+	// The first results of a version wait only a second for the catalog.
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Equal(t, `"1"`, call("shop:live", "RequestResponse")) }, time.Minute, 100*time.Millisecond)
+	require.Equal(t, `"$LATEST"`, call("shop", "RequestResponse"))
 }

@@ -91,8 +91,14 @@ func IsRejection(state *wire.InvocationState) bool {
 	return state.Status == wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION || state.Status == wire.InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH
 }
 
-// WriteAnswer sends a state that Submit has returned for id, in this run or an earlier one. After an error, only headers are set.
-func (c *NestedCall) WriteAnswer(ctx context.Context, w http.ResponseWriter, via *invoker.Invoker, id string, state *wire.InvocationState) error {
+// NeedsVersionNumber reports whether the answer with state names its version by a number, if it has one.
+func (c *NestedCall) NeedsVersionNumber(state *wire.InvocationState) bool {
+	return c.request.qualifier != "" && !c.IsAsync && len(state.Manifest) > 0
+}
+
+// WriteAnswer sends a state that Submit has returned for id, in this run or an earlier one, with the result of VersionNumbers.Find.
+// After an error, only headers are set.
+func (c *NestedCall) WriteAnswer(ctx context.Context, w http.ResponseWriter, via *invoker.Invoker, id string, state *wire.InvocationState, versionNumber uint64) error {
 	c.request.id = id
 	w.Header().Set(headerRequestID, id)
 	if IsRejection(state) {
@@ -106,7 +112,7 @@ func (c *NestedCall) WriteAnswer(ctx context.Context, w http.ResponseWriter, via
 			return nil
 		}
 	}
-	return (&handler{Config: Config{Invoker: via}}).writeOutcome(ctx, w, c.request, state, "")
+	return (&handler{Config: Config{Invoker: via}}).writeOutcome(ctx, w, c.request, state, formatNumber(versionNumber, state.Manifest))
 }
 
 // AnswerDryRun takes the callee's versions. A handler cannot call one by its number.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -78,6 +79,31 @@ type numberKey struct {
 type numberCache struct {
 	mu      sync.Mutex
 	entries *simplelru.LRU[numberKey, *numberEntry]
+	// unpublishedDelay is added to numberRetryInterval once the catalog has answered.
+	unpublishedDelay time.Duration
+}
+
+// VersionLister is the part of wire.CatalogClient that has the numbers.
+type VersionLister interface {
+	ListVersions(context.Context, *wire.VersionKey, ...grpc.CallOption) (*wire.VersionList, error)
+}
+
+// VersionNumbers is the cache of one host. It is safe for concurrent use.
+type VersionNumbers struct {
+	cache   *numberCache
+	catalog VersionLister
+}
+
+// NewVersionNumbers rarely asks again about a version without a number, because thousands of hosts may call its alias.
+func NewVersionNumbers(catalog VersionLister) *VersionNumbers {
+	cache := newNumberCache()
+	cache.unpublishedDelay = 10 * time.Minute
+	return &VersionNumbers{cache, catalog}
+}
+
+// Find returns the number of the version that has answered call, or zero.
+func (n *VersionNumbers) Find(ctx context.Context, call *NestedCall, state *wire.InvocationState) uint64 {
+	return n.cache.find(ctx, n.catalog, numberKey{call.Function, call.request.qualifier, string(state.Manifest), state.Generation})
 }
 
 type numberEntry struct {
@@ -94,7 +120,7 @@ func newNumberCache() *numberCache {
 }
 
 // find returns zero if the version has no number, or the catalog has not answered.
-func (c *numberCache) find(ctx context.Context, catalog wire.CatalogClient, key numberKey) uint64 {
+func (c *numberCache) find(ctx context.Context, catalog VersionLister, key numberKey) uint64 {
 	c.mu.Lock()
 	entry, isKnown := c.entries.Get(key)
 	if !isKnown {
@@ -116,13 +142,13 @@ func (c *numberCache) find(ctx context.Context, catalog wire.CatalogClient, key 
 	return entry.number
 }
 
-func (c *numberCache) lookUp(catalog wire.CatalogClient, key numberKey, entry *numberEntry) {
+func (c *numberCache) lookUp(catalog VersionLister, key numberKey, entry *numberEntry) {
 	defer entry.endFirstLookup()
 	ctx, cancel := context.WithTimeout(context.Background(), numberRetryInterval)
 	defer cancel()
 	if list, err := catalog.ListVersions(ctx, &wire.VersionKey{Function: key.function}); err == nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		entry.number = FindPublishedNumber(list, []byte(key.manifest))
+		entry.number, entry.lookupTime = FindPublishedNumber(list, []byte(key.manifest)), entry.lookupTime.Add(c.unpublishedDelay)
 	}
 }

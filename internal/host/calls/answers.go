@@ -19,11 +19,12 @@ const minRetryDelay = 5 * time.Millisecond
 // have closed its connection, or have sent its next call.
 func (c *caller) answerCall(ctx context.Context, w http.ResponseWriter, request *lambdaapi.NestedCall, call *journal.Call, onAnswer func()) error {
 	return repeatUntilFinal(ctx, func() error {
-		id, state, err := c.waitForAnswer(ctx, w, request, call)
+		id, state, versionNumber, err := c.waitForAnswer(ctx, w, request, call)
 		if err != nil {
 			return err
 		}
 		recorded := encodeAnswer(request, state)
+		recorded.VersionNumber = versionNumber
 		answer := &answerWriter{caller: c, key: waitKey{request.Function, id}, statusWriter: statusWriter{ResponseWriter: w, onStatus: func(int) {
 			if isClientWaiting(ctx) {
 				c.updateJournal(func(j *journal.Journal) { j.RecordAnswer(call, recorded, time.Now()) })
@@ -32,14 +33,16 @@ func (c *caller) answerCall(ctx context.Context, w http.ResponseWriter, request 
 		}}}
 		answer.beginTransfer()
 		defer answer.abandonTransfer()
-		err = request.WriteAnswer(ctx, answer, c.invoker, id, state)
+		err = request.WriteAnswer(ctx, answer, c.invoker, id, state, versionNumber)
 		answer.settleTransfer()
 		return err
 	})
 }
 
 // waitForAnswer returns the try that answers call, once the journal no longer withholds it.
-func (c *caller) waitForAnswer(ctx context.Context, w http.ResponseWriter, request *lambdaapi.NestedCall, call *journal.Call) (id string, state *wire.InvocationState, err error) {
+func (c *caller) waitForAnswer(ctx context.Context, w http.ResponseWriter, request *lambdaapi.NestedCall, call *journal.Call) (
+	id string, state *wire.InvocationState, versionNumber uint64, err error,
+) {
 	for err == nil {
 		var current journal.Call
 		c.readJournal(func(*journal.Journal) { current = *call })
@@ -53,6 +56,7 @@ func (c *caller) waitForAnswer(ctx context.Context, w http.ResponseWriter, reque
 			}
 		}
 		if err == nil {
+			versionNumber = c.findVersionNumber(ctx, request, current.Answer, state)
 			err = c.withholdAnswer(ctx, call)
 		}
 		if err != nil || !isForeign {
@@ -60,7 +64,17 @@ func (c *caller) waitForAnswer(ctx context.Context, w http.ResponseWriter, reque
 		}
 		c.updateJournal(func(j *journal.Journal) { j.SkipTry(call, current.TryIndex) })
 	}
-	return id, state, err
+	return id, state, versionNumber, err
+}
+
+// findVersionNumber gives every run the number of the recorded answer, which may be nil, because a handler may pass it on to a call.
+func (c *caller) findVersionNumber(ctx context.Context, request *lambdaapi.NestedCall, recorded *wire.JournalAnswer, state *wire.InvocationState) uint64 {
+	if recorded != nil || !request.NeedsVersionNumber(state) || !c.checkJournal(func(j *journal.Journal) bool { return j.MayRecordV8 }) {
+		return recorded.GetVersionNumber()
+	}
+	wait := c.beginJournalWait()
+	defer wait.settle(nil)
+	return c.versionNumbers.Find(ctx, request, state)
 }
 
 // submitTry returns the result, the acceptance of an asynchronous call, or a rejection.

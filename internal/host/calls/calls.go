@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/clock"
@@ -48,10 +49,11 @@ type journalStore interface {
 
 // Server holds what the calls of one host share. It is safe for concurrent use.
 type Server struct {
-	router   *router.Router
-	ledger   *ledgerclient.Client
-	invoker  *invoker.Invoker
-	journals journalStore
+	router         *router.Router
+	ledger         *ledgerclient.Client
+	invoker        *invoker.Invoker
+	journals       journalStore
+	versionNumbers *lambdaapi.VersionNumbers
 	// getHandlerTime asks the host at address.
 	getHandlerTime    func(ctx context.Context, address string, request *wire.HandlerTimeRequest) (*wire.HandlerTime, error)
 	getClusterVersion func() uint32
@@ -65,11 +67,19 @@ func New(config Config) *Server {
 	s := &Server{router: config.Router, ledger: ledgerclient.New(config.Endpoint, config.Router, invoker.DecisionTimeout), isNeeded: make(chan struct{})}
 	s.invoker = invoker.New(invoker.Config{Router: config.Router, Ledger: s.ledger, Clock: config.Clock})
 	s.journals, s.getClusterVersion = s.invoker, config.Endpoint.GetClusterVersion
+	s.versionNumbers = lambdaapi.NewVersionNumbers(versionLister{config.Router})
 	s.getHandlerTime = func(ctx context.Context, address string, request *wire.HandlerTimeRequest) (*wire.HandlerTime, error) {
 		return wire.NewHostClient(config.Endpoint.Conn(address, transport.ClassControl)).GetHandlerTime(ctx, request)
 	}
 	s.connect = sync.OnceFunc(func() { close(s.isNeeded) })
 	return s
+}
+
+// versionLister calls the catalog's leader.
+type versionLister struct{ router *router.Router }
+
+func (l versionLister) ListVersions(ctx context.Context, key *wire.VersionKey, _ ...grpc.CallOption) (*wire.VersionList, error) {
+	return router.CallMethod(ctx, l.router, router.CatalogGroup, wire.NewCatalogClient, wire.CatalogClient.ListVersions, key)
 }
 
 // Run keeps streams to the stores from the first run that may make a call, until ctx ends.
