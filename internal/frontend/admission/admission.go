@@ -28,7 +28,7 @@ const (
 	// One account gets half of the limit. Half of maxLimitPerCore is what a core can decide within an interval, and half
 	// of floorPerCore what it has in flight at the rate for which the manual sizes it.
 	minLimit, floorPerCore, maxLimitPerCore = 16, 72, 256
-	saturatedUtilization                    = 0.9
+	busyUtilization, saturatedUtilization   = 0.6, 0.9
 	// maxOverloadFactor keeps a retry-after within a few seconds.
 	maxOverloadFactor = 16
 )
@@ -173,15 +173,15 @@ func (t *Ticket) RecordLateDecision(lateness float64) {
 	t.window.current.lateness += lateness
 }
 
-// IsWindowFull reports whether the gateway has refused a request in this interval or the last.
-func (t *Ticket) IsWindowFull() bool {
+// IsGatewayBusy reports whether requests may wait for the gateway's CPUs, or it has refused one in this interval or the last.
+func (t *Ticket) IsGatewayBusy() bool {
 	if t == nil || t == LookupOnly {
 		return t != nil
 	}
 	t.window.mu.Lock()
 	defer t.window.mu.Unlock()
 	t.window.advanceLocked()
-	return t.window.current.refusedCount+t.window.previous.refusedCount > 0
+	return t.window.current.refusedCount+t.window.previous.refusedCount > 0 || t.window.getUtilization() > busyUtilization
 }
 
 type contextKey struct{}

@@ -30,13 +30,15 @@ func TestDeadlineIsExtendedOnlyForALikelyReply(t *testing.T) {
 	const ms, never = time.Millisecond, time.Hour
 	for name, test := range map[string]struct {
 		isStoreSilent, isWindowFull        bool
+		utilization                        float64
 		pause, replyDelay, expectedElapsed time.Duration
 	}{
-		"slow commit":                   {replyDelay: 44 * ms, expectedElapsed: 44 * ms},
-		"no reply":                      {replyDelay: never, expectedElapsed: 45 * ms},
-		"silent store":                  {isStoreSilent: true, replyDelay: 44 * ms, expectedElapsed: DecisionTimeout},
-		"overload":                      {isWindowFull: true, replyDelay: 44 * ms, expectedElapsed: DecisionTimeout},
-		"short pause":                   {isStoreSilent: true, pause: 40 * ms, replyDelay: 41 * ms, expectedElapsed: 41 * ms},
+		"slow commit":                   {replyDelay: 41 * ms, expectedElapsed: 41 * ms},
+		"no reply":                      {replyDelay: never, expectedElapsed: 42 * ms},
+		"silent store":                  {isStoreSilent: true, replyDelay: 41 * ms, expectedElapsed: DecisionTimeout},
+		"overload":                      {isWindowFull: true, replyDelay: 41 * ms, expectedElapsed: DecisionTimeout},
+		"busy CPUs":                     {utilization: 0.7, replyDelay: 41 * ms, expectedElapsed: DecisionTimeout},
+		"short pause":                   {isStoreSilent: true, pause: 40 * ms, replyDelay: 40*ms + readTime/2, expectedElapsed: 40*ms + readTime/2},
 		"pause that ends just in time":  {pause: 47 * ms, replyDelay: never, expectedElapsed: 48 * ms},
 		"long pause":                    {isStoreSilent: true, pause: 80 * ms, replyDelay: 87 * ms, expectedElapsed: 87 * ms},
 		"long pause and a silent store": {isStoreSilent: true, pause: 80 * ms, replyDelay: never, expectedElapsed: 90 * ms},
@@ -44,7 +46,7 @@ func TestDeadlineIsExtendedOnlyForALikelyReply(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ledger := &delayedLedger{pause: test.pause, replyDelay: test.replyDelay}
 			i := New(Config{Router: ledger, Ledger: ledger, HasRepliedSince: func(uint32, time.Time) bool { return !test.isStoreSilent }})
-			window := admission.NewWindow(1, func() float64 { return 0 })
+			window := admission.NewWindow(1, func() float64 { return test.utilization })
 			ticket := window.Admit("f", 0)
 			for test.isWindowFull && window.Admit("f", 0) != nil {
 			}
