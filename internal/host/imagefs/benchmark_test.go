@@ -121,7 +121,7 @@ func BenchmarkFill(b *testing.B) {
 	for b.Loop() {
 		volume, err := fileSystem.OpenVolume(b.Context(), imagefs.VolumeConfig{Manifest: snapshot.Hash, Source: snapshot.Store, Subscribe: subscribeTo(snapshot.Store)})
 		require.NoError(b, err)
-		require.NoError(b, volume.Fill(b.Context(), snapshot.Rank(nil).Weighted, false))
+		require.NoError(b, volume.Fill(b.Context(), snapshot.Rank(nil).Weighted, imagefs.InstallOptions{}))
 		volume.Close()
 	}
 	b.ReportMetric(float64(getCPUTime()-initialCPU)/float64(b.N), "host-cpu-ns/op")

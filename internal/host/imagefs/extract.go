@@ -51,52 +51,41 @@ func (v *Volume) LinkEntries() (directory string, _ error) {
 	return directory, nil
 }
 
-// Extract replaces the links of LinkEntries to the regular files ids by their contents, each once it is complete. It skips
-// those that are extracted already, and stops at an error of checkProgress, which it calls every few megabytes.
-// It copies filledRanges from the page cache instead of decompressing them again. isAwaited is that of Fill. Calls must not
-// overlap each other or Close.
-func (v *Volume) Extract(ctx context.Context, ids []manifest.NodeID, filledRanges []manifest.Range, isAwaited bool, checkProgress func() error) error {
-	job := installJob{isAwaited: isAwaited, isFilled: make(map[manifest.Page]bool, len(filledRanges)), checkProgress: checkProgress}
-	for _, filled := range filledRanges {
-		job.isFilled[filled.Start] = true
-	}
-	for _, id := range ids {
-		if !v.IsExtracted(id) {
-			if err := v.extractFile(ctx, id, job); err != nil {
-				return fmt.Errorf("extract %s: %w", v.manifest.GetPath(id), err)
-			}
+// Extract replaces the links of LinkEntries to the regular files ids by their contents, once all are complete. It skips
+// those that are extracted already. It may overlap a Fill, but not another Extract or Close.
+func (v *Volume) Extract(ctx context.Context, ids []manifest.NodeID, options InstallOptions) error {
+	job := installJob{InstallOptions: options, outputIDs: slices.DeleteFunc(slices.Clone(ids), v.IsExtracted)}
+	for _, id := range job.outputIDs {
+		size := v.manifest.Node(id).Size
+		file, err := os.CreateTemp(v.getLinkDirectory(), "")
+		if err != nil {
+			return err
 		}
+		defer os.Remove(file.Name())
+		defer file.Close()
+		// The final size makes the first write to each huge page allocate all of it.
+		if err := errors.Join(file.Truncate(size), file.Chmod(0o444)); err != nil {
+			return err
+		}
+		// Holes are written too. A read of one would allocate its page, and charge that to the reader.
+		for page := (manifest.Page{Node: id}); page.Offset() < size; page = v.advanceRange(page, 1) {
+			job.ranges = append(job.ranges, v.manifest.FindRange(page))
+		}
+		job.outputs = append(job.outputs, file)
 	}
-	return nil
-}
-
-func (v *Volume) extractFile(ctx context.Context, id manifest.NodeID, job installJob) error {
-	node := v.manifest.Node(id)
-	file, err := os.CreateTemp(v.getLinkDirectory(), "")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	defer file.Close()
-	// The final size makes the first write to each huge page allocate all of it.
-	if err := errors.Join(file.Truncate(node.Size), file.Chmod(0o444)); err != nil {
-		return err
-	}
-	// Holes are written too. A read of one would allocate its page, and charge that to the reader.
-	for page := (manifest.Page{Node: id}); page.Offset() < node.Size; page = v.advanceRange(page, 1) {
-		job.ranges = append(job.ranges, v.manifest.FindRange(page))
-	}
-	job.output = file
 	if err := v.runInstaller(ctx, job); err != nil {
-		return err
+		return fmt.Errorf("extract data files: %w", err)
 	}
-	if err := os.Rename(file.Name(), filepath.Join(v.getLinkDirectory(), node.Name)); err != nil {
-		return err
+	for index, id := range job.outputIDs {
+		node := v.manifest.Node(id)
+		if err := os.Rename(job.outputs[index].Name(), filepath.Join(v.getLinkDirectory(), node.Name)); err != nil {
+			return err
+		}
+		v.fileSystem.metrics.extractedBytes.Add(float64(node.Size))
+		v.mutex.Lock()
+		v.extractedSizes[id] = node.Size
+		v.mutex.Unlock()
 	}
-	v.fileSystem.metrics.extractedBytes.Add(float64(node.Size))
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.extractedSizes[id] = node.Size
 	return nil
 }
 
@@ -116,6 +105,13 @@ func (v *Volume) GetExtractedBytes() (total int64) {
 		total += size
 	}
 	return total
+}
+
+// GetExtractedFaultCount returns the number of faults on extracted files, which come from the processes that had opened them before.
+func (v *Volume) GetExtractedFaultCount() int {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.extractedFaultCount
 }
 
 // CountInstalledPages is CountCachedPages, and also counts the pages of extracted files.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -38,7 +37,7 @@ func TestLinkBecomesAFileOnlyOnceItIsExtractedWhole(t *testing.T) {
 	require.NoError(t, err)
 	pages := f.ListPages(t, "memory")
 	extract := func(progressErr error) error {
-		return volume.Extract(t.Context(), []manifest.NodeID{pages[0].Node}, nil, true, func() error { return progressErr })
+		return volume.Extract(t.Context(), []manifest.NodeID{pages[0].Node}, imagefs.InstallOptions{IsAwaited: true, CheckProgress: func() error { return progressErr }})
 	}
 	const listEntries = "find . -mindepth 1 -printf '%f %y\n' | sort | xargs"
 	require.ErrorIs(t, extract(nil), errLost)
@@ -74,24 +73,23 @@ func TestExtractionCopiesFilledRangesInsteadOfFetchingThem(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, volume.Manifest().LoadTable(t.Context()))
 	pages := f.ListPages(t, "memory")
-	var filled, evicted, others []manifest.Range
+	var filled, others []manifest.Range
 	for index, page := range pages {
 		// The runs cross a hole, and the last range ends within a page.
 		switch current, rangeIndex := f.FindRange(page), index/f.PagesPerChunk(); {
 		case current.Start != page:
-		case rangeIndex%37 < 2:
+		case rangeIndex%37 < 2, rangeIndex%37 == 9:
 			others = append(others, current)
-		case rangeIndex%37 == 9:
-			evicted = append(evicted, current)
 		default:
 			filled = append(filled, current)
 		}
 	}
-	require.NoError(t, volume.Fill(t.Context(), filled, true))
+	require.NoError(t, volume.Fill(t.Context(), filled, imagefs.InstallOptions{IsAwaited: true}))
+	f.lockStoredPages(volume)
 
 	subscribedCount.Store(0)
-	require.NoError(t, volume.Extract(t.Context(), []manifest.NodeID{pages[0].Node}, slices.Concat(filled, evicted), true, func() error { return nil }))
-	require.LessOrEqual(t, int(subscribedCount.Load()), len(others)+len(f.TableChunks))
+	require.NoError(t, volume.Extract(t.Context(), []manifest.NodeID{pages[0].Node}, imagefs.InstallOptions{IsAwaited: true}))
+	require.LessOrEqual(t, int(subscribedCount.Load()), len(others)+len(f.TableChunks)+f.reclaimedCount)
 	require.True(t, volume.IsExtracted(pages[0].Node))
 	contents, err := os.ReadFile(filepath.Join(directory, "memory"))
 	require.NoError(t, err)
@@ -105,11 +103,11 @@ func TestExtractionThatStopsAfterSomeBatchesReturnsTheCause(t *testing.T) {
 	_, err := volume.LinkEntries()
 	require.NoError(t, err)
 	errRefused, batchCount := errors.New("no memory"), 0
-	err = volume.Extract(t.Context(), []manifest.NodeID{f.ListPages(t, "memory", 0)[0].Node}, nil, true, func() error {
+	err = volume.Extract(t.Context(), []manifest.NodeID{f.ListPages(t, "memory", 0)[0].Node}, imagefs.InstallOptions{IsAwaited: true, CheckProgress: func() error {
 		if batchCount++; batchCount > 4 {
 			return errRefused
 		}
 		return nil
-	})
+	}})
 	require.ErrorIs(t, err, errRefused)
 }

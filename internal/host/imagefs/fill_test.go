@@ -20,7 +20,7 @@ import (
 
 func (f *fixture) fillVolume(volume *imagefs.Volume) {
 	ranking := f.Rank(nil)
-	require.NoError(f, volume.Fill(f.Context(), slices.Concat(ranking.Weighted, ranking.Holes), false))
+	require.NoError(f, volume.Fill(f.Context(), slices.Concat(ranking.Weighted, ranking.Holes), imagefs.InstallOptions{}))
 }
 
 func TestFilledVolumeCausesNoFault(t *testing.T) {
@@ -70,7 +70,7 @@ func TestFailedFillLeavesVolumeReadable(t *testing.T) {
 			return errors.New("owner died")
 		},
 	})
-	require.ErrorContains(t, volume.Fill(t.Context(), f.Rank(nil).Weighted, true), "owner died")
+	require.ErrorContains(t, volume.Fill(t.Context(), f.Rank(nil).Weighted, imagefs.InstallOptions{IsAwaited: true}), "owner died")
 	f.requireMemoryIntact(volume)
 }
 

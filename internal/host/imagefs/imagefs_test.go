@@ -36,12 +36,14 @@ func (f sourceFunc) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) { 
 type evictedDisk struct{}
 
 func (evictedDisk) Has(chunk.Hash) bool                       { return true }
+func (evictedDisk) StartRead(chunk.Hash)                      {}
 func (evictedDisk) GetInto([]byte, chunk.Hash) ([]byte, bool) { return nil, false }
 
 // fullDisk has every chunk of a store.
 type fullDisk struct{ store chunk.Source }
 
-func (fullDisk) Has(chunk.Hash) bool { return true }
+func (fullDisk) Has(chunk.Hash) bool  { return true }
+func (fullDisk) StartRead(chunk.Hash) {}
 
 func (d fullDisk) GetInto(buffer []byte, hash chunk.Hash) ([]byte, bool) {
 	stored, err := d.store.Get(context.Background(), hash)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 // An installer is a child process that decompresses verified chunks and stores them in the page cache or a file. An idle one has
@@ -23,8 +24,8 @@ import (
 const (
 	installerName     = "burst-page-installer"
 	idleInstallerName = "burst-idle-page-installer"
-	// installerDevice is the first descriptor after standard error, and installerOutput the next.
-	installerDevice, installerOutput = notifyDevice(3), 4
+	// installerDevice is the first descriptor after standard error, and the output files follow it.
+	installerDevice, firstInstallerOutput = notifyDevice(3), 4
 )
 
 // installOperation is what an installer does with a request.
@@ -46,18 +47,30 @@ func init() {
 	var err error
 	isIdle := os.Args[0] == idleInstallerName
 	if isIdle {
-		// A kernel with autogroups compares priorities only within a session, and has this file.
-		_ = os.WriteFile("/proc/self/autogroup", []byte("19"), 0)
-		err = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
+		err = setIdlePriority(os.Getpid(), true)
 	}
 	if err == nil {
 		err = serveInstallRequests(bufio.NewReaderSize(os.Stdin, pipeBufferBytes/2), isIdle)
+	}
+	if isIdle {
+		_ = setIdlePriority(os.Getpid(), false) // The exit takes the locks of the mapped files.
 	}
 	if !errors.Is(err, io.EOF) {
 		fmt.Fprint(os.Stderr, err)
 		os.Exit(1)
 	}
 	os.Exit(0)
+}
+
+// setIdlePriority applies to the session that an installer leads, and to its main thread.
+func setIdlePriority(pid int, isIdle bool) error {
+	nice, policy := "0", uint32(unix.SCHED_NORMAL)
+	if isIdle {
+		nice, policy = "19", unix.SCHED_IDLE
+	}
+	// A kernel with autogroups compares priorities only within a session, and has this file.
+	_ = os.WriteFile(procfile.Path(pid, "autogroup"), []byte(nice), 0)
+	return unix.SchedSetAttr(pid, &unix.SchedAttr{Policy: policy}, 0)
 }
 
 // installRequest is for one range of the file at path, on the mount. An empty path names the file of the previous request.
@@ -67,15 +80,16 @@ type installRequest struct {
 	inode            uint64
 	fileSize, offset int64
 	length           int
+	outputIndex      int
 	stored           []byte
 }
 
 // installHeader precedes a request's path and chunk.
-type installHeader [7]uint64
+type installHeader [8]uint64
 
 func (r *installRequest) writeTo(writer *bufio.Writer) error {
 	header := writer.AvailableBuffer()
-	for _, field := range (installHeader{r.inode, uint64(r.fileSize), uint64(r.offset), uint64(r.length), uint64(r.operation), uint64(len(r.path)), uint64(len(r.stored))}) {
+	for _, field := range (installHeader{r.inode, uint64(r.fileSize), uint64(r.offset), uint64(r.length), uint64(r.operation), uint64(len(r.path)), uint64(len(r.stored)), uint64(r.outputIndex)}) {
 		header = binary.LittleEndian.AppendUint64(header, field)
 	}
 	_, _ = writer.Write(append(header, r.path...)) // the next write repeats an error
@@ -98,6 +112,7 @@ func (r *installRequest) readFrom(reader io.Reader) error {
 		header[index] = binary.LittleEndian.Uint64(r.stored[8*index:])
 	}
 	r.inode, r.fileSize, r.offset, r.length, r.operation = header[0], int64(header[1]), int64(header[2]), int(header[3]), installOperation(header[4])
+	r.outputIndex = int(header[7])
 	if err := readBytes(header[5]); err != nil {
 		return err
 	}
@@ -110,8 +125,7 @@ func (r *installRequest) readFrom(reader io.Reader) error {
 // serveInstallRequests returns io.EOF after the last request.
 func serveInstallRequests(reader io.Reader, isIdle bool) error {
 	var request installRequest
-	var file mappedFile
-	output := os.NewFile(installerOutput, "output")
+	files := mappedFiles{}
 	buffer, allStates := acquireBuffer(), make([]byte, chunk.Size/manifest.PageSize)
 	for {
 		if err := request.readFrom(reader); err != nil {
@@ -120,15 +134,14 @@ func serveInstallRequests(reader io.Reader, isIdle bool) error {
 		var err error
 		switch request.operation {
 		case operationStore:
-			if err = file.open(request.path, request.fileSize); err == nil {
-				states := allStates[:countPages(request.length)]
-				file.getPageStates(request.offset, states)
+			states := allStates[:countPages(request.length)]
+			if err = files.getPageStates(request.path, request.fileSize, request.offset, states); err == nil {
 				err = request.storeMissingPages(*buffer, states)
 			}
 		case operationWrite:
-			err = request.writeRange(*buffer, output)
+			err = request.writeRange(*buffer)
 		case operationCopy:
-			err = request.copyRanges(output)
+			err = request.copyRanges()
 		}
 		if err != nil {
 			return fmt.Errorf("store %s at offset %d: %w", request.path, request.offset, err)
@@ -140,26 +153,32 @@ func serveInstallRequests(reader io.Reader, isIdle bool) error {
 	}
 }
 
-func (r *installRequest) writeRange(buffer []byte, output *os.File) error {
+func (r *installRequest) writeRange(buffer []byte) error {
 	data, err := decodeRange(buffer, r.stored, r.length)
-	if err == nil {
-		_, err = output.WriteAt(data, r.offset)
+	for offset := r.offset; len(data) > 0; {
+		byteCount, err := unix.Pwrite(firstInstallerOutput+r.outputIndex, data, offset)
+		if byteCount > 0 {
+			data, offset = data[byteCount:], offset+int64(byteCount)
+		} else if !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("pwrite", cmp.Or(err, io.ErrShortWrite))
+		}
 	}
 	return err
 }
 
 // copyRanges also works for a page that the kernel has evicted, which the server then reads again.
-func (r *installRequest) copyRanges(output *os.File) error {
+func (r *installRequest) copyRanges() error {
 	input, err := unix.Open(r.path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return os.NewSyscallError("open", err)
 	}
 	defer unix.Close(input)
-	if _, err := output.Seek(r.offset, io.SeekStart); err != nil {
-		return err
+	output := firstInstallerOutput + r.outputIndex
+	if _, err := unix.Seek(output, r.offset, io.SeekStart); err != nil {
+		return os.NewSyscallError("lseek", err)
 	}
 	for offset, end := r.offset, r.offset+int64(r.length); offset < end; {
-		byteCount, err := unix.Sendfile(installerOutput, input, &offset, int(end-offset))
+		byteCount, err := unix.Sendfile(output, input, &offset, int(end-offset))
 		if byteCount <= 0 && !errors.Is(err, unix.EINTR) {
 			return os.NewSyscallError("sendfile", cmp.Or(err, io.ErrUnexpectedEOF))
 		}

@@ -3,6 +3,7 @@ package imagefs
 import (
 	"iter"
 	"path/filepath"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -63,54 +64,73 @@ func (v *Volume) getFilePath(id manifest.NodeID) string {
 	return filepath.Join(v.Directory(), v.manifest.GetPath(id))
 }
 
-// CountCachedPages returns the number of pages that are in the page cache. It is fastest for sorted pages.
+// CountCachedPages returns the number of pages that are in the page cache.
 func (v *Volume) CountCachedPages(pages []manifest.Page) (count int) {
 	v.fileSystem.notifier.run(func(notifyDevice) {
-		var file mappedFile
-		defer file.close()
+		files := mappedFiles{}
+		defer files.close()
 		for _, page := range pages {
 			var states [1]byte
-			if file.open(v.getFilePath(page.Node), v.manifest.Node(page.Node).Size) == nil {
-				file.getPageStates(page.Offset(), states[:])
-			}
+			_ = files.getPageStates(v.getFilePath(page.Node), v.manifest.Node(page.Node).Size, page.Offset(), states[:])
 			count += int(states[0] & 1)
 		}
 	})
 	return count
 }
 
-// mappedFile tells which pages of a file are in the page cache. It never touches them.
-type mappedFile struct {
-	path   string
-	memory []byte
+// findCachedRanges reports for each of ranges whether all of its pages are in the page cache.
+func (v *Volume) findCachedRanges(ranges []manifest.Range) []bool {
+	isCached := make([]bool, len(ranges))
+	v.fileSystem.notifier.run(func(notifyDevice) {
+		files, allStates := mappedFiles{}, make([]byte, v.manifest.PagesPerChunk())
+		defer files.close()
+		for index, current := range ranges {
+			states := allStates[:countPages(v.clipLength(current.Start, v.manifest.ChunkSize()))]
+			_ = files.getPageStates(v.getFilePath(current.Start.Node), v.manifest.Node(current.Start.Node).Size, current.Start.Offset(), states)
+			isCached[index] = !slices.ContainsFunc(states, func(state byte) bool { return state&1 == 0 })
+		}
+	})
+	return isCached
 }
 
-// open replaces the mapping, unless it is of path already.
-func (f *mappedFile) open(path string, size int64) error {
-	if path == f.path {
-		return nil
+// maxMappedFileCount is far below the kernel's limit on the mappings of a process.
+const maxMappedFileCount = 4096
+
+// mappedFiles tells which pages of files, by path, are in the page cache. It never touches them. It keeps each mapping, because
+// mmap and munmap take a lock of the file that every restore needs, and for which it would wait behind an idle installer.
+type mappedFiles map[string][]byte
+
+// getPageStates sets the lowest bit of one element of states for each cached page from offset onwards, and for none after an error.
+func (f mappedFiles) getPageStates(path string, size, offset int64, states []byte) error {
+	clear(states)
+	if f[path] == nil {
+		if err := f.mapFile(path, size); err != nil {
+			return err
+		}
 	}
-	f.close()
+	_, _, _ = unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&f[path][offset])), uintptr(len(states)*manifest.PageSize), uintptr(unsafe.Pointer(&states[0])))
+	return nil
+}
+
+func (f mappedFiles) mapFile(path string, size int64) error {
+	if len(f) == maxMappedFileCount {
+		f.close()
+	}
 	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
 	defer unix.Close(descriptor)
-	if f.memory, err = unix.Mmap(descriptor, 0, int(size), unix.PROT_NONE, unix.MAP_PRIVATE); err == nil {
-		f.path = path
+	memory, err := unix.Mmap(descriptor, 0, int(size), unix.PROT_NONE, unix.MAP_PRIVATE)
+	if err == nil {
+		f[path] = memory
 	}
 	return err
 }
 
-// getPageStates sets the lowest bit of one element of states for each cached page from offset onwards.
-func (f *mappedFile) getPageStates(offset int64, states []byte) {
-	clear(states)
-	_, _, _ = unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&f.memory[offset])), uintptr(len(states)*manifest.PageSize), uintptr(unsafe.Pointer(&states[0])))
-}
-
-func (f *mappedFile) close() {
-	if f.memory != nil {
-		_ = unix.Munmap(f.memory)
+func (f mappedFiles) close() {
+	for _, memory := range f {
+		_ = unix.Munmap(memory)
 	}
-	*f = mappedFile{}
+	clear(f)
 }

@@ -31,6 +31,9 @@ type rangeState struct {
 func (v *Volume) countFault(page manifest.Page) (installsRange bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if _, isExtracted := v.extractedSizes[page.Node]; isExtracted {
+		v.extractedFaultCount++
+	}
 	start := v.manifest.GetRangeStart(page)
 	state := v.ranges[start]
 	if state.isRequested {

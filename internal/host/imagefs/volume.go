@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
@@ -19,6 +20,7 @@ type SubscribeFunc func(ctx context.Context, hashes []chunk.Hash, access chunk.A
 // Disk holds the chunks that need no other host. *cache.Cache implements it.
 type Disk interface {
 	Has(hash chunk.Hash) bool
+	StartRead(hash chunk.Hash)
 	GetInto(buffer []byte, hash chunk.Hash) (stored []byte, found bool)
 }
 
@@ -61,6 +63,8 @@ type Volume struct {
 	stalls   stallAccounts
 	// prefetchTable calls startTablePrefetch once.
 	prefetchTable func()
+	// hasFill is set from the first Fill on.
+	hasFill atomic.Bool
 
 	// indexed is closed when pendingPages covers the initial working sets.
 	indexed chan struct{}
@@ -85,6 +89,8 @@ type Volume struct {
 	invocationCount  int
 	// extractedSizes has the files that Extract has completed.
 	extractedSizes map[manifest.NodeID]int64
+	// extractedFaultCount is the result of GetExtractedFaultCount.
+	extractedFaultCount int
 }
 
 // OpenVolume returns once the version's tree is readable. Its working sets continue to arrive.

@@ -154,7 +154,6 @@ func (c *Cache) Restore(ctx context.Context, version *wire.Version) (*Sandbox, e
 		return nil, fmt.Errorf("restore version %s: %w", e.manifest, err)
 	}
 	c.observeStage("restore", startedAt)
-	e.sandboxCount.Add(1)
 	return &Sandbox{Sandbox: process, entry: e, launchTime: time.Since(startedAt)}, nil
 }
 

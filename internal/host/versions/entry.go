@@ -35,10 +35,13 @@ type entry struct {
 	fillChanged chan struct{}
 	// probes belongs to the run goroutine. It is nil until the first measurement.
 	probes *probeSet
-	// hasNoExtractionRoom is from the last fill, and belongs to it.
+	// These belong to the running fill, and between fills to the run goroutine. filledFaultCount is the volume's
+	// GetExtractedFaultCount when the page cache last got the data files.
+	extraction          *extraction
 	hasNoExtractionRoom bool
-	// sandboxCount is the number of sandboxes that have not exited.
-	sandboxCount atomic.Int32
+	filledFaultCount    int
+	// isFetching is set from the start of a fill until one has brought its chunks to the disk.
+	isFetching atomic.Bool
 	// isAwaited is set from markAwaited until the end of its fill.
 	isAwaited, hasAskedPeers atomic.Bool
 

@@ -10,14 +10,18 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
+	"github.com/burst-runtime/burst/internal/host/imagefs"
 )
 
 // The data files of a large version hold its process's memory. Sandboxes map them faster once they are extracted; see
 // imagefs.Volume.Extract. That memory is not reclaimable, so it takes at most a quarter of what sandboxes could still use, and
 // none of the machine's second half, which also bounds the total of several hosts on one machine.
 const (
-	// defaultMinExtractedBytes is above the memory of a bare interpreter, and below that of one with a web framework and an SDK.
-	defaultMinExtractedBytes = 24 << 20
+	// defaultMinExtractedBytes is above the memory of a bare interpreter (25 MiB for Node.js), and below that of one with a web
+	// framework and an SDK (from 38 MiB).
+	defaultMinExtractedBytes = 32 << 20
+	// The sandboxes from before an extraction get a second copy in the page cache after one fault for every bytesPerFault of it.
+	bytesPerFault = 256 << 10
 	// Unused versions are closed when they exceed the limit by a quarter of it.
 	extractionSlackDivisor = 4
 )
@@ -127,21 +131,59 @@ func (e *entry) isExtracted() bool {
 	return e.dataFiles != nil && e.volume.GetExtractedBytes() == e.dataBytes
 }
 
-// extractDataFiles must follow claimExtraction.
-func (e *entry) extractDataFiles(ctx context.Context, filledRanges []manifest.Range, isAwaited bool) error {
-	return e.volume.Extract(ctx, e.dataFiles, filledRanges, isAwaited, func() error {
-		if e.cache.config.MeasureMachineRoom() < 0 {
-			return errNoMemory
-		}
-		return nil
-	})
+// extraction is a running Extract. It outlasts the spare fill that has begun it, if an awaited one follows.
+type extraction struct {
+	cancel context.CancelFunc
+	// err is valid once ended is closed.
+	ended chan struct{}
+	err   error
 }
 
-// releaseUnwrittenClaim must follow every fill that may have called claimExtraction.
-func (e *entry) releaseUnwrittenClaim() {
+// extractDataFiles returns when the data files are extracted or do not fit, or ctx ends. Only stopExtraction cancels the work.
+func (e *entry) extractDataFiles(ctx context.Context) error {
+	if e.extraction == nil {
+		if e.hasNoExtractionRoom = !e.isExtracted() && !e.cache.claimExtraction(e); e.hasNoExtractionRoom {
+			return nil
+		}
+		extractCtx, cancel := context.WithCancel(e.ctx)
+		started := &extraction{cancel: cancel, ended: make(chan struct{})}
+		go func() {
+			defer close(started.ended)
+			started.err = e.volume.Extract(extractCtx, e.dataFiles, imagefs.InstallOptions{IsFetching: e.isFetching.Load, CheckProgress: e.cache.checkMachineRoom})
+		}()
+		e.extraction = started
+	}
+	select {
+	case <-e.extraction.ended:
+		return e.extraction.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *Cache) checkMachineRoom() error {
+	if c.config.MeasureMachineRoom() < 0 {
+		return errNoMemory
+	}
+	return nil
+}
+
+// stopExtraction also releases the claim on the memory that has not been written.
+func (e *entry) stopExtraction() {
+	if e.extraction == nil {
+		return
+	}
+	e.extraction.cancel()
+	<-e.extraction.ended
+	e.extraction = nil
 	e.cache.mutex.Lock()
 	defer e.cache.mutex.Unlock()
 	e.extractionBytes = e.volume.GetExtractedBytes()
+}
+
+// hasFaultingSandboxes reports whether the sandboxes from before the extraction, which it cannot help, justify a second copy.
+func (e *entry) hasFaultingSandboxes() bool {
+	return int64(e.volume.GetExtractedFaultCount()-e.filledFaultCount) > e.dataBytes/bytesPerFault
 }
 
 func (e *entry) removeDataRanges(ranges []manifest.Range) []manifest.Range {

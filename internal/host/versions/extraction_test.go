@@ -2,7 +2,9 @@ package versions
 
 import (
 	"context"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -75,7 +77,7 @@ func checkExtractedMappings(t *testing.T, version *wire.Version, delivery diskDe
 	}
 
 	earlier := restoreCopy()
-	earlier.entry.markAwaited()
+	versions.UpdatePlan(false, []PlanEntry{{Version: version, Level: LevelResident}})
 	require.Eventually(t, earlier.entry.isExtracted, waitTimeout, pollInterval)
 	requireAnswer(earlier, "[false, false]")
 	requireAnswer(restoreCopy(), "[true, true]")
@@ -164,4 +166,64 @@ func TestVersionBeyondAQuarterOfTheSpareMemoryGoesToThePageCache(t *testing.T) {
 	f.setLevel(version, LevelResident)
 	f.waitResidency(version, fullResidency)
 	require.Empty(t, f.listExtractedFiles())
+}
+
+// readState faults on the first page of count ranges, as a sandbox from before the extraction does.
+func (f *extractionFixture) readState(version testVersion, count int) {
+	path := filepath.Join(f.getEntry(version).volume.Directory(), f.stateName)
+	for index := range count {
+		require.NoError(f, exec.Command("dd", "if="+path, "bs=4096", "count=1", fmt.Sprint("skip=", 8*index+1), "status=none").Run())
+	}
+}
+
+func TestPageCacheGetsASecondCopyOnlyForSandboxesThatKeepFaulting(t *testing.T) {
+	f := newExtractionFixture(t)
+	version := f.buildVersion(1, dataBytes)
+	f.setLevel(version, LevelResident)
+	f.waitExtracted(version)
+	e, lastPage := f.getEntry(version), []manifest.Page{{Node: 1, Index: dataBytes/manifest.PageSize - 1}}
+	f.readState(version, dataBytes/bytesPerFault)
+	require.Zero(t, e.volume.CountCachedPages(lastPage))
+	f.readState(version, 2*dataBytes/bytesPerFault)
+	f.waitUntil(func() bool { return e.volume.CountCachedPages(lastPage) == 1 })
+}
+
+func TestAwaitedVersionIsExtractedOnlyOnceItIsResident(t *testing.T) {
+	f := newExtractionFixture(t)
+	version := f.buildVersion(1, dataBytes)
+	require.NoError(t, f.Prefetch(t.Context(), version.Version))
+	f.getEntry(version).markAwaited()
+	f.waitUntil(func() bool { return !f.GetUsage(version.hash).IsAwaited })
+	require.Empty(t, f.listExtractedFiles())
+	f.setLevel(version, LevelResident)
+	f.waitExtracted(version)
+}
+
+func TestExtractionOutlastsTheChangeToAnAwaitedFillButNotTheEndOfTheDemand(t *testing.T) {
+	f := newFixture(t, func(config *Config) {
+		config.MinExtractedBytes, config.MeasureMachineRoom = 1, func() int64 { return 1 << 30 }
+	})
+	f.stateName, f.delivery.fillGate = checkpoint.DataFileName(1), make(chan context.Context)
+	isExtracting := func() bool {
+		paths, _ := filepath.Glob(filepath.Join(f.directory+"-extracted", "*", "[0-9]*[0-9]"))
+		return len(paths) > 0
+	}
+	version := f.buildVersion(1, largeBytes)
+	f.setLevel(version, LevelResident)
+	<-f.delivery.fillGate
+	f.waitUntil(isExtracting)
+	f.setLevel(version, LevelStored)
+	f.waitUntil(func() bool {
+		claimedBytes, _ := f.measureExtraction()
+		return claimedBytes == 0 && !isExtracting()
+	})
+
+	f.setLevel(version, LevelResident)
+	<-f.delivery.fillGate
+	f.waitUntil(isExtracting)
+	e := f.getEntry(version)
+	e.markAwaited()
+	<-f.delivery.fillGate
+	f.delivery.addToDisk(version.stateChunks)
+	f.waitUntil(e.isExtracted)
 }

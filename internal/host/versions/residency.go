@@ -12,6 +12,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/delivery/swarm"
+	"github.com/burst-runtime/burst/internal/host/imagefs"
 )
 
 const (
@@ -89,8 +90,11 @@ func (e *entry) maintainResidency() {
 				e.cache.config.Logger.Warn("fill failed", "version", e.manifest, "error", err)
 			}
 			e.isAwaited.Store(false)
-			retries[priority].postpone(time.Now())
+			if retries[priority].postpone(time.Now()); priority == swarm.FillNow && err == nil {
+				continue // A resident version is extracted next.
+			}
 		}
+		e.stopExtraction()
 		select {
 		case <-e.fillChanged:
 		case <-ticker.C:
@@ -107,10 +111,13 @@ func (e *entry) maintainResidency() {
 
 // isComplete reports whether a fill of priority would do nothing. Sandboxes from before an extraction still use the page cache.
 func (e *entry) isComplete(priority swarm.Priority) bool {
-	if e.getResidency() != fullResidency || priority == swarm.FillNow && e.volume.GetExtractedBytes() > 0 {
+	switch {
+	case e.getResidency() != fullResidency:
 		return false
+	case priority == swarm.FillNow:
+		return e.volume.GetExtractedBytes() == 0
 	}
-	return e.dataFiles == nil || e.isExtracted() || e.hasNoExtractionRoom
+	return e.dataFiles == nil || e.isExtracted() && !e.hasFaultingSandboxes() || e.hasNoExtractionRoom
 }
 
 func (e *entry) rankRanges() manifest.Ranking { return e.volume.Manifest().Rank(e.volume.GetSample()) }
@@ -153,8 +160,7 @@ func (e *entry) fill(priority swarm.Priority) error {
 	}
 }
 
-// fillCaches fills the disk cache first, because a remote fault costs at least ten times as much as a local one.
-// Handlers that wait get both at once: the link limits one, and a processor the other.
+// fillCaches installs each chunk as it reaches the disk cache: the link limits one, and a processor the other.
 func (e *entry) fillCaches(ctx context.Context, ranking manifest.Ranking, priority swarm.Priority) error {
 	config, startedAt := &e.cache.config, time.Now()
 	fittingShare := min(1, float64(config.Disk.GetPinCapacityBytes())/float64(max(1, e.version.StoredBytes)))
@@ -165,26 +171,18 @@ func (e *entry) fillCaches(ctx context.Context, ranking manifest.Ranking, priori
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	stored := make(chan struct{})
+	e.isFetching.Store(true)
 	group.Go(func() error {
 		defer config.Processors.Boost()()
 		if err := config.Delivery.Fill(ctx, e.manifest, hashes, priority); err != nil {
 			return err
 		}
 		e.cache.observeStage("fill_disk", startedAt)
-		close(stored)
+		e.isFetching.Store(false)
 		return nil
 	})
 	group.Go(func() error {
-		isAwaited := priority == swarm.FillNow
-		if !isAwaited {
-			select {
-			case <-stored:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		if err := e.install(ctx, e.listWorthInstalling(ranking), isAwaited); err != nil {
+		if err := e.install(ctx, e.listWorthInstalling(ranking), priority == swarm.FillNow); err != nil {
 			return err
 		}
 		e.cache.observeStage("fill_memory", startedAt)
@@ -193,30 +191,22 @@ func (e *entry) fillCaches(ctx context.Context, ranking manifest.Ranking, priori
 	return group.Wait()
 }
 
-// install extracts the data files if they fit, and puts the other ranges in the page cache. While the version has a
-// sandbox, which an extraction cannot help, the page cache gets all ranges, and gets them first.
+// install extracts the data files if they fit, and puts the other ranges in the page cache. Handlers that wait, which an
+// extraction cannot help, get all ranges in the page cache instead.
 func (e *entry) install(ctx context.Context, ranges []manifest.Range, isAwaited bool) error {
-	defer e.releaseUnwrittenClaim()
-	extract := func(filledRanges []manifest.Range) error {
-		if e.hasNoExtractionRoom = !e.isExtracted() && !e.cache.claimExtraction(e); e.hasNoExtractionRoom {
-			return nil
-		}
-		return e.extractDataFiles(ctx, filledRanges, isAwaited)
-	}
-	if !isAwaited && e.sandboxCount.Load() == 0 {
-		if err := extract(nil); err != nil {
+	if !isAwaited {
+		if err := e.extractDataFiles(ctx); err != nil {
 			return err
 		}
 	}
-	if !isAwaited && e.isExtracted() {
+	if !isAwaited && e.isExtracted() && !e.hasFaultingSandboxes() {
 		ranges = e.removeDataRanges(ranges)
+	} else {
+		defer func() { e.filledFaultCount = e.volume.GetExtractedFaultCount() }()
 	}
 	chunkSize := int64(e.volume.Manifest().ChunkSize())
 	ranges = ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize]
-	if err := e.volume.Fill(ctx, ranges, isAwaited); err != nil {
-		return err
-	}
-	return extract(ranges)
+	return e.volume.Fill(ctx, ranges, imagefs.InstallOptions{IsAwaited: isAwaited, IsFetching: e.isFetching.Load})
 }
 
 // storeSmallState brings the state of a small version to the disk cache, so that even the first invocation in

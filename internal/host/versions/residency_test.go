@@ -67,8 +67,18 @@ func (d *fakeDelivery) HasChunk(hash chunk.Hash) bool {
 
 func (d *fakeDelivery) Has(hash chunk.Hash) bool { return d.HasChunk(hash) }
 
-// GetInto leaves every read to Get.
-func (*fakeDelivery) GetInto([]byte, chunk.Hash) ([]byte, bool) { return nil, false }
+func (*fakeDelivery) StartRead(chunk.Hash) {}
+
+func (d *fakeDelivery) GetInto(_ []byte, hash chunk.Hash) ([]byte, bool) {
+	stored, err := d.origin.Get(context.Background(), hash)
+	return stored, err == nil && d.HasChunk(hash)
+}
+
+func (d *fakeDelivery) addToDisk(hashes []chunk.Hash) {
+	for _, hash := range hashes {
+		d.disk.Store(hash, nil)
+	}
+}
 
 func (d *fakeDelivery) Subscribe(ctx context.Context, _ chunk.Hash, hashes []chunk.Hash, _ chunk.Access, deliver func(int, []byte)) error {
 	for index, hash := range hashes {
@@ -248,9 +258,22 @@ func TestAwaitedVersionIsInstalledWhileItsFillRuns(t *testing.T) {
 	<-spareCtx.Done()
 	awaitedCtx := <-f.delivery.fillGate
 	f.setLevel(version, LevelNone)
+	f.delivery.addToDisk(version.stateChunks)
 	f.waitResidency(version, fullResidency)
 	require.NoError(t, awaitedCtx.Err())
 	require.True(t, f.GetUsage(version.hash).IsAwaited)
+}
+
+func TestSpareFillInstallsTheChunksThatHaveArrivedAndRequestsNoOther(t *testing.T) {
+	f := newFixture(t)
+	f.delivery.fillGate = make(chan context.Context)
+	version := f.buildVersion(1, 625*testChunkBytes)
+	f.setLevel(version, LevelResident)
+	<-f.delivery.fillGate
+	for _, permille := range []int{200, 800} {
+		f.delivery.addToDisk(version.stateChunks[625-625*permille/1000:])
+		f.waitResidency(version, Residency{StoredPermille: permille, InstalledPermille: permille})
+	}
 }
 
 func TestAwaitedFillDoesNotWaitForTheNeighboursOfTheWorkingSet(t *testing.T) {
@@ -267,6 +290,7 @@ func TestAwaitedFillDoesNotWaitForTheNeighboursOfTheWorkingSet(t *testing.T) {
 	f.getEntry(version).markAwaited()
 	f.waitUntil(func() bool { return neighboursCtx.Err() != nil })
 	<-f.delivery.fillGate
+	f.delivery.addToDisk(version.stateChunks)
 	f.waitResidency(version, fullResidency)
 }
 

@@ -62,6 +62,5 @@ func (s *Sandbox) StallTime() time.Duration {
 // WaitExit blocks until the process is dead. It must be called exactly once.
 func (s *Sandbox) WaitExit() {
 	<-s.Done()
-	s.entry.sandboxCount.Add(-1)
 	s.entry.cache.releaseEntry(s.entry)
 }
