@@ -105,9 +105,9 @@ func (c *connection) serveAsReader(buffer, reply []byte) (isOpen bool) {
 			c.logger.Debug("FUSE request not read", "error", err)
 			continue
 		}
-		if wasQueued || c.mayWait(request) {
+		if released := c.fileSystem.enqueueRequest(request); released != nil || wasQueued || c.mayWait(request) {
 			c.promoteWorker()
-			c.handleRequest(request, reply)
+			c.handleRequest(request, reply, released)
 			return true
 		}
 		id := request.getID()
@@ -115,7 +115,7 @@ func (c *connection) serveAsReader(buffer, reply []byte) (isOpen bool) {
 		if !c.isWatched.Swap(true) {
 			c.workers.Go(c.watchReader)
 		}
-		c.handleRequest(request, reply)
+		c.handleRequest(request, reply, nil)
 		if !c.inlineID.CompareAndSwap(id, 0) {
 			return true
 		}
@@ -159,7 +159,8 @@ func (c *connection) watchReader() {
 	}
 }
 
-func (c *connection) handleRequest(r request, reply []byte) {
+// handleRequest first waits for released, unless that is nil.
+func (c *connection) handleRequest(r request, reply []byte, released <-chan struct{}) {
 	switch r.getOpcode() {
 	case opcodeInit:
 		// A signal that made a fault fail would become SIGBUS in the sandbox. After this answer to an interrupt of
@@ -170,6 +171,9 @@ func (c *connection) handleRequest(r request, reply []byte) {
 		return
 	}
 	defer c.fileSystem.beginRequest(r)()
+	if released != nil {
+		<-released
+	}
 	length, status := c.protocol.HandleRequest([][]byte{r}, [][]byte{reply})
 	if !status.Ok() {
 		// go-fuse writes no reply if it could exceed the buffer, which holds every reply of an implemented

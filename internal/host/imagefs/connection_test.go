@@ -31,7 +31,7 @@ func TestEveryRequestGetsAReply(t *testing.T) {
 		binary.LittleEndian.PutUint32(request[4:], rapid.Uint32Range(1, 60).Filter(hasReply).Draw(t, "opcode"))
 		binary.LittleEndian.PutUint64(request[8:], 77)
 		reply := make([]byte, messageBufferSize)
-		c.handleRequest(request, reply)
+		c.handleRequest(request, reply, nil)
 		length, err := unix.Read(descriptors[1], reply)
 		require.NoError(t, err)
 		require.EqualValues(t, length, binary.LittleEndian.Uint32(reply))

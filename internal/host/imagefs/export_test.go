@@ -2,6 +2,7 @@ package imagefs
 
 import (
 	"math"
+	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 )
@@ -15,3 +16,8 @@ func (v *Volume) InstallRanges(pages []manifest.Page) {
 
 // IgnoreFaultDurations makes each remote fault count once. It must precede the first fault.
 func (f *FileSystem) IgnoreFaultDurations() { f.remoteFaultTime = math.MaxInt64 }
+
+// SetCPUs replaces the count of free CPUs, and the sleep between two polls of it. It must precede the first fault.
+func (f *FileSystem) SetCPUs(countFreeCPUs func() int, sleep func(time.Duration)) {
+	f.faults.countFreeCPUs, f.faults.sleep = countFreeCPUs, sleep
+}

@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/machine/cpuload"
 )
 
 const (
@@ -38,7 +39,7 @@ const (
 type Config struct {
 	// Directory is the mount point. It is created if it does not exist.
 	Directory string
-	// FetchTimeout is how long a chunk is retried before it counts as unfetchable.
+	// FetchTimeout is how long a chunk is retried before it counts as unfetchable, unless others of its version arrive.
 	FetchTimeout time.Duration
 	Logger       *slog.Logger
 	Metrics      prometheus.Registerer
@@ -53,6 +54,7 @@ type FileSystem struct {
 	notifier                                           *notifier
 	readaheadSlots, installerSlots, idleInstallerSlots *semaphore.Weighted
 	installerClock                                     installerClock
+	faults                                             faultQueue
 	// extractionDirectory is a tmpfs, or empty if that could not be mounted.
 	extractionDirectory string
 	// prefetchers are the notifier's threads and the installers. Every read by another thread is a fault, whatever
@@ -85,6 +87,8 @@ func Mount(config Config) (*FileSystem, error) {
 		volumesByID:   map[uint32]*Volume{},
 		volumesByName: map[string]*Volume{},
 	}
+	cpu := &cpuload.Monitor{GetIdleClassTime: f.GetInstallerCPUTime, SampleInterval: cpuload.GetShortestInterval()}
+	f.faults = faultQueue{countFreeCPUs: cpu.CountFreeCPUs, sleep: time.Sleep, unstored: map[*Volume]map[manifest.Page]struct{}{}}
 	device, err := mountDevice(directory)
 	if err != nil {
 		return nil, err

@@ -34,9 +34,11 @@ type InstallOptions struct {
 	CheckProgress func() error
 }
 
-// Fill puts ranges in the page cache, in about the given order, and skips pages that are there already.
+// Fill puts ranges in the page cache, in about the given order, and skips pages that are there already. Calls must not overlap.
 func (v *Volume) Fill(ctx context.Context, ranges []manifest.Range, options InstallOptions) error {
-	v.hasFill.Store(true)
+	if v.hasFill.Store(true); options.IsAwaited {
+		defer v.fileSystem.faults.beginFill(v, ranges)()
+	}
 	return v.runInstaller(ctx, installJob{InstallOptions: options, ranges: ranges})
 }
 

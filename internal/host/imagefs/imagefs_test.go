@@ -362,6 +362,39 @@ func TestEveryWaiterForAnUnfetchablePageIsReported(t *testing.T) {
 	}
 }
 
+func TestFaultOutlastsItsTimeoutWhileOtherChunksArrive(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The chunk takes lateCount timeouts, and other chunks arrive during arrivalCount.
+		lateCount, arrivalCount, expectedTimeoutCount int32
+	}{"slow delivery": {3, 3, 0}, "end of the arrivals": {3, 1, 2}, "limit": {100, 100, 4}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 10*time.Millisecond)
+			dataChunks, err := f.ListDataChunks(t.Context(), f.Store)
+			require.NoError(t, err)
+			var timeoutCount, countAtError atomic.Int32
+			volume := f.openVolume(imagefs.VolumeConfig{
+				Source: sourceFunc(func(ctx context.Context, hash chunk.Hash) ([]byte, error) {
+					if hash == dataChunks[0] && timeoutCount.Load() < test.lateCount {
+						<-ctx.Done()
+						timeoutCount.Add(1)
+						return nil, ctx.Err()
+					}
+					return f.Store.Get(context.WithoutCancel(ctx), hash)
+				}),
+				GetLastArrivalTime: func() (arrivedAt time.Time) {
+					if timeoutCount.Load() <= test.arrivalCount {
+						arrivedAt = time.Now()
+					}
+					return arrivedAt
+				},
+				OnReadError: func(int, error) { countAtError.CompareAndSwap(0, timeoutCount.Load()) },
+			})
+			_ = newShell(volume.Directory(), "head -c 1 memory").Run() // The kernel may repeat a failed read.
+			require.Equal(t, test.expectedTimeoutCount, countAtError.Load())
+		})
+	}
+}
+
 // A host that stops waits for its sandboxes, which cannot exit during a fault.
 func TestClosedSourceIsNotRetried(t *testing.T) {
 	f := newFixture(t, 0)

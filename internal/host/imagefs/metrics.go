@@ -6,12 +6,12 @@ import (
 )
 
 type metrics struct {
-	volumes, extractedBytes         prometheus.Gauge
-	requests, readErrors            prometheus.Counter
-	workingSetPages, readaheadPages prometheus.Counter
-	samplePages, fillPages          prometheus.Counter
-	skippedWorkingSets              prometheus.Counter
-	faultSeconds                    prometheus.Histogram
+	volumes, extractedBytes          prometheus.Gauge
+	requests, readErrors             prometheus.Counter
+	workingSetPages, readaheadPages  prometheus.Counter
+	samplePages, fillPages           prometheus.Counter
+	skippedWorkingSets, queuedFaults prometheus.Counter
+	faultSeconds                     prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -28,6 +28,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		requests:           newCounter("burst_image_requests_total", "FUSE requests for names, attributes and pages."),
 		readErrors:         newCounter("burst_image_read_errors_total", "Page faults that could not be served."),
 		skippedWorkingSets: newCounter("burst_image_skipped_working_sets_total", "Working sets that were missing or invalid."),
+		queuedFaults:       newCounter("burst_image_queued_faults_total", "Page faults that waited for a free CPU during a fill of their version."),
 		workingSetPages:    installedPages.WithLabelValues("working_set"),
 		readaheadPages:     installedPages.WithLabelValues("readahead"),
 		samplePages:        installedPages.WithLabelValues("sample"),

@@ -49,6 +49,7 @@ func (v *Volume) storeNeighbours(device notifyDevice, page manifest.Page, data [
 // page that is not there is served by a fault.
 func (v *Volume) storeRun(device notifyDevice, first manifest.Page, data []byte) (pageCount int) {
 	data = data[:v.clipLength(first, len(data))]
+	v.fileSystem.faults.beginStore(v, first, countPages(len(data)))
 	_ = device.storePages(v.getFilePath(first.Node), v.getInode(first.Node), first.Offset(), data)
 	return countPages(len(data))
 }

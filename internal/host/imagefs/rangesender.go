@@ -167,6 +167,10 @@ func (s *rangeSender) sendChunk(start manifest.Page, stored []byte) error {
 	if s.outputs != nil {
 		return s.sendRequest(operationWrite, start, 1, stored)
 	}
+	if !s.volume.fileSystem.faults.tryBeginStore(s.volume, start) {
+		s.volume.installOnNextFault(start)
+		return nil
+	}
 	return s.sendRequest(operationStore, start, 1, stored)
 }
 

@@ -61,6 +61,15 @@ func (v *Volume) countFault(page manifest.Page) (installsRange bool) {
 	return installsRange && v.manifest.PagesPerChunk() > 1 && v.manifest.Node(page.Node).Size > manifest.PageSize
 }
 
+// installOnNextFault makes one fault enough to install the range at start.
+func (v *Volume) installOnNextFault(start manifest.Page) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	state := v.ranges[start]
+	state.faultCount = faultsPerInstall - 1
+	v.ranges[start] = state
+}
+
 // isOvertaken reports whether a reader has faulted on a range that a window includes. A store there would
 // follow the reader from one locked page to the next, and never get ahead of it.
 func (v *Volume) isOvertaken(start manifest.Page) bool {

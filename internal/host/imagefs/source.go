@@ -14,6 +14,8 @@ import (
 const (
 	minRetryDelay = 2 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
+	// maxTimeoutCount timeouts amount to the stall after which a run moves to another host anyway.
+	maxTimeoutCount = 4
 )
 
 // prefetchSource is a chunk.Source that answers from a subscription, once for each time that the
@@ -24,6 +26,8 @@ type prefetchSource struct {
 	subscribe   SubscribeFunc
 	disk        Disk // may be nil
 	timeout     time.Duration
+	// getLastArrivalTime may be nil.
+	getLastArrivalTime func() time.Time
 
 	mutex      sync.Mutex
 	deliveries map[chunk.Hash]*delivery
@@ -38,8 +42,11 @@ type delivery struct {
 	expectedGetCount int
 }
 
-func newPrefetchSource(faultSource chunk.Source, subscribe SubscribeFunc, disk Disk, timeout time.Duration) *prefetchSource {
-	return &prefetchSource{faultSource: faultSource, subscribe: subscribe, disk: disk, timeout: timeout, deliveries: map[chunk.Hash]*delivery{}}
+func newPrefetchSource(config VolumeConfig, timeout time.Duration) *prefetchSource {
+	return &prefetchSource{
+		faultSource: config.Source, subscribe: config.Subscribe, disk: config.Disk, getLastArrivalTime: config.GetLastArrivalTime,
+		timeout: timeout, deliveries: map[chunk.Hash]*delivery{},
+	}
 }
 
 func (s *prefetchSource) isOnDisk(hash chunk.Hash) bool { return s.disk != nil && s.disk.Has(hash) }
@@ -141,7 +148,20 @@ func (s *prefetchSource) takeDelivery(hash chunk.Hash) *delivery {
 	return subscribed
 }
 
+// Get outlasts a timeout in whose second half other chunks have arrived. Delivery is then slow and not broken, and an error
+// would kill the sandboxes that wait, whose reruns would add their faults to its load.
 func (s *prefetchSource) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
+	for timeoutCount := 1; ; timeoutCount++ {
+		halfTime := time.Now().Add(s.timeout / 2)
+		stored, err := s.getWithinTimeout(ctx, hash)
+		isSlow := errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && s.getLastArrivalTime != nil && s.getLastArrivalTime().After(halfTime)
+		if !isSlow || timeoutCount == maxTimeoutCount {
+			return stored, err
+		}
+	}
+}
+
+func (s *prefetchSource) getWithinTimeout(ctx context.Context, hash chunk.Hash) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	if subscribed := s.takeDelivery(hash); subscribed != nil {

@@ -70,8 +70,9 @@ type Process interface {
 // the process's threads for those, at each GetTotal, if the volume has served a load since the previous one.
 // See journal/page-stalls-and-timeouts.md.
 type StallMeter struct {
-	accounts *stallAccounts
-	process  Process
+	accounts  *stallAccounts
+	process   Process
+	startedAt time.Time
 
 	clock            busyClock
 	loads            map[load]struct{}
@@ -95,7 +96,7 @@ type stallSample struct {
 
 // StartStallMeter starts measuring process, which must have no other meter until Stop.
 func (v *Volume) StartStallMeter(process Process) *StallMeter {
-	m := &StallMeter{accounts: &v.stalls, process: process}
+	m := &StallMeter{accounts: &v.stalls, process: process, startedAt: time.Now()}
 	m.previous = m.readClocks()
 	v.stalls.mutex.Lock()
 	defer v.stalls.mutex.Unlock()
@@ -189,6 +190,16 @@ func (a *stallAccounts) beginRequest(userID uint32, loaded *load) (end func()) {
 			meter.clock.end(endedAt)
 		}
 	}
+}
+
+// getInvocation describes the meter of userID, and returns zeros if it has none.
+func (a *stallAccounts) getInvocation(userID uint32) (startedAt time.Time, loadCount int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if meter := a.byUserID[userID]; meter != nil {
+		return meter.startedAt, len(meter.loads)
+	}
+	return time.Time{}, 0
 }
 
 func (m *StallMeter) addLoadLocked(loaded load) (isNew bool) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
@@ -39,6 +40,8 @@ type VolumeConfig struct {
 	// Subscribe serves everything else: the manifest, working sets, readahead and fills. Without it,
 	// every fault installs one page only, so that a trace is exact.
 	Subscribe SubscribeFunc
+	// GetLastArrivalTime, if set, returns when the host last received a chunk of the version.
+	GetLastArrivalTime func() time.Time
 	// OnReadError is called when a page cannot be fetched, before the reader gets the error. It must
 	// not wait for the reader, which cannot exit until then. A thread that has waited for another thread's read of the
 	// page repeats that read, so no thread gets an error without a call with its threadID.
@@ -98,7 +101,7 @@ type Volume struct {
 func (f *FileSystem) OpenVolume(ctx context.Context, config VolumeConfig) (*Volume, error) {
 	v := &Volume{
 		fileSystem: f, config: config, name: rand.Text(),
-		source:  newPrefetchSource(config.Source, config.Subscribe, config.Disk, f.fetchTimeout),
+		source:  newPrefetchSource(config, f.fetchTimeout),
 		indexed: make(chan struct{}), startable: make(chan struct{}), installed: make(chan struct{}),
 		ranges: map[manifest.Page]rangeState{}, extractedSizes: map[manifest.NodeID]int64{},
 	}

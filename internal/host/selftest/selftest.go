@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// restoreTimeout exceeds the time for which a host tries to fetch a page.
+	// restoreTimeout exceeds the time for which a host tries to fetch a page while no other arrives.
 	restoreTimeout = 20 * time.Second
 	// retestInterval is the pause between two tests of a faulty host.
 	retestInterval = time.Second

@@ -47,6 +47,7 @@ var errClosed = errors.New("version was closed")
 type Delivery interface {
 	Source(version chunk.Hash) chunk.Source
 	HasChunk(hash chunk.Hash) bool
+	GetLastArrivalTime(version chunk.Hash) time.Time
 	Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, access chunk.Access, deliver func(index int, stored []byte)) error
 	Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, priority swarm.Priority) error
 	StoreAhead(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, holderAddress string) error

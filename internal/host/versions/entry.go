@@ -103,10 +103,11 @@ func (e *entry) open() (err error) {
 		Subscribe: func(ctx context.Context, hashes []chunk.Hash, access chunk.Access, deliver func(int, []byte)) error {
 			return config.Delivery.Subscribe(ctx, e.manifest, hashes, access, deliver)
 		},
-		Disk:         config.Disk,
-		FirstFile:    checkpoint.DescriptionFile,
-		OnReadError:  e.fail,
-		OnFillNeeded: e.markAwaited,
+		GetLastArrivalTime: func() time.Time { return config.Delivery.GetLastArrivalTime(e.manifest) },
+		Disk:               config.Disk,
+		FirstFile:          checkpoint.DescriptionFile,
+		OnReadError:        e.fail,
+		OnFillNeeded:       e.markAwaited,
 	})
 	if err != nil {
 		return err

@@ -67,6 +67,8 @@ func (d *fakeDelivery) HasChunk(hash chunk.Hash) bool {
 
 func (d *fakeDelivery) Has(hash chunk.Hash) bool { return d.HasChunk(hash) }
 
+func (*fakeDelivery) GetLastArrivalTime(chunk.Hash) time.Time { return time.Time{} }
+
 func (*fakeDelivery) StartRead(chunk.Hash) {}
 
 func (d *fakeDelivery) GetInto(_ []byte, hash chunk.Hash) ([]byte, bool) {
