@@ -19,5 +19,5 @@ func (f *FileSystem) IgnoreFaultDurations() { f.remoteFaultTime = math.MaxInt64 
 
 // SetCPUs replaces the count of free CPUs, and the sleep between two polls of it. It must precede the first fault.
 func (f *FileSystem) SetCPUs(countFreeCPUs func() int, sleep func(time.Duration)) {
-	f.faults.countFreeCPUs, f.faults.sleep = countFreeCPUs, sleep
+	f.countFreeCPUs, f.faults.countFreeCPUs, f.faults.sleep = countFreeCPUs, countFreeCPUs, sleep
 }

@@ -47,14 +47,16 @@ type Config struct {
 
 // FileSystem is one mount. Concurrent use is safe.
 type FileSystem struct {
-	directory                                          string
-	fetchTimeout, remoteFaultTime                      time.Duration
-	logger                                             *slog.Logger
-	metrics                                            *metrics
-	notifier                                           *notifier
-	readaheadSlots, installerSlots, idleInstallerSlots *semaphore.Weighted
-	installerClock                                     installerClock
-	faults                                             faultQueue
+	directory                                     string
+	fetchTimeout, remoteFaultTime                 time.Duration
+	logger                                        *slog.Logger
+	metrics                                       *metrics
+	notifier                                      *notifier
+	readaheadSlots, installerSlots                *semaphore.Weighted
+	idleInstallerSlots, speculativeInstallerSlots *semaphore.Weighted
+	countFreeCPUs                                 func() int
+	installerClock                                installerClock
+	faults                                        faultQueue
 	// extractionDirectory is a tmpfs, or empty if that could not be mounted.
 	extractionDirectory string
 	// prefetchers are the notifier's threads and the installers. Every read by another thread is a fault, whatever
@@ -84,10 +86,12 @@ func Mount(config Config) (*FileSystem, error) {
 		metrics:         newMetrics(config.Metrics),
 		readaheadSlots:  semaphore.NewWeighted(maxReadaheadWindows),
 		installerSlots:  semaphore.NewWeighted(maxInstallerCount), idleInstallerSlots: semaphore.NewWeighted(maxInstallerCount),
-		volumesByID:   map[uint32]*Volume{},
-		volumesByName: map[string]*Volume{},
+		speculativeInstallerSlots: semaphore.NewWeighted(maxInstallerCount),
+		volumesByID:               map[uint32]*Volume{},
+		volumesByName:             map[string]*Volume{},
 	}
 	cpu := &cpuload.Monitor{GetIdleClassTime: f.GetInstallerCPUTime, SampleInterval: cpuload.GetShortestInterval()}
+	f.countFreeCPUs = cpu.CountFreeCPUs
 	f.faults = faultQueue{countFreeCPUs: cpu.CountFreeCPUs, sleep: time.Sleep, unstored: map[*Volume]map[manifest.Page]struct{}{}}
 	device, err := mountDevice(directory)
 	if err != nil {

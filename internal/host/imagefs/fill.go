@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxInstallerCount applies to each priority. It leaves out the installers that wait for chunks to arrive.
+	// maxInstallerCount applies to awaited, speculative and other installations, each. It leaves out the installers that wait for chunks to arrive.
 	maxInstallerCount = 2
 	pipeBufferBytes   = 1 << 20
 )
@@ -27,6 +27,9 @@ const (
 type InstallOptions struct {
 	// IsAwaited says that handlers are faulting on the ranges. Otherwise they take only the CPU time that nothing else uses.
 	IsAwaited bool
+	// IsSpeculative, if set, reports whether the version has no demand. It then delays no other installation, and slows down while
+	// the CPUs are busy, because the idle installers of all hosts on a machine together outweigh sandboxes, and count as load.
+	IsSpeculative func() bool
 	// IsFetching, if set, reports whether the caller is still bringing the chunks to the Disk. Until it is not, each
 	// range is installed when its chunk is there, and none is requested.
 	IsFetching func() bool
@@ -55,10 +58,9 @@ func (v *Volume) runInstaller(ctx context.Context, job installJob) error {
 	if len(job.ranges) == 0 {
 		return nil
 	}
-	// On busy processors, an idle installer does not end.
-	sender, name := &rangeSender{installJob: job, volume: v, allocatedSizes: make([]int64, len(job.outputs)), slots: v.fileSystem.idleInstallerSlots}, idleInstallerName
+	sender, name := &rangeSender{installJob: job, volume: v, allocatedSizes: make([]int64, len(job.outputs))}, idleInstallerName
 	if job.IsAwaited {
-		sender.slots, name = v.fileSystem.installerSlots, installerName
+		name = installerName
 	}
 	if err := sender.acquireSlot(ctx); err != nil {
 		return err
@@ -84,12 +86,12 @@ func (v *Volume) runInstaller(ctx context.Context, job installJob) error {
 		if !job.IsAwaited {
 			defer v.fileSystem.installerClock.track(command.Process.Pid)()
 		}
-		if err := command.Wait(); err != nil {
-			cancel()
-			<-sent
-			return fmt.Errorf("page installer: %w: %s", err, messages.Bytes())
+		exitErr := command.Wait()
+		cancel() // After a failure, the sender may be waiting for chunks.
+		if sendErr := <-sent; exitErr == nil {
+			return sendErr
 		}
-		return <-sent
+		return fmt.Errorf("page installer: %w: %s", exitErr, messages.Bytes())
 	})
 }
 

@@ -65,14 +65,18 @@ func (v *Volume) getFilePath(id manifest.NodeID) string {
 	return filepath.Join(v.Directory(), v.manifest.GetPath(id))
 }
 
-// CountCachedPages returns the number of pages that are in the page cache.
+// CountCachedPages returns the number of pages that are in the page cache. It is fastest for sorted pages.
 func (v *Volume) CountCachedPages(pages []manifest.Page) (count int) {
 	v.fileSystem.notifier.run(func(notifyDevice) {
 		files := mappedFiles{}
 		defer files.close()
-		for _, page := range pages {
+		var path string
+		for index, page := range pages {
+			if index == 0 || page.Node != pages[index-1].Node {
+				path = v.getFilePath(page.Node)
+			}
 			var states [1]byte
-			_ = files.getPageStates(v.getFilePath(page.Node), v.manifest.Node(page.Node).Size, page.Offset(), states[:])
+			_ = files.getPageStates(path, v.manifest.Node(page.Node).Size, page.Offset(), states[:])
 			count += int(states[0] & 1)
 		}
 	})

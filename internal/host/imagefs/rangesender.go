@@ -3,6 +3,7 @@ package imagefs
 import (
 	"bufio"
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/retry"
 )
 
 const (
@@ -18,17 +20,20 @@ const (
 	// A pass over the ranges of a Fill, which arrive in about their order, ends once it has missed maxMissingCount.
 	maxMissingCount = 4096
 	// passTimePerMissingRange keeps the search for new chunks below a tenth of a processor.
-	passTimePerMissingRange, minPassTime = 20 * time.Microsecond, 10 * time.Millisecond
-	hugePageBytes                        = 2 << 20
+	passTimePerMissingRange, minPassTime    = 20 * time.Microsecond, 10 * time.Millisecond
+	demandPollInterval, maxSpeculativePause = 100 * time.Millisecond, 2 * time.Second
+	hugePageBytes                           = 2 << 20
 )
 
 // rangeSender writes the requests of one job to its installer.
 type rangeSender struct {
 	installJob
-	volume  *Volume
-	writer  *bufio.Writer
-	slots   *semaphore.Weighted
-	hasSlot bool
+	volume *Volume
+	writer *bufio.Writer
+	// heldSlots is the semaphore of which the job has a slot, or nil.
+	heldSlots *semaphore.Weighted
+	// pauses is nil until a speculative job has found the CPUs busy.
+	pauses *retry.Backoff
 	// previousNode is the file of the last request.
 	previousNode manifest.NodeID
 	// uncheckedBytes may be installed before the next CheckProgress.
@@ -37,16 +42,44 @@ type rangeSender struct {
 	allocatedSizes []int64
 }
 
+func (s *rangeSender) isSpeculative() bool { return s.IsSpeculative != nil && s.IsSpeculative() }
+
+// acquireSlot has separate limits because, on busy processors, an idle installer does not end.
 func (s *rangeSender) acquireSlot(ctx context.Context) error {
-	err := s.slots.Acquire(ctx, 1)
-	s.hasSlot = err == nil
-	return err
+	f := s.volume.fileSystem
+	for ; s.isSpeculative() && ctx.Err() == nil; clock.Sleep(ctx, demandPollInterval) {
+		if f.speculativeInstallerSlots.TryAcquire(1) {
+			s.heldSlots = f.speculativeInstallerSlots
+			return nil
+		}
+	}
+	slots := f.idleInstallerSlots
+	if s.IsAwaited {
+		slots = f.installerSlots
+	}
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	s.heldSlots = slots
+	return nil
 }
 
 func (s *rangeSender) releaseSlot() {
-	if s.hasSlot {
-		s.hasSlot = false
-		s.slots.Release(1)
+	if s.heldSlots != nil {
+		s.heldSlots.Release(1)
+		s.heldSlots = nil
+	}
+}
+
+// yieldIfBusy pauses a speculative job, for longer each time, unless over a quarter of the CPUs are free. Demand ends the pause.
+func (s *rangeSender) yieldIfBusy(ctx context.Context) {
+	if !s.isSpeculative() || s.volume.fileSystem.countFreeCPUs() > runtime.NumCPU()/4 {
+		return
+	}
+	if s.pauses == nil {
+		s.pauses = retry.NewBackoff(demandPollInterval, maxSpeculativePause)
+	}
+	for end := time.Now().Add(s.pauses.NextBackOff()); time.Now().Before(end) && s.isSpeculative() && clock.Sleep(ctx, demandPollInterval); {
 	}
 }
 
@@ -63,6 +96,9 @@ func (s *rangeSender) sendRanges(ctx context.Context) error {
 			}
 			if err != nil {
 				return err
+			}
+			if len(pending) > len(batch) {
+				s.yieldIfBusy(ctx)
 			}
 			pending, missing = pending[len(batch):], append(missing, absent...)
 		}

@@ -66,3 +66,12 @@ func (p *plan) chooseInstalledAhead(limitBytes int64) {
 		}
 	}
 }
+
+// isSpeculative reports whether nothing but its installation ahead needs the version.
+func (e *entry) isSpeculative() bool {
+	p := &e.cache.plan
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	item := p.items[e.manifest]
+	return item != nil && item.Level != LevelResident && e.usage.restoreCount.Load() == 0 && !e.isAwaited.Load()
+}

@@ -149,7 +149,9 @@ func (e *entry) extractDataFiles(ctx context.Context) error {
 		started := &extraction{cancel: cancel, ended: make(chan struct{})}
 		go func() {
 			defer close(started.ended)
-			started.err = e.volume.Extract(extractCtx, e.dataFiles, imagefs.InstallOptions{IsFetching: e.isFetching.Load, CheckProgress: e.cache.checkMachineRoom})
+			started.err = e.volume.Extract(extractCtx, e.dataFiles, imagefs.InstallOptions{
+				IsSpeculative: e.isSpeculative, IsFetching: e.isFetching.Load, CheckProgress: e.cache.checkMachineRoom,
+			})
 		}()
 		e.extraction = started
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// Residency is measured every fillMeasureInterval during a fill, and every measureInterval otherwise.
+	// Residency is measured every fillMeasureInterval during a fill with demand, and every measureInterval between fills.
 	fillMeasureInterval = 100 * time.Millisecond
 	measureInterval     = 2 * time.Second
 	// maxSmallStateBytes costs about as much CPU time in bulk as the 100 faults of a first invocation.
@@ -148,7 +148,9 @@ func (e *entry) fill(priority swarm.Priority) error {
 	for {
 		select {
 		case <-ticker.C:
-			e.measureResidency()
+			if !e.isSpeculative() {
+				e.measureResidency()
+			}
 		case <-e.fillChanged:
 		case err := <-result:
 			e.measureResidency()
@@ -206,7 +208,7 @@ func (e *entry) install(ctx context.Context, ranges []manifest.Range, isAwaited 
 	}
 	chunkSize := int64(e.volume.Manifest().ChunkSize())
 	ranges = ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize]
-	return e.volume.Fill(ctx, ranges, imagefs.InstallOptions{IsAwaited: isAwaited, IsFetching: e.isFetching.Load})
+	return e.volume.Fill(ctx, ranges, imagefs.InstallOptions{IsAwaited: isAwaited, IsSpeculative: e.isSpeculative, IsFetching: e.isFetching.Load})
 }
 
 // storeSmallState brings the state of a small version to the disk cache, so that even the first invocation in
