@@ -78,6 +78,7 @@ A timer in the catalog's leader would need a second commit, in another group, to
 ## A saved result that depends on a clock
 
 Expiry and timeouts are the only ones. A wrong clock can end an invocation early, but only one that has not run, with its event kept for a replay.
+At first one machine's clock sufficed, and now [it takes those of most stores](bugs/one-wrong-clock-expired-the-queue.md).
 
 ## Figures
 

@@ -1,34 +1,81 @@
-// Package clock provides cluster time: this machine's wall clock, corrected toward a reference node.
-// It makes timestamps from different machines comparable in latency reports. No saved result and no
-// lease depends on it.
+// Package clock provides cluster time: this machine's wall clock, corrected toward a reference.
+// It makes timestamps from different machines comparable. Due times and the expiry of queued
+// invocations depend on it, and no other saved result and no lease does.
 package clock
 
 import (
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// Clock is safe for concurrent use. The zero value and nil are the wall clock.
+// minStep is the least difference between the advances of the wall clock and the monotonic clock that counts as a step.
+const minStep = time.Second
+
+// Clock is safe for concurrent use. The zero value and nil are the wall clock. From its first
+// observation on, a step of the wall clock moves it only if the next observation confirms that.
 type Clock struct {
-	offset atomic.Int64
+	correction atomic.Pointer[correction]
 }
+
+// correction is the result of one observation.
+type correction struct {
+	offset time.Duration
+	// observedAt serves for its monotonic reading, and wallUnixNs is the wall clock at that time.
+	observedAt time.Time
+	wallUnixNs int64
+	stepped    chan struct{}
+	signalStep func()
+}
+
+// Sample states that a reference clock read Reference between the local times Sent and Received.
+type Sample struct{ Sent, Reference, Received time.Time }
 
 // Now returns the cluster time.
-func (c *Clock) Now() time.Time { return time.Now().Add(c.Offset()) }
-
-// Offset returns the cluster time minus this machine's wall clock.
-func (c *Clock) Offset() time.Duration {
-	if c == nil {
-		return 0
-	}
-	return time.Duration(c.offset.Load())
+func (c *Clock) Now() time.Time {
+	now := time.Now()
+	return now.Add(c.getOffsetAt(now))
 }
 
-// Observe records that the reference read referenceTime between the local wall times sent and
-// received. The offset moves only as far as the observation proves it wrong, so a slow round trip
-// does no harm, and nodes that share a machine keep an offset of zero.
-func (c *Clock) Observe(sent, referenceTime, received time.Time) {
-	lowest := referenceTime.UnixNano() - received.UnixNano()
-	highest := referenceTime.UnixNano() - sent.UnixNano()
-	c.offset.Store(min(max(c.offset.Load(), lowest), highest))
+// Offset returns the cluster time minus this machine's wall clock.
+func (c *Clock) Offset() time.Duration { return c.getOffsetAt(time.Now()) }
+
+func (c *Clock) getOffsetAt(now time.Time) time.Duration {
+	if c == nil || c.correction.Load() == nil {
+		return 0
+	}
+	last := c.correction.Load()
+	step := time.Duration(now.UnixNano()-last.wallUnixNs) - now.Sub(last.observedAt)
+	if step.Abs() < minStep {
+		return last.offset
+	}
+	last.signalStep()
+	return last.offset - step
+}
+
+// Stepped returns a channel that is closed once a reading has found a step of the wall clock since the last observation.
+func (c *Clock) Stepped() <-chan struct{} {
+	if last := c.correction.Load(); last != nil {
+		return last.stepped
+	}
+	return nil
+}
+
+// Observe follows the median of the references, or keeps the cluster time if there is none. now is the local time. The offset moves only as
+// far as the samples prove it wrong, so a slow round trip does no harm, and nodes that share a machine keep an offset of zero.
+func (c *Clock) Observe(now time.Time, samples ...Sample) {
+	next := &correction{offset: c.getOffsetAt(now), observedAt: now, wallUnixNs: now.UnixNano(), stepped: make(chan struct{})}
+	next.signalStep = sync.OnceFunc(func() { close(next.stepped) })
+	var lowest, highest []time.Duration
+	for _, sample := range samples {
+		difference := time.Duration(sample.Reference.UnixNano() - now.UnixNano())
+		lowest, highest = append(lowest, difference+now.Sub(sample.Received)), append(highest, difference+now.Sub(sample.Sent))
+	}
+	if count := len(samples); count > 0 {
+		slices.Sort(lowest)
+		slices.Sort(highest)
+		next.offset = min(max(next.offset, lowest[(count-1)/2]), highest[count/2])
+	}
+	c.correction.Store(next)
 }

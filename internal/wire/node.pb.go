@@ -28,8 +28,10 @@ type NodeInfo struct {
 	ClusterTimeUnixNs int64                  `protobuf:"varint,3,opt,name=cluster_time_unix_ns,json=clusterTimeUnixNs,proto3" json:"cluster_time_unix_ns,omitempty"`
 	// The end of the validity of the node's certificate, in Unix seconds.
 	CertificateExpiryUnix int64 `protobuf:"varint,4,opt,name=certificate_expiry_unix,json=certificateExpiryUnix,proto3" json:"certificate_expiry_unix,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The machine's own clock. A node of cluster version 7 sends none.
+	WallTimeUnixNs int64 `protobuf:"varint,5,opt,name=wall_time_unix_ns,json=wallTimeUnixNs,proto3" json:"wall_time_unix_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
@@ -86,6 +88,13 @@ func (x *NodeInfo) GetClusterTimeUnixNs() int64 {
 func (x *NodeInfo) GetCertificateExpiryUnix() int64 {
 	if x != nil {
 		return x.CertificateExpiryUnix
+	}
+	return 0
+}
+
+func (x *NodeInfo) GetWallTimeUnixNs() int64 {
+	if x != nil {
+		return x.WallTimeUnixNs
 	}
 	return 0
 }
@@ -306,12 +315,13 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\bburst.v1\x1a\fcommon.proto\"\xa2\x01\n" +
+	"node.proto\x12\bburst.v1\x1a\fcommon.proto\"\xcd\x01\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bhttp_url\x18\x02 \x01(\tR\ahttpUrl\x12/\n" +
 	"\x14cluster_time_unix_ns\x18\x03 \x01(\x03R\x11clusterTimeUnixNs\x126\n" +
-	"\x17certificate_expiry_unix\x18\x04 \x01(\x03R\x15certificateExpiryUnix\"3\n" +
+	"\x17certificate_expiry_unix\x18\x04 \x01(\x03R\x15certificateExpiryUnix\x12)\n" +
+	"\x11wall_time_unix_ns\x18\x05 \x01(\x03R\x0ewallTimeUnixNs\"3\n" +
 	"\n" +
 	"DrainState\x12%\n" +
 	"\x0eremaining_work\x18\x01 \x01(\tR\rremainingWork\"&\n" +
