@@ -1228,6 +1228,8 @@ type LedgerCommand_Complete struct {
 	BodyPayload *PayloadReference `protobuf:"bytes,90,opt,name=body_payload,json=bodyPayload,proto3" json:"body_payload,omitempty"`
 	// The cluster time of a failure. Since cluster version 8.
 	FailureUnixNs int64 `protobuf:"varint,64,opt,name=failure_unix_ns,json=failureUnixNs,proto3" json:"failure_unix_ns,omitempty"`
+	// That of the record, which tells this use of the ID from a later one. Since cluster version 8.
+	ArrivalUnixNs int64 `protobuf:"varint,65,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1314,6 +1316,13 @@ func (x *LedgerCommand_Complete) GetBodyPayload() *PayloadReference {
 func (x *LedgerCommand_Complete) GetFailureUnixNs() int64 {
 	if x != nil {
 		return x.FailureUnixNs
+	}
+	return 0
+}
+
+func (x *LedgerCommand_Complete) GetArrivalUnixNs() int64 {
+	if x != nil {
+		return x.ArrivalUnixNs
 	}
 	return 0
 }
@@ -1884,7 +1893,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"g\n" +
 	"\x13LedgerPermitAccount\x123\n" +
 	"\bholdings\x18\x01 \x03(\v2\x17.burst.v1.PermitHoldingR\bholdings\x12\x1b\n" +
-	"\tloss_term\x18\x02 \x01(\x04R\blossTerm\"\x86\x17\n" +
+	"\tloss_term\x18\x02 \x01(\x04R\blossTerm\"\xae\x17\n" +
 	"\rLedgerCommand\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
@@ -1919,7 +1928,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\bcall_ids\x18\x06 \x03(\tR\acallIds\x12*\n" +
 	"\x11is_attempt_exempt\x18\a \x01(\bR\x0fisAttemptExempt\x12%\n" +
 	"\x0eis_provisional\x18\b \x01(\bR\risProvisional\x12:\n" +
-	"\rawaited_calls\x18< \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x1a\xc4\x02\n" +
+	"\rawaited_calls\x18< \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x1a\xec\x02\n" +
 	"\bComplete\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x06result\x18\x02 \x01(\v2\x10.burst.v1.ResultR\x06result\x12\x1b\n" +
@@ -1929,7 +1938,8 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\fcounts_usage\x18\x05 \x01(\bR\vcountsUsage\x12#\n" +
 	"\rtracks_replay\x18\x06 \x01(\bR\ftracksReplay\x12=\n" +
 	"\fbody_payload\x18Z \x01(\v2\x1a.burst.v1.PayloadReferenceR\vbodyPayload\x12&\n" +
-	"\x0ffailure_unix_ns\x18@ \x01(\x03R\rfailureUnixNs\x1ar\n" +
+	"\x0ffailure_unix_ns\x18@ \x01(\x03R\rfailureUnixNs\x12&\n" +
+	"\x0farrival_unix_ns\x18A \x01(\x03R\rarrivalUnixNs\x1ar\n" +
 	"\x05Retry\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x1e\n" +
 	"\vdue_unix_ns\x18\x02 \x01(\x03R\tdueUnixNs\x12&\n" +

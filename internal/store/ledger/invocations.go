@@ -143,7 +143,7 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, version uint32, complete *wi
 	key := GetRunKey(complete.Run)
 	current := l.findInvocation(state, key)
 	record := current.Record
-	if record == nil || record.Assignment != complete.Run.Assignment {
+	if record == nil || record.Assignment != complete.Run.Assignment || cmp.Or(complete.ArrivalUnixNs, record.ArrivalUnixNs) != record.ArrivalUnixNs {
 		return current
 	}
 	result := &wire.LedgerResult{

@@ -363,8 +363,10 @@ func (c *Coordinator) buildFinalError(record *wire.LedgerRecord, errorType, mess
 
 func (c *Coordinator) buildComplete(record *wire.LedgerRecord, result *wire.Result) *wire.LedgerCommand {
 	complete := &wire.LedgerCommand_Complete{Run: c.buildRunID(record), Result: result}
-	if ledger.IsFailure(result) && c.env.GetClusterVersion() >= clusterversion.V8 {
-		complete.FailureUnixNs = c.env.GetClusterTime().UnixNano()
+	if c.env.GetClusterVersion() >= clusterversion.V8 {
+		if complete.ArrivalUnixNs = record.ArrivalUnixNs; ledger.IsFailure(result) {
+			complete.FailureUnixNs = c.env.GetClusterTime().UnixNano()
+		}
 	}
 	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Complete_{Complete: complete}}
 }
