@@ -87,6 +87,13 @@ func (c *Client) GetPeer(address string) *Peer {
 	return peer
 }
 
+// HasPeer reports whether GetPeer would open no connection.
+func (c *Client) HasPeer(address string) bool {
+	c.peersMu.Lock()
+	defer c.peersMu.Unlock()
+	return c.peers[address] != nil
+}
+
 // RemoveUnusedPeers stops the peers that have no request and that GetPeer has not returned since the
 // previous call. It returns their number.
 func (c *Client) RemoveUnusedPeers() (removedCount int) {

@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// A request is late after hedgeFactor times the upper quartile of the last latencyCount replies of its class, from all servers. A
+	// A request is late after hedgeFactor times the median of the last latencyCount replies of its class, from all servers. A
 	// node that is itself slow sees all servers late, which raises that delay instead of causing hedges.
-	hedgeFactor, latencyCount = 2, 32
+	hedgeFactor, latencyCount = 3, 32
+	// A bulk request is late only in comparison with at least minBulkSampleCount replies. All of them may wait for the origin.
+	minBulkSampleCount = 4
 	// Each chunk that arrives permits hedgeShare hedges, up to a burst of maxHedgeCount.
 	hedgeShare, maxHedgeCount = 0.25, 256
 	// Each lost race is a strike, and each timely reply cancels strikeRebate of one. Every busy machine loses a single race now and then.
@@ -56,7 +58,7 @@ func (c *Client) getHedgeDelayLocked(class int) time.Duration {
 	latencies := queue.latencies
 	sorted := latencies[:min(max(queue.sampleCount, 1), latencyCount)]
 	slices.Sort(sorted)
-	return max(hedgeFactor*sorted[len(sorted)*3/4], minHedgeDelays[class])
+	return max(hedgeFactor*sorted[len(sorted)/2], minHedgeDelays[class])
 }
 
 // watchQueryLocked is called when the wait for a reply begins.
@@ -89,7 +91,7 @@ func (c *Client) observeChunksLocked(now time.Time, query *openQuery, chunkCount
 	queue.spentCount = max(queue.spentCount-hedgeShare*float64(chunkCount), 0)
 }
 
-// reportLateQueries reports each request once. One that exceeds the budget waits for another delay.
+// reportLateQueries reports each request once. One that cannot be hedged yet waits for another delay.
 func (c *Client) reportLateQueries(class int) {
 	c.mu.Lock()
 	now, queue, delay := time.Now(), &c.hedgeQueues[class], c.getHedgeDelayLocked(class)
@@ -103,7 +105,7 @@ func (c *Client) reportLateQueries(class int) {
 			c.setHedgeTimerLocked(class, remaining)
 			break
 		}
-		if queue.spentCount >= maxHedgeCount {
+		if queue.spentCount >= maxHedgeCount || class != faultClass && queue.sampleCount < minBulkSampleCount {
 			query.waitTime, queue.queries = now, append(queue.queries, query)
 			continue
 		}

@@ -43,6 +43,8 @@ type Query struct {
 	Level         uint32
 	IsBulk        bool
 	IsDirect      bool
+	// IsSearch marks a request that will probably miss, and that goes to many servers.
+	IsSearch bool
 	// Priority applies to a bulk request.
 	Priority Priority
 	Report   *wire.ReaderReport
@@ -256,11 +258,15 @@ func (p *Peer) verifyReplies(replies []*wire.ChunkReply) error {
 
 func (p *Peer) handleMessage(from *lane, message *wire.ChunkReplies, roundTrip transport.RoundTrip) {
 	now, other := time.Now(), &p.bulk
-	isUrgent := !message.Fill || p.client.config.IsIdle != nil && p.client.config.IsIdle()
+	isIdle := message.Fill && p.client.config.IsIdle != nil && p.client.config.IsIdle()
 	p.client.mu.Lock()
 	p.observeReplyLocked(now, !from.isBulk && len(message.Replies) == 0)
 	if from.isBulk {
 		other = &p.fault
+		isUrgent := !message.Fill || isIdle || slices.ContainsFunc(message.Replies, func(reply *wire.ChunkReply) bool {
+			query := from.queries[chunk.Hash(reply.Hash)]
+			return query != nil && query.Priority != PriorityBackground
+		})
 		p.client.window.observeReplies(now, message.Replies, isUrgent, roundTrip)
 	}
 	if message.NeedsAcknowledgement {

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ const (
 	minChunkBytes = 4 << 10
 	// chunkSizeMemory is the number of recent chunks whose mean size is expected of the next.
 	chunkSizeMemory = 64
+	// Searches for versions without demand gather for searchLingerDelay. They ask the same servers, and so share their messages.
+	// Their replies are mostly misses, which take no room in the window.
+	searchLingerDelay = 100 * time.Millisecond
 )
 
 // receiveWindow releases a client's bulk requests, a batch for one server at a time, as fast as the
@@ -34,14 +38,16 @@ type receiveWindow struct {
 // flow holds queued requests that are sent in order.
 type flow struct {
 	flowKey
-	peers  []*Peer
-	queues map[*Peer][]*openQuery
+	notBefore time.Time
+	peers     []*Peer
+	queues    map[*Peer][]*openQuery
 }
 
 type flowKey struct {
-	id       uint64
-	level    uint32
-	priority Priority
+	id          uint64
+	level       uint32
+	priority    Priority
+	isLingering bool
 }
 
 // receiveReservation is the share of the window of one batch.
@@ -53,10 +59,16 @@ type receiveReservation struct {
 
 func (w *receiveWindow) enqueue(peer *Peer, query *openQuery) {
 	key := flowKey{id: query.Flow, level: query.Level, priority: query.Priority}
+	if query.IsSearch && query.Priority == PriorityBackground {
+		key.id, key.isLingering = 0, true
+	}
 	index := slices.IndexFunc(w.flows, func(queued *flow) bool { return queued.flowKey == key })
 	if index < 0 {
 		index = 0
 		w.flows = slices.Insert(w.flows, 0, &flow{flowKey: key, queues: map[*Peer][]*openQuery{}})
+		if key.isLingering {
+			w.flows[0].notBefore = time.Now().Add(searchLingerDelay)
+		}
 	}
 	target := w.flows[index]
 	if target.queues[peer] == nil {
@@ -73,10 +85,11 @@ func (w *receiveWindow) releaseBatches(now time.Time) time.Duration {
 		return reservation.openCount == 0 || now.Sub(reservation.startTime) >= reservationDuration
 	})
 	for len(w.flows) > 0 {
-		index := slices.IndexFunc(w.flows, func(queued *flow) bool { return w.hasRoom(queued.flowKey) })
+		index := slices.IndexFunc(w.flows, func(queued *flow) bool {
+			return !now.Before(queued.notBefore) && (queued.isLingering || w.hasRoom(queued.flowKey))
+		})
 		if index < 0 {
-			w.round.isLimiting = true
-			return w.reservations[0].startTime.Add(reservationDuration).Sub(now)
+			return w.getReleaseDelay(now)
 		}
 		next := w.flows[index]
 		w.releaseBatch(next, now)
@@ -85,6 +98,19 @@ func (w *receiveWindow) releaseBatches(now time.Time) time.Duration {
 		}
 	}
 	return 0
+}
+
+// getReleaseDelay is called when no flow can be released.
+func (w *receiveWindow) getReleaseDelay(now time.Time) time.Duration {
+	delay := time.Duration(math.MaxInt64)
+	for _, queued := range w.flows {
+		dueTime := queued.notBefore
+		if !now.Before(dueTime) {
+			w.round.isLimiting, dueTime = true, w.reservations[0].startTime.Add(w.getReservationDuration())
+		}
+		delay = min(delay, dueTime.Sub(now))
+	}
+	return delay
 }
 
 func (w *receiveWindow) estimateChunkBytes() int { return max(int(w.meanChunkBytes), minChunkBytes) }
@@ -104,11 +130,11 @@ func (w *receiveWindow) releaseBatch(from *flow, now time.Time) {
 	queue, reservation := from.queues[peer], &receiveReservation{startTime: now, flowKey: from.flowKey}
 	batchBytes := w.getBatchBytes()
 	if from.priority != PriorityAwaited {
-		batchBytes = w.getFillBatchBytes()
+		batchBytes = w.getFillBatchBytes(from.priority)
 	}
 	// A remainder of up to half a batch is not worth a message of its own.
 	count := batchBytes/w.estimateChunkBytes() + 1
-	if len(queue) <= count+count/2 {
+	if len(queue) <= count+count/2 || from.isLingering {
 		count = len(queue)
 	}
 	for _, query := range queue[:count] {
@@ -118,7 +144,7 @@ func (w *receiveWindow) releaseBatch(from *flow, now time.Time) {
 			peer.bulk.releaseLocked(query)
 		}
 	}
-	if reservation.openCount > 0 && peer.loadHealth() == Healthy {
+	if reservation.openCount > 0 && !from.isLingering && peer.loadHealth() == Healthy {
 		w.reservations = append(w.reservations, reservation)
 	}
 	if from.peers = from.peers[1:]; count < len(queue) {

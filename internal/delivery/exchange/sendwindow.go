@@ -123,7 +123,7 @@ func (w *sendWindow) admitLocked(now time.Time) {
 			if index < 0 {
 				break
 			}
-			reservation := &sendReservation{startTime: now, priority: priority, byteCount: w.getFillBatchBytes()}
+			reservation := &sendReservation{startTime: now, priority: priority, byteCount: w.getFillBatchBytes(priority)}
 			if priority == PriorityAwaited {
 				share := (limitBytes - usedBytes[priority]) / len(w.waiters)
 				reservation.byteCount = min(max(share, w.getBatchBytes()), maxBatchBytes)

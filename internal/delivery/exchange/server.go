@@ -140,10 +140,10 @@ func (s *Server) loadMessage(from *serverConn, buffer []byte) *wire.ChunkReplies
 	}
 	if from.isBulk {
 		reservation := s.window.acquire(&from.priority)
-		isFill := from.priority.load() != PriorityAwaited
-		isUrgent := !isFill || s.IsIdle != nil && s.IsIdle()
+		priority := from.priority.load()
+		isUrgent := priority != PriorityBackground || s.IsIdle != nil && s.IsIdle()
 		if s.LoadConcurrency <= 1 {
-			runFillWork(isFill && s.HasFastLoads, func() {
+			runFillWork(priority != PriorityAwaited && s.HasFastLoads, func() {
 				message.Fill = from.priority.load() != PriorityAwaited
 				message.Replies = from.loadReplies(buffer, reservation.byteCount)
 			})

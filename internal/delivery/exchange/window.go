@@ -57,13 +57,13 @@ type round struct {
 	base, leastDelay, totalDelay time.Duration
 	// isLimiting is set by the owner when the bytes in flight come near the limit. Only then does it grow.
 	isLimiting bool
-	// isUrgent is set by the owner for a message that is not a fill, and on a node with nothing else that a fill could delay.
+	// isUrgent is set by the owner for a message above PriorityBackground, and on a node with nothing else that such a message could delay.
 	isUrgent bool
 }
 
 // estimateQueueDelay returns the delay that the window is to keep at targetDelay.
 //
-// Busy virtual machines add jitter that no window causes. A fill yields to that too, but an urgent round would shrink the
+// Busy virtual machines add jitter that no window causes. A version without demand yields to that too, but an urgent round would shrink the
 // window to messages of two chunks, whose CPU time adds more jitter. Before it shrinks, it therefore discounts the spread of
 // its samples, which also raises the least of a few. See journal/cold-searches.md.
 func (r *round) estimateQueueDelay() time.Duration {
@@ -78,8 +78,14 @@ func newWindow() window { return window{limitBytes: initialWindowBytes} }
 
 func (w *window) getBatchBytes() int { return min(w.limitBytes/batchesPerWindow, maxBatchBytes) }
 
-// getFillBatchBytes is larger, because a message costs more CPU time than its bytes, and a fill need not keep the link busy.
-func (w *window) getFillBatchBytes() int { return min(w.limitBytes, maxBatchBytes) }
+// getFillBatchBytes is larger, because a message costs more CPU time than its bytes. A version without demand need not keep the link
+// busy. Other fills have two messages in flight, so that one late server or reader does not stop them.
+func (w *window) getFillBatchBytes(priority Priority) int {
+	if priority == PriorityBackground {
+		return min(w.limitBytes, maxBatchBytes)
+	}
+	return min(w.limitBytes/2, maxBatchBytes)
+}
 
 func (w *window) getReservationDuration() time.Duration {
 	return max(reservationRoundCount*w.roundTrip, minReservationDuration)

@@ -206,11 +206,11 @@ func TestReceiveWindowIsSharedByFlowsAndOrdersThemByUrgency(t *testing.T) {
 		}
 		return counts
 	}
-	fill := queueFlow(client, Query{Flow: 1, Level: 2, Priority: PriorityFill}, 1000)
+	fill := queueFlow(client, Query{Flow: 1, Level: 2, Priority: PriorityBackground}, 1000)
 	windowCount := release(now, fill)[0]
 	require.InDelta(t, initialWindowBytes, windowCount*initialChunkBytes, initialWindowBytes/2)
 
-	otherFill, relay := queueFlow(client, Query{Flow: 2, Level: 2, Priority: PriorityFill}, 1000), queueFlow(client, Query{Level: 1, Priority: PriorityFill}, 2)
+	otherFill, relay := queueFlow(client, Query{Flow: 2, Level: 2, Priority: PriorityBackground}, 1000), queueFlow(client, Query{Level: 1, Priority: PriorityBackground}, 2)
 	workingSet := queueFlow(client, Query{Flow: 3, Level: 2}, 10)
 	require.Equal(t, []int{windowCount, 0, 2, 10}, release(now, fill, otherFill, relay, workingSet))
 	require.Equal(t, []int{windowCount, windowCount}, release(now.Add(minReservationDuration), fill, otherFill), "fills take turns, a window at a time")

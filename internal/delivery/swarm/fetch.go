@@ -12,9 +12,11 @@ import (
 
 const (
 	// A source that answers probes but delivers no chunk for this long is stalled. The limit is
-	// higher for the last sources, whose replacement costs a read of the origin.
+	// higher for the last sources, whose replacement costs a read of the origin, and for requests that every server answers last.
 	parentStallTimeout = 2 * time.Second
 	originStallTimeout = 10 * time.Second
+	// A search asks every host of the cell, so the slowest would otherwise delay every first read.
+	searchStallTimeout = 500 * time.Millisecond
 )
 
 // mode selects the priority and the route of a fetch.
@@ -50,7 +52,8 @@ type fetch struct {
 	attempts []attempt
 	// lateCount is the number of attempts that have been late.
 	lateCount int
-	// route lists the parents that have not been tried.
+	// route lists the parents in plan that have not been tried.
+	plan   *tree.Plan
 	route  []tree.Source
 	origin originPhase
 	// retryTimer is nil until the fetch has had to wait between two requests.
@@ -67,17 +70,26 @@ type attempt struct {
 	startTime       time.Time
 }
 
-func (a attempt) isWorking(now time.Time) bool {
+func (c *fetch) isWorking(a attempt, now time.Time) bool {
 	health, _ := a.peer.GetHealth()
-	return health == exchange.Healthy && !a.isStalled(now)
+	return health == exchange.Healthy && !c.isStalled(a, now)
 }
 
-func (a attempt) isStalled(now time.Time) bool {
+func (c *fetch) isStalled(a attempt, now time.Time) bool {
 	timeout := parentStallTimeout
-	if a.level == tree.OriginLevel {
+	if c.origin.isSearching && c.origin.isBudgeted && a.level == tree.OriginLevel && !a.isStore {
+		timeout = searchStallTimeout
+	} else if a.level == tree.OriginLevel || c.priority == exchange.PriorityBackground {
 		timeout = originStallTimeout
 	}
 	return now.Sub(a.startTime) > timeout && a.peer.GetStallDuration(now) > timeout
+}
+
+func (c *fetch) planRoute(plan *tree.Plan) {
+	stripe := plan.GetStripe(c.hash)
+	if c.plan, c.route = plan, stripe.TreeRoute; c.isDirect {
+		c.route = stripe.DirectRoute
+	}
 }
 
 func (c *fetch) isReadingOrigin() bool {
@@ -85,15 +97,16 @@ func (c *fetch) isReadingOrigin() bool {
 }
 
 func (c *fetch) hasWorkingSource(now time.Time) bool {
-	return slices.ContainsFunc(c.attempts, func(open attempt) bool { return open.level < c.level && open.isWorking(now) })
+	return slices.ContainsFunc(c.attempts, func(open attempt) bool { return open.level < c.level && c.isWorking(open, now) })
 }
 
 func (c *fetch) hasTimelySource(now time.Time) bool {
-	return slices.ContainsFunc(c.attempts, func(open attempt) bool { return !open.isLate && open.level < c.level && open.isWorking(now) })
+	return slices.ContainsFunc(c.attempts, func(open attempt) bool { return !open.isLate && open.level < c.level && c.isWorking(open, now) })
 }
 
 // promote gives the fetch and its open requests the priority of a joining waiter, if that goes first.
 func (c *fetch) promote(joining mode) {
+	c.isWhole = c.isWhole || joining.isWhole
 	switch {
 	case c.isBulk && !joining.isBulk:
 		c.isBulk, c.priority = false, exchange.PriorityAwaited
@@ -105,13 +118,16 @@ func (c *fetch) promote(joining mode) {
 		for _, open := range c.attempts {
 			open.peer.Promote(c.hash, c.priority, c.flow)
 		}
+	default:
+		return
 	}
-	c.isWhole = c.isWhole || joining.isWhole
+	c.lateCount = 0 // The requests are judged anew in their new class.
 }
 
 // send opens a request, which replaces any other to the same peer.
 func (c *fetch) send(opened attempt, report *wire.ReaderReport) bool {
 	query := exchange.Query{Hash: c.hash, Version: c.version, Level: opened.level, IsBulk: c.isBulk, IsDirect: c.isDirect, Priority: c.priority, Report: report, Flow: c.flow}
+	query.IsSearch = c.origin.isSearching && len(c.origin.missedHosts) > 0 && !opened.isStore
 	if !opened.peer.Send(query) {
 		return false
 	}

@@ -38,6 +38,8 @@ type fetcher struct {
 	congestion        exchange.Congestion
 	metrics           *metrics
 	searches          *searchHistory
+	searchBudget      searchBudget
+	peerLimits        peerLimits
 	// lostCopyReport is the first report of every fetch that skips its search.
 	lostCopyReport *wire.ReaderReport
 	// arrivalTimes maps a version to the result of GetLastArrivalTime.
@@ -118,12 +120,9 @@ func (f *fetcher) join(version, hash chunk.Hash, joining waiter) bool {
 }
 
 func (f *fetcher) startFetchLocked(version, hash chunk.Hash, first waiter) *fetch {
-	stripe := f.getTopology().plan.GetStripe(hash)
-	started := &fetch{hash: hash, version: version, level: first.level, mode: first.mode, route: stripe.TreeRoute, workingTime: time.Now()}
-	if first.route != nil {
+	started := &fetch{hash: hash, version: version, level: first.level, mode: first.mode, workingTime: time.Now()}
+	if started.planRoute(f.getTopology().plan); first.route != nil {
 		started.route = first.route
-	} else if first.isDirect {
-		started.route = stripe.DirectRoute
 	}
 	shard := f.getShard(hash)
 	if shard.fetches == nil {
@@ -147,12 +146,20 @@ func (f *fetcher) advanceLocked(current *fetch) {
 	}
 }
 
-// askParentLocked sends a request to the next usable host of the route, and reports whether there is one.
+// askParentLocked sends a request to the next usable host of the route, or waits for a connection to it. It reports whether there is one.
 func (f *fetcher) askParentLocked(current *fetch, now time.Time) bool {
 	for len(current.route) > 0 {
-		source := current.route[0]
-		current.route = current.route[1:]
-		if source.Level >= current.level || !f.getTopology().isMember(source.Address) {
+		source, latest := current.route[0], f.getTopology()
+		isUsable := source.Level < current.level && latest.isMember(source.Address)
+		if isUsable && !f.admitPeerLocked(current, source.Address, now) {
+			// The plans of a growing fleet follow each other faster than connections are admitted.
+			if current.plan == latest.plan || len(current.attempts) > 0 || source.Level == tree.OriginLevel {
+				return true
+			}
+			current.planRoute(latest.plan)
+			continue
+		}
+		if current.route = current.route[1:]; !isUsable {
 			continue
 		}
 		peer := f.hosts.GetPeer(source.Address)
@@ -189,6 +196,10 @@ func (f *fetcher) handleReplyLocked(current *fetch, peer *exchange.Peer, reply *
 		f.cache.Put(hash, reply.Stored, f.getCacheClassLocked(current, ended.isStore))
 		if current.origin.isSearching && !ended.isStore {
 			f.searches.recordFound(current.version)
+			// After a hedge, the chunk's owner and its backups find what the first of them has just read.
+			if current.origin.isBudgeted && !f.getTopology().plan.IsOwnerOrBackup(hash, peer.Address()) {
+				f.searchBudget.recordFound()
+			}
 		}
 		f.arrivalTimes.Add(current.version, time.Now())
 		avoided = f.recordLostRacesLocked(current)

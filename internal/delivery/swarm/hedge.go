@@ -30,20 +30,23 @@ func (f *fetcher) handleLateness(peer *exchange.Peer, hashes []chunk.Hash) {
 }
 
 // hedgeAtOriginLocked is advanceOriginLocked for a fetch whose working sources are all late. It asks a store once, and then
-// the hosts that the store has named.
+// the hosts that the store has named. A version without demand can wait.
 func (f *fetcher) hedgeAtOriginLocked(current *fetch, now time.Time) {
 	phase := &current.origin
+	if current.priority == exchange.PriorityBackground {
+		return
+	}
 	if phase.roundCount == 0 {
 		f.askStoreLocked(current, tree.RankStores(f.listStores(), current.hash), now)
 		return
 	}
 	// Other hosts wait for this one to take a slow holder's place, so it must not queue there behind their own requests.
 	for _, open := range current.attempts {
-		if current.level != tree.LocalLevel && current.priority != exchange.PriorityBackground && slices.Contains(phase.holders, open.peer.Address()) {
+		if current.level != tree.LocalLevel && slices.Contains(phase.holders, open.peer.Address()) {
 			open.peer.RepeatAsFault(current.hash)
 		}
 	}
-	for len(phase.hostGroups) > 0 && !phase.isSearching && !current.hasTimelySource(now) {
+	for len(phase.hostGroups) > 0 && !phase.isSearching && !current.hasTimelySource(now) && f.admitGroupLocked(current, now) {
 		for _, address := range phase.hostGroups[0] {
 			if !slices.ContainsFunc(current.attempts, func(open attempt) bool { return open.peer.Address() == address }) {
 				f.askHolderLocked(current, address, now)

@@ -98,7 +98,7 @@ func New(config Config) (*Node, error) {
 	n.fetcher = &fetcher{
 		self: config.Endpoint.Address(), cache: chunkCache, listStores: config.Router.Stores, metrics: n.metrics,
 		listRemovedStores: func() []*wire.Store { return origin.ListRemovedStores(config.Router) },
-		searches:          newSearchHistory(), lostCopyReport: &wire.ReaderReport{Searched: true, LostHolders: []string{config.Endpoint.Address()}},
+		peerLimits:        newPeerLimits(), searches: newSearchHistory(), lostCopyReport: &wire.ReaderReport{Searched: true, LostHolders: []string{config.Endpoint.Address()}},
 	}
 	n.fetcher.arrivalTimes, _ = lru.New[chunk.Hash, time.Time](maxArrivalTimeCount)
 	n.fetcher.topology.Store(&topology{})

@@ -32,6 +32,7 @@ const (
 // originPhase is the state of a fetch that has no parent left. advanceOriginLocked runs whenever the fetch has
 // no working source, and takes the first of these states that applies:
 //
+//	before a search isSearchDue, and the searchBudget waits for the results of other searches.
 //	asking hosts    hostGroups is not empty. One group at a time is asked for its own copies.
 //	ending a search isSearching, and a searched host is silent but may still answer.
 //	backing off     notBefore is in the future.
@@ -61,6 +62,8 @@ type originPhase struct {
 	// searchTime is when the last search ended.
 	searchTime  time.Time
 	isSearching bool
+	// isSearchDue is set while the search before a first read waits for the searchBudget, and isBudgeted while one runs within that.
+	isSearchDue, isBudgeted bool
 	// skipsSearch is set if other chunks' searches stand for this one's, as long as no holder is silent.
 	skipsSearch bool
 	roundCount  int
@@ -73,7 +76,14 @@ type originPhase struct {
 
 func (f *fetcher) advanceOriginLocked(current *fetch, now time.Time) {
 	phase := &current.origin
+	if phase.isSearchDue && !f.startDueSearchLocked(current, now) {
+		f.scheduleRetryLocked(current, maxOriginDelay)
+		return
+	}
 	for len(phase.hostGroups) > 0 {
+		if !f.admitGroupLocked(current, now) {
+			return
+		}
 		group := phase.hostGroups[0]
 		phase.hostGroups = phase.hostGroups[1:]
 		for _, address := range group {
@@ -88,10 +98,13 @@ func (f *fetcher) advanceOriginLocked(current *fetch, now time.Time) {
 			f.scheduleRetryLocked(current, maxOriginDelay)
 			return
 		}
-		phase.isSearching, phase.searchTime = false, now
 		if !slices.ContainsFunc(current.attempts, func(open attempt) bool { return !open.isStore }) {
 			f.searches.recordEmpty(current.version, now)
 		}
+		if phase.isBudgeted {
+			f.searchBudget.recordEmpty()
+		}
+		phase.isSearching, phase.isBudgeted, phase.searchTime = false, false, now
 	}
 	if now.Before(phase.notBefore) {
 		f.scheduleRetryLocked(current, phase.notBefore.Sub(now))
@@ -201,7 +214,7 @@ func (f *fetcher) inspectHolderLocked(current *fetch, address string, now time.T
 	peer := f.hosts.GetPeer(address)
 	health, silence := peer.GetHealth()
 	isUnavailable := health == exchange.Disconnected || slices.Contains(current.origin.unavailableHosts, address)
-	if index := current.findAttempt(peer); isUnavailable || index >= 0 && current.attempts[index].isStalled(now) {
+	if index := current.findAttempt(peer); isUnavailable || index >= 0 && current.isStalled(current.attempts[index], now) {
 		silence = originStallTimeout
 	}
 	return silence, silence > 0 && !f.getTopology().isMember(address)
@@ -225,7 +238,9 @@ func (f *fetcher) handleStoreReplyLocked(current *fetch, address string, reply *
 		phase.hostGroups = append(slices.Collect(slices.Chunk(reply.Holders, 1)), phase.hostGroups...)
 	case wire.ChunkStatus_CHUNK_STATUS_SEARCH:
 		phase.hostGroups = nil
-		f.startSearchLocked(current)
+		if phase.isSearchDue = phase.holders == nil; !phase.isSearchDue {
+			f.startSearchLocked(current)
+		}
 	case wire.ChunkStatus_CHUNK_STATUS_MISS:
 		phase.missedStores = append(phase.missedStores, address)
 	default:
@@ -243,9 +258,35 @@ func (f *fetcher) handleStoreReplyLocked(current *fetch, address string, reply *
 	})
 }
 
+// startDueSearchLocked returns false if the search must wait. One that is not for the background never waits, and asks at least its first group.
+func (f *fetcher) startDueSearchLocked(current *fetch, now time.Time) bool {
+	phase, decision := &current.origin, startSearch
+	if phase.isBudgeted = len(f.getTopology().members) > maxCheapSearchWidth; phase.isBudgeted {
+		decision = f.searchBudget.decide(now)
+	}
+	switch isBackground := current.priority == exchange.PriorityBackground; {
+	case isBackground && decision == postponeSearch:
+		return false
+	case isBackground && decision == skipSearch:
+		phase.isBudgeted, phase.searchTime = false, now
+	default:
+		if f.startSearchLocked(current); decision == skipSearch {
+			phase.hostGroups = phase.hostGroups[:min(len(phase.hostGroups), 1)]
+		}
+	}
+	phase.isSearchDue = false
+	return true
+}
+
 func (f *fetcher) startSearchLocked(current *fetch) {
 	phase, addresses := &current.origin, f.getTopology().plan.ListPossibleHolders(current.hash)
 	phase.isSearching = true
+	if phase.isBudgeted { // A connection costs more than the read that it might save.
+		plan := f.getTopology().plan
+		addresses = slices.DeleteFunc(addresses, func(address string) bool {
+			return !f.hosts.HasPeer(address) && !plan.IsInOwnCell(address) && !slices.Contains(plan.GetStripe(current.hash).Alternates, address)
+		})
+	}
 	for width := firstSearchWidth; len(addresses) > 0; width *= 4 {
 		count := min(width, len(addresses))
 		phase.hostGroups, addresses = append(phase.hostGroups, addresses[:count]), addresses[count:]

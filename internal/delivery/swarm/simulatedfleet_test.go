@@ -50,6 +50,8 @@ type simulationConfig struct {
 	hostCount, cellSize int // One cell, which the planner divides, is the default.
 	// chunkCounts has the size of each version.
 	chunkCounts []int
+	// areStoresRestarted makes the origin demand a search before each read.
+	areStoresRestarted bool
 }
 
 type storeList struct {
@@ -82,7 +84,7 @@ func simulateFleet(t *testing.T, config simulationConfig, run func(f *simulatedF
 	}
 	synctest.Test(t, func(t *testing.T) {
 		f.t = t
-		f.startStores(uploaded.Nodes[0].Directory)
+		f.startStores(uploaded.Nodes[0].Directory, config.areStoresRestarted)
 		f.startHosts(config)
 		time.Sleep(3 * time.Second)
 		f.network.messageCount.Store(0)
@@ -102,16 +104,27 @@ func (f *simulatedFleet) addMachine(address string, bytesPerSecond float64, proc
 	return f.network.machines[address]
 }
 
-func (f *simulatedFleet) startStores(directory string) {
+func (f *simulatedFleet) startStores(directory string, areRestarted bool) {
 	endpoint := transporttest.NewEndpoint(f.t, "store")
 	endpoint.SetIsolated(true) // Time would stop during a call on a real socket.
 	service, err := origin.New(origin.Config{
 		Endpoint: endpoint, Router: storeList{stores: []*wire.Store{{Name: endpoint.Name()}}}, DataDirectory: directory, Metrics: f.originMetrics,
 	})
 	require.NoError(f.t, err)
+	handle := func(requests []exchange.Request) {
+		service.HandleRequests(slices.DeleteFunc(requests, func(request exchange.Request) bool {
+			mustSearch := areRestarted && !request.Report.GetSearched()
+			if mustSearch {
+				request.Enqueue(func(context.Context, []byte) *wire.ChunkReply {
+					return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_SEARCH}
+				})
+			}
+			return mustSearch
+		}))
+	}
 	for index := range 3 {
 		name := fmt.Sprintf("store-%d", index)
-		f.addMachine(name, 1e9/8, 4).server = &exchange.Server{Handle: service.HandleRequests}
+		f.addMachine(name, 1e9/8, 4).server = &exchange.Server{Handle: handle}
 		f.stores.stores = append(f.stores.stores, &wire.Store{Name: name, Address: name})
 	}
 }

@@ -15,12 +15,13 @@ import (
 
 var (
 	simulatedHostCount = flag.Int("simulated-hosts", 0, "run TestSimulatedSale with this many hosts")
+	simulatedCellSize  = flag.Int("simulated-cell-size", 0, "the size of the cells of TestSimulatedSale, if the planner is not to choose it")
 	simulationSeed     = flag.Uint64("simulation-seed", 1, "the seed of TestSimulatedSale")
 )
 
 const (
-	// Each host reads one of saleVersionCount versions of 20 MB. The versions after those have 1 MB.
-	saleVersionCount, saleChunkCount, smallChunkCount = 3, 4000, 200
+	// Each host reads one of saleVersionCount versions of 20 MB. The versions after those have 500 kB.
+	saleVersionCount, saleChunkCount, smallChunkCount = 3, 4000, 100
 	smallVersionsPerHost                              = 2
 	chainFaultCount                                   = 200
 )
@@ -47,6 +48,7 @@ func TestSimulatedSale(t *testing.T) {
 			return f.runFaultChains(healthy)
 		}},
 		{"ahead", smallVersionsPerHost * *simulatedHostCount, (*simulatedFleet).storeSmallVersions},
+		{"restarted", smallVersionsPerHost * *simulatedHostCount, (*simulatedFleet).storeSmallVersions},
 		{"spare-in-ahead", smallVersionsPerHost * *simulatedHostCount, func(f *simulatedFleet, healthy []*simulatedHost) []time.Duration {
 			var storing sync.WaitGroup
 			defer storing.Wait()
@@ -69,7 +71,7 @@ func TestSimulatedSale(t *testing.T) {
 					return nil
 				}
 				started := f.versions[saleVersionCount+host.index]
-				return host.Subscribe(ctx, started.id, started.Hashes[:smallChunkCount/4], chunk.AccessPrivate, func(int, []byte) {})
+				return host.Subscribe(ctx, started.id, started.Hashes[:smallChunkCount/2], chunk.AccessPrivate, func(int, []byte) {})
 			})
 		}},
 	}
@@ -89,7 +91,8 @@ func TestSimulatedSale(t *testing.T) {
 		for _, fleet := range fleets {
 			t.Run(load.name+"/"+fleet.name, func(t *testing.T) {
 				chunkCounts := slices.Concat(slices.Repeat([]int{saleChunkCount}, saleVersionCount), slices.Repeat([]int{smallChunkCount}, load.smallVersionCount))
-				simulateFleet(t, simulationConfig{seed: *simulationSeed, hostCount: *simulatedHostCount, chunkCounts: chunkCounts}, func(f *simulatedFleet) {
+				config := simulationConfig{seed: *simulationSeed, hostCount: *simulatedHostCount, cellSize: *simulatedCellSize, chunkCounts: chunkCounts, areStoresRestarted: load.name == "restarted"}
+				simulateFleet(t, config, func(f *simulatedFleet) {
 					for _, machine := range f.network.machines {
 						if fleet.hasJitter {
 							machine.injectFault(startJitter)
@@ -129,15 +132,16 @@ func (f *simulatedFleet) storeSmallVersions(measured []*simulatedHost) []time.Du
 func (f *simulatedFleet) printRow(name string, durations []time.Duration) {
 	durations = slices.DeleteFunc(durations, func(duration time.Duration) bool { return duration == 0 })
 	var silentCount, avoidedCount, receivedBytes int64
-	mostPeers := 0
+	var peerCounts []int
 	for _, host := range f.hosts {
 		silentCount += origintest.SumMetric(f.t, host.registry, silentPeersMetric)
 		avoidedCount += origintest.SumMetric(f.t, host.registry, "burst_chunk_avoided_peers_total")
 		receivedBytes += origintest.SumMetric(f.t, host.registry, "burst_chunk_received_bytes_total")
-		mostPeers = max(mostPeers, host.countDialedAddresses())
+		peerCounts = append(peerCounts, host.countDialedAddresses())
 	}
+	slices.Sort(peerCounts)
 	hostCount := int64(len(f.hosts))
-	fmt.Printf("%-24s half %5d ms, 90%% %5d, last %5d; origin %.2fx; sent %.2fx of received; a host: %5d messages, %2d silences, %2d avoided, up to %d peers\n",
+	fmt.Printf("%-24s half %5d ms, 90%% %5d, last %5d; origin %.2fx; sent %.2fx of received; a host: %5d messages, %2d silences, %2d avoided, %d peers, at most %d\n",
 		name, durations[len(durations)/2].Milliseconds(), durations[len(durations)*9/10].Milliseconds(), durations[len(durations)-1].Milliseconds(),
-		f.getOriginRatio(), float64(f.network.byteCount.Load())/float64(receivedBytes), f.network.messageCount.Load()/hostCount, silentCount/hostCount, avoidedCount/hostCount, mostPeers)
+		f.getOriginRatio(), float64(f.network.byteCount.Load())/float64(receivedBytes), f.network.messageCount.Load()/hostCount, silentCount/hostCount, avoidedCount/hostCount, peerCounts[hostCount/2], peerCounts[hostCount-1])
 }

@@ -32,6 +32,9 @@ const (
 
 	// cellTreeCount is the number of different trees of cells, among which the stripes are divided.
 	cellTreeCount = 16
+	// Each level of a tree costs a chunk of a small version two messages, and may add a slow host. Large cells therefore raise the
+	// fanout, up to maxRaisedFanout. A top cell then sends a version once to other cells, which is little beside its own hosts.
+	maxRaisedFanout = cellTreeCount
 	// maxAlternateCount is the length of Stripe.Alternates.
 	maxAlternateCount = 2
 	// maxSearchedCellCount bounds the connections that a search opens.
@@ -52,7 +55,7 @@ type Cell struct {
 	Hosts []Host
 }
 
-// Shape sets the number of stripes, and the fanout of the trees of cells. All hosts of a cluster should
+// Shape sets the number of stripes, and the least fanout of the trees of cells. All hosts of a cluster should
 // use the same one.
 type Shape struct {
 	StripeCount int
@@ -76,8 +79,10 @@ type Stripe struct {
 	TreeRoute, DirectRoute []Source
 	// Owner is the owner of the stripe in the host's cell.
 	Owner string
+	// LeavesCell is set if the host is that owner or a backup, or is in no cell. Other hosts seldom need a source outside their cell.
+	LeavesCell bool
 	// Alternates are the owners in other cells that are most likely to hold a chunk whose origin
-	// reader has failed.
+	// reader has failed. They are empty unless LeavesCell is set.
 	Alternates []string
 }
 
@@ -107,6 +112,7 @@ func NewPlan(cells []Cell, self Host, shape Shape) *Plan {
 	for _, cell := range p.cells {
 		sufficientSize = max(sufficientSize, (len(cell.Hosts)+1)/2)
 	}
+	p.shape.Fanout = max(shape.Fanout, min(sufficientSize, maxRaisedFanout))
 	nameHashes := hashNames(p.cells, func(cell Cell) string { return cell.Name })
 	for index := range p.cellTrees {
 		cellTree := rankByScore(nameHashes, uint64(index))
@@ -144,7 +150,7 @@ func (p *Plan) getStripeAt(stripe int) *Stripe {
 }
 
 func (p *Plan) planStripe(stripe int) *Stripe {
-	planned := &Stripe{}
+	planned := &Stripe{LeavesCell: true}
 	cellTree, position := p.cellTrees[stripe%cellTreeCount], p.positions[stripe%cellTreeCount]
 	if len(cellTree) == 0 {
 		return planned
@@ -152,6 +158,7 @@ func (p *Plan) planStripe(stripe int) *Stripe {
 	var cellRoute, parentRoute, topRoute []Source
 	if position >= 0 {
 		planned.Owner, cellRoute = p.getLayout(p.ownCell).getOwner(stripe), p.listSources(stripe, position)
+		planned.LeavesCell = len(cellRoute) <= backupCount
 	}
 	if position > p.shape.Fanout {
 		parentRoute = p.listSources(stripe, getParent(position, p.shape.Fanout))
@@ -161,7 +168,7 @@ func (p *Plan) planStripe(stripe int) *Stripe {
 	}
 	planned.TreeRoute, planned.DirectRoute = slices.Concat(cellRoute, parentRoute, topRoute), slices.Concat(cellRoute, topRoute)
 	for _, cell := range cellTree[1:min(len(cellTree), 1+maxAlternateCount)] {
-		if cell != p.ownCell {
+		if cell != p.ownCell && planned.LeavesCell {
 			planned.Alternates = append(planned.Alternates, p.getLayout(cell).getOwner(stripe))
 		}
 	}
@@ -214,6 +221,16 @@ func (p *Plan) listCellPeers() (addresses []string) {
 	return addresses
 }
 
+// IsInOwnCell reports whether the host at address is in this host's cell.
+func (p *Plan) IsInOwnCell(address string) bool {
+	return p.ownCell >= 0 && slices.ContainsFunc(p.cells[p.ownCell].Hosts, func(host Host) bool { return host.Address == address })
+}
+
+// IsOwnerOrBackup reports whether the host at address is the owner of a chunk in this host's cell, or one of its backups.
+func (p *Plan) IsOwnerOrBackup(hash chunk.Hash, address string) bool {
+	return p.ownCell >= 0 && slices.Contains(p.getLayout(p.ownCell).listOwners(p.getStripeIndex(hash)), address)
+}
+
 // ReadsOrigin reports whether the host's cell is at the top of any tree.
 func (p *Plan) ReadsOrigin() bool {
 	return len(p.cells) == 0 || slices.Contains(p.positions[:], 0)
@@ -236,15 +253,22 @@ func (p *Plan) ListProxies(hash chunk.Hash) (proxies []Source) {
 	return proxies
 }
 
-// ListPossibleHolders returns the other hosts of this cell, to which connections are open, and then the
-// chunk's owners in the highest other cells of its tree.
+// ListPossibleHolders returns the other hosts of this cell, to which connections are open. For a stripe whose
+// routes lead out of the cell, the chunk's owners in the highest other cells of its tree follow.
 func (p *Plan) ListPossibleHolders(hash chunk.Hash) []string {
 	stripe, addresses := p.getStripeIndex(hash), p.listCellPeers()
 	// Each stripe starts with another host, so that a lost share comes from the whole cell.
 	first := stripe % max(len(addresses), 1)
 	addresses = slices.Concat(addresses[first:], addresses[:first])
-	cellTree := p.cellTrees[stripe%cellTreeCount]
-	for _, cell := range cellTree[:min(len(cellTree), maxSearchedCellCount)] {
+	cellTree, searchedCount := p.cellTrees[stripe%cellTreeCount], 0
+	switch {
+	case !p.getStripeAt(stripe).LeavesCell:
+	case p.positions[stripe%cellTreeCount] > 0:
+		searchedCount = 1 + maxAlternateCount // A host owns many times more such stripes than stripes of the top cell.
+	default:
+		searchedCount = maxSearchedCellCount
+	}
+	for _, cell := range cellTree[:min(len(cellTree), searchedCount)] {
 		if cell != p.ownCell {
 			addresses = append(addresses, p.getLayout(cell).getOwner(stripe))
 		}
