@@ -45,5 +45,6 @@ The chosen design sends the header to all but Node.js, and gives the adapter's s
 `http.server` lost 143 of 150 responses with the default buffer, and 1 with the large one. The buffer costs one system call for each connection.
 
 - **Reno in the sandbox** was a wrong guess. Pacing is not why Go's responses stay behind: 49 of 100 were lost. Its many small writes may wait for acknowledgements, which was not checked.
-- **A loopback route with a large initial window and quick acknowledgements** lost 0 of 150 for Node.js and Python outside a sandbox. It was not built or tried with Go, and would also apply to every egress connection.
+- **A loopback route with a large initial window and quick acknowledgements** lost 0 of 150 for Node.js and Python outside a sandbox. It was added later, with Reno, and Go's server then lost 0 of 600. It applies only to 127.0.0.1, in namespaces that a server has used. Which of its four settings Go needs was not separated.
+- **`Expect: 100-continue`** would keep the body from a handler that never reads it, but not from one that stops halfway, and servers of HTTP/1.0 never answer it. **A duplicate of the server's socket in the host** would hide its close from the adapter and from its own epoll. Neither was built.
 - **The header only for small bodies** was rejected by reasoning: a large body can also be truncated or hold a request.

@@ -7,5 +7,6 @@ Found by an independent tester (a model). A Node.js server that answered an uplo
 **Fix.** A request to Node.js has no `Connection` header, and the adapter ends the connection once the response is complete. `TestServerBeforeAndAfterARequest` fails without it.
 The tester's script and its control pass. Omitting the header for every server [was a new bug](keep-alive-truncated-a-servers-request.md), so the others get a receive buffer of 8 MiB instead.
 
-**Still open for other servers**, above all for Go's, because what the kernel has not sent by the close is lost. [The options and their numbers](../server-connection-close.md#connection-close) are recorded apart.
-`TestResponseSurvivesACloseWithUnreadInput` shows it, as an expected failure.
+**Second fix.** Other servers still lost what their kernel had not sent by the close: Go's 40 of 100 responses of 1 MB, and 68 of 100 at 4 MB. The route to localhost in a server's namespace now has initial windows that hold a whole response,
+no pacing and no delayed acknowledgements, so a write has arrived when it returns. The same script then lost 0 of 800. [The options and their numbers](../server-connection-close.md#connection-close) are recorded apart.
+The receive buffer needs `CAP_NET_ADMIN` in the initial user namespace. `TestResponseSurvivesACloseWithUnreadInput` fails without the route.

@@ -33,6 +33,7 @@ type namespace struct {
 	addresses       []netip.Addr    // added to the loopback interface
 	routingRules    []*netlink.Rule // added by allowDatagrams
 	deniesDatagrams bool
+	hasOpenWindow   bool  // of openLoopbackWindow
 	bufferBytes     int64 // of setBufferSize
 }
 

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/prometheus/procfs"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -27,6 +28,7 @@ func (n *Network) Connect(port uint16) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.openLoopbackWindow()
 	// A server that closes with unread input discards what it has not sent, so the window should hold a whole response.
 	// Without CAP_NET_ADMIN in the initial user namespace, the kernel goes on sizing the buffer.
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, maxBufferBytes)
@@ -44,6 +46,30 @@ func (n *Network) Connect(port uint16) (*os.File, error) {
 		return nil, fmt.Errorf("connect to port %d: %w", port, err)
 	}
 	return conn, nil
+}
+
+// The initial windows of loopback hold a whole response, in segments of any size and of 64 KiB.
+const initialSendSegments, initialReceiveSegments = 16 << 10, 128
+
+// openLoopbackWindow makes a write to localhost arrive before it returns, without slow start, pacing or delayed acknowledgements.
+// The namespace keeps that for life. After an error, connections are ordinary ones.
+func (n *Network) openLoopbackWindow() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.namespace == nil || n.namespace.hasOpenWindow {
+		return
+	}
+	n.namespace.hasOpenWindow = true
+	err := n.namespace.run(func() error {
+		return netlink.RouteReplace(&netlink.Route{
+			LinkIndex: loopback.Index, Dst: convertAddress(localhost).IPNet, Src: localhost.AsSlice(),
+			Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST, Protocol: unix.RTPROT_KERNEL,
+			InitCwnd: initialSendSegments, InitRwnd: initialReceiveSegments, QuickACK: 1, Congctl: "reno",
+		})
+	})
+	if err != nil {
+		n.pool.logger.Warn("cannot set the windows of a sandbox's loopback route", "error", err)
+	}
 }
 
 // getConnectResult returns ENOTCONN while the handshake goes on.
