@@ -29,7 +29,7 @@ every function that loads an RSA key would have got `exec`. A new key is drawn o
 In a shared `libcrypto`, `RSA_check_key` reaches its hidden helpers by tail calls and has no frame, so the caller's instruction is decoded too. My first version let Node.js count as the caller even below `libssl`, so a session ticket of the preparation made Node.js 18 select `exec`.
 
 One case is still left to a wrapper. A Python that contains OpenSSL without its symbols reads the process ID for `os.getpid` and for a draw from the same file. Counting both would
-send each such function with TLS to `exec`. Its only way to that generator is `ssl.RAND_bytes`, which is wrapped, or the private `_ssl.RAND_bytes`, which is not.
+send each such function with TLS to `exec`. Its only way to that generator is `ssl.RAND_bytes`, which is wrapped, [now in `_ssl`](bugs/direct-draw-from-ssl.md).
 
 **A listed path matches only a call that names a drawing function.** Listing lines of NestJS, Knex, Axios, Sentry and Smithy would break with each release.
 Node.js reads the callee's name from the source at the frame, and Python searches the names of the calling function. `factory(...args)` has no such name.

@@ -62,13 +62,15 @@ type extractor struct {
 	section     Section
 	// layerNames has the entries of the current SectionLayer and their parents, which its whiteouts do not hide.
 	layerNames map[string]bool
-	quota      quota
-	buffer     []byte
-	startedAt  time.Time
+	// restatedLinks has those of its links that a lower layer had too.
+	restatedLinks map[string]bool
+	quota         quota
+	buffer        []byte
+	startedAt     time.Time
 }
 
 func (x *extractor) BeginSection(section Section) error {
-	x.section, x.layerNames = section, map[string]bool{}
+	x.section, x.layerNames, x.restatedLinks = section, map[string]bool{}, map[string]bool{}
 	return nil
 }
 
@@ -95,6 +97,9 @@ func (x *extractor) AddEntry(header *tar.Header, content io.Reader) error {
 	if errors.Is(err, fs.ErrExist) && x.section == sectionFormat1 {
 		return newInvalidError("the bundle has entry %q twice", name)
 	} else if errors.Is(err, fs.ErrExist) {
+		if x.section == SectionLayer {
+			x.restatedLinks[name] = x.isRestatedLink(name, header)
+		}
 		if err = x.remove(name); err == nil {
 			err = x.createEntry(name, header, content)
 		}

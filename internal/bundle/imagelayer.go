@@ -3,6 +3,7 @@
 package bundle
 
 import (
+	"archive/tar"
 	"errors"
 	"io/fs"
 	"os"
@@ -41,7 +42,7 @@ func (x *extractor) isBelowReplacedDirectory(name string) bool {
 	directory := "."
 	for component := range strings.SplitSeq(path.Dir(name), "/") {
 		next := path.Join(directory, component)
-		if x.layerNames[next] && !x.isDirectory(next) {
+		if x.layerNames[next] && !x.isDirectory(next) && !x.restatedLinks[next] {
 			return true
 		}
 		var err error
@@ -50,6 +51,12 @@ func (x *extractor) isBelowReplacedDirectory(name string) bool {
 		}
 	}
 	return false
+}
+
+// isRestatedLink reports whether header changes nothing about the link at name, below which whiteouts therefore still hide entries.
+func (x *extractor) isRestatedLink(name string, header *tar.Header) bool {
+	target, err := os.Readlink(x.getPath(name))
+	return err == nil && header.Typeflag == tar.TypeSymlink && target == header.Linkname
 }
 
 func (x *extractor) removeLowerEntry(name string) error {

@@ -20,6 +20,9 @@ const pythonPreload = "import os; os.getppid() > 1 or __import__('burst_preload'
 // pythonLayerPaths puts the layers before the runtime's own packages, as Lambda does. Its argument is python3.N.
 const pythonLayerPaths = "import sys; sys.path[:0] = ['/opt/python/lib/%s/site-packages', '/opt/python']\n"
 
+// pythonServerPaths follows the other lines. A server has no bootstrap that would process the .pth files of its layers.
+const pythonServerPaths = "import os; 'BURST_PORT' in os.environ and __import__('burst_paths').process_path_files()\n"
+
 var python = interpreter{
 	defaultProgram: "python3",
 	installHint:    "for example: apt-get install python3",
@@ -80,6 +83,7 @@ func (b *rootBuilder) addPythonBootstrap(directory, libraryName string, hasLayer
 	if hasLayers {
 		startup += fmt.Sprintf(pythonLayerPaths, path.Base(libraryName))
 	}
+	startup += pythonServerPaths
 	return errors.Join(
 		b.addBootstrapFiles(directory, ".py"),
 		b.root.add(path.Join(libraryName, "site-packages/burst.pth"), newContentEntry([]byte(startup))),

@@ -356,6 +356,18 @@ func TestWhiteoutBelowALinkOrFileOfItsOwnLayerHidesNothing(t *testing.T) {
 	}
 }
 
+func TestWhiteoutBelowALinkThatItsLayerRestatesAppliesToTheTarget(t *testing.T) {
+	t.Parallel()
+	link := images.NewEntry(tar.TypeSymlink, "lib", "usr/lib")
+	lower := images.NewLayer(t, newFile("usr/lib/kept", "kept"), newFile("usr/lib/secret", ""), newFile("usr/lib/nested/secret", ""), link)
+	upper := images.NewLayer(t, link, newFile("lib/.wh.secret", ""), newFile("lib/nested/.wh..wh..opq", ""))
+	root, err := assembleLocal(t, images.WriteLayout(t, images.NewImage(t, v1.Config{}, lower, upper)))
+	require.NoError(t, err)
+	assert.FileExists(t, filepath.Join(root, "usr/lib/kept"))
+	assert.NoFileExists(t, filepath.Join(root, "usr/lib/secret"))
+	assert.NoFileExists(t, filepath.Join(root, "usr/lib/nested/secret"))
+}
+
 func TestIndexMayListOneImageInSeveralForms(t *testing.T) {
 	t.Parallel()
 	image := images.NewImage(t, v1.Config{}, images.NewLayer(t, newFile("srv/file", "content")))

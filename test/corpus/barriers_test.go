@@ -50,6 +50,8 @@ func TestPythonDrawSelectsAnEarlySnapshotAndIsNamed(t *testing.T) {
 		"secrets":             `secrets.token_hex()`,
 		"pool":                `os.urandom(4096)`,
 		"OpenSSL":             `__import__("ssl").RAND_bytes(16)`,
+		"private OpenSSL":     `__import__("_ssl").RAND_bytes(16)`,
+		"authkey":             `bytes(__import__("multiprocessing").current_process().authkey)`,
 		"shared generator":    `random.random()`,
 		"sample":              `random.sample(range(1000), 10)`,
 		"discarded generator": `random.Random().gauss(0, 1)`,

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/host/barrier"
 )
 
@@ -47,12 +46,6 @@ const query = async () => (await Promise.all(work), redis.echo("ok"));`,
 	}, func(t *testing.T, source string) {
 		requireWorkingClient(t, started.newNodeFunction(t, source).deployAs(barrier.Full))
 	})
-}
-
-// withServerScript makes f an HTTP server on port 8080, as a deploy with --port does.
-func (f *function) withServerScript(name string) *function {
-	f.spec.Runtime, f.spec.Language, f.spec.Handler, f.spec.Port = bundle.RuntimeProvided, f.spec.Runtime, name, 8080
-	return f
 }
 
 func TestSandboxReconnectsAfterPostgresHasRefusedIt(t *testing.T) {

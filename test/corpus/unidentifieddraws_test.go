@@ -16,7 +16,6 @@ func TestNativeDrawThatNoWrapperAnnouncesIsABarrier(t *testing.T) {
 	runSources(t, map[string]string{
 		"posix":   `__import__("posix").urandom(32).hex()`,
 		"_random": `__import__("_random").Random().random()`,
-		"_ssl":    `__import__("_ssl").RAND_bytes(16).hex()`,
 	}, func(t *testing.T, expression string) {
 		requireDifferentAnswers(t, python.newInlineFunction(t, ".py", "value = "+expression+"\ndef handler(event, context): return value").deployAs(barrier.Exec))
 	})
@@ -96,4 +95,12 @@ func TestGoCallbackDrawIsABarrierAndSelectIsRenewed(t *testing.T) {
 
 func TestGoDrawOfAPackageVariableNamesItsLine(t *testing.T) {
 	checkNativePrograms(t, newGoFileSuite("go_variable"), []nativeProgram{{handler: "variable", cause: `^\[main\.init \(main\.go:10\): a random value`}})
+}
+
+func TestCopiesRenewTheKeyOfMultiprocessingUnlessItWasSet(t *testing.T) {
+	t.Parallel()
+	const handler = "\ndef handler(event, context): return multiprocessing.current_process().authkey.hex()"
+	requireDifferentAnswers(t, python.newInlineFunction(t, ".py", "import multiprocessing"+handler).deployAs(barrier.Full))
+	selected := python.newInlineFunction(t, ".py", "import multiprocessing; multiprocessing.current_process().authkey = b'key'"+handler).deployAs(barrier.Full)
+	require.JSONEq(t, `"6b6579"`, selected.restore().call("0"))
 }

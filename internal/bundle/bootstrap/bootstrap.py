@@ -9,7 +9,6 @@ from __future__ import annotations
 import gc
 import importlib
 import os
-import site
 import socket
 import sys
 import traceback
@@ -27,13 +26,13 @@ from burst_context import LambdaContext
 from burst_dry_run import run_dry
 from burst_json import decode_json, encode_json
 from burst_logging import configure_logging, flush_output, log_error
+from burst_paths import process_path_files
 from burst_postgres import list_suspended_ports, resume_sessions
 from burst_preparation import prepare_libraries
 from burst_snapshot import prepare_snapshot, start_tracking
 
 Handler = Callable[[Any, LambdaContext], Any]
 
-_TEXT_PREFIX_BYTES = 4096
 _WARM_UP_COUNT = 64
 _WARM_UP_REPLY = (
     b"HTTP/1.1 200 OK\r\nContent-Length: 18\r\nLambda-Runtime-Deadline-Ms: 1\r\n"
@@ -78,18 +77,6 @@ def exit_with_error(client: Client, error_object: bytes) -> NoReturn:
         client.receive_reply()
     finally:
         os._exit(1)
-
-
-def process_path_files() -> None:
-    """Process the .pth files of the package and of its layers, as Lambda does."""
-    layer_directories = [f"/opt/python/lib/python3.{sys.version_info.minor}/site-packages", "/opt/python"]
-    for directory in (os.environ["LAMBDA_TASK_ROOT"], *layer_directories):
-        for name in sorted(os.listdir(directory)) if directory in sys.path and os.path.isdir(directory) else ():
-            if name.endswith(".pth") and os.path.isfile(path := os.path.join(directory, name)):
-                with open(path, "rb") as file:
-                    is_text = b"\0" not in file.read(_TEXT_PREFIX_BYTES)  # PyTorch's weights have the same extension
-                if is_text:
-                    site.addpackage(directory, name, set(sys.path))
 
 
 def load_handler(name: str) -> Handler:
@@ -251,7 +238,7 @@ def main() -> NoReturn:
         burst_early.start_observing(client, lambda: wait_for_restore(client, has_remaining_work=True))
     sys.path.insert(0, os.environ["LAMBDA_TASK_ROOT"])
     try:
-        process_path_files()
+        process_path_files(os.environ["LAMBDA_TASK_ROOT"])
         handler = load_handler(os.environ["_HANDLER"])
     except Exception as error:
         exit_with_error(client, report_error(error))

@@ -52,6 +52,8 @@ class TrackedGenerator(NamedTuple):
 
 # The hashes of the states that were read from generators without a seed. Copying and pickling load such a state.
 entropy_states: set[int] = set()
+# The main process of multiprocessing and its first key, unless initialization has read that.
+unread_keys: list[tuple[Any, bytes]] = []
 # The random.Random objects and their seedings, by ID: a subclass may be unhashable.
 _generators: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 _seedings: dict[int, Seeding] = {}
@@ -165,10 +167,27 @@ def _observe_draws(owner: object, name: str, function: Callable[..., object] | N
     replace_attribute(owner, name, draw)
 
 
+def _track_multiprocessing(process: ModuleType) -> None:
+    """Its import draws the process's key, which is harmless only until something reads it."""
+    original, main_process = process.BaseProcess.authkey, process.current_process()
+    initial_key = main_process.authkey
+
+    def get_key(self: object) -> object:
+        if burst_barriers.is_tracking and original.fget(self) is initial_key:
+            announce_draw()
+            unread_keys.clear()
+        return original.fget(self)
+
+    unread_keys.append((main_process, initial_key))
+    process.BaseProcess.authkey = original.getter(get_key)
+    undo_steps.append(lambda: setattr(process.BaseProcess, "authkey", original))
+
+
 def _track_functions(module: ModuleType) -> None:
     for path in burst_sites.DRAWING_FUNCTIONS[module.__name__]:
         class_name, _, name = path.rpartition(".")
-        _observe_draws(getattr(module, class_name) if class_name else module, name)
+        if hasattr(owner := getattr(module, class_name) if class_name else module, name):
+            _observe_draws(owner, name)
 
 
 def track_entropy() -> None:
@@ -186,6 +205,7 @@ def track_entropy() -> None:
 
 
 TRACKERS: dict[str, Callable[[ModuleType], None]] = {
+    "multiprocessing.process": _track_multiprocessing,
     "random": _track_random,
     **dict.fromkeys(burst_sites.DRAWING_FUNCTIONS, _track_functions),
 }

@@ -111,12 +111,19 @@ def _find_library_reseeders() -> list[Reseeder]:
         # libuuid keeps its node and clock sequence. Without it, uuid1 draws a clock sequence for each call.
         vars(uuid)["_generate_time_safe"] = None
         reseeders.append(functools.partial(_renew_uuid_node, uuid))
+    for process, key in burst_draws.unread_keys:
+        if process._config["authkey"] is key:
+            reseeders.append(functools.partial(_renew_process_key, process))
     for scope in find_library_objects("sentry_sdk.scope", "Scope"):
         context = getattr(scope, "_propagation_context", None)
         fields = context if isinstance(context, dict) else {"parent_span_id": getattr(context, "parent_span_id", None)}
         if context is not None and not fields.get("parent_span_id"):
             reseeders.append(scope.set_new_propagation_context)
     return reseeders
+
+
+def _renew_process_key(process: Any) -> None:
+    process.authkey = _get_random_bytes(_SEED_BYTES)
 
 
 def _renew_uuid_node(uuid: Any) -> None:

@@ -50,6 +50,7 @@ PER_REQUEST_DRAWS = (
 
 # These functions return random values without a draw that Python code makes.
 DRAWING_FUNCTIONS = {
+    "_ssl": ("RAND_bytes", "RAND_pseudo_bytes"),  # Python 3.12 has removed the second
     "bson.objectid": ("ObjectId._random",),
     "cryptography.hazmat.primitives.asymmetric.dsa": ("generate_private_key",),
     "cryptography.hazmat.primitives.asymmetric.ec": ("generate_private_key",),
@@ -58,7 +59,6 @@ DRAWING_FUNCTIONS = {
     "cryptography.hazmat.primitives.asymmetric.rsa": ("generate_private_key",),
     "cryptography.hazmat.primitives.asymmetric.x25519": ("X25519PrivateKey.generate",),
     "cryptography.hazmat.primitives.asymmetric.x448": ("X448PrivateKey.generate",),
-    "ssl": ("RAND_bytes",),
     "uuid": ("uuid1",),
 }
 

@@ -7,6 +7,7 @@ const path = require("node:path");
 const { pathToFileURL } = require("node:url");
 
 const { createPlatformError } = require("./errors.js");
+const { rejectVersionedLayer } = require("./layers.js");
 
 const STREAMING = Symbol.for("aws.lambda.runtime.handler.streaming");
 
@@ -45,14 +46,6 @@ async function loadModule(taskRoot, moduleName) {
     }
   }
   return import(pathToFileURL(file).href);
-}
-
-/** Lambda searches this directory before nodejs/node_modules, so ignoring it could load another version of a module. */
-function rejectVersionedLayer() {
-  const directory = `nodejs/node${parseInt(process.versions.node)}/node_modules`;
-  if (fs.existsSync(`/opt/${directory}`) && !process.env.NODE_PATH?.includes(`/opt/${directory}`)) {
-    throw createPlatformError("Runtime.ImportModuleError", `a layer has ${directory}, which is not searched; move its modules to nodejs/node_modules`);
-  }
 }
 
 /** Returns the function that name, [DIRECTORY/]MODULE.EXPORT[.PROPERTY...], refers to. */

@@ -3,6 +3,10 @@
 
 const { isMainThread } = require("node:worker_threads");
 
+if (process.env.BURST_PORT && isMainThread) {
+  require("./layers.js").rejectVersionedLayer(); // a server has no bootstrap
+}
+
 // A subprocess inherits NODE_OPTIONS, and is no part of the snapshot.
 const isSaved = process.ppid <= 1 && require("./barriers.js").MODE !== "exec";
 if (isSaved && isMainThread) {
