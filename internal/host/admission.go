@@ -53,7 +53,7 @@ func (h schedulerInterface) UpdatePlan(update *wire.PlanUpdate) {
 		if h.canRun(entry.Version) {
 			entries = append(entries, versions.PlanEntry{
 				Version: entry.Version, Level: versions.Level(entry.Level), Priority: entry.Priority,
-				OtherHomeAddress: entry.OtherHomeAddress, IsAwaited: entry.IsAwaited, IsMoved: entry.IsMoved,
+				OtherHomeAddress: entry.OtherHomeAddress, IsAwaited: entry.IsAwaited, MayYield: entry.MayYield,
 			})
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/memory"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/slots"
@@ -34,6 +35,8 @@ type meteredSandbox struct {
 	*versions.Sandbox
 	account    *memory.Account
 	throughput *throughputMeter
+	sampler    *runSampler
+	manifest   chunk.Hash
 }
 
 func (h *Host) restoreSandbox(ctx context.Context, version *wire.Version) (*meteredSandbox, error) {
@@ -44,7 +47,7 @@ func (h *Host) restoreSandbox(ctx context.Context, version *wire.Version) (*mete
 	if err != nil {
 		return nil, err
 	}
-	return &meteredSandbox{Sandbox: sandbox, account: h.memory.Open(version, sandbox), throughput: &h.throughput}, nil
+	return &meteredSandbox{Sandbox: sandbox, account: h.memory.Open(version, sandbox), throughput: &h.throughput, sampler: &h.runSampler, manifest: chunk.Hash(version.Manifest)}, nil
 }
 
 func (s *meteredSandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
@@ -52,11 +55,13 @@ func (s *meteredSandbox) Invoke(ctx context.Context, invocation runtimeapi.Invoc
 		return runtimeapi.Result{}, err
 	}
 	defer s.account.EndRun()
+	defer s.sampler.endRun(s.manifest, s.Sandbox)
 	onDelivered := invocation.OnDelivered
 	invocation.OnDelivered = func(deliveredAt time.Time) {
 		s.account.MarkDelivered()
 		s.throughput.count.Add(1)
 		onDelivered(deliveredAt)
+		s.sampler.beginRun(s.manifest, s.Sandbox)
 	}
 	return s.Sandbox.Invoke(ctx, invocation)
 }

@@ -120,6 +120,7 @@ type Host struct {
 	residencyBytes atomic.Int64
 	throughput     throughputMeter
 	cpu            cpuload.Monitor
+	runSampler     runSampler
 }
 
 // New mounts the image file system and registers the Host service. The caller must call Run, which

@@ -72,6 +72,7 @@ func (h schedulerInterface) GetVersionReport(manifest chunk.Hash) *wire.VersionR
 		MakesNoCalls: counts.Running > 0 && len(h.slots.GetVersion(manifest).GetConfig().GetAllowInvoke()) == 0,
 		State:        wire.VersionState(h.versions.GetState(manifest)), Usage: h.versions.GetUsage(manifest),
 		StoredPermille: uint32(residency.StoredPermille), InstalledPermille: uint32(residency.InstalledPermille), ExitingCount: uint32(counts.Exiting),
+		UnfinishedRunCpuUs: uint64(h.runSampler.measureCPUTime(manifest).Microseconds()),
 	}
 }
 

@@ -15,6 +15,9 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
+// Credits wait while a step holds the lock, so restFactor times its duration follows it, up to maxRestTime.
+const restFactor, maxRestTime = 9, 100 * time.Millisecond
+
 // planning connects the scheduler's placement.Planner to the member view, the catalog and the other schedulers.
 type planning struct {
 	wire.UnimplementedDemandExchangeServer
@@ -50,18 +53,19 @@ func (p *planning) run(ctx context.Context) {
 	})
 	refresh := time.NewTicker(placement.DemandRefreshInterval)
 	defer refresh.Stop()
-	for clock.Sleep(ctx, placement.StepInterval) {
+	for stepTime := time.Duration(0); clock.Sleep(ctx, max(placement.StepInterval, min(restFactor*stepTime, maxRestTime))); {
 		select {
 		case <-p.stepNeeded:
 		case <-refresh.C:
 			p.recordHistory(ctx)
 		case <-ctx.Done():
 		}
-		p.step(ctx)
+		stepTime = p.step(ctx)
 	}
 }
 
-func (p *planning) step(ctx context.Context) {
+// step returns the time for which it has held the lock.
+func (p *planning) step(ctx context.Context) (lockTime time.Duration) {
 	s := p.scheduler
 	s.mu.Lock()
 	now := time.Now()
@@ -69,9 +73,10 @@ func (p *planning) step(ctx context.Context) {
 		p.scheduleStep()
 	}
 	report := s.planner.TakeDemandReport(now)
+	lockTime = time.Since(now)
 	s.mu.Unlock()
 	if report == nil {
-		return
+		return lockTime
 	}
 	report.Scheduler = s.config.Endpoint.Name()
 	for _, peer := range s.config.Members.View().Schedulers() {
@@ -81,6 +86,7 @@ func (p *planning) step(ctx context.Context) {
 			})
 		}
 	}
+	return lockTime
 }
 
 func (p *planning) recordHistory(ctx context.Context) {

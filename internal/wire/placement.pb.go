@@ -830,9 +830,11 @@ type VersionReport struct {
 	// The version has runs, and may call no function.
 	MakesNoCalls bool `protobuf:"varint,21,opt,name=makes_no_calls,json=makesNoCalls,proto3" json:"makes_no_calls,omitempty"`
 	// Sandboxes of a function with a max concurrency that have been killed, and may still have connections.
-	ExitingCount  uint32 `protobuf:"varint,30,opt,name=exiting_count,json=exitingCount,proto3" json:"exiting_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExitingCount uint32 `protobuf:"varint,30,opt,name=exiting_count,json=exitingCount,proto3" json:"exiting_count,omitempty"`
+	// The CPU time so far of one run in progress, or zero. Nothing else shows the cost of handlers that hold their sandbox.
+	UnfinishedRunCpuUs uint64 `protobuf:"varint,8,opt,name=unfinished_run_cpu_us,json=unfinishedRunCpuUs,proto3" json:"unfinished_run_cpu_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *VersionReport) Reset() {
@@ -935,18 +937,25 @@ func (x *VersionReport) GetExitingCount() uint32 {
 	return 0
 }
 
+func (x *VersionReport) GetUnfinishedRunCpuUs() uint64 {
+	if x != nil {
+		return x.UnfinishedRunCpuUs
+	}
+	return 0
+}
+
 type PlanEntry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
 	Level   PlanLevel              `protobuf:"varint,2,opt,name=level,proto3,enum=burst.v1.PlanLevel" json:"level,omitempty"`
 	// The host stores versions in descending order, as far as its disk allows.
 	Priority float32 `protobuf:"fixed32,3,opt,name=priority,proto3" json:"priority,omitempty"`
-	// Set for a home copy: the host that has the other one.
+	// The host to fetch the version from: one that stores it, or else for a home copy the host of the other one.
 	OtherHomeAddress string `protobuf:"bytes,4,opt,name=other_home_address,json=otherHomeAddress,proto3" json:"other_home_address,omitempty"`
-	// A home copy on a new host. The cluster is not fully replicated without it. Unless is_moved is set, it yields to no other work.
+	// A home copy on a new host. The cluster is not fully replicated without it. Unless may_yield is set, it yields to no other work.
 	IsAwaited bool `protobuf:"varint,5,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
-	// No home copy was lost: this host has outranked one that still holds the version.
-	IsMoved       bool `protobuf:"varint,6,opt,name=is_moved,json=isMoved,proto3" json:"is_moved,omitempty"`
+	// No copy was lost, because this host has only outranked one that holds the version, or it is not this host's turn to store.
+	MayYield      bool `protobuf:"varint,6,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,9 +1025,9 @@ func (x *PlanEntry) GetIsAwaited() bool {
 	return false
 }
 
-func (x *PlanEntry) GetIsMoved() bool {
+func (x *PlanEntry) GetMayYield() bool {
 	if x != nil {
-		return x.IsMoved
+		return x.MayYield
 	}
 	return false
 }
@@ -1303,7 +1312,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x10first_run_cpu_us\x18\x1f \x01(\x04R\rfirstRunCpuUs\x12&\n" +
 	"\x0fshort_run_count\x18  \x01(\x04R\rshortRunCount\x12\x1d\n" +
 	"\n" +
-	"is_awaited\x18\b \x01(\bR\tisAwaited\"\x87\x03\n" +
+	"is_awaited\x18\b \x01(\bR\tisAwaited\"\xba\x03\n" +
 	"\rVersionReport\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
 	"\n" +
@@ -1316,15 +1325,16 @@ const file_placement_proto_rawDesc = "" +
 	"\x12installed_permille\x18\a \x01(\rR\x11installedPermille\x12'\n" +
 	"\x0fprewarmed_count\x18\x14 \x01(\rR\x0eprewarmedCount\x12$\n" +
 	"\x0emakes_no_calls\x18\x15 \x01(\bR\fmakesNoCalls\x12#\n" +
-	"\rexiting_count\x18\x1e \x01(\rR\fexitingCount\"\xe7\x01\n" +
+	"\rexiting_count\x18\x1e \x01(\rR\fexitingCount\x121\n" +
+	"\x15unfinished_run_cpu_us\x18\b \x01(\x04R\x12unfinishedRunCpuUs\"\xe9\x01\n" +
 	"\tPlanEntry\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12)\n" +
 	"\x05level\x18\x02 \x01(\x0e2\x13.burst.v1.PlanLevelR\x05level\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x02R\bpriority\x12,\n" +
 	"\x12other_home_address\x18\x04 \x01(\tR\x10otherHomeAddress\x12\x1d\n" +
 	"\n" +
-	"is_awaited\x18\x05 \x01(\bR\tisAwaited\x12\x19\n" +
-	"\bis_moved\x18\x06 \x01(\bR\aisMoved\"\x80\x01\n" +
+	"is_awaited\x18\x05 \x01(\bR\tisAwaited\x12\x1b\n" +
+	"\tmay_yield\x18\x06 \x01(\bR\bmayYield\"\x80\x01\n" +
 	"\n" +
 	"PlanUpdate\x12\x19\n" +
 	"\bis_reset\x18\x01 \x01(\bR\aisReset\x12-\n" +

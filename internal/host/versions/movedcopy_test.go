@@ -11,12 +11,12 @@ import (
 )
 
 func TestMovedHomeCopyWaitsForTheEndOfAPause(t *testing.T) {
-	for _, isMoved := range []bool{false, true} {
+	for _, mayYield := range []bool{false, true} {
 		p := &plan{changed: make(chan struct{}, 1), items: map[chunk.Hash]*planItem{}, pausedUntil: time.Now().Add(time.Hour)}
 		version := &wire.Version{Manifest: make([]byte, chunk.HashSize)}
-		p.update(false, []PlanEntry{{Version: version, Level: LevelStored, Priority: 2, IsAwaited: true, IsMoved: isMoved}})
+		p.update(false, []PlanEntry{{Version: version, Level: LevelStored, Priority: 2, IsAwaited: true, MayYield: mayYield}})
 		next, _, isUrgent, _ := p.selectNext(nil, func() {})
-		require.Equal(t, isMoved, next == nil)
-		require.Equal(t, !isMoved, isUrgent)
+		require.Equal(t, mayYield, next == nil)
+		require.Equal(t, !mayYield, isUrgent)
 	}
 }

@@ -32,11 +32,11 @@ type PlanEntry struct {
 	Version  *wire.Version
 	Level    Level
 	Priority float32
-	// OtherHomeAddress, if set, is a host that is to have the whole version too.
+	// OtherHomeAddress, if set, is a host that has the whole version, or is to have it too.
 	OtherHomeAddress string
 	// IsAwaited marks a home copy on a new host. Until it is stored, neither a pause nor a busy processor delays it, or the
-	// versions that come before it, unless IsMoved says that the previous host still has its copy.
-	IsAwaited, IsMoved bool
+	// versions that come before it, unless MayYield is set.
+	IsAwaited, MayYield bool
 }
 
 // plan is the set of versions that the host is to hold, and the state of the goroutine that stores them.
@@ -83,11 +83,12 @@ func (c *Cache) UpdatePlan(isReset bool, entries []PlanEntry) {
 	c.openResidentVersions(time.Now())
 }
 
-// PauseStoring interrupts storing ahead for duration. Fills of resident versions go on.
+// PauseStoring interrupts storing ahead for duration, which replaces that of an earlier pause. Fills of resident versions go on.
 func (c *Cache) PauseStoring(duration time.Duration) {
 	c.plan.mutex.Lock()
 	defer c.plan.mutex.Unlock()
 	c.plan.pausedUntil = time.Now().Add(duration)
+	time.AfterFunc(duration, func() { sendSignal(c.plan.changed) })
 	c.plan.stopStoringLocked(c.plan.getUrgentPriorityLocked())
 }
 
@@ -100,11 +101,11 @@ func (p *plan) stopStoringLocked(keptPriority float32) {
 	}
 }
 
-// getUrgentPriorityLocked returns the least priority of a version that replaces a lost copy and is not settled, or math.MaxFloat32.
+// getUrgentPriorityLocked returns the least priority of an awaited version that may not yield and is not settled, or math.MaxFloat32.
 func (p *plan) getUrgentPriorityLocked() float32 {
 	var priority float32 = math.MaxFloat32
 	for _, item := range p.items {
-		if item.IsAwaited && !item.IsMoved && !item.isSettled {
+		if item.IsAwaited && !item.MayYield && !item.isSettled {
 			priority = min(priority, item.Priority)
 		}
 	}

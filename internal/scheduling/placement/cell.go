@@ -63,9 +63,8 @@ type Cell struct {
 
 	sets map[*function]*replicaSet
 	// recentStall sums the seconds for which recent runs are expected to wait for pages.
-	recentStall     decay.Sum
-	storingPausedAt time.Time
-	areHomesStale   bool
+	recentStall   decay.Sum
+	areHomesStale bool
 	// latestOpeningBeganAt is the latest beginning of an opening that has succeeded.
 	latestOpeningBeganAt time.Time
 }
@@ -101,6 +100,7 @@ type Host struct {
 
 	sets []*replicaSet
 	storagePlan
+	storingState
 	// prefetches holds the commands that someone may wait for.
 	prefetches     []*prefetch
 	lastPrefetchID uint64
@@ -180,6 +180,7 @@ func (c *Cell) setActive(isActive bool) {
 	for _, h := range c.hosts {
 		h.machine.replicaCount -= len(h.sets)
 		h.sets, h.planned, h.isReset = nil, nil, false
+		h.turnRenewedAt, h.isNextKnown = time.Time{}, false
 		h.markStale()
 	}
 	c.planner.OnChange()
@@ -189,7 +190,7 @@ func (c *Cell) setActive(isActive bool) {
 func (c *Cell) AddHost(member *wire.Member, commander Commander) *Host {
 	h := &Host{
 		cell: c, Member: member, hash: xxhash.Sum64String(member.Name), Commander: commander, IsDraining: member.Draining,
-		holdings: make(map[*Version]*holding), machine: c.planner.getMachine(member),
+		holdings: make(map[*Version]*holding), machine: c.planner.getMachine(member), storingState: storingState{abandoned: make(map[VersionKey]bool)},
 	}
 	c.hosts = append(c.hosts, h)
 	return h
@@ -256,6 +257,12 @@ func (h *Host) ApplyReport(report *wire.HostReport, now time.Time) {
 			v.makesNoCalls = state.MakesNoCalls
 		}
 		h.recordOpening(v, state, now)
+		if v.getHolding(h).isStored() != (state.StoredPermille >= filledPermille) {
+			h.recordStoredChange(v.key, now)
+		}
+		if state.UnfinishedRunCpuUs > 0 && v.function != nil {
+			v.function.costs.unfinishedCPU.add((time.Duration(state.UnfinishedRunCpuUs) * time.Microsecond).Seconds(), 1)
+		}
 		h.updateHolding(v, func(held *holding) {
 			if previous != nil {
 				h.recordUsage(v, held, state.Usage, now)

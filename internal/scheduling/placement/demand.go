@@ -22,6 +22,8 @@ const (
 	// settlingTime follows a function's peak before that is recorded, so that the storage plans do not change
 	// in mid-surge. It is also the window of the long-term average.
 	settlingTime = 30 * time.Second
+	// minCPUWeight is the CPU time of a run, in seconds, below which slots and not cores limit a host's share of a surge.
+	minCPUWeight = 0.030
 	// negligibleDemand is a restore of several windows ago.
 	negligibleDemand = 0.01
 )
@@ -40,8 +42,8 @@ type functionDemand struct {
 	total, longTermAverage float64
 	// hostShare is the share of all hosts that the demand justifies.
 	hostShare float64
-	// demandShare is total as a share of all functions' demand.
-	demandShare float64
+	// cpuWeight is total times the CPU time of a run, and loadShare a hot function's part of the demand for slots and cores.
+	cpuWeight, loadShare float64
 	// peak is the highest total that the catalog lacks. It was reached at peakAt.
 	peak   float64
 	peakAt time.Time
@@ -85,25 +87,34 @@ func (p *Planner) updateDemand(now time.Time) {
 	}
 	busyWeight, longTermWeight := getWeight(demandWindow), getWeight(settlingTime)
 	t.updatedAt = now
-	fleetTotal := 0.0
+	fleetTotal, fleetCPUWeight := 0.0, 0.0
 	t.tracked = slices.DeleteFunc(t.tracked, func(f *function) bool {
 		// A change causes a step, so the previous values have held for almost all of the time since.
 		f.averageBusy += busyWeight * (float64(f.previousBusyCount) - f.averageBusy)
 		f.longTermAverage += longTermWeight * (f.total - f.longTermAverage)
 		f.local, f.previousBusyCount = f.averageBusy+f.restores.GetSum(demandWindow, now), f.busyCount
 		f.total = f.local + max(0, f.remote)
-		fleetTotal += f.total
+		f.cpuWeight = f.total * max(minCPUWeight, f.costs.estimateCPUTime())
+		fleetTotal, fleetCPUWeight = fleetTotal+f.total, fleetCPUWeight+f.cpuWeight
 		if f.total > f.peak && f.total > negligibleDemand && f.isHistoryStale(f.total) {
 			f.peak, f.peakAt = f.total, now
 		}
 		return p.untrackIfIdle(f, now)
 	})
 	t.hot = t.hot[:0]
-	surgingShare := 0.0
+	// A function that needs cores and one that needs slots fit on the same hosts. The former gets its share of the CPU
+	// time, and the latter more than its share of the sandboxes, by the factor by which the sets then overlap.
+	surgingShare, overlap := 0.0, 0.0
+	for _, f := range t.tracked {
+		if f.loadShare = 0; f.total > 0 {
+			f.loadShare = max(f.total/fleetTotal, f.cpuWeight/fleetCPUWeight)
+			overlap += f.loadShare
+		}
+	}
 	for _, f := range t.tracked {
 		if f.hostShare = p.countWorthwhileHosts(f) / float64(max(1, p.fleetHostCount)); f.hostShare > 0 {
-			f.demandShare = f.total / fleetTotal
-			f.hostShare, t.hot = min(f.hostShare, f.demandShare), append(t.hot, f)
+			f.hostShare, t.hot = min(f.hostShare, 1, max(overlap*f.total/fleetTotal, f.loadShare)), append(t.hot, f)
+			f.loadShare /= overlap
 		}
 		surgingShare += f.hostShare * float64(countIf(f.total > max(minSurgeDemand, 2*f.longTermAverage)))
 	}
@@ -128,7 +139,7 @@ func (p *Planner) untrackIfIdle(f *function, now time.Time) bool {
 
 // isHistoryStale reports whether the catalog would learn anything from demand that changes a storage plan.
 func (f *function) isHistoryStale(demand float64) bool {
-	return f.version != nil && (demand > 2*f.getStorageWeight() || !f.hasHomeCopies())
+	return f.version != nil && (demand > 2*f.storageWeight || !f.hasHomeCopies)
 }
 
 // ListHistory returns what the catalog should record, until UpdateFunctions shows that it has.

@@ -43,6 +43,8 @@ const (
 type costs struct {
 	// start is a restore up to the handler's entry, cpu one invocation, and firstRun the first of a sandbox.
 	start, cpu, firstRun movingAverage
+	// unfinishedCPU is the CPU time of runs in progress. It stands for cpu until runs have ended.
+	unfinishedCPU movingAverage
 	// stall is the page faults of a first run on a host that has only the working set.
 	stall movingAverage
 	// shortRunAt is when a run within MaxShortRunTime was last reported.
@@ -73,14 +75,18 @@ type versionCosts struct{ start, cpu, warmUp, stall, opening, transfer float64 }
 
 func (p *Planner) getCosts(f *function, descriptor *wire.Version) versionCosts {
 	start, transfer := f.costs.start.getMean(priorStartTime), p.getTransferTime(descriptor.StoredBytes)
-	cpu := f.costs.cpu.getMean(priorCPUTime)
+	cpu := f.costs.estimateCPUTime()
 	return versionCosts{
 		start: start, cpu: cpu, warmUp: max(0, f.costs.firstRun.getMean(cpu)-cpu), stall: f.costs.stall.getMean(priorStallShare * transfer),
 		opening: start + p.getTransferTime(descriptor.WorkingSetBytes), transfer: transfer,
 	}
 }
 
-// GetCPUTime returns the mean seconds of CPU that function's recent runs have taken, in fresh sandboxes too.
+func (c *costs) estimateCPUTime() float64 {
+	return c.cpu.getMean(c.unfinishedCPU.getMean(priorCPUTime))
+}
+
+// GetCPUTime returns the mean seconds of CPU that function's recent finished runs have taken, in fresh sandboxes too.
 func (c *Cell) GetCPUTime(function string) float64 {
 	if f := c.planner.functions[function]; f != nil {
 		return f.costs.cpu.getMean(priorCPUTime)

@@ -66,7 +66,7 @@ func TestHomeCopyIsUrgentAfterALossAndNotAfterAJoin(t *testing.T) {
 		for _, h := range f.hosts {
 			for _, entry := range h.plan {
 				if !h.isRemoved && !f.cells[0].findVersion(entry.Version).getHolding(h.Host).isStored() {
-					movedCount, urgentCount = movedCount+countIf(entry.IsMoved), urgentCount+countIf(entry.IsAwaited && !entry.IsMoved)
+					movedCount, urgentCount = movedCount+countIf(entry.MayYield), urgentCount+countIf(entry.IsAwaited && !entry.MayYield)
 				}
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -60,6 +61,8 @@ type Planner struct {
 	// fleet lists the cells of all schedulers, which have fleetHostCount hosts.
 	fleet          []CellSize
 	fleetHostCount int
+	// homeCandidates is parallel to fleet.
+	homeCandidates []homeCandidate
 	// nextCell is the index at which planning continues.
 	nextCell int
 	// staleHosts await a new storage plan.
@@ -80,6 +83,9 @@ type function struct {
 	history       *wire.DemandHistory
 	costs         costs
 	functionDemand
+	// hasHomeCopies is false for a version with NoPreseed that has not run. storageWeight is the peak demand, or minSurgeDemand.
+	hasHomeCopies bool
+	storageWeight float64
 
 	// homeHosts keep a copy whatever else needs the space. Each is nil unless the hosts of its cell report to this planner.
 	homeCells [homeCopyCount]string
@@ -128,8 +134,9 @@ func (p *Planner) SetFleet(fleet []CellSize) {
 			return size.Name == previous.Name && getHomeWeight(size.HostCount) >= getHomeWeight(previous.HostCount)
 		})
 	}
-	p.fleet, p.fleetHostCount = fleet, 0
+	p.fleet, p.fleetHostCount, p.homeCandidates = fleet, 0, nil
 	for _, size := range fleet {
+		p.homeCandidates = append(p.homeCandidates, newHomeCandidate(size.Name, size.HostCount))
 		p.fleetHostCount += size.HostCount
 		p.GetCell(size.Name).setActive(size.IsActive)
 	}
@@ -149,7 +156,10 @@ func (p *Planner) UpdateFunctions(update *wire.FunctionUpdate) {
 	for _, state := range update.Functions {
 		f := p.getFunction(state.Name)
 		isListed[f] = true
-		p.updateFunction(f, state)
+		// Each new leader of the catalog sends every function again.
+		if known := (&wire.FunctionState{Name: f.name, Version: f.version, History: f.history, OtherVersions: f.otherVersions}); f.version == nil || !proto.Equal(known, state) {
+			p.updateFunction(f, state)
+		}
 	}
 	if update.IsComplete {
 		for _, f := range slices.Clone(p.deployed) {
@@ -165,6 +175,8 @@ func (p *Planner) UpdateFunctions(update *wire.FunctionUpdate) {
 func (p *Planner) updateFunction(f *function, state *wire.FunctionState) {
 	previous, previousOthers := f.version, f.otherVersions
 	f.version, f.history, f.otherVersions = state.GetVersion(), state.GetHistory(), state.GetOtherVersions()
+	f.hasHomeCopies = !f.version.GetConfig().GetNoPreseed() || f.history.GetRunVersionKey() == KeyOf(f.version.Manifest)
+	f.storageWeight = max(minSurgeDemand, float64(f.history.GetPeakDemand()))
 	delete(p.byKey, KeyOf(previous.GetManifest()))
 	if f.homeCells = [homeCopyCount]string{}; f.version == nil {
 		p.deployed = slices.DeleteFunc(p.deployed, func(other *function) bool { return other == f })
@@ -186,6 +198,9 @@ func (p *Planner) updateFunction(f *function, state *wire.FunctionState) {
 		// Only present demand passes a set to another version.
 		for set := c.sets[f]; set != nil && set.quota == 0 && len(set.replicas) > 0 && KeyOf(previous.GetManifest()) != KeyOf(f.version.GetManifest()); {
 			set.removeHost(set.replicas[0].host)
+		}
+		if !c.isActive || !p.hasFunctions && len(c.sets) == 0 { // Its hosts have no plans from this planner.
+			continue
 		}
 		for _, h := range c.hosts {
 			h.updateStoredFunction(f, previous)
@@ -214,14 +229,14 @@ func (p *Planner) Step(now time.Time) (isUnfinished bool) {
 	for work := 0; remainingCellCount > 0 && work < stepWork; remainingCellCount-- {
 		p.nextCell = (p.nextCell + 1) % len(p.cells)
 		if c := p.cells[p.nextCell]; c.isActive {
-			c.pauseStoringInSurge(now)
-			work += c.planHomes() + c.planResidency(now)
+			work += c.planHomes() + c.planResidency(now) + c.planTurns(now)
 		}
 	}
+	hadStaleHosts := p.hasFunctions && len(p.staleHosts) > 0 // Their new plans need turns.
 	for work := 0; p.hasFunctions && len(p.staleHosts) > 0 && work < stepWork; p.staleHosts = p.staleHosts[1:] {
-		work += p.staleHosts[0].planStorage()
+		work += p.staleHosts[0].planStorage(now)
 	}
-	return remainingCellCount > 0 || p.hasFunctions && len(p.staleHosts) > 0
+	return remainingCellCount > 0 || hadStaleHosts
 }
 
 // getTransferTime returns seconds.

@@ -82,7 +82,7 @@ func (c *Cell) planResidency(now time.Time) (work int) {
 	speculativeHostCount, meanSlotCount := c.measureCapacity()
 	for f, set := range c.sets {
 		neededSlotCount := slotHeadroom * f.total * hostCount / float64(max(1, c.planner.fleetHostCount))
-		limit := max(minQuotaLimit, f.demandShare*speculativeHostCount, neededSlotCount/meanSlotCount)
+		limit := max(minQuotaLimit, f.loadShare*speculativeHostCount, neededSlotCount/meanSlotCount)
 		if set.quota = min(f.hostShare*hostCount, limit); now.Before(set.prewarmedUntil) {
 			set.quota = max(set.quota, set.prewarmedQuota)
 		}
@@ -180,8 +180,9 @@ func getJoinCost(h *Host, v *Version, now time.Time) float64 {
 	held := v.getHolding(h)
 	otherUtilization := h.getUtilization() - float64(held.busyCount+held.pendingCount)/float64(max(1, h.Member.Slots))
 	missingShare := (held.getMissingShare() + float64(countIf(!held.isOpen() && !held.isOpening()))) / 2
-	crowding := float64(h.machine.replicaCount-len(h.sets)) / float64(max(1, h.machine.hostCount))
-	slowness := 1/h.getSpeed() - 1 + h.getFetchLag(now)*held.getMissingShare()
+	crowding := float64(h.machine.replicaCount) / float64(max(1, h.machine.hostCount))
+	// A slow host is no worse than one that another set needs, because its slots would otherwise stay unused.
+	slowness := min(1, 1/h.getSpeed()-1+h.getFetchLag(now)*held.getMissingShare()+h.getReservedShare())
 	// Hosts that are otherwise equal differ in the versions that they could be asked for later.
 	return h.getReservedShare() + missingShare + otherUtilization + crowding + slowness + float64(len(h.sets))/maxStoredCount
 }

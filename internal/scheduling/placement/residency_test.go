@@ -25,6 +25,20 @@ func TestSetsFollowSignificantDemandAndShareTheCell(t *testing.T) {
 	require.Len(t, f.listHosts(versions[1], resident), 20)
 }
 
+func TestFunctionWhoseUnfinishedRunsTakeMoreCPUTimeGetsMoreHosts(t *testing.T) {
+	f := newFixture(1, 60, 10)
+	versions := f.deploy(3)
+	for index, cpuTime := range []time.Duration{150 * time.Millisecond, 20 * time.Millisecond, time.Millisecond} {
+		for _, h := range f.hosts {
+			h.report(versions[index], &wire.VersionReport{State: wire.VersionState_VERSION_STATE_STORED, UnfinishedRunCpuUs: uint64(cpuTime.Microseconds())})
+		}
+	}
+	f.setDemands(versions, 2000, 2000, 2000)
+	require.GreaterOrEqual(t, len(f.listHosts(versions[0], resident)), 35)
+	require.Greater(t, len(f.listHosts(versions[1], resident)), 20, "it shares some of its hosts' slots")
+	require.InDelta(t, len(f.listHosts(versions[1], resident)), len(f.listHosts(versions[2], resident)), 3)
+}
+
 func TestFunctionThatDoesNotStallGetsFewerHosts(t *testing.T) {
 	f := newFixture(1, 60, 10)
 	versions := f.deploy(2)

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -25,6 +26,8 @@ const (
 	minSurgeDemand = 16
 	// maxStoredCount bounds the scheduler's memory for a host with a large disk.
 	maxStoredCount = 1024
+	// firstCandidateCount is about the number of functions that a first plan considers before it looks at more.
+	firstCandidateCount = 64
 )
 
 // storagePlan is one host's part of the plans.
@@ -43,12 +46,25 @@ type storagePlan struct {
 func FindHomeCell(function string, cellCount int, describeCell func(index int) (name string, hostCount int)) (homeIndex int) {
 	functionHash, bestScore := xxhash.Sum64String(function), 0.0
 	for index := range cellCount {
-		name, hostCount := describeCell(index)
-		if score := getHomeWeight(hostCount) / -math.Log(hashToFraction(functionHash, xxhash.Sum64String(name))); score > bestScore {
+		if score := newHomeCandidate(describeCell(index)).getScore(functionHash); score > bestScore {
 			homeIndex, bestScore = index, score
 		}
 	}
 	return homeIndex
+}
+
+// homeCandidate is a cell's part of the rendezvous hashing.
+type homeCandidate struct {
+	hash   uint64
+	weight float64
+}
+
+func newHomeCandidate(name string, hostCount int) homeCandidate {
+	return homeCandidate{xxhash.Sum64String(name), getHomeWeight(hostCount)}
+}
+
+func (c homeCandidate) getScore(functionHash uint64) float64 {
+	return c.weight / -math.Log(hashToFraction(functionHash, c.hash))
 }
 
 // getHomeWeight rounds to a power of two, so that one host's failure moves no home.
@@ -69,14 +85,23 @@ func (p *Planner) findHomeCells(f *function) (names [homeCopyCount]string) {
 	if len(p.fleet) == 0 {
 		return names
 	}
-	first := p.fleet[FindHomeCell(f.name, len(p.fleet), func(index int) (string, int) { return p.fleet[index].Name, p.fleet[index].HostCount })]
-	if !slices.ContainsFunc(p.fleet, func(cell CellSize) bool { return cell.Zone != first.Zone }) {
-		return [...]string{first.Name, first.Name}
+	first, second := 0, -1
+	var firstScore, secondScore float64
+	for index, candidate := range p.homeCandidates {
+		score, isOtherZone := candidate.getScore(f.hash), p.fleet[index].Zone != p.fleet[first].Zone
+		switch {
+		case score > firstScore && isOtherZone:
+			first, firstScore, second, secondScore = index, score, first, firstScore
+		case score > firstScore:
+			first, firstScore = index, score
+		case score > secondScore && isOtherZone:
+			second, secondScore = index, score
+		}
 	}
-	second := p.fleet[FindHomeCell(f.name, len(p.fleet), func(index int) (string, int) {
-		return p.fleet[index].Name, p.fleet[index].HostCount * countIf(p.fleet[index].Zone != first.Zone)
-	})]
-	return [...]string{first.Name, second.Name}
+	if second < 0 {
+		second = first
+	}
+	return [...]string{p.fleet[first].Name, p.fleet[second].Name}
 }
 
 func (p *Planner) assignHomeCells(f *function) {
@@ -130,7 +155,7 @@ func (f *function) setHomeHosts(hosts [homeCopyCount]*Host) {
 			h.markStale()
 		}
 		f.updateLoss()
-		f.homeHosts, f.awaitsHomeCopies = hosts, f.version != nil && f.hasHomeCopies()
+		f.homeHosts, f.awaitsHomeCopies = hosts, f.version != nil && f.hasHomeCopies
 	}
 }
 
@@ -169,28 +194,19 @@ func (p *Planner) computeAwaitedDigests() map[*Host]uint64 {
 	return digests
 }
 
-// hasHomeCopies is false for a version with NoPreseed that has not run.
-func (f *function) hasHomeCopies() bool {
-	return !f.version.GetConfig().GetNoPreseed() || f.history.GetRunVersionKey() == KeyOf(f.version.Manifest)
-}
-
-func (f *function) getStorageWeight() float64 {
-	return max(minSurgeDemand, float64(f.history.GetPeakDemand()))
-}
-
 // getStoragePriority returns zero if h is not to store f's current version.
 func (h *Host) getStoragePriority(f *function) float32 {
 	if f.version == nil || !h.canHold(f.version) {
 		return 0
 	}
-	if index := slices.Index(f.homeHosts[:], h); index >= 0 && f.hasHomeCopies() {
+	if index := slices.Index(f.homeHosts[:], h); index >= 0 && f.hasHomeCopies {
 		return float32(homeCopyCount - index)
 	}
 	if f.version.Config.GetNoPreseed() || h.cell.planner.options.DisableDeliveryAhead {
 		return 0
 	}
 	// The logarithm keeps the order, and the value is below 64.
-	return float32(math.Log2(f.getStorageWeight()/minSurgeDemand/hashToFraction(f.hash, h.hash)) / 128)
+	return float32(math.Log2(f.storageWeight/minSurgeDemand/hashToFraction(f.hash, h.hash)) / 128)
 }
 
 // updateStoredFunction follows a change of f, whose version was previous.
@@ -204,17 +220,6 @@ func (h *Host) updateStoredFunction(f *function, previous *wire.Version) {
 	}
 }
 
-// pauseStoringInSurge holds storing ahead in every cell, because its chunks pass through other cells and the stores, and a
-// host's own pacer cannot see what that costs the faults of others. The pause expires, so it does not outlast a scheduler that fails.
-func (c *Cell) pauseStoringInSurge(now time.Time) {
-	if c.planner.demand.isSurging && now.Sub(c.storingPausedAt) >= DemandRefreshInterval {
-		c.storingPausedAt = now
-		for _, h := range c.hosts {
-			h.Commander.Send(&wire.HostCommands{PauseStoringMs: uint32(2 * DemandRefreshInterval.Milliseconds())})
-		}
-	}
-}
-
 // markStale has the host's storage planned again. h may be nil.
 func (h *Host) markStale() {
 	if h != nil && !h.isStale {
@@ -222,25 +227,30 @@ func (h *Host) markStale() {
 	}
 }
 
-// planStorage returns its work. Home copies may exceed the disk by their nominal sizes, because versions share chunks.
-func (h *Host) planStorage() (work int) {
-	if h.isStale = false; !h.cell.isActive || h.isRemoved || h.Load == nil {
-		return 1
-	}
-	work = h.cell.planHomes()
-	type candidate struct {
-		function *function
-		priority float32
-	}
-	var candidates []candidate
+// storageCandidate is a function that a host would store if it had the room.
+type storageCandidate struct {
+	function *function
+	priority float32
+}
+
+// listStorageCandidates returns the beginning of the host's order: its home copies, and about share of the other functions.
+func (h *Host) listStorageCandidates(share float64) (candidates []storageCandidate) {
 	for _, f := range h.cell.planner.deployed {
+		if hashToFraction(f.hash, h.hash)*minSurgeDemand > share*f.storageWeight && !slices.Contains(f.homeHosts[:], h) {
+			continue
+		}
 		if priority := h.getStoragePriority(f); priority > 0 {
-			candidates = append(candidates, candidate{f, priority})
+			candidates = append(candidates, storageCandidate{f, priority})
 		}
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.priority, a.priority) })
-	previous, usedBytes := h.stored, uint64(0)
-	h.stored, h.minPriority = make(map[*function]float32, len(previous)), 0
+	slices.SortFunc(candidates, func(a, b storageCandidate) int { return cmp.Compare(b.priority, a.priority) })
+	return candidates
+}
+
+// selectStored sets stored and minPriority. Home copies may exceed the disk by their nominal sizes, because versions share chunks.
+func (h *Host) selectStored(candidates []storageCandidate) {
+	usedBytes := uint64(0)
+	h.stored, h.minPriority = make(map[*function]float32, len(h.stored)), 0
 	for _, next := range candidates {
 		size := next.function.version.StoredBytes
 		for _, other := range next.function.otherVersions {
@@ -253,8 +263,30 @@ func (h *Host) planStorage() (work int) {
 			break
 		}
 	}
+}
+
+// planStorage returns its work.
+func (h *Host) planStorage(now time.Time) (work int) {
+	if h.isStale = false; !h.cell.isActive || h.isRemoved || h.Load == nil {
+		return 1
+	}
+	work = h.cell.planHomes()
+	previous, functionCount := h.stored, len(h.cell.planner.deployed)
+	var candidates []storageCandidate
+	// Most functions come after the end of the disk, and need neither a priority nor sorting.
+	for share := float64(2*len(previous)+firstCandidateCount) / float64(max(1, functionCount)); ; share *= 8 {
+		candidates = h.listStorageCandidates(share)
+		work += functionCount/4 + len(candidates)
+		if h.selectStored(candidates); h.minPriority > 0 || share >= 1 {
+			break
+		}
+	}
+	if !h.isReset && h.needsTurn() && len(h.stored) > 0 {
+		h.setPaused(true, now)
+	}
 	if !h.isReset {
-		h.isReset, h.planned = true, nil
+		h.isReset, h.planned, h.isNextKnown = true, nil, false
+		clear(h.abandoned)
 		h.Commander.Send(&wire.HostCommands{Plan: []*wire.PlanEntry{{}}}) // An entry without a version empties the plan.
 		for _, set := range h.sets {
 			h.sendPlanEntries(set.function)
@@ -266,10 +298,10 @@ func (h *Host) planStorage() (work int) {
 		}
 		delete(previous, next.function)
 	}
-	for f := range previous {
+	for _, f := range slices.SortedFunc(maps.Keys(previous), func(a, b *function) int { return cmp.Compare(a.hash, b.hash) }) {
 		h.sendPlanEntries(f)
 	}
-	return work + len(h.cell.planner.deployed) + 1
+	return work + 1
 }
 
 func (h *Host) sendPlanEntries(f *function) {
@@ -295,21 +327,57 @@ func (h *Host) sendPlanEntry(f *function, descriptor *wire.Version) {
 		level, priority = wire.PlanLevel_PLAN_LEVEL_STORED, h.stored[f]
 	}
 	otherHomeAddress := ""
-	if index := slices.Index(f.homeHosts[:], h); index >= 0 && level == wire.PlanLevel_PLAN_LEVEL_STORED {
-		if other := f.homeHosts[(index+1)%homeCopyCount]; other != nil {
-			otherHomeAddress = other.Member.Address
-		}
+	if level == wire.PlanLevel_PLAN_LEVEL_STORED {
+		otherHomeAddress = h.findSourceAddress(f, key)
 	}
 	isAwaited := isCurrent && level != wire.PlanLevel_PLAN_LEVEL_NONE && h.isCopyAwaited(f)
-	isMoved := isAwaited && !f.hasLostHomeCopy
-	if sent := h.planned[key]; sent.GetIsAwaited() != isAwaited || sent.GetIsMoved() != isMoved || sent.GetLevel() != level || sent.GetPriority() != priority || sent.GetOtherHomeAddress() != otherHomeAddress {
+	mayYield := isAwaited && (!f.hasLostHomeCopy || h.needsTurn())
+	if sent := h.planned[key]; sent.GetIsAwaited() != isAwaited || sent.GetMayYield() != mayYield || sent.GetLevel() != level || sent.GetPriority() != priority || sent.GetOtherHomeAddress() != otherHomeAddress {
 		if h.planned == nil {
 			h.planned = make(map[VersionKey]*wire.PlanEntry)
 		}
-		entry := &wire.PlanEntry{Version: descriptor, Level: level, Priority: priority, OtherHomeAddress: otherHomeAddress, IsAwaited: isAwaited, IsMoved: isMoved}
+		entry := &wire.PlanEntry{Version: descriptor, Level: level, Priority: priority, OtherHomeAddress: otherHomeAddress, IsAwaited: isAwaited, MayYield: mayYield}
 		if h.planned[key] = entry; level == wire.PlanLevel_PLAN_LEVEL_NONE {
 			delete(h.planned, key)
+			delete(h.abandoned, key)
 		}
+		h.isNextKnown = false
 		h.Commander.Send(&wire.HostCommands{Plan: []*wire.PlanEntry{entry}})
 	}
+}
+
+// findSourceAddress returns the host from which h is to fetch a version of f, or "" if its chunks are to come through their
+// owners. That is cheaper only if many hosts fetch it together, as after a surge or while the disks have room for every version.
+func (h *Host) findSourceAddress(f *function, key VersionKey) string {
+	var source *Host
+	homeIndex := slices.Index(f.homeHosts[:], h)
+	if homeIndex >= 0 {
+		source = f.homeHosts[(homeIndex+1)%homeCopyCount]
+	}
+	isRare := homeIndex >= 0 || h.hasTurn() && h.minPriority > 0 && f.storageWeight == minSurgeDemand
+	if isRare && !h.hasStored(key) && (source == nil || !source.hasStored(key)) {
+		source = cmp.Or(h.findHolder(key), source)
+	}
+	if source == nil {
+		return ""
+	}
+	return source.Member.Address
+}
+
+func (h *Host) hasStored(key VersionKey) bool { return h.cell.versions[key].getHolding(h).isStored() }
+
+// findHolder returns one of the known hosts that store a version, by rendezvous hashing with h, or nil.
+func (h *Host) findHolder(key VersionKey) (holder *Host) {
+	for _, c := range h.cell.planner.cells {
+		v := c.versions[key]
+		if v == nil {
+			continue
+		}
+		for other, held := range v.holdings {
+			if held.isStored() && other.IsWorking() && (holder == nil || hashToFraction(h.hash^key, other.hash) < hashToFraction(h.hash^key, holder.hash)) {
+				holder = other
+			}
+		}
+	}
+	return holder
 }

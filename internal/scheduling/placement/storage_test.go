@@ -3,11 +3,14 @@ package placement
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
 
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -166,4 +169,76 @@ func TestHostThatAsksGetsItsWholePlanAgain(t *testing.T) {
 	h.ApplyReport(&wire.HostReport{Load: h.hostLoad, NeedsPlan: true}, f.now)
 	f.advance(0)
 	require.Equal(t, expected, h.plan)
+}
+
+func (f *fixture) listFunctions() *wire.FunctionUpdate {
+	update := &wire.FunctionUpdate{IsComplete: true}
+	for _, deployed := range f.deployed {
+		update.Functions = append(update.Functions, &wire.FunctionState{Name: deployed.name, Version: proto.CloneOf(deployed.version), History: deployed.history})
+	}
+	return update
+}
+
+func TestNewLeaderOfTheCatalogCausesNoPlanning(t *testing.T) {
+	f := newFixture(1, 4, 3)
+	f.deploy(10)
+	f.UpdateFunctions(f.listFunctions())
+	require.Zero(t, len(f.staleHosts))
+}
+
+func TestPlanIsTheBeginningOfTheHostsOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newFixture(1, 1, 0)
+		f.SetFleet([]CellSize{{Name: "cell-0", HostCount: 1, IsActive: true}, {Name: "other", HostCount: 64}})
+		h, random := f.hosts[0], rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		h.hostLoad.PlanBytes = testStoredBytes * rapid.Uint64Range(0, 150).Draw(t, "diskVersionCount")
+		for index := range rapid.IntRange(1, 600).Draw(t, "functionCount") {
+			version := newVersion(fmt.Sprint(random.Uint64(), index), 0)
+			version.StoredBytes = random.Uint64N(testStoredBytes)
+			f.publish(version, &wire.DemandHistory{PeakDemand: uint32(random.IntN(10_000) * countIf(random.IntN(20) == 0))})
+		}
+		f.advance(0)
+		actual := h.stored
+		h.selectStored(h.listStorageCandidates(1))
+		require.True(t, maps.Equal(h.stored, actual))
+	})
+}
+
+// BenchmarkLockTime has a scheduler of a fleet with 6,000 versions on 32 cells of 64 hosts, of which half report to it.
+func BenchmarkLockTime(b *testing.B) {
+	f := newFixture(16, 64, 36)
+	fleet := slices.Clone(f.fleet)
+	for index := range 16 {
+		fleet[index].IsActive = index%2 == 0
+		fleet = append(fleet, CellSize{Name: fmt.Sprint("other-", index), HostCount: 64})
+	}
+	for index := range fleet {
+		fleet[index].Zone = fmt.Sprint("zone-", index%3)
+	}
+	f.SetFleet(fleet)
+	f.deploy(6000)
+	b.Run("new_catalog_leader", func(b *testing.B) {
+		update := f.listFunctions()
+		for b.Loop() {
+			f.UpdateFunctions(update)
+		}
+	})
+	b.Run("cell_doubles", func(b *testing.B) {
+		for b.Loop() {
+			fleet = slices.Clone(fleet)
+			fleet[31].HostCount = 96 - fleet[31].HostCount
+			f.SetFleet(fleet)
+		}
+	})
+	b.Run("plans_of_a_cell", func(b *testing.B) {
+		f.advance(0)
+		for b.Loop() {
+			for _, h := range f.cells[0].hosts {
+				h.markStale()
+			}
+			for len(f.staleHosts) > 0 {
+				f.Step(f.now)
+			}
+		}
+	})
 }

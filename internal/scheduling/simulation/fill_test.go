@@ -191,7 +191,7 @@ func (h *host) fetchNext(step int) {
 		return
 	}
 	isBackground := entry.GetLevel() == wire.PlanLevel_PLAN_LEVEL_STORED
-	isUrgent := entry == nil || entry.IsAwaited && !entry.IsMoved
+	isUrgent := entry == nil || entry.IsAwaited && !entry.MayYield
 	if !isUrgent && (!h.hasSpareCore() || isBackground && h.elapsed < h.pausedUntil) {
 		h.schedule(pacerInterval, func() { h.fetchNext(step) })
 		return

@@ -54,8 +54,10 @@ type holding struct {
 	// storedFraction and installedFraction are shares of the version's bytes.
 	storedFraction, installedFraction float64
 	storedBytes                       uint64
-	enterableAt                       time.Duration
-	waiters                           []func()
+	// unfinishedCPUTime is that of the last run that has begun to sleep.
+	unfinishedCPUTime time.Duration
+	enterableAt       time.Duration
+	waiters           []func()
 }
 
 // crash returns the invocations that were running.
@@ -99,7 +101,10 @@ func (h *host) Send(commands *wire.HostCommands) {
 				h.sendReport(prefetch.Version, &wire.HostReport{PrefetchResults: []*wire.PrefetchResult{{Id: prefetch.Id, Succeeded: true}}})
 			})
 		}
-		h.pausedUntil = max(h.pausedUntil, h.elapsed+time.Duration(commands.PauseStoringMs)*time.Millisecond)
+		if commands.PauseStoringMs > 0 {
+			h.pausedUntil = h.elapsed + time.Duration(commands.PauseStoringMs)*time.Millisecond
+			h.schedule(h.pausedUntil-h.elapsed, h.startFills)
+		}
 		if commands.IsProbe {
 			h.deliverReport(&wire.HostReport{Load: h.getLoad()})
 		}
@@ -199,10 +204,11 @@ func (h *host) runHandler(call *invocation, cpuTime time.Duration) {
 	call.latency = h.elapsed - call.arrivedAt
 	call.host = h
 	run, isFirstRun := h.runFaults, cpuTime == firstHandlerCPUTime
-	if h.searchFunctions[call.version.Function] {
+	if searchCPUTime := h.searchCPUTimes[call.version.Function]; searchCPUTime > 0 {
 		run, call.cpuTime = h.runSearch, searchCPUTime
 	}
 	run(call, cpuTime+call.cpuTime, func() {
+		h.holdings[call.version].unfinishedCPUTime = cpuTime + call.cpuTime
 		call.overhead = h.elapsed - call.arrivedAt + h.drawPathTime(h.resultTime)
 		h.schedule(call.duration, func() {
 			index := slices.Index(h.running, call)
@@ -307,7 +313,7 @@ func (h *host) sendReport(version *wire.Version, report *wire.HostReport) {
 	}
 	report.Versions = []*wire.VersionReport{{
 		Key: placement.KeyOf(version.Manifest), BusyCount: uint32(held.busyCount), IdleCount: uint32(held.idleCount),
-		State: state, Usage: proto.CloneOf(&held.usage),
+		State: state, Usage: proto.CloneOf(&held.usage), UnfinishedRunCpuUs: uint64(held.unfinishedCPUTime.Microseconds()) * uint64(countIf(held.busyCount > 0)),
 
 		StoredPermille:    uint32(1000 * weighByUse(held.storedFraction)),
 		InstalledPermille: uint32(1000 * weighByUse(held.installedFraction)),

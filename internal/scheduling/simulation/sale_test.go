@@ -29,16 +29,15 @@ type saleSettings struct {
 
 const (
 	saleLeadIn, saleDuration = 10 * time.Second, 15 * time.Second
-	searchCPUTime            = 53*time.Millisecond - firstHandlerCPUTime
 	// tailStoredBytes is mostly the interpreter.
 	tailStoredBytes = 35e6
 )
 
-// appendSearchVersions adds the benchmark's three searches.
+// appendSearchVersions adds the benchmark's three searches, of which the first takes most of the CPU time.
 func (w *world) appendSearchVersions(versions []*wire.Version) []*wire.Version {
-	for _, storedBytes := range []uint64{70 << 20, 127 << 20, 100 << 20} {
+	for index, storedBytes := range []uint64{65 << 20, 124 << 20, 130 << 20} {
 		versions = appendVersions(versions, len(versions)+1, largeWorkingSetBytes, storedBytes)
-		w.searchFunctions[versions[len(versions)-1].Function] = true
+		w.searchCPUTimes[versions[len(versions)-1].Function] = []time.Duration{90, 10, 12}[index] * time.Millisecond
 	}
 	return versions
 }
@@ -103,7 +102,7 @@ func newSearchBurstScenario(leadIn time.Duration) scenario {
 func TestSaleOnSharedMachinesAfterScalingOut(t *testing.T) {
 	t.Parallel()
 	const hostCount = 224
-	actual := simulate(defaultStrategy, newSaleScenario(saleSettings{hostCount: hostCount, hostsPerMachine: 8, hasScaledOut: true, deployedIndex: 4}), 1)
+	actual := simulate(defaultStrategy, newSaleScenario(saleSettings{hostCount: hostCount, hostsPerMachine: 8, hasScaledOut: true, deployedIndex: 3}), 1)
 	require.Zero(t, actual.sale.refusedPercent)
 	require.Less(t, actual.sale.p99, 100*time.Millisecond)
 	require.Less(t, actual.sale.overheadP99, 300*time.Millisecond)
@@ -119,7 +118,7 @@ func BenchmarkSales(b *testing.B) {
 		for name, adjust := range map[string]func(*saleSettings){
 			"settled":         func(*saleSettings) {},
 			"scaled_out":      func(s *saleSettings) { s.hasScaledOut = true },
-			"search_deployed": func(s *saleSettings) { s.deployedIndex = 4 },
+			"search_deployed": func(s *saleSettings) { s.deployedIndex = 3 },
 			"not_preseeded":   func(s *saleSettings) { s.isCold = true },
 			"slow_owners":     func(s *saleSettings) { s.hasScaledOut, s.waitsForSlowOwners = true, true },
 		} {

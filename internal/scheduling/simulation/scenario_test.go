@@ -22,9 +22,9 @@ type world struct {
 	// preseed calls done when the hosts are ready for a version.
 	preseed func(version *wire.Version, done func())
 	// addLateHosts raises joinedCount to all hosts.
-	addLateHosts    func()
-	joinedCount     int
-	searchFunctions map[string]bool
+	addLateHosts   func()
+	joinedCount    int
+	searchCPUTimes map[string]time.Duration
 	// successors holds the versions that have replaced others. The last did so at acknowledgedAt, relative to the burst.
 	successors     map[*wire.Version]*wire.Version
 	acknowledgedAt time.Duration
@@ -344,16 +344,16 @@ var (
 
 func newWorld(install strategy, hosts fleet, seed uint64) *world {
 	w := &world{
-		random:          rand.New(rand.NewPCG(seed, 0)),
-		arrivals:        rand.New(rand.NewPCG(seed, 1)),
-		fleet:           hosts,
-		storedUntil:     time.Second,
-		publish:         func(*wire.FunctionUpdate) {},
-		joinedCount:     hosts.hostCount - hosts.lateHostCount,
-		searchFunctions: make(map[string]bool),
-		successors:      make(map[*wire.Version]*wire.Version),
-		onRestore:       func() {},
-		holders:         make(map[*wire.Version][]*host),
+		random:         rand.New(rand.NewPCG(seed, 0)),
+		arrivals:       rand.New(rand.NewPCG(seed, 1)),
+		fleet:          hosts,
+		storedUntil:    time.Second,
+		publish:        func(*wire.FunctionUpdate) {},
+		joinedCount:    hosts.hostCount - hosts.lateHostCount,
+		searchCPUTimes: make(map[string]time.Duration),
+		successors:     make(map[*wire.Version]*wire.Version),
+		onRestore:      func() {},
+		holders:        make(map[*wire.Version][]*host),
 	}
 	tenants, hostsPerMachine := rand.New(rand.NewPCG(seed, 2)), max(1, hosts.hostsPerMachine)
 	for index := range (hosts.hostCount + hostsPerMachine - 1) / hostsPerMachine {
