@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -90,6 +93,37 @@ func TestWaitForOriginEndsWithTheOutageOrItsContext(t *testing.T) {
 			hasWaited := waiter.waitForOrigin(ctx, &wire.Version{Manifest: make([]byte, chunk.HashSize)})
 			require.Equal(t, test.expectedWait > 0, hasWaited, "%+v", test)
 			require.Equal(t, test.expectedWait, time.Since(startedAt), "%+v", test)
+		})
+	}
+}
+
+func TestWaitsForALostChunkShareTheirChecksAndUseAnAttempt(t *testing.T) {
+	const waiterCount, checkDuration = 8, time.Second
+	for _, lossDuration := range []time.Duration{lostChunkTimeout / 2, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			startedAt := time.Now()
+			var checkCount atomic.Int64
+			test := &outageTest{
+				getLastFailedChunk: func(chunk.Hash) (chunk.Hash, bool) { return chunk.Hash{7}, true },
+				getAwaitedChunk:    func(chunk.Hash) (chunk.Hash, bool) { return chunk.Hash{}, false },
+				checkOrigin: func(context.Context, chunk.Hash) error {
+					checkCount.Add(1)
+					if time.Sleep(checkDuration); time.Since(startedAt) < lossDuration {
+						return chunk.ErrNotFound
+					}
+					return nil
+				},
+			}
+			var waiters sync.WaitGroup
+			for range waiterCount {
+				waiters.Go(func() {
+					assert.False(t, test.waitForOrigin(t.Context(), &wire.Version{Manifest: make([]byte, chunk.HashSize)}))
+				})
+			}
+			waiters.Wait()
+			expectedWait, period := min(lossDuration, lostChunkTimeout), checkDuration+originPollInterval
+			require.WithinRange(t, time.Now(), startedAt.Add(expectedWait), startedAt.Add(expectedWait+period))
+			require.LessOrEqual(t, checkCount.Load(), int64(expectedWait/period)+2)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -45,9 +46,9 @@ func TestChunkThatAMoveLeftBehindIsAnOutageUntilTheBucketIsComplete(t *testing.T
 	for index := range cluster.Nodes {
 		waitForCollections(t, cluster, index)
 	}
-	require.Error(t, checkReadable(chunk.Hash(late.Manifest)))
+	requireOutage(t, checkReadable(chunk.Hash(late.Manifest)))
 
 	copyObjects(chunkKeyPrefix)
 	require.NoError(t, checkReadable(chunk.Hash(late.Manifest)))
-	require.Eventually(t, func() bool { return checkReadable(chunk.Hash{}) == nil }, origintest.WaitTimeout, pollInterval)
+	require.Eventually(t, func() bool { return errors.Is(checkReadable(chunk.Hash{}), chunk.ErrNotFound) }, origintest.WaitTimeout, pollInterval)
 }

@@ -40,13 +40,12 @@ func TestStoreWithoutItsBucketRefusesReadsAtOnceAndIsNamed(t *testing.T) {
 	}
 	require.EqualValues(t, 1, readCount.Load())
 	waitForProblem(t, cluster, "store store-0 cannot read chunks")
-	require.Error(t, origin.CheckReadable(t.Context(), cluster.Client, cluster, chunks.Hashes[0]))
+	requireOutage(t, origin.CheckReadable(t.Context(), cluster.Client, cluster, chunks.Hashes[0]))
 
 	isDown.Store(false)
 	cluster.WaitFullyReplicated()
-	for _, hash := range []chunk.Hash{chunks.Hashes[0], {}} {
-		require.NoError(t, origin.CheckReadable(t.Context(), cluster.Client, cluster, hash))
-	}
+	require.NoError(t, origin.CheckReadable(t.Context(), cluster.Client, cluster, chunks.Hashes[0]))
+	require.ErrorIs(t, origin.CheckReadable(t.Context(), cluster.Client, cluster, chunk.Hash{}), chunk.ErrNotFound)
 	require.Equal(t, len(chunks.Hashes), countCopies(t, cluster, 0, chunks.Hashes))
 }
 

@@ -98,18 +98,18 @@ func TestScrubReadsNeitherUnchangedNorCollectedChunks(t *testing.T) {
 	cluster.WaitFullyReplicated()
 }
 
-// A host repeats a start without using an attempt for as long as CheckReadable fails for the manifest.
+// A host repeats a start without using an attempt for as long as CheckReadable reports an outage for the manifest.
 func TestRefusalOfOneObjectIsNotAnOutage(t *testing.T) {
 	bucket, cluster, hashes := startBucketWithVersion(t, time.Hour)
 	refuseRequests(bucket, hashes[0].String(), http.StatusForbidden)
-	require.NoError(t, origin.CheckReadable(t.Context(), cluster.Client, cluster, hashes[0]))
+	require.ErrorIs(t, origin.CheckReadable(t.Context(), cluster.Client, cluster, hashes[0]), chunk.ErrNotFound)
 	for _, store := range cluster.Stores() {
 		require.Equal(t, wire.ChunkStatus_CHUNK_STATUS_MISS, requestChunks(t, cluster, store, chunktest.Set{Hashes: hashes[:1]})[0].Status)
 	}
 	waitForProblem(t, cluster, hashes[0].String()+": Access Denied")
 
 	refuseRequests(bucket, "/chunks/", http.StatusForbidden)
-	require.Error(t, origin.CheckReadable(t.Context(), cluster.Client, cluster, hashes[0]))
+	requireOutage(t, origin.CheckReadable(t.Context(), cluster.Client, cluster, hashes[0]))
 
 	refuseRequests(bucket, "no such path", http.StatusForbidden)
 	cluster.WaitFullyReplicated()
@@ -118,6 +118,6 @@ func TestRefusalOfOneObjectIsNotAnOutage(t *testing.T) {
 func TestObjectThatTheBucketFailsToSendIsReported(t *testing.T) {
 	bucket, cluster, hashes := startBucketWithVersion(t, time.Hour)
 	refuseRequests(bucket, hashes[0].String(), http.StatusNotImplemented) // The client does not repeat this one.
-	require.Error(t, origin.CheckReadable(t.Context(), cluster.Client, cluster, hashes[0]))
+	requireOutage(t, origin.CheckReadable(t.Context(), cluster.Client, cluster, hashes[0]))
 	waitForProblem(t, cluster, "cannot complete version")
 }

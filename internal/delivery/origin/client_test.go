@@ -39,7 +39,7 @@ func TestStoreAtAReusedAddressReportsOnlyItsOwnMiss(t *testing.T) {
 	_, err := origin.NewReplicaSource(cluster.Client, cluster).Get(t.Context(), hash)
 	require.ErrorContains(t, err, "is store-1, expected store-2")
 	require.NotErrorIs(t, err, chunk.ErrNotFound)
-	require.Error(t, origin.CheckReadable(t.Context(), cluster.Client, cluster, hash))
+	requireOutage(t, origin.CheckReadable(t.Context(), cluster.Client, cluster, hash))
 }
 
 func TestUploadsSucceedBesideAReusedAddress(t *testing.T) {

@@ -84,16 +84,20 @@ func waitUntilUnreachable(ctx context.Context, endpoint *transport.Endpoint, rou
 	return ctx.Err()
 }
 
-// CheckReadable returns nil as soon as a store returns a chunk, or every store that may hold it has reported that it does
-// not. Otherwise the origin has an outage, which says nothing about the chunk.
+// CheckReadable returns nil as soon as a store returns a chunk, and chunk.ErrNotFound once every store that may hold it has
+// reported that it does not. Any other error is an outage of the origin, which says nothing about the chunk.
 func CheckReadable(ctx context.Context, endpoint *transport.Endpoint, router StoreLister, hash chunk.Hash) error {
 	stores := slices.Concat(router.Stores(), ListRemovedStores(router))
 	var missCount atomic.Int64
-	return askUntilAnswered(ctx, stores, bucketTimeout+statusTimeout, func(ctx context.Context, store *wire.Store) error {
+	err := askUntilAnswered(ctx, stores, bucketTimeout+statusTimeout, func(ctx context.Context, store *wire.Store) error {
 		_, err := newControlClient(endpoint, store).ReadReplica(ctx, &wire.HashList{Hashes: hash[:]})
-		if status.Code(err) == codes.NotFound && missCount.Add(1) == int64(len(stores)) {
-			return nil
+		if status.Code(err) == codes.NotFound {
+			missCount.Add(1)
 		}
 		return err
 	})
+	if err != nil && len(stores) > 0 && missCount.Load() == int64(len(stores)) {
+		return fmt.Errorf("no store has chunk %s: %w", hash, chunk.ErrNotFound)
+	}
+	return err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
@@ -59,6 +60,12 @@ type listerWithRemovedStores struct {
 
 func (l listerWithRemovedStores) ListRemovedStores() []*wire.Store { return l.removedStores }
 
+func requireOutage(t *testing.T, err error) {
+	t.Helper()
+	require.Error(t, err)
+	require.NotErrorIs(t, err, chunk.ErrNotFound)
+}
+
 func TestMissEndsAnOutageOnlyIfEveryStoreReportsIt(t *testing.T) {
 	t.Parallel()
 	holders, others := origintest.StartCluster(t, origintest.Config{}), origintest.StartCluster(t, origintest.Config{})
@@ -67,13 +74,14 @@ func TestMissEndsAnOutageOnlyIfEveryStoreReportsIt(t *testing.T) {
 	holders.WaitFullyReplicated()
 	listers := []origin.StoreLister{storeList(slices.Concat(others.Stores(), holders.Stores())), listerWithRemovedStores{others.Stores(), holders.Stores()}}
 	for _, lister := range listers {
-		require.NoError(t, origin.CheckReadable(t.Context(), holders.Client, lister, absentHash))
+		require.ErrorIs(t, origin.CheckReadable(t.Context(), holders.Client, lister, absentHash), chunk.ErrNotFound)
 	}
 	for index, node := range holders.Nodes {
 		node.Stop()
 		for _, lister := range listers {
 			err := origin.CheckReadable(t.Context(), holders.Client, lister, chunks.Hashes[0])
 			require.Equal(t, index == len(holders.Nodes)-1, err != nil, "with %d stopped holders: %v", index+1, err)
+			require.NotErrorIs(t, err, chunk.ErrNotFound)
 		}
 	}
 }

@@ -44,7 +44,7 @@ type delivery struct {
 
 func newPrefetchSource(config VolumeConfig, timeout time.Duration) *prefetchSource {
 	return &prefetchSource{
-		faultSource: config.Source, subscribe: config.Subscribe, disk: config.Disk, getLastArrivalTime: config.GetLastArrivalTime,
+		faultSource: chunk.NewLossCache(config.Source), subscribe: config.Subscribe, disk: config.Disk, getLastArrivalTime: config.GetLastArrivalTime,
 		timeout: timeout, deliveries: map[chunk.Hash]*delivery{},
 	}
 }

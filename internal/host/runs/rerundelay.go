@@ -58,8 +58,12 @@ func (t *Table[S]) delayRerun(ctx context.Context, r *run, request *wire.Release
 	// A rerun repeats the effects of a handler that has begun, so it waits for the end of an outage. The first rerun does not,
 	// because an unfetchable page can also kill sandboxes that do not need it.
 	isRerun := request.Attempt > request.RetryCount+1
-	if isRerun && r.startedUnixNs.Load() != 0 && result.hasLackedPages(err) && t.config.WaitForOrigin != nil {
+	isChunkLost := errors.Is(err, chunk.ErrNotFound)
+	if isRerun && (isChunkLost || r.startedUnixNs.Load() != 0 && result.hasLackedPages(err)) && t.config.WaitForOrigin != nil {
 		isExempt = t.config.WaitForOrigin(ctx, request.Version)
+	}
+	if isChunkLost { // A host may have seen the loss just before the chunk returned.
+		clock.Sleep(ctx, chunk.LossLifetime)
 	}
 	// A rerun finds the chunks that have arrived, so it gets further than this run.
 	if isRerun && request.ExemptAttemptCount < maxExemptAttemptCount &&

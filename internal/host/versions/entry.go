@@ -156,8 +156,8 @@ func (e *entry) fail(threadID int, cause error) {
 	image, failure := e.image.Load(), fmt.Errorf("%w: %w", runtimeapi.ErrUnfetchablePage, cause)
 	if image != nil && image.FailThreadOwner(threadID, failure) {
 		e.cache.config.Logger.Error("page cannot be fetched; killing the sandbox that reads it", "version", e.manifest, "error", cause)
-		// The other waiters for the page repeat the read in turn, and each would take a fetch timeout. For a lost chunk, each
-		// only asks the stores again, which can take seconds (journal/bugs/readers-of-a-lost-chunk-fail-serially.md).
+		// The other waiters for the page repeat the read in turn, and each would take a fetch timeout. For a lost chunk,
+		// each gets the cached error at once.
 		if !errors.Is(cause, chunk.ErrNotFound) {
 			image.FailBlockedCopies(failure)
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/threadstate"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func TestWaitersForALostChunkShareItsFailedFetch(t *testing.T) {
@@ -50,11 +49,11 @@ func TestWaitersForALostChunkShareItsFailedFetch(t *testing.T) {
 		// The reader that holds the page lock may wait interruptibly.
 		return fetchCount.Load() > 0 && blockedCount >= readerCount-1
 	}, waitTimeout, time.Millisecond)
+	releasedAt := time.Now()
 	releaseFetches()
 	for _, reader := range readers {
 		require.Error(t, reader.Wait())
 	}
-	knownfailure.Expect(t, "the readers of a lost chunk fail one at a time", func(t require.TestingT) {
-		require.LessOrEqual(t, int(fetchCount.Load()), maxFetchCount, "fetches of the lost chunk for %d readers", readerCount)
-	})
+	expiryCount := int(time.Since(releasedAt) / chunk.LossLifetime)
+	require.LessOrEqual(t, int(fetchCount.Load()), maxFetchCount*(1+expiryCount), "fetches of the lost chunk for %d readers", readerCount)
 }
