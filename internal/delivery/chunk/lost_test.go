@@ -12,8 +12,8 @@ import (
 )
 
 func TestLossCacheForgetsALossAfterItsLifetime(t *testing.T) {
+	chunks, store := chunktest.GenerateSet(1, 1, 100), &chunktest.Store{} // The shared encoder's channel must not belong to the bubble.
 	synctest.Test(t, func(t *testing.T) {
-		chunks, store := chunktest.GenerateSet(1, 1, 100), &chunktest.Store{}
 		cache := chunk.NewLossCache(store)
 		_, err := cache.Get(t.Context(), chunks.Hashes[0])
 		require.ErrorIs(t, err, chunk.ErrNotFound)
