@@ -61,6 +61,9 @@ type Sandbox struct {
 	memoryTimer         *time.Timer   // nil until makeRoomForTemporaryFiles
 	deferredMemoryCheck time.Duration // the interval of memoryTimer while that waits for the next invocation
 
+	// hasInvocation is set from the first Invoke on.
+	hasInvocation bool
+
 	// callMu serializes the system calls that the host completes, so that a
 	// sandbox occupies at most one of its threads.
 	callMu sync.Mutex
@@ -129,6 +132,7 @@ func (s *Sandbox) supervise(entry *launcher.Entry) {
 	} else if s.image != nil {
 		s.supervisor.Run()
 	} else {
+		s.setDefaultTimeSlice()
 		s.process.Resume()
 	}
 	s.waitAndRelease(entry)
@@ -239,6 +243,7 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 	s.resumeMemoryChecks()
 	s.processBacklog(ctx)
 	invocation.EscapesID = s.image != nil && s.image.hasRubyClient
+	s.endStartSliceAfter(&invocation)
 	cpuWait := cmp.Or(invocation.CPUWait, new(cpuwait.Meter))
 	invocation.StallTime = s.addCPUWait(cpuWait, invocation.Timeout, invocation.StallTime)
 	result, err := s.session.Invoke(ctx, invocation)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -25,6 +26,8 @@ const (
 	// functions use every core. At 10, one busy neighbour starves the sandboxes.
 	NiceIncrement = 5
 	maxNice       = 19
+	// StartTimeSlice is the time slice of a launcher, which its sandboxes inherit. It is the shortest that Linux takes; before 6.12 it is ignored.
+	StartTimeSlice = 100 * time.Microsecond
 )
 
 // setUp runs the launcher's first program, and returns the listener of the filter that it installs.
@@ -98,7 +101,9 @@ func appendProcessSetup(p *stub.Program) error {
 	var groupNice int
 	group, _ := os.ReadFile("/proc/self/autogroup")
 	_, _ = fmt.Sscanf(string(group), "%s nice %d", &groupName, &groupNice)
-	p.Call(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uint64(min(maxNice, GetNice()+NiceIncrement)))
+	threadNice := min(maxNice, GetNice()+NiceIncrement)
+	p.Call(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uint64(threadNice))
+	p.Call(unix.SYS_SCHED_SETATTR, 0, p.Value(unix.SchedAttr{Size: unix.SizeofSchedAttr, Nice: int32(threadNice), Runtime: uint64(StartTimeSlice)}), 0).IgnoreFailure()
 	p.Open("/proc/self/autogroup", unix.O_WRONLY).IgnoreFailure()
 	nice := strconv.Itoa(min(maxNice, groupNice+NiceIncrement))
 	p.Call(unix.SYS_WRITE, fdFirstFree, p.String(nice), uint64(len(nice))).IgnoreFailure()
