@@ -34,6 +34,8 @@ type simulatedFleet struct {
 	stores   storeList
 	versions []version
 	random   *rand.Rand
+	members  *membership.Watcher
+	listed   []*wire.Member
 	// originMetrics are those of the one origin.Service, and so the one read budget, behind all stores.
 	originMetrics *prometheus.Registry
 }
@@ -52,6 +54,8 @@ type simulationConfig struct {
 	chunkCounts []int
 	// areStoresRestarted makes the origin demand a search before each read.
 	areStoresRestarted bool
+	// isGrowing leaves nine in ten hosts out of the view until they call joinFleet.
+	isGrowing bool
 }
 
 type storeList struct {
@@ -130,31 +134,42 @@ func (f *simulatedFleet) startStores(directory string, areRestarted bool) {
 }
 
 func (f *simulatedFleet) startHosts(config simulationConfig) {
-	members, directory := membership.NewStaticWatcher(nil), f.t.TempDir()
+	f.members = membership.NewStaticWatcher(nil)
+	directory := f.t.TempDir()
 	stoppedCtx, stop := context.WithCancel(f.t.Context())
 	stop()
-	var listed []*wire.Member
 	for index := range config.hostCount {
 		endpoint := transporttest.NewEndpoint(f.t, fmt.Sprintf("host-%d", index))
 		host := &simulatedHost{index: index, simulatedMachine: f.addMachine(endpoint.Address(), hostBytesPerSecond, 1), registry: prometheus.NewRegistry()}
 		var err error
 		host.Node, err = New(Config{
-			Endpoint: endpoint, Router: f.stores, Members: members, DataDirectory: directory, CacheBytes: 1 << 30, HasRunningSandbox: func() bool { return true },
+			Endpoint: endpoint, Router: f.stores, Members: f.members, DataDirectory: directory, CacheBytes: 1 << 30, HasRunningSandbox: func() bool { return true },
 			Logger: slog.New(slog.DiscardHandler), Metrics: host.registry, dial: f.network.newDialFunc(host.simulatedMachine),
 		})
 		require.NoError(f.t, err)
 		require.NoError(f.t, host.cache.Run(stoppedCtx))
 		host.simulatedMachine.server = &host.Node.server.exchange
 		f.hosts = append(f.hosts, host)
-		listed = append(listed, &wire.Member{Name: endpoint.Name(), Address: endpoint.Address(), Role: wire.Role_ROLE_HOST, Epoch: uint64(index + 1)})
+		f.listed = append(f.listed, &wire.Member{Name: endpoint.Name(), Address: endpoint.Address(), Role: wire.Role_ROLE_HOST, Epoch: uint64(index + 1)})
 		if config.cellSize > 0 {
-			listed[index].Cell = fmt.Sprintf("cell-%d", index/config.cellSize)
+			f.listed[index].Cell = fmt.Sprintf("cell-%d", index%(config.hostCount/config.cellSize))
 		}
 	}
-	members.SetView(membership.NewView(listed))
+	if f.members.SetView(membership.NewView(f.listed)); config.isGrowing {
+		f.members.SetView(membership.NewView(f.listed[:config.hostCount/10]))
+	}
 	for _, host := range f.hosts {
-		host.updateTopology()
-		host.connectNeighbors()
+		go host.followMembers(f.t.Context())
+	}
+}
+
+// joinFleet returns when host is in the view, to which the hosts are added in order within growthDuration.
+func (f *simulatedFleet) joinFleet(host *simulatedHost) {
+	const growthDuration = 10 * time.Second
+	if host.index >= len(f.hosts)/10 {
+		time.Sleep(growthDuration * time.Duration(host.index) / time.Duration(len(f.hosts)))
+		f.members.SetView(membership.NewView(f.listed[:host.index+1]))
+		time.Sleep(2 * replanDelay)
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 	oneWayDelay        = time.Millisecond
 	hostBytesPerSecond = 110e6 / 8
 	messageCPUTime     = 100 * time.Microsecond
-	handshakeCPUTime   = 500 * time.Microsecond
+	handshakeCPUTime   = time.Millisecond
 	cpuTimePerByte     = 4 * time.Nanosecond
 	frameOverheadBytes = 100
 )

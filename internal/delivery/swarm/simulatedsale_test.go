@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
 	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
 )
 
@@ -49,6 +50,13 @@ func TestSimulatedSale(t *testing.T) {
 		}},
 		{"ahead", smallVersionsPerHost * *simulatedHostCount, (*simulatedFleet).storeSmallVersions},
 		{"restarted", smallVersionsPerHost * *simulatedHostCount, (*simulatedFleet).storeSmallVersions},
+		{"growth", smallVersionsPerHost * *simulatedHostCount, func(f *simulatedFleet, healthy []*simulatedHost) []time.Duration {
+			return f.measureReads(healthy, func(ctx context.Context, host *simulatedHost) error {
+				f.joinFleet(host)
+				shared := version{Set: chunktest.Set{Hashes: f.versions[0].Hashes[:saleChunkCount/4]}, id: f.versions[0].id}
+				return host.storeVersions(ctx, append([]version{shared}, f.listSmallVersions(host)...))
+			})
+		}},
 		{"spare-in-ahead", smallVersionsPerHost * *simulatedHostCount, func(f *simulatedFleet, healthy []*simulatedHost) []time.Duration {
 			var storing sync.WaitGroup
 			defer storing.Wait()
@@ -91,7 +99,10 @@ func TestSimulatedSale(t *testing.T) {
 		for _, fleet := range fleets {
 			t.Run(load.name+"/"+fleet.name, func(t *testing.T) {
 				chunkCounts := slices.Concat(slices.Repeat([]int{saleChunkCount}, saleVersionCount), slices.Repeat([]int{smallChunkCount}, load.smallVersionCount))
-				config := simulationConfig{seed: *simulationSeed, hostCount: *simulatedHostCount, cellSize: *simulatedCellSize, chunkCounts: chunkCounts, areStoresRestarted: load.name == "restarted"}
+				config := simulationConfig{
+					seed: *simulationSeed, hostCount: *simulatedHostCount, cellSize: *simulatedCellSize, chunkCounts: chunkCounts,
+					areStoresRestarted: load.name == "restarted" || load.name == "growth", isGrowing: load.name == "growth",
+				}
 				simulateFleet(t, config, func(f *simulatedFleet) {
 					for _, machine := range f.network.machines {
 						if fleet.hasJitter {
@@ -120,12 +131,25 @@ func (f *simulatedFleet) runFaultChains(measured []*simulatedHost) []time.Durati
 
 // storeSmallVersions stores each on one host.
 func (f *simulatedFleet) storeSmallVersions(measured []*simulatedHost) []time.Duration {
-	return f.measureReads(measured, func(ctx context.Context, host *simulatedHost) (err error) {
-		for index := saleVersionCount + host.index; index < len(f.versions) && err == nil; index += len(f.hosts) {
-			err = host.Fill(ctx, f.versions[index].id, f.versions[index].Hashes, fillAhead)
-		}
-		return err
+	return f.measureReads(measured, func(ctx context.Context, host *simulatedHost) error {
+		return host.storeVersions(ctx, f.listSmallVersions(host))
 	})
+}
+
+func (f *simulatedFleet) listSmallVersions(host *simulatedHost) (versions []version) {
+	for index := saleVersionCount + host.index; index < len(f.versions); index += len(f.hosts) {
+		versions = append(versions, f.versions[index])
+	}
+	return versions
+}
+
+func (h *simulatedHost) storeVersions(ctx context.Context, versions []version) error {
+	for _, stored := range versions {
+		if err := h.Fill(ctx, stored.id, stored.Hashes, fillAhead); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // printRow leaves out the hosts that read nothing.
