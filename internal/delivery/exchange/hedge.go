@@ -11,8 +11,8 @@ const (
 	// A request is late after hedgeFactor times the median of the last latencyCount replies of its class, from all servers. A
 	// node that is itself slow sees all servers late, which raises that delay instead of causing hedges.
 	hedgeFactor, latencyCount = 3, 32
-	// A bulk request is late only in comparison with at least minBulkSampleCount replies. All of them may wait for the origin.
-	minBulkSampleCount = 4
+	// A fill's request is late only in comparison with at least minFillSampleCount replies. All of them may wait for the origin.
+	minFillSampleCount = 4
 	// Each chunk that arrives permits hedgeShare hedges, up to a burst of maxHedgeCount.
 	hedgeShare, maxHedgeCount = 0.25, 256
 	// Each lost race is a strike, and each timely reply cancels strikeRebate of one. Every busy machine loses a single race now and then.
@@ -105,7 +105,7 @@ func (c *Client) reportLateQueries(class int) {
 			c.setHedgeTimerLocked(class, remaining)
 			break
 		}
-		if queue.spentCount >= maxHedgeCount || class != faultClass && queue.sampleCount < minBulkSampleCount {
+		if queue.spentCount >= maxHedgeCount || query.Priority != PriorityAwaited && queue.sampleCount < minFillSampleCount {
 			query.waitTime, queue.queries = now, append(queue.queries, query)
 			continue
 		}

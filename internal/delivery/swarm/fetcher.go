@@ -197,7 +197,7 @@ func (f *fetcher) handleReplyLocked(current *fetch, peer *exchange.Peer, reply *
 		if current.origin.isSearching && !ended.isStore {
 			f.searches.recordFound(current.version)
 			// After a hedge, the chunk's owner and its backups find what the first of them has just read.
-			if current.origin.isBudgeted && !f.getTopology().plan.IsOwnerOrBackup(hash, peer.Address()) {
+			if current.origin.isBudgeted && !slices.Contains(f.getTopology().plan.ListCellOwners(hash), peer.Address()) {
 				f.searchBudget.recordFound()
 			}
 		}

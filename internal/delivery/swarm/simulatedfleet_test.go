@@ -56,6 +56,8 @@ type simulationConfig struct {
 	areStoresRestarted bool
 	// isGrowing leaves nine in ten hosts out of the view until they call joinFleet.
 	isGrowing bool
+	// connectsOnDemand saves the time of all connections to neighbors. Hosts then keep their first view.
+	connectsOnDemand bool
 }
 
 type storeList struct {
@@ -92,12 +94,16 @@ func simulateFleet(t *testing.T, config simulationConfig, run func(f *simulatedF
 		f.startHosts(config)
 		time.Sleep(3 * time.Second)
 		f.network.messageCount.Store(0)
+		defer stopHosts(f.hosts)
 		run(f)
-		for _, host := range f.hosts {
-			host.fetcher.close()
-		}
-		time.Sleep(time.Minute) // Time stops when this function returns, and the connections' goroutines must end before.
 	})
+}
+
+func stopHosts(hosts []*simulatedHost) {
+	for _, host := range hosts {
+		host.fetcher.close()
+	}
+	time.Sleep(time.Minute) // Time stops with the bubble's first goroutine, and those of the connections must end before.
 }
 
 func (f *simulatedFleet) addMachine(address string, bytesPerSecond float64, processorCount int) *simulatedMachine {
@@ -159,7 +165,9 @@ func (f *simulatedFleet) startHosts(config simulationConfig) {
 		f.members.SetView(membership.NewView(f.listed[:config.hostCount/10]))
 	}
 	for _, host := range f.hosts {
-		go host.followMembers(f.t.Context())
+		if host.updateTopology(); !config.connectsOnDemand {
+			go host.followMembers(f.t.Context())
+		}
 	}
 }
 

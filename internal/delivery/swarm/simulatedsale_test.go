@@ -24,6 +24,7 @@ const (
 	// Each host reads one of saleVersionCount versions of 20 MB. The versions after those have 500 kB.
 	saleVersionCount, saleChunkCount, smallChunkCount = 3, 4000, 100
 	smallVersionsPerHost                              = 2
+	avoidedPeersMetric                                = "burst_chunk_avoided_peers_total"
 	chainFaultCount                                   = 200
 )
 
@@ -159,7 +160,7 @@ func (f *simulatedFleet) printRow(name string, durations []time.Duration) {
 	var peerCounts []int
 	for _, host := range f.hosts {
 		silentCount += origintest.SumMetric(f.t, host.registry, silentPeersMetric)
-		avoidedCount += origintest.SumMetric(f.t, host.registry, "burst_chunk_avoided_peers_total")
+		avoidedCount += origintest.SumMetric(f.t, host.registry, avoidedPeersMetric)
 		receivedBytes += origintest.SumMetric(f.t, host.registry, "burst_chunk_received_bytes_total")
 		peerCounts = append(peerCounts, host.countDialedAddresses())
 	}

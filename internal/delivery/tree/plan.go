@@ -226,9 +226,12 @@ func (p *Plan) IsInOwnCell(address string) bool {
 	return p.ownCell >= 0 && slices.ContainsFunc(p.cells[p.ownCell].Hosts, func(host Host) bool { return host.Address == address })
 }
 
-// IsOwnerOrBackup reports whether the host at address is the owner of a chunk in this host's cell, or one of its backups.
-func (p *Plan) IsOwnerOrBackup(hash chunk.Hash, address string) bool {
-	return p.ownCell >= 0 && slices.Contains(p.getLayout(p.ownCell).listOwners(p.getStripeIndex(hash)), address)
+// ListCellOwners returns the owner of a chunk in this host's cell, and its backups.
+func (p *Plan) ListCellOwners(hash chunk.Hash) []string {
+	if p.ownCell < 0 {
+		return nil
+	}
+	return p.getLayout(p.ownCell).listOwners(p.getStripeIndex(hash))
 }
 
 // ReadsOrigin reports whether the host's cell is at the top of any tree.
@@ -239,11 +242,8 @@ func (p *Plan) ReadsOrigin() bool {
 // ListProxies returns the hosts to ask to read a chunk from the origin for this one: the stripe's owner, its
 // first backup, the alternates, and then the cell's other hosts.
 func (p *Plan) ListProxies(hash chunk.Hash) (proxies []Source) {
-	var owners []string
-	if p.ownCell >= 0 {
-		owners = p.getLayout(p.ownCell).listOwners(p.getStripeIndex(hash))
-		owners = owners[:min(len(owners), 2)]
-	}
+	owners := p.ListCellOwners(hash)
+	owners = owners[:min(len(owners), 2)]
 	for _, address := range slices.Concat(owners, p.GetStripe(hash).Alternates, p.listCellPeers()) {
 		proxy := Source{Address: address, Level: TopLevel}
 		if len(proxies) < maxProxyCount && address != p.self.Address && !slices.Contains(proxies, proxy) {
