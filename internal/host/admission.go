@@ -20,6 +20,9 @@ func (h *Host) canStart(version *wire.Version) bool {
 	return h.getFault() == nil && h.canRun(version)
 }
 
+// minLocalPermille is the stored share of a version from which its faults are taken to be local.
+const minLocalPermille = 950
+
 // schedulerInterface implements schedulerclient.Host.
 type schedulerInterface struct{ *Host }
 
@@ -27,9 +30,21 @@ func (h schedulerInterface) Reserve(reservation *wire.Reservation) {
 	if h.lease.State().Valid && h.canStart(reservation.Version) {
 		h.memory.AdoptEstimate(reservation.Version, int64(reservation.MemoryBytes))
 		h.slots.Reserve(reservation.Id, reservation.Version, int(reservation.PromisedIdleCount))
-		h.slots.SetColdTime(reservation.Version, time.Duration(reservation.FirstRunCpuUs)*time.Microsecond)
+		h.slots.SetColdTime(reservation.Version, h.estimateColdTime(reservation))
 		h.askPeers(reservation.Version, reservation.Peers)
 	}
+}
+
+// estimateColdTime falls back on a run in progress for a function that has finished none, unless its runs wait for remote pages.
+func (h *Host) estimateColdTime(reservation *wire.Reservation) time.Duration {
+	if reservation.FirstRunCpuUs > 0 {
+		return time.Duration(reservation.FirstRunCpuUs) * time.Microsecond
+	}
+	manifest := chunk.Hash(reservation.Version.Manifest)
+	if residency := h.versions.GetResidency(manifest); residency.StoredPermille < minLocalPermille {
+		return 0
+	}
+	return h.runSampler.measureComputeTime(manifest)
 }
 
 func (h schedulerInterface) CancelReservation(reservationID uint64) { h.slots.Cancel(reservationID) }

@@ -8,6 +8,13 @@ import (
 	"github.com/burst-runtime/burst/internal/scheduling/placement"
 )
 
+const (
+	// A run that has used no CPU time for maxComputePause is asleep.
+	maxComputePause = 100 * time.Millisecond
+	// A run below minComputeTime ends, and is measured, before a surge can crowd it.
+	minComputeTime = 30 * time.Millisecond
+)
+
 // sampledSandbox is the part of a sandbox that a runSampler reads.
 type sampledSandbox interface{ GetCPUTime() time.Duration }
 
@@ -19,15 +26,17 @@ type runSampler struct {
 }
 
 type sampledRun struct {
-	sandbox    sampledSandbox
-	beganAt    time.Time
-	initialCPU time.Duration
+	sandbox             sampledSandbox
+	beganAt, computedAt time.Time
+	initialCPU          time.Duration
 	// cpuTime is the run's own as of the last measurement, and previousCPUTime that of the run that it has replaced.
 	cpuTime, previousCPUTime time.Duration
 }
 
-func (r *sampledRun) measure() {
-	r.cpuTime = max(r.cpuTime, r.sandbox.GetCPUTime()-r.initialCPU) // That of a dead sandbox is zero.
+func (r *sampledRun) measure(now time.Time) {
+	if cpuTime := r.sandbox.GetCPUTime() - r.initialCPU; cpuTime > r.cpuTime {
+		r.cpuTime, r.computedAt = cpuTime, now
+	}
 }
 
 // beginRun follows the delivery of an event. The run replaces one that is no longer short, because a host's first have the most faults.
@@ -40,7 +49,7 @@ func (s *runSampler) beginRun(manifest chunk.Hash, sandbox sampledSandbox) {
 	}
 	run := &sampledRun{sandbox: sandbox, beganAt: now, initialCPU: sandbox.GetCPUTime()}
 	if previous != nil {
-		previous.measure()
+		previous.measure(now)
 		run.previousCPUTime = previous.cpuTime
 	} else if s.runs == nil {
 		s.runs = make(map[chunk.Hash]*sampledRun)
@@ -64,6 +73,22 @@ func (s *runSampler) measureCPUTime(manifest chunk.Hash) time.Duration {
 	if run == nil {
 		return 0
 	}
-	run.measure()
+	run.measure(time.Now())
 	return max(run.cpuTime, run.previousCPUTime)
+}
+
+// measureComputeTime returns the CPU time of the sampled run while that is still computing, and so may soon free its sandbox.
+// It is zero once the sample has been replaced.
+func (s *runSampler) measureComputeTime(manifest chunk.Hash) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now, run := time.Now(), s.runs[manifest]
+	if run == nil || run.previousCPUTime > 0 {
+		return 0
+	}
+	run.measure(now)
+	if now.Sub(run.computedAt) > maxComputePause || run.cpuTime < minComputeTime {
+		return 0
+	}
+	return run.cpuTime
 }

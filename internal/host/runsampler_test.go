@@ -37,3 +37,19 @@ func TestSamplerReportsTheCPUTimeOfRunsThatHoldTheirSandbox(t *testing.T) {
 		require.Empty(t, sampler.runs)
 	})
 }
+
+func TestSamplerReportsACostlyRunOnlyWhileItComputes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sampler runSampler
+		var manifest chunk.Hash
+		sandbox := new(fakeSampledSandbox)
+		sampler.beginRun(manifest, sandbox)
+		for _, step := range []struct{ usedTime, expected time.Duration }{
+			{minComputeTime / 2, 0}, {minComputeTime, 3 * minComputeTime / 2}, {0, 0},
+		} {
+			sandbox.cpuTime += step.usedTime
+			time.Sleep(2 * maxComputePause)
+			require.Equal(t, step.expected, sampler.measureComputeTime(manifest))
+		}
+	})
+}

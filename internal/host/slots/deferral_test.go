@@ -152,7 +152,8 @@ func TestExchangedSandboxStaysWarm(t *testing.T) {
 	})
 }
 
-// Only a start queue lets the scheduler refuse the arrivals behind it. See journal/cpu-overload.md.
+// Only a start queue lets the scheduler refuse the arrivals behind it, and the host knows no cost while the first runs wait for pages.
+// See journal/cpu-overload.md.
 func TestSurgeOfAFunctionWithoutAFinishedRunIsReportedWhileTheCPUsAreShort(t *testing.T) {
 	var queues []*wire.StartQueue
 	runWithShortCPU(t, 0, func(f *fixture, _ *slots.Claim[*fakeSandbox], _ *atomic.Bool) {
