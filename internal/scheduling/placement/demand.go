@@ -58,7 +58,9 @@ type demandTracker struct {
 	// hot lists those with a hostShare.
 	hot []*function
 	// isSurging is set while functions with over twice their long-term demand justify a significant share of the hosts.
-	isSurging              bool
+	isSurging bool
+	// areSetsOverlapping is set while the functions' shares of the hosts add up to significantly more than 1.
+	areSetsOverlapping     bool
 	byPeer                 map[string]map[*function]float64
 	updatedAt, refreshedAt time.Time
 }
@@ -118,7 +120,7 @@ func (p *Planner) updateDemand(now time.Time) {
 		}
 		surgingShare += f.hostShare * float64(countIf(f.total > max(minSurgeDemand, 2*f.longTermAverage)))
 	}
-	t.isSurging = surgingShare > significantChange
+	t.isSurging, t.areSetsOverlapping = surgingShare > significantChange, overlap > 1+significantChange
 }
 
 func (p *Planner) untrackIfIdle(f *function, now time.Time) bool {

@@ -81,9 +81,11 @@ func (c *Cell) planResidency(now time.Time) (work int) {
 	}
 	speculativeHostCount, meanSlotCount := c.measureCapacity()
 	for f, set := range c.sets {
-		neededSlotCount := slotHeadroom * f.total * hostCount / float64(max(1, c.planner.fleetHostCount))
-		limit := max(minQuotaLimit, f.loadShare*speculativeHostCount, neededSlotCount/meanSlotCount)
-		if set.quota = min(f.hostShare*hostCount, limit); now.Before(set.prewarmedUntil) {
+		if set.quota = f.hostShare * hostCount; speculativeHostCount < hostCount {
+			neededSlotCount := slotHeadroom * f.total * hostCount / float64(max(1, c.planner.fleetHostCount))
+			set.quota = min(set.quota, max(minQuotaLimit, f.loadShare*speculativeHostCount, neededSlotCount/meanSlotCount))
+		}
+		if now.Before(set.prewarmedUntil) {
 			set.quota = max(set.quota, set.prewarmedQuota)
 		}
 	}
@@ -94,8 +96,9 @@ func (c *Cell) planResidency(now time.Time) (work int) {
 	for _, set := range sets {
 		work += set.grow(set.discountQuota(2, significantChange), now, func(*Host) bool { return true })
 	}
+	maxReservedShare := significantChange + float64(countIf(c.planner.demand.areSetsOverlapping))
 	for _, set := range sets {
-		work += set.grow(set.discountQuota(0.5, 0), now, func(h *Host) bool { return h.getReservedShare() < significantChange })
+		work += set.grow(set.discountQuota(0.5, 0), now, func(h *Host) bool { return h.getReservedShare() < maxReservedShare })
 		set.shrink(now)
 		set.commandFills(now)
 		set.updateSaturation(now)

@@ -112,6 +112,15 @@ func TestSaleOnSharedMachinesAfterScalingOut(t *testing.T) {
 	require.Less(t, actual.acknowledgedAt, placement.PreseedTimeout)
 }
 
+func TestSearchesOfUnequalCPUTimeShareTheHosts(t *testing.T) {
+	t.Parallel()
+	s := newSearchBurstScenario(10 * time.Second)
+	s.hasOtherTenants = false
+	actual := simulate(defaultStrategy, s, 1)
+	require.Zero(t, actual.sale.refusedPercent)
+	require.Less(t, actual.sale.overheadP99, 300*time.Millisecond)
+}
+
 func BenchmarkSales(b *testing.B) {
 	scenarios := []namedScenario{{"burst_search", newSearchBurstScenario(10 * time.Second)}, {"cold_search", newSearchBurstScenario(0)}}
 	for _, size := range []saleSettings{{hostCount: 224, hostsPerMachine: 8}, {hostCount: 2000, hostsPerMachine: 10}} {
