@@ -157,10 +157,15 @@ func (e *entry) extractDataFiles(ctx context.Context) error {
 	}
 	select {
 	case <-e.extraction.ended:
-		return e.extraction.err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	err := e.extraction.err
+	e.stopExtraction()
+	if e.hasNoExtractionRoom = errors.Is(err, errNoMemory); e.hasNoExtractionRoom {
+		return nil
+	}
+	return err
 }
 
 func (c *Cache) checkMachineRoom() error {

@@ -204,10 +204,7 @@ func TestExtractionOutlastsTheChangeToAnAwaitedFillButNotTheEndOfTheDemand(t *te
 		config.MinExtractedBytes, config.MeasureMachineRoom = 1, func() int64 { return 1 << 30 }
 	})
 	f.stateName, f.delivery.fillGate = checkpoint.DataFileName(1), make(chan context.Context)
-	isExtracting := func() bool {
-		paths, _ := filepath.Glob(filepath.Join(f.directory+"-extracted", "*", "[0-9]*[0-9]"))
-		return len(paths) > 0
-	}
+	isExtracting := func() bool { return hasTemporaryFile(f.directory) }
 	version := f.buildVersion(1, largeBytes)
 	f.setLevel(version, LevelResident)
 	<-f.delivery.fillGate
@@ -226,4 +223,31 @@ func TestExtractionOutlastsTheChangeToAnAwaitedFillButNotTheEndOfTheDemand(t *te
 	<-f.delivery.fillGate
 	f.delivery.addToDisk(version.stateChunks)
 	f.waitUntil(e.isExtracted)
+}
+
+func TestFillGoesOnToThePageCacheWhenMemoryRunsOutDuringItsExtraction(t *testing.T) {
+	var directory atomic.Pointer[string]
+	f := newFixture(t, func(config *Config) {
+		config.MinExtractedBytes, config.MeasureMachineRoom = 1, func() int64 {
+			if hasTemporaryFile(*directory.Load()) {
+				return -1
+			}
+			return 1 << 30
+		}
+	})
+	directory.Store(&f.directory)
+	f.stateName, f.delivery.fillGate = checkpoint.DataFileName(1), make(chan context.Context)
+	version := f.buildVersion(1, largeBytes)
+	f.setLevel(version, LevelResident)
+	fillCtx := <-f.delivery.fillGate
+	f.delivery.addToDisk(version.stateChunks)
+	f.waitUntil(func() bool { return fillCtx.Err() != nil || f.GetResidency(version.hash).InstalledPermille > 0 })
+	require.NoError(t, fillCtx.Err())
+	require.False(t, f.getEntry(version).isExtracted())
+}
+
+// hasTemporaryFile reports whether a volume of the mount at directory is being extracted.
+func hasTemporaryFile(directory string) bool {
+	paths, _ := filepath.Glob(filepath.Join(directory+"-extracted", "*", "[0-9]*[0-9]"))
+	return len(paths) > 0
 }

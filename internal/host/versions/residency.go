@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/delivery/swarm"
@@ -172,32 +170,33 @@ func (e *entry) fillCaches(ctx context.Context, ranking manifest.Ranking, priori
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	// The disk cache is worth filling even if the installation fails.
+	installCtx, stopInstalling := context.WithCancel(ctx)
+	defer stopInstalling()
+	fetched := make(chan error, 1)
 	e.isFetching.Store(true)
-	group.Go(func() error {
+	go func() {
 		defer config.Processors.Boost()()
-		if err := config.Delivery.Fill(ctx, e.manifest, hashes, priority); err != nil {
-			return err
+		err := config.Delivery.Fill(ctx, e.manifest, hashes, priority)
+		if err == nil {
+			e.cache.observeStage("fill_disk", startedAt)
+			e.isFetching.Store(false)
+		} else {
+			stopInstalling()
 		}
-		e.cache.observeStage("fill_disk", startedAt)
-		e.isFetching.Store(false)
-		return nil
-	})
-	group.Go(func() error {
-		if err := e.install(ctx, e.listWorthInstalling(ranking), priority == swarm.FillNow); err != nil {
-			return err
-		}
+		fetched <- err
+	}()
+	if err = e.install(installCtx, e.listWorthInstalling(ranking), priority == swarm.FillNow); err == nil {
 		e.cache.observeStage("fill_memory", startedAt)
-		return nil
-	})
-	return group.Wait()
+	}
+	return cmp.Or(<-fetched, err)
 }
 
 // install extracts the data files if they fit, and puts the other ranges in the page cache. Handlers that wait, which an
 // extraction cannot help, get all ranges in the page cache instead.
 func (e *entry) install(ctx context.Context, ranges []manifest.Range, isAwaited bool) error {
 	if !isAwaited {
-		if err := e.extractDataFiles(ctx); err != nil {
+		if err := e.extractDataFiles(ctx); err != nil || e.hasNoExtractionRoom && e.isSpeculative() {
 			return err
 		}
 	}
