@@ -28,8 +28,14 @@ type faultQueue struct {
 	// faults is ordered by invokedAt, and has at most one for each range.
 	faults    []*queuedFault
 	isPolling bool
-	// unstored has the ranges of each awaited fill that nothing has begun to store.
-	unstored map[*Volume]map[manifest.Page]struct{}
+	fills     map[*Volume]awaitedFill
+}
+
+type awaitedFill struct {
+	// unstored has the ranges that nothing has begun to store.
+	unstored map[manifest.Page]struct{}
+	// exemptUserID is the first that would have waited, or zero. One handler's faults take little, and it may end before the fill.
+	exemptUserID uint32
 }
 
 type queuedFault struct {
@@ -47,11 +53,11 @@ func (q *faultQueue) beginFill(v *Volume, ranges []manifest.Range) (end func()) 
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.unstored[v] = starts
+	q.fills[v] = awaitedFill{unstored: starts}
 	return func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		delete(q.unstored, v)
+		delete(q.fills, v)
 	}
 }
 
@@ -60,11 +66,16 @@ func (q *faultQueue) enqueue(v *Volume, userID uint32, page manifest.Page) <-cha
 	start := v.manifest.GetRangeStart(page)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if _, isUnstored := q.unstored[v][start]; !isUnstored || q.findLocked(v, start) >= 0 {
+	fill := q.fills[v]
+	if _, isUnstored := fill.unstored[start]; !isUnstored || userID == fill.exemptUserID || q.findLocked(v, start) >= 0 {
 		return nil
 	}
 	invokedAt, loadCount := v.stalls.getInvocation(userID)
 	if loadCount < minQueuedLoadCount || q.countFreeCPUs() > 0 {
+		return nil
+	}
+	if fill.exemptUserID == 0 {
+		q.fills[v] = awaitedFill{fill.unstored, userID}
 		return nil
 	}
 	fault := &queuedFault{volume: v, start: start, invokedAt: invokedAt, released: make(chan struct{})}
@@ -105,7 +116,7 @@ func (q *faultQueue) pollCPUs() {
 func (q *faultQueue) tryBeginStore(v *Volume, start manifest.Page) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	delete(q.unstored[v], start)
+	delete(q.fills[v].unstored, start)
 	return q.findLocked(v, start) < 0
 }
 
@@ -114,7 +125,7 @@ func (q *faultQueue) beginStore(v *Volume, first manifest.Page, pageCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for start := v.manifest.GetRangeStart(first); start.Index < first.Index+uint32(pageCount); start = v.advanceRange(start, 1) {
-		delete(q.unstored[v], start)
+		delete(q.fills[v].unstored, start)
 		if index := q.findLocked(v, start); index >= 0 {
 			q.releaseLocked(index)
 		}

@@ -44,6 +44,7 @@ func newQueueFixture(t *testing.T) *queueFixture {
 		endFetch()
 		require.NoError(t, <-result)
 	}
+	require.NoError(t, <-f.startInvocation(1000, 599, 40), "the first invocation does not wait")
 	return f
 }
 
