@@ -69,10 +69,16 @@ func (d deployer) EditFunction(ctx context.Context, function string, requestHash
 		if d.Endpoint.GetClusterVersion() < clusterversion.V8 {
 			return d.commitPartsSingly(ctx, edit, base, cause)
 		}
+		sent := edit
 		if isRefusal { // The catalog returns the answer of an earlier try instead, whatever has happened since.
-			edit = &wire.FunctionEdit{Function: function, RequestHash: requestHash, Refusal: &wire.Refusal{Code: uint32(code)}}
+			sent = &wire.FunctionEdit{Function: function, RequestHash: requestHash, Refusal: &wire.Refusal{Code: uint32(code)}}
 		}
-		outcome, err := d.catalog.EditFunction(ctx, edit)
+		outcome, err := d.catalog.EditFunction(ctx, sent)
+		if status.Code(err) == codes.InvalidArgument { // An earlier try may have preceded the finalization of an upgrade.
+			if saved, _ := d.readChange(ctx); saved.GetIsApplied() && !saved.IsEdit {
+				return d.commitPartsSingly(ctx, edit, base, cause)
+			}
+		}
 		if savedCode, _ := getRefusalCode(err); isRefusal && savedCode == code {
 			return nil, cause
 		} else if !outcome.GetIsStale() {

@@ -80,6 +80,8 @@ type Change struct {
 	ArrivalUnixNs int64 `protobuf:"varint,5,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
 	// Set with is_applied: as in EditOutcome.
 	PublishedNumber uint64 `protobuf:"varint,6,opt,name=published_number,json=publishedNumber,proto3" json:"published_number,omitempty"`
+	// Set with is_applied if the change was a FunctionEdit.
+	IsEdit bool `protobuf:"varint,7,opt,name=is_edit,json=isEdit,proto3" json:"is_edit,omitempty"`
 	// For a client that cannot repeat an ID: requests of one token with the same key get the same ID. Cluster version 6.
 	RequestKey    []byte `protobuf:"bytes,100,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -156,6 +158,13 @@ func (x *Change) GetPublishedNumber() uint64 {
 		return x.PublishedNumber
 	}
 	return 0
+}
+
+func (x *Change) GetIsEdit() bool {
+	if x != nil {
+		return x.IsEdit
+	}
+	return false
 }
 
 func (x *Change) GetRequestKey() []byte {
@@ -1197,7 +1206,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\tsequences\x18\x01 \x03(\v2*.burst.v1.FunctionSequences.SequencesEntryR\tsequences\x1a<\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf2\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8b\x02\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\x04R\atokenId\x12\x1d\n" +
@@ -1205,7 +1214,8 @@ const file_catalog_proto_rawDesc = "" +
 	"is_applied\x18\x03 \x01(\bR\tisApplied\x12*\n" +
 	"\x11requested_unix_ns\x18\x04 \x01(\x03R\x0frequestedUnixNs\x12&\n" +
 	"\x0farrival_unix_ns\x18\x05 \x01(\x03R\rarrivalUnixNs\x12)\n" +
-	"\x10published_number\x18\x06 \x01(\x04R\x0fpublishedNumber\x12\x1f\n" +
+	"\x10published_number\x18\x06 \x01(\x04R\x0fpublishedNumber\x12\x17\n" +
+	"\ais_edit\x18\a \x01(\bR\x06isEdit\x12\x1f\n" +
 	"\vrequest_key\x18d \x01(\fR\n" +
 	"requestKey\"7\n" +
 	"\aRefusal\x12\x12\n" +

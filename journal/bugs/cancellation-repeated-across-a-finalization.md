@@ -14,4 +14,7 @@ Those may be left, because at version 7 the leader ended them in later commands.
 | The catalog asks the shards first | A delayed try can reach a shard between the question and the commit. |
 | A repeat does nothing in such a shard | The first try may have lost its leader before the waiting retries had their results. |
 
-**Tests.** `TestCancellationThatIsRepeatedAfterTheFinalizationSparesLaterEvents` and `TestCancellationThatIsRepeatedAtClusterVersion8CoversOnlyEarlierArrivals`.
+**The same for an SDK's retry.** A call of Lambda's management API that had taken effect in parts at version 7 was an edit at version 8, which the catalog refused under the same ID. Each retry got 500 with the advice to retry.
+The gateway now repeats such a change in parts, as before the finalization.
+
+**Tests.** `TestChangesThatAreRepeatedAfterTheFinalizationTakeEffectOnce` and `TestCancellationThatIsRepeatedAtClusterVersion8CoversOnlyEarlierArrivals`.

@@ -3,8 +3,8 @@
 package upgrade
 
 import (
-	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -19,30 +19,40 @@ import (
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
-func TestCancellationThatIsRepeatedAfterTheFinalizationSparesLaterEvents(t *testing.T) {
+func TestChangesThatAreRepeatedAfterTheFinalizationTakeEffectOnce(t *testing.T) {
 	t.Parallel()
 	cluster, err := localcluster.Up(t.Context(), localcluster.Options{Directory: t.TempDir(), Binary: previousVersion.getBinary(), Stores: 1, CombineRoles: true, Hosts: 1})
 	require.NoError(t, err)
 	c := adoptCluster(t, cluster)
 	d := c.deployExample(t, previousVersion, examples.Payment, 1)
-	postUntilOK := func(path string, changeID uint64, result any) {
+	sendChange := func(method, path, body string, header http.Header) (answer []byte) {
+		var status int
+		header.Set("Authorization", "Bearer "+c.ClientConfig().Token)
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
-			request, err := http.NewRequest(http.MethodPost, c.ClientConfig().Endpoints[0]+path, strings.NewReader("{}"))
+			request, err := http.NewRequest(method, c.ClientConfig().Endpoints[0]+path, strings.NewReader(body))
 			require.NoError(t, err)
-			if request.Header.Set("Authorization", "Bearer "+c.ClientConfig().Token); changeID != 0 {
-				request.Header.Set(api.HeaderChangeID, fmt.Sprint(changeID))
-			}
+			request.Header = header
 			response, err := http.DefaultClient.Do(request)
 			require.NoError(t, err)
 			defer response.Body.Close()
-			require.Less(t, response.StatusCode, http.StatusMultipleChoices)
-			require.NoError(t, json.NewDecoder(response.Body).Decode(result))
+			answer, err = io.ReadAll(response.Body)
+			require.NoError(t, err)
+			status = response.StatusCode
+			require.Less(t, status, http.StatusInternalServerError, "%s", answer)
 		}, waitTimeout, 50*time.Millisecond)
+		require.Less(t, status, http.StatusMultipleChoices, "%s", answer)
+		return answer
 	}
-	var change api.Change
-	postUntilOK("/v1/changes", 0, &change)
-	cancelPath := "/v1/functions/" + d.Function + "/cancel"
-	postUntilOK(cancelPath, change.ID, &api.CancelResult{})
+	change := decodeJSON[api.Change](t, sendChange(http.MethodPost, "/v1/changes", "", http.Header{}))
+	cancelQueue := func() api.CancelResult {
+		header := http.Header{api.HeaderChangeID: {fmt.Sprint(change.ID)}}
+		return decodeJSON[api.CancelResult](t, sendChange(http.MethodPost, "/v1/functions/"+d.Function+"/cancel", "{}", header))
+	}
+	setConcurrency := func(count int) {
+		body, header := fmt.Sprintf(`{"ReservedConcurrentExecutions": %d}`, count), http.Header{"Amz-Sdk-Invocation-Id": {fmt.Sprint("call-", count)}}
+		require.JSONEq(t, body, string(sendChange(http.MethodPut, "/2017-10-31/functions/"+d.Function+"/concurrency", body, header)))
+	}
+	cancelQueue()
 	request := d.newRequest("later", workload.Event{}, 0)
 	request.IsQueued, request.Delay = true, time.Hour
 	_, err = c.client.Enqueue(newContext(t), request)
@@ -52,10 +62,14 @@ func TestCancellationThatIsRepeatedAfterTheFinalizationSparesLaterEvents(t *test
 		require.NoError(t, c.Stop(t.Context(), node))
 		require.NoError(t, c.RestartWithBinary(t.Context(), node, current.getBinary()))
 	}
+	setConcurrency(1)
 	c.finalizeUpgrade(t)
-	var repeated api.CancelResult
-	postUntilOK(cancelPath, change.ID, &repeated)
-	require.Zero(t, repeated.CancelledCount)
+	setConcurrency(1)
+	setConcurrency(2)
+	setConcurrency(1)
+	require.Contains(t, string(sendChange(http.MethodGet, "/2015-03-31/functions/"+d.Function, "", http.Header{})), `{"ReservedConcurrentExecutions":2}`)
+
+	require.Zero(t, cancelQueue().CancelledCount)
 	result, err := c.client.CancelQueue(newContext(t), d.Function, api.CancelRequest{})
 	require.NoError(t, err)
 	require.EqualValues(t, 1, result.CancelledCount)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -258,6 +259,7 @@ func (s server) BeginChange(ctx context.Context, request *wire.Change) (*wire.Ch
 			return newForeignIDError(request.Id)
 		}
 		response.IsApplied, response.PublishedNumber = state.isAppliedLocked(request.Id), state.changes.rows[request.Id].GetPublishedNumber()
+		response.IsEdit = strings.HasPrefix(state.changes.rows[request.Id].GetDescription(), editDescriptionPrefix)
 		return err
 	})
 }

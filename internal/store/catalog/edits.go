@@ -31,9 +31,11 @@ func computeRevision(function *wire.CatalogFunction) []byte {
 	return hash[:]
 }
 
+const editDescriptionPrefix = "edit "
+
 // describeEdit has the subject of each part. The labels of an alias have the alias's.
 func describeEdit(id uint64, edit *wire.FunctionEdit) changeRequest {
-	request := changeRequest{id: id, description: "edit " + edit.Function, hash: edit.RequestHash, checksAllSubjects: true}
+	request := changeRequest{id: id, description: editDescriptionPrefix + edit.Function, hash: edit.RequestHash, checksAllSubjects: true}
 	if edit.Config != nil {
 		request.subjects = describeDeploy(id, edit.Function, nil).subjects
 	}
