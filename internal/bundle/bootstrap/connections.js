@@ -18,6 +18,8 @@ const { observeCalls, undoSteps } = require("./patches.js");
 const { setImmediate } = globalThis;
 const { pid, uptime } = process;
 
+// The first turn of the event loop may have polled already. One each reads a peer's last message, reads its end, and emits "close".
+const PENDING_TURN_COUNT = 4;
 const POLL_INTERVAL_MS = 2;
 // One poll counts for at most this long, so that a pause of the host expires no timeout.
 const MAX_POLL_MS = 25;
@@ -80,8 +82,9 @@ function hasRunningThread() {
 
 /** Lets the event loop run the overdue timers, poll for I/O and then run the close callbacks. */
 async function runPendingCallbacks() {
-  await new Promise(setImmediate);
-  await new Promise(setImmediate);
+  for (let turn = 0; turn < PENDING_TURN_COUNT; turn++) {
+    await new Promise(setImmediate);
+  }
 }
 
 const listSessions = () => (listOpenSockets().length > 0 ? listEmitters().flatMap((client) => describeSession(client) ?? []) : []);
