@@ -167,10 +167,13 @@ func (h *Host) recordLoad(now time.Time) {
 
 // getSlowdown returns the factor by which the host's load stretches further work. Placements count at once, and
 // not only when the host has measured them, so a batch does not go to the one host that last looked idle.
-func (h *Host) getSlowdown(now time.Time) float64 {
+func (h *Host) getSlowdown(now time.Time) float64 { return h.estimateSlowdown(h.awaitingCount, now) }
+
+// estimateSlowdown is getSlowdown with awaitingCount runs that wait for a fill.
+func (h *Host) estimateSlowdown(awaitingCount int, now time.Time) float64 {
 	load := max(0, h.unexplainedLoad-h.loadLag.GetSum(reportWindow, now)) + h.placedWork.GetRate(cpuWindow, now)
 	// Threads that wait for the disk or for a fill use no CPU, but further ones queue behind them.
-	load += float64(h.CountRestores()+h.awaitingCount) + h.localStall.GetRate(cpuWindow, now)
+	load += float64(h.CountRestores()+awaitingCount) + h.localStall.GetRate(cpuWindow, now)
 	coreCount := float64(max(1, h.Load.GetCoreCount()))
 	// The second term is processor sharing. The first is the chance of a wait while cores are free on average.
 	return max(1+load*load/(coreCount*(coreCount+load)), (load+1)/coreCount) / h.getSpeed()
@@ -195,9 +198,10 @@ func (h *Host) estimateCost(v *Version, costs *versionCosts, set *replicaSet, no
 	remoteStall := min(stall, costs.stall*held.getMissingShare())
 	localStall := stall - remoteStall
 	// Such a run waits for the fill, however many have run before. The shares are weighted by use, so more bytes remain than they say.
+	installTime := 0.0
 	if v.function.costs.needsWholeVersion {
 		remoteStall = max(remoteStall, costs.transfer*math.Sqrt(held.getMissingShare()))
-		localStall = max(localStall, installShare*costs.transfer*held.getUninstalledShare())
+		installTime = installShare * costs.transfer * held.getUninstalledShare()
 	}
 	work = costs.cpu + stall
 	cost = costs.cpu + localStall
@@ -224,10 +228,14 @@ func (h *Host) estimateCost(v *Version, costs *versionCosts, set *replicaSet, no
 		cost += 2*costs.opening + stall + (costs.opening+localStall+remoteStallFactor*remoteStall)*reservedHostFactor*h.getReservedShare()
 	}
 	// Under processor sharing, an arrival that is slowed by a factor adds the square of it to the total delay.
-	// A remote fault mostly waits, which delays no other thread.
+	// A wait for remote pages or for a fill delays no other thread, and the runs that share it do not prolong it.
 	slowdown := h.getSlowdown(now)
+	waitSlowdown := slowdown
+	if h.awaitingCount > 0 {
+		waitSlowdown = h.estimateSlowdown(0, now)
+	}
 	cost = cost*slowdown*slowdown + h.GetStartWait(v.key)*MaxStartWait.Seconds()
-	return cost + remoteStall*(slowdown+remoteStallFactor-1) + h.getFetchLag(now)*held.getMissingShare(), work
+	return cost + remoteStall*(waitSlowdown+remoteStallFactor-1) + installTime*waitSlowdown + h.getFetchLag(now)*held.getMissingShare(), work
 }
 
 // Candidate is a type that embeds *Host.

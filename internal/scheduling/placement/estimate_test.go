@@ -201,6 +201,18 @@ func TestSearchStaysOnABusyCopyWhereALookupLeavesIt(t *testing.T) {
 	}
 }
 
+func TestSearchWaitsForAnInstallationAndOpensNoHostOfAnotherSet(t *testing.T) {
+	f := newFixture(1, 2, 0)
+	versions := f.deploy(2)
+	f.setDemands(versions, 1000, 1000)
+	f.finishFills()
+	installing := f.listHosts(versions[0], resident)[0]
+	installing.report(versions[0], &wire.VersionReport{
+		State: wire.VersionState_VERSION_STATE_OPEN, StoredPermille: 1000, BusyCount: 30, Usage: &wire.VersionUsage{IsAwaited: true},
+	})
+	require.Equal(t, 1, f.place(versions[0], 1)[installing])
+}
+
 func TestRareVersionStartsWhereItIsStoredAlthoughASetHasThatHost(t *testing.T) {
 	f := newFixture(1, 60, 0)
 	versions := f.deploy(2)
