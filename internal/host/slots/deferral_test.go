@@ -165,3 +165,15 @@ func TestSurgeOfAFunctionWithoutAFinishedRunIsReportedWhileTheCPUsAreShort(t *te
 	})
 	knownfailure.Expect(t, "a function without a finished run starts late under overload", func(t require.TestingT) { require.NotEmpty(t, queues) })
 }
+
+// The calls of an overloaded checkout wait like this, most of all when a host's loss has taken their warm sandboxes.
+func TestCallStartsWithinThePromisedTimeWhileTheCPUsAreShort(t *testing.T) {
+	var waitTime time.Duration
+	runWithShortCPU(t, 40*time.Millisecond, func(f *fixture, _ *slots.Claim[*fakeSandbox], _ *atomic.Bool) {
+		call, claimedAt := f.Claim(2, versionA), time.Now()
+		call.SetCallDepth(1)
+		isUsed(call)
+		waitTime = time.Since(claimedAt)
+	})
+	knownfailure.Expect(t, "the calls of an overloaded checkout start late", func(t require.TestingT) { require.Less(t, waitTime, 300*time.Millisecond) })
+}

@@ -27,7 +27,9 @@ type copyClass int
 const (
 	copyClassNone copyClass = iota
 	copyClassFurther
-	copyClassHome
+	// The second home copy of a version can come from the first.
+	copyClassSecondHome
+	copyClassFirstHome
 	copyClassLost
 )
 
@@ -78,7 +80,7 @@ func (h *Host) updateNext(now time.Time) (work int) {
 	h.isNextKnown, h.nextClass = true, copyClassNone
 	for index, entry := range h.listMissingEntries() {
 		if index == 0 {
-			h.nextKey, h.nextClass = KeyOf(entry.Version.Manifest), copyClassFurther+copyClass(countIf(entry.Priority >= 1))
+			h.nextKey, h.nextClass = KeyOf(entry.Version.Manifest), copyClassFurther+copyClass(entry.Priority) // A home copy's is 1 or 2.
 		}
 		if entry.IsAwaited && h.cell.planner.getFunction(entry.Version.Function).hasLostHomeCopy {
 			h.nextClass = copyClassLost

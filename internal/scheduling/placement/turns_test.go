@@ -50,18 +50,19 @@ func TestHostsOfALargeFleetStoreInTurnsAndHomeCopiesFirst(t *testing.T) {
 	f.advance(0)
 	for storing := f.listStoring(); len(storing) > 0; storing = f.listStoring() {
 		for _, c := range f.cells {
-			keys, homeKeys, hasWaitingHome := map[VersionKey]bool{}, map[VersionKey]bool{}, false
+			rankByKey, greatestWaitingRank := map[VersionKey]int{}, 0
 			for _, h := range f.hosts {
 				if next := h.findNextEntry(); h.cell == c && slices.Contains(storing, h) {
-					if keys[KeyOf(next.Version.Manifest)] = true; next.Priority >= 1 {
-						homeKeys[KeyOf(next.Version.Manifest)] = true
-					}
+					key := KeyOf(next.Version.Manifest)
+					rankByKey[key] = max(rankByKey[key], int(next.Priority))
 				} else if h.cell == c {
-					hasWaitingHome = hasWaitingHome || next.GetPriority() >= 1
+					greatestWaitingRank = max(greatestWaitingRank, int(next.GetPriority()))
 				}
 			}
-			require.LessOrEqual(t, len(keys), turnCount)
-			require.True(t, !hasWaitingHome || len(homeKeys) == turnCount, "a further copy has a turn for which a home copy waits")
+			require.LessOrEqual(t, len(rankByKey), turnCount)
+			for _, rank := range rankByKey {
+				require.GreaterOrEqual(t, rank, greatestWaitingRank, "a copy has a turn for which a more important one waits")
+			}
 		}
 		for _, h := range storing {
 			if random.IntN(2) == 0 {
