@@ -51,6 +51,8 @@ type Client struct {
 	mu          sync.Mutex
 	window      receiveWindow
 	hedgeQueues [classCount]hedgeQueue
+	// avoidanceEndTimes holds the peers that are avoided in any class.
+	avoidanceEndTimes map[*Peer]time.Time
 	// faultCount is the number of open requests on all fault connections.
 	faultCount int
 	// unflushed lists the lanes that have a message and no writer yet.
@@ -68,7 +70,7 @@ func NewClient(config ClientConfig) *Client {
 			return config.Endpoint.DialFrames(ctx, address, service)
 		}
 	}
-	return &Client{config: config, peers: map[string]*Peer{}, window: receiveWindow{window: newWindow(), meanChunkBytes: initialChunkBytes}}
+	return &Client{config: config, peers: map[string]*Peer{}, avoidanceEndTimes: map[*Peer]time.Time{}, window: receiveWindow{window: newWindow(), meanChunkBytes: initialChunkBytes}}
 }
 
 // GetPeer returns the peer at address. A new one starts connecting at once.
@@ -85,6 +87,12 @@ func (c *Client) GetPeer(address string) *Peer {
 	}
 	peer.wasUsed = true
 	return peer
+}
+
+func (c *Client) countPeers() int {
+	c.peersMu.Lock()
+	defer c.peersMu.Unlock()
+	return len(c.peers)
 }
 
 // HasPeer reports whether GetPeer would open no connection.

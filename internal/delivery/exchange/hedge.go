@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,18 +15,20 @@ const (
 	// A fill's request is late only in comparison with at least minFillSampleCount replies. All of them may wait for the origin.
 	minFillSampleCount = 4
 	// Each chunk that arrives permits hedgeShare hedges, up to a burst of maxHedgeCount.
-	hedgeShare, maxHedgeCount = 0.25, 256
+	hedgeShare, maxHedgeCount = 0.125, 256
 	// Each lost race is a strike, and each timely reply cancels strikeRebate of one. Every busy machine loses a single race now and then.
-	strikeRebate, toleratedStrikeCount = 0.5, 1
+	strikeRebate, toleratedStrikeCount = 1, 2
 	// A server with more strikes is avoided for minAvoidDuration, and for avoidFactor times as long if that recurs soon after.
 	minAvoidDuration, maxAvoidDuration, avoidFactor = 2 * time.Second, 32 * time.Second, 4
+	// At most one server in avoidedShareDivisor is avoided at a time. Its backups need their own copies and connections, and get smaller messages.
+	avoidedShareDivisor = 6
 )
 
 // A class is faultClass, or one more than the priority of a bulk request.
 const faultClass, classCount = 0, 1 + int(priorityCount)
 
 // minHedgeDelays follow what a wait costs in each class.
-var minHedgeDelays = [classCount]time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 40 * time.Millisecond, 160 * time.Millisecond}
+var minHedgeDelays = [classCount]time.Duration{8 * time.Millisecond, 40 * time.Millisecond, 80 * time.Millisecond, 640 * time.Millisecond}
 
 func getClass(isBulk bool, priority Priority) int {
 	if isBulk {
@@ -121,9 +124,10 @@ func (c *Client) reportLateQueries(class int) {
 	}
 }
 
-// RecordLostRace is called when another server has sent a chunk for which this one was late. It reports whether
+// RecordLostRace is called when another server has promptly sent a chunk for which this one was late. It reports whether
 // the server is avoided from now on and was not before.
 func (p *Peer) RecordLostRace(hash chunk.Hash) bool {
+	maxAvoidedCount := p.client.countPeers()/avoidedShareDivisor + 1
 	p.client.mu.Lock()
 	defer p.client.mu.Unlock()
 	query := p.fault.queries[hash]
@@ -132,6 +136,9 @@ func (p *Peer) RecordLostRace(hash chunk.Hash) bool {
 	}
 	if query == nil {
 		return false
+	}
+	if queue := &p.client.hedgeQueues[query.getClass()]; query.lane.isBulk && query.isLate {
+		queue.spentCount = max(queue.spentCount-1, 0) // Cancelling a queued request saves what its hedge has cost.
 	}
 	// Hedges would otherwise end every wait for a dead server before its probe's timeout.
 	if p.checkHealthLocked(); !query.wasConnected {
@@ -146,11 +153,18 @@ func (p *Peer) RecordLostRace(hash chunk.Hash) bool {
 		return false
 	}
 	record.strikeCount = toleratedStrikeCount
+	endTimes := p.client.avoidanceEndTimes
+	maps.DeleteFunc(endTimes, func(_ *Peer, endTime time.Time) bool { return !now.Before(endTime) })
+	if _, isCounted := endTimes[p]; !isCounted && len(endTimes) >= maxAvoidedCount {
+		return false
+	}
 	if now.Sub(record.endTime) > avoidFactor*record.duration {
 		record.duration = 0
 	}
 	record.duration = min(max(avoidFactor*record.duration, minAvoidDuration), maxAvoidDuration)
-	record.endTime = now.Add(record.duration)
+	if record.endTime = now.Add(record.duration); record.endTime.After(endTimes[p]) {
+		endTimes[p] = record.endTime
+	}
 	return true
 }
 

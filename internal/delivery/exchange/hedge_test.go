@@ -26,10 +26,10 @@ func TestOnlyArrivingChunksPermitFurtherHedges(t *testing.T) {
 		require.Len(t, lateHashes, maxHedgeCount)
 
 		client.mu.Lock()
-		client.observeChunksLocked(time.Now(), &openQuery{lane: &peer.fault, releaseTime: time.Now()}, 100)
+		client.observeChunksLocked(time.Now(), &openQuery{lane: &peer.fault, releaseTime: time.Now()}, 80)
 		client.mu.Unlock()
 		time.Sleep(100 * minHedgeDelays[faultClass])
-		require.Len(t, lateHashes, maxHedgeCount+100*hedgeShare)
+		require.Len(t, lateHashes, maxHedgeCount+80*hedgeShare)
 	})
 }
 
@@ -45,7 +45,9 @@ func TestServerIsAvoidedOnlyAfterRepeatedLossesAndForLongerEachTime(t *testing.T
 			time.Sleep(time.Millisecond)
 			return peer.RecordLostRace(chunk.Hash{})
 		}
-		require.False(t, loseRace())
+		for range toleratedStrikeCount {
+			require.False(t, loseRace())
+		}
 		for _, duration := range []time.Duration{minAvoidDuration, avoidFactor * minAvoidDuration, maxAvoidDuration, maxAvoidDuration} {
 			require.True(t, loseRace())
 			lastTime := time.Now().Add(duration - 1)

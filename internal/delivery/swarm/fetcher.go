@@ -202,7 +202,7 @@ func (f *fetcher) handleReplyLocked(current *fetch, peer *exchange.Peer, reply *
 			}
 		}
 		f.arrivalTimes.Add(current.version, time.Now())
-		avoided = f.recordLostRacesLocked(current)
+		avoided = f.recordLostRacesLocked(current, ended)
 		f.finishLocked(current, reply, nil)
 		return avoided
 	}

@@ -56,10 +56,11 @@ func (f *fetcher) hedgeAtOriginLocked(current *fetch, now time.Time) {
 	}
 }
 
-// recordLostRacesLocked is called when the chunk has arrived. It returns the hosts that are newly avoided.
-func (f *fetcher) recordLostRacesLocked(current *fetch) (avoided []*exchange.Peer) {
+// recordLostRacesLocked is called when winner has brought the chunk. It returns the hosts that are newly avoided.
+func (f *fetcher) recordLostRacesLocked(current *fetch, winner attempt) (avoided []*exchange.Peer) {
 	for _, open := range current.attempts {
-		if open.isLate && open.peer.RecordLostRace(current.hash) {
+		// A winner that was late too has probably waited for the same source as the loser.
+		if open.isLate && !winner.isLate && open.peer.RecordLostRace(current.hash) {
 			f.metrics.avoidedPeers.Inc()
 			avoided = append(avoided, open.peer)
 		}
