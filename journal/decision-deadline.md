@@ -1,5 +1,7 @@
 # Keeping every decision within 50 ms
 
+The 35 ms are now extended when a reply is likely: [slow-machines.md](slow-machines.md).
+
 ## Problem
 
 Promise 1 was broken in three settings, and no cause was known for any:

@@ -26,7 +26,7 @@ A store's delay is now the sum of three means: of its writes, of its event loop'
 a bad store from a bad path: a lossy store has only bad links, and each of its peers has a good one. The rule for a transfer is unchanged.
 
 Samples were first capped at 40 ms, so that one pause would move nothing. The last 503 under packet loss then came after 3.3 s, against 0.4 to 2.5 s with the cap at the failure timeout.
-A store that is short of CPU can look healthy once it leads nothing, and get its groups back. That happened within ten seconds in one run of three. No hold-down was built.
+A store that is short of CPU can look healthy once it leads nothing, and get its groups back. That happened within ten seconds in one run of three. [A hold-down](slow-machines.md) came later, with a finer rule for loaded stores.
 
 ## Measurements
 

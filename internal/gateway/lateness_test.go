@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func TestGatewayFailsItsHealthCheckOnlyWhileItIsMuchLaterThanMostOthers(t *testing.T) {
@@ -52,4 +53,23 @@ func TestGatewayFailsItsHealthCheckOnlyWhileItIsMuchLaterThanMostOthers(t *testi
 			})
 		})
 	}
+}
+
+// Pauses of 20 to 80 ms for 30% of the time delay a sixth of the pings, and 7% of the decisions beyond 50 ms.
+func TestGatewayThatPausesForAThirdOfTheTimeFailsItsHealthCheck(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		var pingCount atomic.Int64
+		cutOff := &cutOffDetector{listLeaders: func() []string { return []string{"a"} }, ping: func(ctx context.Context, _ string) error {
+			if pingCount.Add(1)%6 == 0 {
+				clock.Sleep(ctx, 2*lateProbeDelay)
+			}
+			return ctx.Err()
+		}}
+		detector := &latenessDetector{cutOff: cutOff, readPeerCounts: func(context.Context) []int { return []int{0, 0} }}
+		go detector.run(t.Context())
+		time.Sleep(time.Minute)
+		err = detector.checkReady()
+	})
+	knownfailure.Expect(t, "a gateway whose pauses make some decisions late stays in its load balancer", func(t require.TestingT) { require.Error(t, err) })
 }

@@ -28,4 +28,4 @@ I first blamed the hosts' restores on the shared cores. With `--host-cores 3` th
 A gateway learns that it is overloaded only from late decisions, so a limit that refuses nothing at normal load admits some too many at a step. Holding the limit at its floor
 only while the processors are saturated was not tried.
 
-`TestDecisionsAreOnTimeWhenTheControlNodesAreSaturated` is the expected failure.
+`TestStepIntoAnOverloadQueuesNoRequestBeyondItsDeadline` is the expected failure, in a model on a simulated clock. [The changes for machines that pause](../slow-machines.md#costs) left the counts as they were.

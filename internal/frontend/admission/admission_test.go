@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 const (
@@ -93,6 +95,18 @@ func TestOverloadKeepsGoodputAndDelayAndSparesOtherFunctions(t *testing.T) {
 			assert.InDelta(t, 1, m.window.GetOverloadFactor(), 0)
 		})
 	}
+}
+
+// The window learns of an overload only from late decisions, by which time the queue has formed.
+func TestStepIntoAnOverloadQueuesNoRequestBeyondItsDeadline(t *testing.T) {
+	var maxDelay time.Duration
+	testModel(t, 1000, 1, func(m *modelCluster) {
+		m.runLoad(time.Second, []string{"f"}, 3000)
+		maxDelay = slices.Max(m.delays)
+	})
+	knownfailure.Expect(t, "the first 300 ms of an overload admit more requests than can be decided in time", func(t require.TestingT) {
+		require.Less(t, maxDelay, 50*time.Millisecond)
+	})
 }
 
 func TestOverloadByManyFunctionsIsBounded(t *testing.T) {
