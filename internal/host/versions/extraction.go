@@ -22,6 +22,8 @@ const (
 	defaultMinExtractedBytes = 32 << 20
 	// The sandboxes from before an extraction get a second copy in the page cache after one fault for every bytesPerFault of it.
 	bytesPerFault = 256 << 10
+	// An extraction costs about as much CPU time as it saves minRepayingRestoreCount copies that read much of the version.
+	minRepayingRestoreCount = 16
 	// Unused versions are closed when they exceed the limit by a quarter of it.
 	extractionSlackDivisor = 4
 )
@@ -140,7 +142,7 @@ type extraction struct {
 }
 
 // extractDataFiles returns when the data files are extracted or do not fit, or ctx ends. Only stopExtraction cancels the work.
-func (e *entry) extractDataFiles(ctx context.Context) error {
+func (e *entry) extractDataFiles(ctx context.Context, isAwaited bool) error {
 	if e.extraction == nil {
 		if e.hasNoExtractionRoom = !e.isExtracted() && !e.cache.claimExtraction(e); e.hasNoExtractionRoom {
 			return nil
@@ -150,7 +152,7 @@ func (e *entry) extractDataFiles(ctx context.Context) error {
 		go func() {
 			defer close(started.ended)
 			started.err = e.volume.Extract(extractCtx, e.dataFiles, imagefs.InstallOptions{
-				IsSpeculative: e.isSpeculative, IsFetching: e.isFetching.Load, CheckProgress: e.cache.checkMachineRoom,
+				IsAwaited: isAwaited, IsSpeculative: e.isSpeculative, IsFetching: e.isFetching.Load, CheckProgress: e.cache.checkMachineRoom,
 			})
 		}()
 		e.extraction = started

@@ -251,3 +251,20 @@ func hasTemporaryFile(directory string) bool {
 	paths, _ := filepath.Glob(filepath.Join(directory+"-extracted", "*", "[0-9]*[0-9]"))
 	return len(paths) > 0
 }
+
+func TestAwaitedVersionWithManyRestoresIsExtractedAtOnce(t *testing.T) {
+	f := newFixture(t, func(config *Config) {
+		config.MinExtractedBytes, config.MeasureMachineRoom = 1, func() int64 { return 1 << 30 }
+	})
+	f.stateName, f.delivery.fillGate = checkpoint.DataFileName(1), make(chan context.Context)
+	version := f.buildVersion(1, largeBytes)
+	require.NoError(t, f.Prefetch(t.Context(), version.Version))
+	e := f.getEntry(version)
+	e.markAwaited()
+	<-f.delivery.fillGate
+	f.delivery.addToDisk(version.stateChunks[1:])
+	f.waitUntil(func() bool { return f.GetResidency(version.hash).InstalledPermille > 0 })
+	e.usage.restoreCount.Add(minRepayingRestoreCount)
+	f.delivery.addToDisk(version.stateChunks)
+	f.waitUntil(e.isExtracted)
+}

@@ -193,10 +193,12 @@ func (e *entry) fillCaches(ctx context.Context, ranking manifest.Ranking, priori
 }
 
 // install extracts the data files if they fit, and puts the other ranges in the page cache. Handlers that wait, which an
-// extraction cannot help, get all ranges in the page cache instead.
+// extraction cannot help, get all ranges in the page cache instead. If many more begin meanwhile, the extraction follows at their
+// priority: they would leave an idle one no time, although it halves theirs.
 func (e *entry) install(ctx context.Context, ranges []manifest.Range, isAwaited bool) error {
+	initialRestoreCount := e.usage.restoreCount.Load()
 	if !isAwaited {
-		if err := e.extractDataFiles(ctx); err != nil || e.hasNoExtractionRoom && e.isSpeculative() {
+		if err := e.extractDataFiles(ctx, false); err != nil || e.hasNoExtractionRoom && e.isSpeculative() {
 			return err
 		}
 	}
@@ -207,7 +209,12 @@ func (e *entry) install(ctx context.Context, ranges []manifest.Range, isAwaited 
 	}
 	chunkSize := int64(e.volume.Manifest().ChunkSize())
 	ranges = ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize]
-	return e.volume.Fill(ctx, ranges, imagefs.InstallOptions{IsAwaited: isAwaited, IsSpeculative: e.isSpeculative, IsFetching: e.isFetching.Load})
+	err := e.volume.Fill(ctx, ranges, imagefs.InstallOptions{IsAwaited: isAwaited, IsSpeculative: e.isSpeculative, IsFetching: e.isFetching.Load})
+	if err != nil || !isAwaited || e.usage.restoreCount.Load()-initialRestoreCount < minRepayingRestoreCount {
+		return err
+	}
+	e.stopExtraction()
+	return e.extractDataFiles(ctx, true)
 }
 
 // storeSmallState brings the state of a small version to the disk cache, so that even the first invocation in

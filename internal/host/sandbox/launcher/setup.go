@@ -26,6 +26,9 @@ const (
 	// functions use every core. At 10, one busy neighbour starves the sandboxes.
 	NiceIncrement = 5
 	maxNice       = 19
+	// launcherNiceDecrement gives a launcher the weight of 28 of its sandboxes' threads, so that it keeps up with the starts
+	// while handlers are queueing for the CPUs. That needs CAP_SYS_NICE.
+	launcherNiceDecrement = 15
 	// StartTimeSlice is the time slice of a launcher, which its sandboxes inherit. It is the shortest that Linux takes; before 6.12 it is ignored.
 	StartTimeSlice = 100 * time.Microsecond
 )
@@ -87,6 +90,8 @@ func GetNice() int {
 	return maxNice + 1 - priority
 }
 
+func getSandboxNice() int { return min(maxNice, GetNice()+NiceIncrement) }
+
 func appendProcessSetup(p *stub.Program) error {
 	p.Call(unix.SYS_PRCTL, unix.PR_SET_NAME, p.String("burst-launcher"))
 	p.Call(unix.SYS_SETNS, fdPIDNamespace, unix.CLONE_NEWNET)
@@ -101,9 +106,8 @@ func appendProcessSetup(p *stub.Program) error {
 	var groupNice int
 	group, _ := os.ReadFile("/proc/self/autogroup")
 	_, _ = fmt.Sscanf(string(group), "%s nice %d", &groupName, &groupNice)
-	threadNice := min(maxNice, GetNice()+NiceIncrement)
-	p.Call(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uint64(threadNice))
-	p.Call(unix.SYS_SCHED_SETATTR, 0, p.Value(unix.SchedAttr{Size: unix.SizeofSchedAttr, Nice: int32(threadNice), Runtime: uint64(StartTimeSlice)}), 0).IgnoreFailure()
+	p.Call(unix.SYS_SCHED_SETATTR, 0, p.Value(unix.SchedAttr{Size: unix.SizeofSchedAttr, Nice: int32(getSandboxNice()), Runtime: uint64(StartTimeSlice)}), 0).IgnoreFailure()
+	p.Call(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uint64(getSandboxNice()-launcherNiceDecrement)).IgnoreFailure()
 	p.Open("/proc/self/autogroup", unix.O_WRONLY).IgnoreFailure()
 	nice := strconv.Itoa(min(maxNice, groupNice+NiceIncrement))
 	p.Call(unix.SYS_WRITE, fdFirstFree, p.String(nice), uint64(len(nice))).IgnoreFailure()

@@ -86,6 +86,9 @@ func (p *Process) adopt(descriptors []int) error {
 			return err
 		}
 	}
+	if err := unix.Setpriority(unix.PRIO_PROCESS, p.initPID, getSandboxNice()); err != nil {
+		return os.NewSyscallError("setpriority", err)
+	}
 	return p.SetOOMScoreAdjustment(MinOOMScoreAdjustment)
 }
 
@@ -165,6 +168,7 @@ func appendPreparation(p *stub.Program, attachment cgroup.Attachment) {
 	p.Open("/proc/self/ns/time_for_children", unix.O_RDONLY)
 	p.MoveDescriptor(0, fdTimeNamespace)
 
+	p.Call(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uint64(getSandboxNice()))
 	appendProgressMessage(p, fdControl)
 	p.Jump(resident.receive)
 }
