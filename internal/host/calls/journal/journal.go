@@ -280,8 +280,8 @@ func (j *Journal) BeginCall(draft *wire.JournalCall, history *History, now time.
 	if call.startedAt.IsZero() {
 		call.startedAt, call.startSteps, j.unsettled = now, j.steps, append(j.unsettled, call)
 		j.stepIndex = localStep
-		j.markRepeated(call.index)
 		j.skipUnsentCalls(call)
+		j.markRepeated(call.index)
 		j.detectReordering(call)
 		j.outputCount, j.lastCall = j.outputCount+1, call
 		history.addCall(draft, j.lastCalls[draft.Function])

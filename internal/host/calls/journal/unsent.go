@@ -7,7 +7,9 @@ import "slices"
 
 // skipUnsentCalls takes the outputs of the calls that were closed before repeated was recorded out of Journal.unrepeated.
 func (j *Journal) skipUnsentCalls(repeated *Call) {
-	if !j.newCallAt.IsZero() { // That call may stand for an omitted one.
+	// A cache fill is recorded out of order, and a new call may stand for an omitted one.
+	mayFillCache := slices.Contains(j.entries[0].GetHistory().GetRequestHashes(), shortenHash(j.entries[repeated.index].GetCall()))
+	if mayFillCache || !j.newCallAt.IsZero() {
 		return
 	}
 	position, _ := slices.BinarySearch(j.unrepeated, repeated.index)

@@ -53,6 +53,11 @@ func TestRerunMayOmitOnlyACallThatWasGivenUp(t *testing.T) {
 	t.Parallel()
 	for _, handler := range []modelHandler{
 		{"unsent optional call", confirmed, buildUnsentCall(hasPaidAfterAClosure)},
+		{"cache fill before another provider", diverged, func(r *run) bool {
+			r.failingOperation, r.hasCache = "", r.hasCache || r.call("prices read concert")
+			request := fmt.Sprint("provider-", r.runCount, " charge ", r.order, " takes=1s")
+			return r.callWithTimeout(request, handlerTimer) || !r.sendRequest("returns release seat-12 takes=2s")
+		}},
 		{"late payment", failed, buildLateCharge(func(r *run) string { return "payment charge " + r.order })},
 		{"late payment with a timestamp", diverged, buildLateCharge(func(r *run) string { return fmt.Sprint("payment charge ", r.now.UnixMilli()) })},
 	} {
