@@ -82,6 +82,8 @@ Tried for fewer lines, in the simulator and the unit tests, and not kept:
 
 ## The simulator
 
+[Another model](placement-in-the-sale.md) has replaced this scenario, which `56da41de` still has.
+
 `measured_sale` has the profile's traffic and these machines. Its times for the two commits and its link rate are **fitted to the three runs**, so the agreement in start latency is an input and no prediction.
 Its faults and bytes follow from the production placement.
 
