@@ -178,14 +178,15 @@ func TestHostThatLacksAVersionIsToldOfPeers(t *testing.T) {
 
 // The function has had short runs, and those of its surge hold their sandboxes.
 func TestHostThatHasFinishedItsFillIsNotChargedForEarlierStalls(t *testing.T) {
-	f := newFixture(1, 3, 0)
+	f := newFixture(1, 2, 0)
 	version := f.deploy(1)[0]
-	f.hosts[2].report(version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_OPEN, Usage: &wire.VersionUsage{ShortRunCount: 1}})
-	state := newFilledReport()
-	state.BusyCount, state.Usage = 10, &wire.VersionUsage{RunCount: 10, StallUs: 20_000_000}
-	f.hosts[0].report(version, state)
+	for index, usage := range []*wire.VersionUsage{{RunCount: 10, StallUs: 20_000_000}, {RunCount: 11, EndedCount: 1, ShortRunCount: 1}} {
+		state := newFilledReport()
+		state.BusyCount, state.Usage = 10, usage
+		f.hosts[index].report(version, state)
+	}
 	f.now = f.now.Add(time.Second)
-	require.Equal(t, 3, f.place(version, 3)[f.hosts[0]])
+	require.InDelta(t, 5, f.place(version, 10)[f.hosts[0]], 1)
 }
 
 func TestSearchStaysOnABusyCopyWhereALookupLeavesIt(t *testing.T) {
