@@ -14,4 +14,6 @@ It made 202,402 invocations in 1,233 s. **No result was lost or wrong**: every r
 **The stores' part grows with the results by design**, by about 0.2 s for each thousand here. The empty store copies every shard. The damaged one fetches a whole state to prove that it has no record that the leader lacks,
 and then copies the shard. An empty store that has copied the damaged one does both too. Fetching only the buckets whose sums differ would gain nothing under this fault, which touches every bucket.
 
-**Most of the time was the verifier's.** Each injection adds 3,200 invocations of its own, drops the results of all of them, and read them all back one at a time: 38,400 after the twelfth. It now reads eight at once.
+**The rest is mostly the verifier's own work**, though it includes the wait for the status, which was not timed apart. Each injection makes 3,200 invocations, drops the results of all such invocations so far,
+and read them back one at a time: 38,400 after the twelfth. It now reads eight at once. That gained less than expected on three saturated cores: seven faults took 437 s at 2db37661 against 486 s,
+in one run each and under different background load. That run, with 75,500 invocations, also broke no rule but that of 50 ms.
