@@ -67,7 +67,7 @@ func TestOwnerThatDroppedItsShareFetchesItFromItsPeers(t *testing.T) {
 }
 
 func TestFillsLearnTheUtilizationOfTheOriginThroughOwners(t *testing.T) {
-	f := startFleet(t, fleetConfig{hostCount: 2, origin: origintest.Config{MeasureUtilization: func() float64 { return 1 }}})
+	f := startFleet(t, fleetConfig{hostCount: 2, disableHedges: true, origin: origintest.Config{MeasureUtilization: func() float64 { return 1 }}})
 	deployed := f.deploy(1, 1, 100)
 	owner := f.findTopRoot(deployed.id)
 	reader := f.listHostsExcept(owner)[0]

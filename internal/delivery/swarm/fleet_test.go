@@ -40,6 +40,7 @@ type fleetConfig struct {
 	shape                   tree.Shape
 	storeAheadBitsPerSecond int64
 	measureUtilization      func() float64
+	disableHedges           bool
 }
 
 // fleet is a set of hosts and stores in the test's process, on loopback.
@@ -93,7 +94,7 @@ func (f *fleet) startHost(host *testHost) {
 		Endpoint: host.endpoint, Router: host.stores, Members: host.members, DataDirectory: host.directory, CacheBytes: f.config.cacheBytes,
 		StoreAheadBitsPerSecond: f.config.storeAheadBitsPerSecond, MeasureUtilization: f.config.measureUtilization,
 		HasRunningSandbox: func() bool { return true },
-		Shape:             f.config.shape, Logger: slog.New(slog.DiscardHandler), Metrics: host.registry,
+		Shape:             f.config.shape, Logger: slog.New(slog.DiscardHandler), Metrics: host.registry, disableHedges: f.config.disableHedges,
 	})
 	require.NoError(f.t, err)
 	host.stop = transporttest.Start(f.t, host.endpoint.Serve, host.Run)

@@ -61,6 +61,8 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// dial replaces the network in a simulation.
 	dial exchange.DialFunc
+	// disableHedges lets a test count the requests along one route, however busy its machine is.
+	disableHedges bool
 }
 
 // Node is one host's part in chunk delivery. It is safe for concurrent use.
@@ -104,7 +106,9 @@ func New(config Config) (*Node, error) {
 	n.fetcher.topology.Store(&topology{})
 	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Dial: config.dial, Listener: n.fetcher, Congestion: &n.fetcher.congestion, HashFailures: hashFailures, IsIdle: n.fills.isIdle}
 	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.HostService, minHostProbeTimeout
-	clientConfig.HandleLateness = n.fetcher.handleLateness
+	if !config.disableHedges {
+		clientConfig.HandleLateness = n.fetcher.handleLateness
+	}
 	n.fetcher.hosts = exchange.NewClient(clientConfig)
 	clientConfig.Service, clientConfig.MinProbeTimeout, clientConfig.HandleLateness = exchange.StoreService, minStoreProbeTimeout, nil
 	n.fetcher.stores = exchange.NewClient(clientConfig)

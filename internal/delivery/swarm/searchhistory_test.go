@@ -24,7 +24,7 @@ func faultInOrder(ctx context.Context, host *testHost, deployed version) error {
 func TestOnlyAVersionThatEveryCacheHasLostIsReadWithoutSearches(t *testing.T) {
 	t.Parallel()
 	const chunkCount = 256
-	f := startFleet(t, fleetConfig{hostCount: 2})
+	f := startFleet(t, fleetConfig{hostCount: 2, disableHedges: true})
 	deployed := f.deploy(1, chunkCount, 100)
 	redirectCount := 0
 	for range 3 {

@@ -34,7 +34,7 @@ func TestSharedSubscriptionGoesAroundADeadRelay(t *testing.T) {
 
 func TestOwnerCountsOnlyTheFaultsThatItPassesOn(t *testing.T) {
 	const metric = "burst_chunk_forwarded_faults_total"
-	f := startFleet(t, fleetConfig{hostCount: 2})
+	f := startFleet(t, fleetConfig{hostCount: 2, disableHedges: true})
 	deployed := f.deploy(1, 1, 100)
 	owner := f.findTopRoot(deployed.id)
 	others := f.listHostsExcept(owner)
