@@ -50,14 +50,17 @@ func WithSupportedVersion(version uint32) Option {
 	return func(config *transport.Config) { config.SupportedVersion = version }
 }
 
-// NewEndpoint returns an endpoint on a free loopback port. It is closed when the test ends.
+// NewEndpoint returns an endpoint on a free loopback port. It is closed when the test ends, and until then no other test gets its port.
 func NewEndpoint(t testing.TB, name string, options ...Option) *transport.Endpoint {
 	t.Helper()
 	credentials, err := getCredentials()
 	require.NoError(t, err)
-	config := transport.Config{Name: name, ListenAddress: "127.0.0.1:0", Credentials: credentials, Link: link.New(0, nil)}
+	config := transport.Config{Name: name, Credentials: credentials, Link: link.New(0, nil)}
 	for _, option := range options {
 		option(&config)
+	}
+	if config.ListenAddress == "" {
+		config.ListenAddress = "127.0.0.1:" + ReservePort(t)
 	}
 	endpoint, err := transport.Listen(config)
 	require.NoError(t, err)
