@@ -46,10 +46,22 @@ These ran on two two-core hosts of a busy Xeon virtual machine, with `cold --cra
 
 **No gain in the p99 start is shown there, and it is worse than in the two quiet runs without.**
 
+To separate the changes, four builds then ran at once on such a machine, each with three two-core hosts, two cores for the rest, and 27 starts a second on a host, without a crash. That overloads them, so up to 62% of first tries failed, and the retries are in these p99 starts.
+
+| | Without | With all | Without the queue | With a short slice for 300 ms |
+| --- | --- | --- | --- | --- |
+| `trades`, the machine's first run | 2,646 | 1,914 | 2,097 | 1,642 |
+| `trades` | 750; 1,004; 1,055 | **312; 450; 948** | 802; 819; 1,134 | 296; 967; 976 |
+| Its p99 overhead | 3,146; 3,498; 3,961 | 4,469; 3,784; 3,327 | 2,993; 3,991; 7,253 | 3,733; 4,324; 4,939 |
+| `catalog` | 1,124 | 1,234 | 1,248 | 995 |
+| `reviews` | 659 | 405 | 367 | 426 |
+
+All changes together won five of the six rounds. The queue won all four of `trades`, and can cost overhead. The longer short slice was not kept.
+
 ## What stands in the way
 
 | Obstacle | Measurement |
 | --- | --- |
-| Go's runtime, between reading the event and calling the handler, while the backlog drains | 47 of the 48 slowest starts of the first two runs were `trades`, sent from 1.5 to 4 s. Its p99 was about 700 ms, and 99% of all events were delivered within 256. |
+| Go's runtime, between reading the event and calling the handler, while the backlog drains | 47 of the 48 slowest starts of the first two runs were `trades`, most of them sent from 1.5 to 4 s. Its p99 was about 700 ms, and 99% of all events were delivered within 256. |
 | A stall of the spare sandboxes, in the third run | Restores took 29 ms on average instead of 2, and the slow starts were on four hosts at once. I suspect the machine's one cgroup lock. I guessed that an idle installer held it up by creating a thread, but a trace showed it creating none. |
 | Sampling runnable handlers' threads, for their timeouts | 10 to 16% of the node's CPU time on the 112 hosts |

@@ -47,14 +47,26 @@ An idle host used 8 ms a second, and one with 20 sleeping handlers 42, of which 
 
 The sender also reads stored chunks into one buffer, where a subscription allocated each.
 
-**A wrong step.** At first an awaited version was only ever extracted at idle priority, because [an earlier comparison](awaited-versions.md#at-the-full-rate-cold-searches-still-miss) had shown no difference. On 112 saturated two-core hosts that extraction was still
-unfinished on some, and the p99 start of cold searches rose from 0.5 to 0.9 s to 1.3 to 2.3 s, by function. That run also had changes to placement and delivery, and other machines. The rule of 16 restores came from it.
+**A wrong step.** At first an awaited version was only ever extracted at idle priority, because [an earlier comparison](awaited-versions.md#at-the-full-rate-cold-searches-still-miss) had shown no difference. On 112 saturated two-core hosts that extraction probably got
+little time: four sampled hosts had extracted 339 MB each instead of 540, and the p99 start of cold searches rose from 0.5 to 0.9 s to 1.3 to 2.3 s, by function. That run also had changes to placement and delivery, and other machines. The rule of 16 restores came from it.
 
 **A regression that I made.** With the two overlapping, an extraction that ran out of memory cancelled the fetch too. `TestFillGoesOnToThePageCacheWhenMemoryRunsOutDuringItsExtraction` shows it.
 
 ## Measurements
 
 The changes were not measured one by one. Cold searches are in [fault-queue.md](fault-queue.md).
+
+This is one run each of the sale on 224 hosts, on different machines. `ed0a6116` also has changes to placement and delivery, which explain most of the third row.
+
+| Means of 25 new hosts | `56da41de` | `ed0a6116` |
+| --- | --- | --- |
+| Received before the burst, MB | 317 | 331 |
+| Installed before it, MB; open versions | 1,466; 10.2 | **173**; 0.8 |
+| Installed in its 16 s, MB | 411 | 13 |
+| The node's CPU time before it, s | 10.6 | 10.6 |
+| The median machine while it stored ahead, % busy | 52 | 34 |
+
+So the installers' work is mostly gone, and **the node's 32 ms for each MB received are unchanged**. That figure includes its start and its connections.
 
 **The sale on one machine still misses** 99.9% at first try, a p99 start of 100 ms and an overhead of 500. It ran on 16 cores of two 32-core AMD EPYC virtual machines, with one disk, in the order of the rows. Every answer was right.
 
@@ -73,10 +85,10 @@ taskset -c 0-15 burst bench onsale --hosts 64 --slots 64 --starts 1280 --running
 | `889c9749` | 99.84 | 53 / 1,096 / 5,640 | 5,791 | 134 |
 | With the changes | 98.4 | 38 / 261 / 5,878 | 6,818 | 65 |
 
-Runs of one commit differ fifty-fold, so this shows neither a gain nor a loss. No decision's p99 was over 41 ms outside the fourth row, so [paced write-back](paced-write-back.md) appears to have ended the stalls of the disk.
+Runs of one commit differ fifty-fold, so this shows neither a gain nor a loss. The single run of `ebdd70f1` did not have its stalls of the disk, so it says nothing about [paced write-back](paced-write-back.md) either, except that five later runs had over 95% at first try, where those stalls had left 55 to 71.
 
-**What stands in the way** is the CPU. The nodes used 12 of the 16 cores in the lead-in, and the run had 64 to 86 fills. At about 3 s for each and 1.7 s for its transfer, those alone exceed the 240 core-seconds of the burst.
-The slowest starts, on one to three hosts, waited for a spare sandbox. All sandboxes of a host have a third of the weight of each other host's node, and a host without a sandbox fills at its link's rate whatever the machine's load.
+**What stands in the way** is the CPU. The nodes used 12 of the 16 cores in the lead-in, and the last four runs had 64 to 86 fills. At about 3 s for each and 1.7 s for its transfer, those alone exceed the 240 core-seconds of the burst.
+The slowest starts, on one to three hosts, spent their time in the stage that takes a spare sandbox. All sandboxes of a host have a third of the weight of each other host's node, and a host without a sandbox fills at its link's rate whatever the machine's load.
 
 **The checkout** at 60 orders a second, on five cores of the busy Xeon with two seeds, took 44.4 and 44.4 ms of CPU for an order before, and 43.1 and 51.8 after. A later build took 44.5 and 52.7, and with short time slices 44.2 and 53.9. The machine's load rose during the second seed's runs.
 

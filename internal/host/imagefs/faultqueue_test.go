@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -58,7 +57,6 @@ func (userProcess) ListThreadIDs() []int { return nil }
 func (f *queueFixture) startInvocation(userID uint32, lastPage, count int) <-chan error {
 	const read = `exec python3 -c "import os; os.setuid(%d); [os.pread(0, 1, 4096 * (%d - 8 * i)) for i in range(%d)]" <memory`
 	command := newShell(f.volume.Directory(), fmt.Sprintf(read, userID, lastPage, count))
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	f.volume.StartStallMeter(userProcess(userID))
 	exited := make(chan error, 1)
 	go func() { exited <- command.Run() }()

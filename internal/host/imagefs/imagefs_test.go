@@ -372,11 +372,14 @@ func TestFaultOutlastsItsTimeoutWhileOtherChunksArrive(t *testing.T) {
 			dataChunks, err := f.ListDataChunks(t.Context(), f.Store)
 			require.NoError(t, err)
 			var timeoutCount, countAtError atomic.Int32
+			var timedOut sync.Map
 			volume := f.openVolume(imagefs.VolumeConfig{
 				Source: sourceFunc(func(ctx context.Context, hash chunk.Hash) ([]byte, error) {
 					if hash == dataChunks[0] && timeoutCount.Load() < test.lateCount {
 						<-ctx.Done()
-						timeoutCount.Add(1)
+						if _, isRetry := timedOut.LoadOrStore(ctx, nil); !isRetry {
+							timeoutCount.Add(1)
+						}
 						return nil, ctx.Err()
 					}
 					return f.Store.Get(context.WithoutCancel(ctx), hash)

@@ -274,7 +274,9 @@ func TestSpareFillInstallsTheChunksThatHaveArrivedAndRequestsNoOther(t *testing.
 	<-f.delivery.fillGate
 	for _, permille := range []int{200, 800} {
 		f.delivery.addToDisk(version.stateChunks[625-625*permille/1000:])
-		f.waitResidency(version, Residency{StoredPermille: permille, InstalledPermille: permille})
+		// The kernel may reclaim some of the pages.
+		f.waitUntil(func() bool { return f.GetResidency(version.hash).InstalledPermille > permille/3 })
+		require.Equal(t, permille, f.measureStored(version.stateChunks))
 	}
 }
 
