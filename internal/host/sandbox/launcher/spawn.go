@@ -86,7 +86,8 @@ func (p *Process) adopt(descriptors []int) error {
 			return err
 		}
 	}
-	if err := unix.Setpriority(unix.PRIO_PROCESS, p.initPID, getSandboxNice()); err != nil {
+	// Without CAP_SYS_NICE this is refused, but so was the launcher's higher priority.
+	if err := unix.Setpriority(unix.PRIO_PROCESS, p.initPID, getSandboxNice()); err != nil && !errors.Is(err, os.ErrPermission) {
 		return os.NewSyscallError("setpriority", err)
 	}
 	return p.SetOOMScoreAdjustment(MinOOMScoreAdjustment)
