@@ -16,7 +16,7 @@ In [the simulation](slow-owners.md#the-simulation), the restart alone multiplies
 | A small version uses few stripes | Not built. Every reader needs its size before the first fault, and versions share most of their chunks. |
 | A host owns a range of stripes, and so has two parents instead of 16 | Not built. It changes every owner in an upgrade, and a join moves several times as many stripes. |
 | Cheaper handshakes | Not built. They would only postpone the collapse. |
-| **The plan names a host that has the version** | [The scheduler](storing-ahead.md) does that, and it is what makes a small version one peer and a few messages. |
+| **The plan names a host that has the version** | [The scheduler](bugs/every-new-host-stored-at-once.md) does that, and it is what makes a small version one peer and a few messages. |
 | **Only a stripe's owner and backups leave the cell freely, and other connections open at a limited rate** | Chosen. |
 | **Searches before first reads stop while they find nothing** | Chosen. |
 

@@ -30,7 +30,7 @@ The model has no disk, no installation and no packet loss, and a paused node's t
 
 The limits are the link's time, and for faults 1.3 hops of 2.8 ms; the one with jitter is the old code's median without slow hosts. Origin reads were 1.00x in every run.
 
-**Costs.** Chains of faults in `all` send 50% more messages and 7% more bytes, and a host has 87 peers instead of 69. A fill with demand sends 18 to 33% more messages. Storing ahead among slow hosts is up to a third slower.
+**Costs.** Chains of faults in `all` send 50% more messages and 7% more bytes, and a host has 87 peers instead of 69. A fill with demand sends 17 to 33% more messages. Storing ahead among slow hosts is up to 38% slower.
 
 **Measured** on an idle 32-core AMD EPYC without slow hosts, `cold --search --hosts 12 --starts 2400 --host-cores 2 --control-cores 6` shows neither a gain nor a cost. The builds differ only in the exchange, the swarm and the trees.
 
@@ -62,7 +62,7 @@ The limits are the link's time, and for faults 1.3 hops of 2.8 ms; the one with 
 
 ## The first version hedged too readily
 
-The simulation showed 0 to 18 avoidances for each host. On 224 real hosts, `ed0a6116` had **144 while storing ahead**, and in `cold --search` on 112 hosts 64, with 1.8 times the messages and a fault of 28 ms instead of 21.
+The simulation showed at most 16 avoidances for each host. On 224 real hosts, `ed0a6116` had **144 while storing ahead**, and in `cold --search` on 112 hosts 64, with 1.8 times the messages and a fault of 28 ms instead of 21.
 That run's p99 start was twice the earlier one's. Other changes and other machines were in it too.
 
 My explanation is that an owner which waits for the origin is late as well, and then loses to its backup by chance. I had removed the rule that the winner must be prompt, while looking for the slow holder's problem above, and it had not helped there.
@@ -75,7 +75,7 @@ It gave up the gain for storing ahead, which had been fourfold.
 
 | Gap | Obstacle |
 | --- | --- |
-| A few awaited chunks still take a second in `all` | In each case that I traced, a saturated host had been granted the origin's read, and every backup was redirected to it. |
+| A few awaited chunks still take a second in `all` | In each case that I traced, a saturated host had been granted the origin's read, and every backup was redirected to it. `TestSlowHolderHardlyDelaysAFill` is expected to fail. |
 | Fills take twice the link's time on a healthy fleet | Not analysed. Each host sends as much as it receives, through windows that allow 3 ms of queue. |
 | A slow store delays its share of first reads | It owns their budget, and another store asks it for the verdict. |
 

@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/exchange"
 	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 // The times of these tests are virtual. The order of goroutines still varies, so each limit is far from both outcomes.
@@ -69,4 +71,23 @@ func countCachedChunks(host *simulatedHost, deployed version) (count int) {
 		}
 	}
 	return count
+}
+
+// The link needs 0.4 s for the version.
+func TestSlowHolderHardlyDelaysAFill(t *testing.T) {
+	var duration time.Duration
+	simulateFleet(t, simulationConfig{seed: 1, hostCount: 2, chunkCounts: []int{1000}}, func(f *simulatedFleet) {
+		deployed, slowHost := f.versions[0], f.hosts[0]
+		share := slices.DeleteFunc(slices.Clone(deployed.Hashes), func(hash chunk.Hash) bool {
+			return slowHost.fetcher.getTopology().plan.GetStripe(hash).Owner != slowHost.fetcher.self
+		})
+		require.NoError(f.t, slowHost.Fill(f.t.Context(), deployed.id, share, FillNow))
+		slowHost.injectFault(slowDownTenfold)
+		startTime := time.Now()
+		require.NoError(f.t, f.hosts[1].Fill(f.t.Context(), deployed.id, deployed.Hashes, FillNow))
+		duration = time.Since(startTime)
+	})
+	knownfailure.Expect(t, "a chunk that only a slow host has read from the origin waits for that host", func(t require.TestingT) {
+		require.Less(t, duration, time.Second)
+	})
 }

@@ -59,26 +59,12 @@ func TestSimulatedSale(t *testing.T) {
 			})
 		}},
 		{"spare-in-ahead", smallVersionsPerHost * *simulatedHostCount, func(f *simulatedFleet, healthy []*simulatedHost) []time.Duration {
-			var storing sync.WaitGroup
-			defer storing.Wait()
-			storing.Go(func() { f.storeSmallVersions(healthy) })
-			time.Sleep(50 * time.Millisecond)
-			return f.measureReads(healthy, func(ctx context.Context, host *simulatedHost) error {
-				if host.index%10 != 1 {
-					return nil
-				}
+			return f.measureWhileStoring(healthy, func(ctx context.Context, host *simulatedHost) error {
 				return host.Fill(ctx, f.versions[0].id, f.versions[0].Hashes[:saleChunkCount/4], FillSpare)
 			})
 		}},
 		{"start-in-ahead", smallVersionsPerHost * *simulatedHostCount, func(f *simulatedFleet, healthy []*simulatedHost) []time.Duration {
-			var storing sync.WaitGroup
-			defer storing.Wait()
-			storing.Go(func() { f.storeSmallVersions(healthy) })
-			time.Sleep(50 * time.Millisecond)
-			return f.measureReads(healthy, func(ctx context.Context, host *simulatedHost) error {
-				if host.index%10 != 1 {
-					return nil
-				}
+			return f.measureWhileStoring(healthy, func(ctx context.Context, host *simulatedHost) error {
 				started := f.versions[saleVersionCount+host.index]
 				return host.Subscribe(ctx, started.id, started.Hashes[:smallChunkCount/2], chunk.AccessPrivate, func(int, []byte) {})
 			})
@@ -134,6 +120,20 @@ func (f *simulatedFleet) runFaultChains(measured []*simulatedHost) []time.Durati
 func (f *simulatedFleet) storeSmallVersions(measured []*simulatedHost) []time.Duration {
 	return f.measureReads(measured, func(ctx context.Context, host *simulatedHost) error {
 		return host.storeVersions(ctx, f.listSmallVersions(host))
+	})
+}
+
+// measureWhileStoring runs read on every tenth host, while all store their small versions.
+func (f *simulatedFleet) measureWhileStoring(measured []*simulatedHost, read func(ctx context.Context, host *simulatedHost) error) []time.Duration {
+	var storing sync.WaitGroup
+	defer storing.Wait()
+	storing.Go(func() { f.storeSmallVersions(measured) })
+	time.Sleep(50 * time.Millisecond)
+	return f.measureReads(measured, func(ctx context.Context, host *simulatedHost) error {
+		if host.index%10 != 1 {
+			return nil
+		}
+		return read(ctx, host)
 	})
 }
 
