@@ -68,7 +68,7 @@ This is one run each of the sale on 224 hosts, on different machines. `ed0a6116`
 
 So the installers' work is mostly gone, and **the node's 32 ms for each MB received are unchanged**. That figure includes its start and its connections.
 
-**A possible cost.** A home host no longer has its small Node.js versions open before their first call. The long tail's p99 start was 101 ms in the run of `56da41de`, and 223 in the first run of a later build, on other machines and with other changes. I have not separated the causes.
+**A possible cost.** A home host no longer has its small Node.js versions open before their first call. The long tail's p99 start was 101 ms in the run of `56da41de`, and 223, 78 and 105 in three runs of a later build, on other machines and with other changes. So no cost is shown, and none is excluded.
 
 **The sale on one machine still misses** 99.9% at first try, a p99 start of 100 ms and an overhead of 500. It ran on 16 cores of two 32-core AMD EPYC virtual machines, with one disk, in the order of the rows. Every answer was right.
 
