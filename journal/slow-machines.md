@@ -58,7 +58,8 @@ With every store paused for 25% of the time, so that no transfer helps, and one 
 So the sum is clear, and the single gains are hardly beyond the noise. The run that collapsed had 79% not accepted and a median decision of 26 ms, and 3,341 requests without a right answer after 50 tries. The harness then counted wrong answers and missing ones together, and kept no logs, so **its cause is unknown**.
 Other load on the five cores is my guess. With separate counts, no later run had either kind. Those include one beside eight busy loops (3.0% against 8.5% before the changes), and two in which the network stopped for 1.5 and 4 s, after which both builds recovered within 2 s.
 
-**On separate machines**, the same sale at `ed0a6116`, which has other changes too, had 19 503s instead of 167, and 3 late decisions instead of 47, although its steal was higher. A fifth of its arrivals were accepted without a slot. That is one run each, and still 0.4%.
+**On separate machines**, the same sale at `ed0a6116`, which has other changes too, had 19 503s instead of 167, and 3 late decisions instead of 47, although its steal was higher. A fifth of its arrivals were accepted without a slot. That is one run each.
+Three later sales at `b5bb9350` accepted 99.53, 99.82 and 99.98% at first try, so two of them miss the goal.
 
 ## Costs
 
