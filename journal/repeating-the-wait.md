@@ -15,7 +15,8 @@ So time cannot be removed. But the host need not know which handler it has: if t
 3. **A timer over several steps needs equal steps.** An entry has the run's time before the call in sums: in calls, local, and after writes by fingerprint. A rerun that is ahead and lacks a recorded output restarts once, with answers paced to their recorded ages.
 4. **Where the runs still differ, only recorded outputs leave.** That is an extension of the wait by the lead, or its last part for a run whose queries were slower. After silence, a run restarts without the extension if an earlier one has acted on the answer. Any other output makes it diverge.
 
-Only rule 4 compares fingerprints, and only to choose between going on and an error. Lateness, "ruled out", short probes and the separate threshold for spontaneous writes are gone.
+A timer on the call itself needs only rules 1 and 2, which compare no bytes and classify no write. Rules 3 and 4 still have thresholds and fingerprints, so a timer over several steps can be misjudged if the steps differ
+and another write has the release's destination and length. The lateness of writes, short probes and the separate threshold for spontaneous writes are gone.
 
 ## Options
 
