@@ -90,6 +90,17 @@ More copies help with a long lead-in and harm with a short one. My first version
 From empty caches a search's CPU time shows only after the fill, when the backlog exists. `cold --search` therefore still misses. On 112 real hosts its p99 start rose from 0.9 to 2.3 s with the first of these changes and
 others to hosts and delivery, and each host opened 1.6 versions instead of 1.2. I found one cause of that in placement: the wait for an installation was multiplied by the square of the runs that shared it. The model shows no gain from the fix.
 
+**Measured** afterwards on an AMD EPYC machine: `cold --search --hosts 12 --starts 2400 --host-cores 2 --control-cores 6`, with `1e128653` and with its placement replaced by that of `56da41de`. The first pair on each of two machines is left out, because
+its first run collapsed there, as first runs do. The first two pairs below have a crash.
+
+| Placement | Pairs | Versions opened |
+| --- | --- | --- |
+| Before | 93 / 2,683; 380 / 2,596; 243 / 3,893; 176 / 3,000; 244 / 3,805 | 12 to 14 |
+| `1e128653` | 439 / 4,565; 160 / 3,096; 512 / 3,824; 234 / 3,780; 535 / 7,094 | 13 to 17 |
+
+So it was worse in four pairs of five, against the model's prediction. The likely cause is that the CPU time of unfinished runs priced a backlog ten times higher, so that starts spilled. Opening a host outside the set now costs more by the same factor. Leaving that time out of the choice of hosts instead raised the simulated p99 overhead of `burst --search` to 1.4 s.
+**This change has not been measured on real hosts**, and the simulated figures above precede it.
+
 ### A deploy under load
 
 It was acknowledged when every replica had stored the version, or after 8 s. On real hosts the slowest 1% of a sale were then the new version's first runs, with 350 local faults each. It now waits until four fifths have installed it.

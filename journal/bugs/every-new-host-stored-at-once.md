@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- A copy is urgent only if a host or a cell has left.
+- In a fleet of over 96 hosts, a copy is urgent only if a host or a cell has left.
 - In a fleet of over 96 hosts, about 96 versions are fetched at a time: lost copies, first home copies, second ones, then the rest. Hosts that need the same version share a turn, so a deploy still reaches all at once.
 - A home copy, or another copy of a rare version, comes from a host that has reported it. A scheduler knows only the hosts of its own cells and of those for which it is the standby.
 

@@ -58,7 +58,8 @@ type demandTracker struct {
 	// hot lists those with a hostShare.
 	hot []*function
 	// isSurging is set while functions with over twice their long-term demand justify a significant share of the hosts.
-	isSurging bool
+	isSurging    bool
+	surgeBeganAt time.Time
 	// areSetsOverlapping is set while the functions' shares of the hosts add up to significantly more than 1.
 	areSetsOverlapping     bool
 	byPeer                 map[string]map[*function]float64
@@ -119,6 +120,9 @@ func (p *Planner) updateDemand(now time.Time) {
 			f.loadShare /= overlap
 		}
 		surgingShare += f.hostShare * float64(countIf(f.total > max(minSurgeDemand, 2*f.longTermAverage)))
+	}
+	if !t.isSurging {
+		t.surgeBeganAt = now
 	}
 	t.isSurging, t.areSetsOverlapping = surgingShare > significantChange, overlap > 1+significantChange
 }

@@ -71,7 +71,8 @@ func (a *movingAverage) getMean(prior float64) float64 {
 
 // versionCosts are the terms of the estimates for one version, in seconds.
 // warmUp is what a first run takes beyond cpu.
-type versionCosts struct{ start, cpu, warmUp, stall, opening, transfer float64 }
+// spillFactor is the factor by which unfinished runs raise start+cpu.
+type versionCosts struct{ start, cpu, warmUp, stall, opening, transfer, spillFactor float64 }
 
 func (p *Planner) getCosts(f *function, descriptor *wire.Version) versionCosts {
 	start, transfer := f.costs.start.getMean(priorStartTime), p.getTransferTime(descriptor.StoredBytes)
@@ -79,6 +80,7 @@ func (p *Planner) getCosts(f *function, descriptor *wire.Version) versionCosts {
 	return versionCosts{
 		start: start, cpu: cpu, warmUp: max(0, f.costs.firstRun.getMean(cpu)-cpu), stall: f.costs.stall.getMean(priorStallShare * transfer),
 		opening: start + p.getTransferTime(descriptor.WorkingSetBytes), transfer: transfer,
+		spillFactor: max(1, (start+cpu)/(start+f.costs.cpu.getMean(priorCPUTime))),
 	}
 }
 
@@ -225,7 +227,8 @@ func (h *Host) estimateCost(v *Version, costs *versionCosts, set *replicaSet, no
 		cost += costs.opening
 	default:
 		// No plan needs these pages here, so their bytes and memory count as much as the wait for them.
-		cost += 2*costs.opening + stall + (costs.opening+localStall+remoteStallFactor*remoteStall)*reservedHostFactor*h.getReservedShare()
+		// The backlog of a cold surge drains sooner than a second fill ends, so its unfinished runs must not make starts spill.
+		cost += 2*costs.opening + stall + (costs.opening+localStall+remoteStallFactor*remoteStall*costs.spillFactor)*reservedHostFactor*h.getReservedShare()
 	}
 	// Under processor sharing, an arrival that is slowed by a factor adds the square of it to the total delay.
 	// A wait for remote pages or for a fill delays no other thread, and the runs that share it do not prolong it.

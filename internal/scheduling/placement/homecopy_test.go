@@ -2,8 +2,10 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -86,7 +88,7 @@ func TestHomeCopyIsUrgentAfterALossAndNotAfterAJoin(t *testing.T) {
 	require.Positive(t, urgentCount)
 	storeCopies()
 
-	fleet := []CellSize{{Name: "cell-0", HostCount: 20, IsActive: true}, {Name: "cell-1", HostCount: 20, IsActive: true}}
+	fleet := []CellSize{{Name: "cell-0", HostCount: fleetTurnCount + 1, IsActive: true}, {Name: "cell-1", HostCount: fleetTurnCount + 1, IsActive: true}}
 	f.SetFleet(fleet)
 	for index := range 37 {
 		f.hosts = append(f.hosts, f.addHost(fleet[index/20].Name, fmt.Sprint("joined-", index), 0))
@@ -97,6 +99,32 @@ func TestHomeCopyIsUrgentAfterALossAndNotAfterAJoin(t *testing.T) {
 	require.Zero(t, urgentCount)
 
 	f.SetFleet(fleet[:1])
+	f.advance(0)
 	_, urgentCount = countCopies()
 	require.Positive(t, urgentCount, "a cell is lost")
+}
+
+func TestRestartedHostIsNotPausedForGoodBySurgesThatFollowEachOther(t *testing.T) {
+	for _, hostCount := range []int{3, 2 * fleetTurnCount} {
+		f := newFixture(1, hostCount, 0)
+		versions := f.deploy(4 * hostCount)
+		f.storeEverything()
+		f.hosts[0].Remove()
+		f.advance(0)
+		f.storeEverything()
+		restarted := f.addHost("cell-0", "host-0", 0)
+		f.hosts[0] = restarted
+		for index := 0; ; index++ {
+			f.setDemands(versions[index:], 1000)
+			isUrgent := slices.ContainsFunc(slices.Collect(maps.Values(restarted.plan)), func(entry *wire.PlanEntry) bool {
+				return entry.Level == stored && entry.IsAwaited && !entry.MayYield
+			})
+			if isUrgent || !restarted.pausedUntil.After(f.now.Add(time.Millisecond)) {
+				break
+			}
+			require.Greater(t, hostCount, fleetTurnCount, "a small fleet does not wait at all")
+			require.LessOrEqual(t, time.Duration(index)*5*time.Second, maxSurgePause)
+			f.now = f.now.Add(5 * time.Second)
+		}
+	}
 }

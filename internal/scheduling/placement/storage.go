@@ -331,7 +331,7 @@ func (h *Host) sendPlanEntry(f *function, descriptor *wire.Version) {
 		otherHomeAddress = h.findSourceAddress(f, key)
 	}
 	isAwaited := isCurrent && level != wire.PlanLevel_PLAN_LEVEL_NONE && h.isCopyAwaited(f)
-	mayYield := isAwaited && (!f.hasLostHomeCopy || h.needsTurn())
+	mayYield := isAwaited && h.cell.planner.usesTurns() && (!f.hasLostHomeCopy || !h.hasTurn())
 	if sent := h.planned[key]; sent.GetIsAwaited() != isAwaited || sent.GetMayYield() != mayYield || sent.GetLevel() != level || sent.GetPriority() != priority || sent.GetOtherHomeAddress() != otherHomeAddress {
 		if h.planned == nil {
 			h.planned = make(map[VersionKey]*wire.PlanEntry)

@@ -19,6 +19,9 @@ const (
 	turnTimeout = 30 * time.Second
 	// A pause expires, so that it does not outlast a scheduler that fails. It is renewed after half of pauseDuration.
 	pauseDuration = 10 * time.Second
+	// Moved home copies wait for a surge, and the cluster is not fully replicated without them. Surges that follow each other
+	// therefore pause a large fleet for at most maxSurgePause.
+	maxSurgePause = 45 * time.Second
 )
 
 // copyClass orders the hosts that wait for a turn.
@@ -48,10 +51,10 @@ type storingState struct {
 
 func (h *Host) hasTurn() bool { return !h.turnRenewedAt.IsZero() }
 
-// needsTurn is false in a fleet so small that all hosts may store at once.
-func (h *Host) needsTurn() bool {
-	return h.cell.planner.fleetHostCount > fleetTurnCount && !h.hasTurn()
-}
+// usesTurns is false in a fleet so small that all hosts may store at once.
+func (p *Planner) usesTurns() bool { return p.fleetHostCount > fleetTurnCount }
+
+func (h *Host) needsTurn() bool { return h.cell.planner.usesTurns() && !h.hasTurn() }
 
 // listMissingEntries returns the entries to store ahead that the host has not reported.
 func (h *Host) listMissingEntries() (entries []*wire.PlanEntry) {
@@ -104,19 +107,20 @@ func (h *Host) recordStoredChange(key VersionKey, now time.Time) {
 // through other cells and the stores, and a host's own pacer cannot see what that costs the faults of others.
 func (c *Cell) planTurns(now time.Time) (work int) {
 	p := c.planner
-	if p.fleetHostCount <= fleetTurnCount {
+	if !p.usesTurns() {
 		for _, h := range c.hosts {
 			h.setPaused(p.demand.isSurging, now)
 			h.setTurn(false, now)
 		}
 		return len(c.hosts)
 	}
+	isSurging := p.demand.isSurging && now.Sub(p.demand.surgeBeganAt) < maxSurgePause
 	var waiting []*Host
 	for _, h := range c.hosts {
-		if work += h.updateNext(now); h.nextClass == copyClassLost || h.nextClass > copyClassNone && !p.demand.isSurging {
+		if work += h.updateNext(now); h.nextClass == copyClassLost || h.nextClass > copyClassNone && !isSurging {
 			waiting = append(waiting, h)
 		} else {
-			h.setPaused(p.demand.isSurging, now)
+			h.setPaused(isSurging, now)
 			h.setTurn(false, now)
 		}
 	}
@@ -130,7 +134,7 @@ func (c *Cell) planTurns(now time.Time) (work int) {
 			fetchedKeys = append(fetchedKeys, h.nextKey)
 		}
 		hasTurn := slices.Contains(fetchedKeys, h.nextKey)
-		h.setPaused(!hasTurn || p.demand.isSurging, now)
+		h.setPaused(!hasTurn || isSurging, now)
 		h.setTurn(hasTurn, now)
 	}
 	return work
