@@ -8,7 +8,7 @@ which is a dozen short steps, waits for each of their time slices at every step.
 ## Changes
 
 **A queue for faults.** While a version's awaited fill runs and no CPU is free, a fault on a range that the fill has yet to install waits, if its invocation has made 32 loads. The oldest invocation goes first, one every 3 ms while a CPU is free and
-one every 48 ms otherwise. The first invocation is exempt, because a lone search can end before the fill.
+one every 48 ms otherwise. The first invocation is exempt, because a lone search can end before the fill, and so is [one that is 5 s old](bugs/queued-faults-starved-on-a-slow-link.md).
 
 [Holding faults was rejected before](cold-searches.md#not-built) because a held fault keeps its page locked, and because lookups would wait. So the installer skips a range with a queued fault, which installs it later, and a notifier's store releases the fault first.
 Lookups wait only on a version on which a search has asked for a fill, and only on saturated CPUs. A rate limit on such faults was rejected by arithmetic: the installer would meet about 250 locked pages, for 40 ms each.

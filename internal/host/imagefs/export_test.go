@@ -21,3 +21,10 @@ func (f *FileSystem) IgnoreFaultDurations() { f.remoteFaultTime = math.MaxInt64 
 func (f *FileSystem) SetCPUs(countFreeCPUs func() int, sleep func(time.Duration)) {
 	f.countFreeCPUs, f.faults.countFreeCPUs, f.faults.sleep = countFreeCPUs, countFreeCPUs, sleep
 }
+
+// SetMaxQueuedAge replaces the age of an invocation from which its faults do not wait for a fill.
+func (f *FileSystem) SetMaxQueuedAge(age time.Duration) {
+	f.faults.mutex.Lock()
+	defer f.faults.mutex.Unlock()
+	f.faults.maxAge = age
+}

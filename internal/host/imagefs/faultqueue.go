@@ -17,12 +17,15 @@ const (
 	// Each poll releases one fault if a CPU is free, and every forcedReleasePeriod-th does so anyway.
 	faultPollInterval   = 3 * time.Millisecond
 	forcedReleasePeriod = 16
+	// A fill that outlasts maxQueuedAge probably lacks bandwidth and not CPU time, so the faults of an older invocation do not wait.
+	maxQueuedAge = 5 * time.Second
 )
 
 // faultQueue is safe for concurrent use. A queued fault keeps its page locked, so nothing may store its range.
 type faultQueue struct {
 	countFreeCPUs func() int
 	sleep         func(time.Duration)
+	maxAge        time.Duration
 
 	mutex sync.Mutex
 	// faults is ordered by invokedAt, and has at most one for each range.
@@ -71,7 +74,7 @@ func (q *faultQueue) enqueue(v *Volume, userID uint32, page manifest.Page) <-cha
 		return nil
 	}
 	invokedAt, loadCount := v.stalls.getInvocation(userID)
-	if loadCount < minQueuedLoadCount || q.countFreeCPUs() > 0 {
+	if loadCount < minQueuedLoadCount || time.Since(invokedAt) >= q.maxAge || q.countFreeCPUs() > 0 {
 		return nil
 	}
 	if fill.exemptUserID == 0 {

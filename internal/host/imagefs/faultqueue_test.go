@@ -27,6 +27,7 @@ func newQueueFixture(t *testing.T) *queueFixture {
 	f := &queueFixture{fixture: newFixture(t, time.Hour), polls: make(chan struct{})}
 	f.Snapshot = manifesttest.BuildWithChunkSize(t, f.directory, 4*manifest.PageSize)
 	f.fileSystem.SetCPUs(func() int { return int(f.freeCPUCount.Load()) }, func(time.Duration) { <-f.polls })
+	f.fileSystem.SetMaxQueuedAge(time.Hour)
 	f.volume = f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f.Store)})
 	t.Cleanup(func() { close(f.polls) })
 	fetching, endFetch := context.WithCancel(t.Context())
@@ -106,5 +107,23 @@ func TestStoreOfANotifierReleasesTheFaultOnItsRange(t *testing.T) {
 	f.waitForQueuedCount(1)
 	f.volume.InstallRanges(f.ListPages(t, "memory", lastPage-8*(count-1)))
 	require.NoError(t, <-exited)
+	f.endFill()
+}
+
+func TestFaultsOfAnOldInvocationDoNotWaitForTheFill(t *testing.T) {
+	f := newQueueFixture(t)
+	exited := f.startInvocation(1001, 1299, 80)
+	f.waitForQueuedCount(1)
+
+	f.fileSystem.SetMaxQueuedAge(0)
+	for len(exited) == 0 {
+		select {
+		case f.polls <- struct{}{}:
+		case <-time.After(time.Millisecond):
+		}
+	}
+
+	require.NoError(t, <-exited)
+	require.Equal(t, 1, f.getCount("burst_image_queued_faults_total"))
 	f.endFill()
 }

@@ -92,7 +92,7 @@ func Mount(config Config) (*FileSystem, error) {
 	}
 	cpu := &cpuload.Monitor{GetIdleClassTime: f.GetInstallerCPUTime, SampleInterval: cpuload.GetShortestInterval()}
 	f.countFreeCPUs = cpu.CountFreeCPUs
-	f.faults = faultQueue{countFreeCPUs: cpu.CountFreeCPUs, sleep: time.Sleep, fills: map[*Volume]awaitedFill{}}
+	f.faults = faultQueue{countFreeCPUs: cpu.CountFreeCPUs, sleep: time.Sleep, maxAge: maxQueuedAge, fills: map[*Volume]awaitedFill{}}
 	device, err := mountDevice(directory)
 	if err != nil {
 		return nil, err
