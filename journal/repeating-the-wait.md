@@ -61,6 +61,12 @@ Not built:
 - The model has no CPU. On starved cores, a real first run's SDK took 0.8 s to send its call, inside the timer, and a rerun that was slow elsewhere hid that lead. The local time before a sandbox's first call now always counts as a lead.
   By reading, a starved event loop would also find the answer before its overdue timer, so a probe now ends only once the sandbox's threads have run.
 
+## After a test on a real cluster
+
+An independent tester (a model) found that rule 4 [failed slower runs without any timer](bugs/slower-rerun-meets-a-timer.md), which now restart once instead, and that [a slower query hid a faster one](bugs/slower-query-hid-a-faster-one.md).
+A small lead also no longer prolongs the wait beyond a recorded answer's age. With these changes, the 40,000 drawn invocations have 1 wrong result, 12 unseen ones and 338 divergences, 18 of them without a timer.
+The wrong one, which makes `-seeds 2000` fail, was not traced again; the only one before the rule for slower runs was such a run.
+
 ## Costs and limits
 
 - A branch beside a call of over 0.1 s pays a commit for each of its first 32 kinds of write, and then one in 50 ms. So does the first write after that call. Other handlers pay nothing. This was not timed.

@@ -25,6 +25,10 @@ A reset proves an unread answer only for some clients, which [an earlier attempt
 **The second fix.** With the first, botocore still ran a call again if an answer of over 4 KiB arrived between its timeout and its `close`, and other SDKs did at any size. The first part is 4 KiB for botocore, and one byte for any other
 client that sends `amz-sdk-invocation-id`, because Apache's client resets connections whose answers it has read. The feared netlink socket for each sandbox was not needed: the relay already queried `sock_diag` from a thread that enters the namespace.
 Such an answer waits for the client's first read, which the host polls for from 50 µs on. `/proc/net/tcp` took 45 ms for each read on a machine with many sockets. A kernel without `tcp_diag` keeps the earlier behavior.
+**A regression of that fix.** An independent tester (a model) paused hosts for 0.6 s. botocore had read the first part, timed out on the rest and closed with nothing unread: 29 of 8,475 steps ran twice, against 7 of 8,425 before.
+A close while the rest is held back now takes the answer back, if the kernel dates it over 0.25 s after the host's last check. A handler that wants only the status closes at once. One that is that slow during such a pause has its next identical call joined.
+`TestAnswerIsUnreadIfItsClientClosesWhileAPausedHostHoldsTheRest` shows it. A timeout later in a long body still counts as a read answer.
+
 The SDKs of Java and .NET were imitated by their headers and their reset, and not run.
 
 **Tests.** `TestRetryAfterAnUnreadAnswerJoinsItsCall`, `TestRetryThatOverlapsAnUnreadAnswerIsNotRefused` and `TestClosedRequestThatItsRetryHasOvertakenStartsNoCall`.

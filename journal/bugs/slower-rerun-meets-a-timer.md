@@ -1,6 +1,6 @@
 # A slower rerun can run into a timer that the first run has met
 
-**Status.** Fixed for slower queries. Open for slower computation or loading.
+**Status.** Fixed for a query that is slow once. Open for one that stays slow, and for slower computation or loading.
 
 **Found by** a model of drawn handlers, while [the probe was redesigned](../repeating-the-wait.md).
 
@@ -9,8 +9,9 @@ the query's recorded age. The handler releases the seat: 566 of 2,000 simulated 
 
 **Cause.** The wait cannot be shorter, because a timer on the call alone may have caused that query. The release is opaque bytes.
 
-**Fix.** If the answer is recorded and the earlier queries took 0.25 s longer, only recorded writes pass in that last part of the wait, and any other makes the run diverge.
+**Fix.** If the answer is recorded and the earlier queries took 0.25 s longer, any unrecorded write in that last part of the wait restarts the run once. At first it made the run diverge. An independent tester (a model) then showed that 5 of 9 paid orders without any timer failed
+after a slower query, which is far more common than the bug.
 
-**Open.** The same rule for local time would make most cold reruns with a handshake beside a call diverge, with or without a timer. A step that alone exceeds the timer has the same effect without any wait, and no host can prevent that.
+**Open.** The restarted run passes its writes, however slow it is. Local time is not compared, because every cold rerun is slower. A step that alone exceeds the timer has the same effect without any wait, and no host can prevent that.
 
-**Tests.** `TestProbeAfterASlowerQueryCausesNoRelease`. `TestProbeAfterASlowerComputationCausesNoRelease` is an expected failure.
+**Tests.** `TestProbeAfterAQueryThatIsSlowOnceCausesNoRelease` and `TestSlowerQueryMakesNoHandlerWithoutATimerDiverge`. `TestProbeAfterASlowerComputationCausesNoRelease` is an expected failure.

@@ -95,6 +95,20 @@ func payWithColdSDK(r *run) bool {
 	return !r.sendRequest("returns release seat-12")
 }
 
+// payAfterTwoEqualQueries has a timer over the second query, which is slow in the first run. In a rerun, the first one is.
+func payAfterTwoEqualQueries(r *run) bool {
+	r.failingOperation = ""
+	firstLatency := time.Duration(min(r.runCount-1, 1)) * time.Second
+	r.query("select seat", firstLatency)
+	if r.runWithTimeout(2*time.Second, func() bool {
+		r.query("select seat", time.Second-firstLatency)
+		return r.call("payment charge " + r.order + " takes=6s")
+	}) {
+		return r.sendRequest("mailer mail " + r.order)
+	}
+	return !r.sendRequest("returns release seat-12")
+}
+
 var expiredTimerHandlers = []modelHandler{
 	{"expired open timeout, release of uneven latency", failed, buildExpiredTimer(releaseWithUnevenLatency)},
 	{"expired open timeout, release by a call before a cold query", failed, buildExpiredTimer(releaseBeforeColdQuery)},
@@ -105,6 +119,7 @@ var expiredTimerHandlers = []modelHandler{
 		return buildExpiredTimer(releaseWithUnevenLatency)(r)
 	}},
 	{"expired open timeout, cold SDK", failed, payWithColdSDK},
+	{"expired long timer, slow query before it in a rerun", failed, payAfterTwoEqualQueries},
 	{"expired long timer, slow step in a rerun", failed, payAfterAStepThatIsSlowInARerun},
 	{"expired open timeout, cold client before the release", failed, buildExpiredTimer(withColdClient(byEgress))},
 	{"expired open timeout, cold client before a release by a call", failed, buildExpiredTimer(withColdClient(byCall))},

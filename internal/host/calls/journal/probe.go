@@ -18,7 +18,7 @@ import (
 //   - So does one that stays silent, if an earlier run has acted on the answer.
 //   - After any other output the replay cannot tell, and the run diverges.
 //
-// A run that is behind must not shorten the wait, so only recorded outputs leave the host at the end of its probe too.
+// A run that is behind must not shorten the wait. After an unrecorded output at the end of its probe, it restarts once, and may then be faster.
 //
 // See journal/repeating-the-wait.md.
 
@@ -38,6 +38,8 @@ const Forever time.Duration = math.MaxInt64
 type probeLimits struct {
 	// skipsExtension is set once no timer over several steps can have caused the missing outputs.
 	skipsExtension bool
+	// ignoresLag is set once a run that was behind has restarted. Handlers without any timer make unrecorded outputs too.
+	ignoresLag bool
 	// hasTightTimeout is set once the handler has closed the call during a probe. Its answer then waits for no margin, and is not paced.
 	hasTightTimeout bool
 }
@@ -146,7 +148,7 @@ func (c *Call) addMargin(age time.Duration) time.Duration {
 // getSafeAge returns the age of call from which slower queries can make a timer over several steps expire, although an earlier
 // run has got the answer in time.
 func (j *Journal) getSafeAge(call *Call, p probe) time.Duration {
-	if len(call.openWrites) > 0 && call.hasRecordedAnswer() {
+	if len(call.openWrites) > 0 && call.hasRecordedAnswer() && !call.ignoresLag {
 		if lag := j.measureLag(call, call.openWrites[len(call.openWrites)-1].index); lag > maxIgnoredLag {
 			return max(minTimeout, p.recordedAge-lag)
 		}
@@ -174,6 +176,8 @@ func (j *Journal) getProbeDelay(call *Call, age time.Duration) time.Duration {
 	case len(p.missing) == 0 || call.skipsExtension || p.hasOnlyEarlyCalls && j.skipsEarlyCalls:
 		call.isExtended = false
 		return endAge - age
+	case !call.isExtended && lead <= maxIgnoredLead && call.answerAge >= endAge: // Nothing is held, so the wait must not exceed the recorded one.
+		return min(endAge+lead, call.answerAge) - age
 	case !call.isExtended && (lead <= maxIgnoredLead || age >= endAge+lead): // The callee itself may have taken that long.
 		return endAge + lead - age
 	case age < endAge:
@@ -225,7 +229,7 @@ func (j *Journal) restartIfExplained() {
 		p := j.getProbe(call)
 		// If the restarted run omits a call it diverges, but nothing would show an omitted write.
 		isRuledOut := len(p.missing) == 0 || p.hasOnlyEarlyCalls || call.skipsExtension || !call.hasHeldOutput && call.timeoutAge >= p.requiredAge
-		wouldRecur := call.isBehind && call.hasHeldOutput || call.timeoutAge > 0 && call.hasTightTimeout
+		wouldRecur := call.timeoutAge > 0 && call.hasTightTimeout
 		if j.mustEnd || !isRuledOut || wouldRecur || call.hasRepeatedOutput && !p.hasOnlyEarlyCalls {
 			return
 		}
@@ -254,9 +258,13 @@ func (j *Journal) endProbedRun() {
 // admitOutput returns false if the handler may be reacting to a probe. It calls isExplained for each call that allows only recorded outputs.
 func (j *Journal) admitOutput(isExplained func(*Call) bool) bool {
 	for _, call := range j.unsettled {
-		if call.isOpen() && !call.hasHeldOutput && (call.isBehind || call.isExtended && len(j.getProbe(call).missing) > 0) {
+		if !call.isOpen() || call.hasHeldOutput || j.mustEnd {
+			continue
+		} else if call.isExtended && len(j.getProbe(call).missing) > 0 {
 			call.hasHeldOutput = !isExplained(call)
 			call.hasRepeatedOutput = call.hasRepeatedOutput || !call.hasHeldOutput
+		} else if call.isBehind && !isExplained(call) {
+			j.mustEnd, j.needsRestart, call.ignoresLag = true, true, true
 		}
 	}
 	j.restartIfExplained()

@@ -18,10 +18,12 @@ const (
 	// The other time after a write has one of writeStepCount indexes, by the write's fingerprint.
 	firstWriteStep
 	writeStepCount = 6
+	// The time since the last write of each such index follows, so that a slower query does not hide a later, faster one.
+	firstSinceWrite = firstWriteStep + writeStepCount
 )
 
 // stepTimes divides the time of a run by what has preceded it, so that a slow start or a handshake does not hide a faster query.
-type stepTimes [firstWriteStep + writeStepCount]time.Duration
+type stepTimes [firstSinceWrite + writeStepCount]time.Duration
 
 func (w Write) getStepIndex() int { return firstWriteStep + int(w.getFingerprint()%writeStepCount) }
 
@@ -51,7 +53,18 @@ func (j *Journal) advanceSteps(now time.Time) {
 	if slices.ContainsFunc(j.unsettled, (*Call).isOpen) {
 		index = callStep
 	}
+	for step := firstSinceWrite; step < len(j.steps); step++ {
+		if j.steps[step] > 0 {
+			j.steps[step] += now.Sub(j.stepsAt)
+		}
+	}
 	j.steps[index], j.stepsAt = j.steps[index]+now.Sub(j.stepsAt), now
+}
+
+// beginWriteStep follows advanceSteps.
+func (t *timeline) beginWriteStep(write Write) {
+	t.stepIndex = write.getStepIndex()
+	t.steps[t.stepIndex+writeStepCount] = time.Nanosecond // Zero means no such write.
 }
 
 // measureLead returns by how much the steps before call may have been faster than in the run that has recorded the output at
@@ -61,7 +74,7 @@ func (j *Journal) measureLead(call *Call, index int, age time.Duration) (lead, c
 	if len(entry.StepMs) != len(call.startSteps) {
 		return max(0, toDuration(entry.ElapsedMs)-age), 0
 	}
-	for step, ownTime := range call.startSteps {
+	for step, ownTime := range call.startSteps[:firstSinceWrite] {
 		if step == callStep && entry.GetCall() != nil { // The entry has the steps before the later call.
 			ownTime += age
 		} else if step == coldStep { // This run may have lost as much before that timer began.
@@ -71,13 +84,22 @@ func (j *Journal) measureLead(call *Call, index int, age time.Duration) (lead, c
 			callLead = lead
 		}
 	}
+	for step := firstSinceWrite; step < len(call.startSteps); step++ {
+		ownTime := call.startSteps[step]
+		if entry.GetCall() != nil {
+			ownTime += age
+		}
+		if call.startSteps[step] > 0 {
+			lead = max(lead, toDuration(entry.StepMs[step])-ownTime)
+		}
+	}
 	return lead, callLead
 }
 
 // measureLag returns how much longer than the run that has recorded the write at index this one has waited for the network before call.
 func (j *Journal) measureLag(call *Call, index int) (lag time.Duration) {
 	recorded := j.entries[index].StepMs
-	for step := firstWriteStep; step < min(len(recorded), len(call.startSteps)); step++ {
+	for step := firstWriteStep; step < min(len(recorded), firstSinceWrite); step++ {
 		lag += call.startSteps[step] - toDuration(recorded[step])
 	}
 	return lag

@@ -1,12 +1,14 @@
 package journal
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/knownfailure"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // The handlers of this file have timers of their own, and a database whose latency differs between runs.
@@ -204,13 +206,23 @@ func countOutcomesAfterDelay(delayStep func(*run, time.Duration)) outcomeCounts 
 	}, timedKillTime, rules{})
 }
 
-func TestProbeAfterASlowerQueryCausesNoRelease(t *testing.T) {
-	counts := countOutcomesAfterDelay(func(r *run, delay time.Duration) { r.query("select seat", delay) })
-	require.Positive(t, counts[diverged])
-	require.Zero(t, counts[wrong], "%v", counts)
+func TestProbeAfterAQueryThatIsSlowOnceCausesNoRelease(t *testing.T) {
+	counts := countOutcomesAfterDelay(func(r *run, delay time.Duration) {
+		if r.runCount != 2 || !slices.ContainsFunc(r.entries, func(entry *wire.JournalEntry) bool { return entry.GetAnswer() != nil }) {
+			delay = 0
+		}
+		r.query("select seat", delay)
+	})
+	require.Equal(t, outcomeCounts{confirmed: int(*seedCount)}, counts)
 }
 
-// Every cold start is slower, so that alone must not make a run diverge.
+func TestSlowerQueryMakesNoHandlerWithoutATimerDiverge(t *testing.T) {
+	slowerQuery := func(r *run) bool { return buildSteadyQueries(time.Duration(min(r.runCount-1, 1)) * time.Second)(r) }
+	counts := countOutcomes(timedCheckout{slowerQuery, queryWithRandomLength, byCall, "600ms", byEgress, byCall}.handle, timedKillTime, rules{})
+	require.Equal(t, outcomeCounts{confirmed: int(*seedCount)}, counts)
+}
+
+// Every cold start is slower, so that alone must not make a run diverge. A query that stays slow has the same effect.
 func TestProbeAfterASlowerComputationCausesNoRelease(t *testing.T) {
 	counts := countOutcomesAfterDelay((*run).sleep)
 	knownfailure.Expect(t, "a rerun that computes for longer can run into a timer that the first run has met", func(t require.TestingT) {

@@ -138,7 +138,8 @@ func (j *Journal) BeginWrite(write Write, now time.Time) (entryCount int) {
 	}
 	j.advanceSteps(now)
 	if j.outputCount++; write.ByteCount > 0 {
-		j.lastWriteAt, j.stepIndex = now, write.getStepIndex()
+		j.lastWriteAt = now
+		j.beginWriteStep(write)
 	}
 	j.writeCounts[write.getFingerprint()] = writeTally{j.writeCounts[write.getFingerprint()].count + 1, now}
 	for _, call := range j.unsettled {

@@ -20,8 +20,11 @@ import (
 )
 
 const (
-	// bufferBytes is at most the size of the first read of botocore, and of the common HTTP servers.
-	bufferBytes = 4096
+	// bufferBytes is at most the size of the first read of botocore, and of the common HTTP servers. It is below that of
+	// net/http's first write of a longer answer.
+	bufferBytes = 4095
+	// maxCheckGap is the time from a check to a close after which the reader may have timed out on the rest, in a pause of the host.
+	maxCheckGap = 250 * time.Millisecond
 	// The delay between the checks for a read grows by a quarter each time.
 	minCheckDelay, maxCheckDelay = 50 * time.Microsecond, 10 * time.Millisecond
 )
@@ -44,6 +47,8 @@ type Receipt struct {
 	firstPartBytes int
 	// writtenBytes is the length of the first write, or zero.
 	writtenBytes int
+	// checkedAt is zero unless a rest is held back. It is the time of the first write, or of the last check that found it unread.
+	checkedAt time.Time
 }
 
 // New returns the receipt of the answer to the next request on conn. countUnread may be nil.
@@ -105,7 +110,9 @@ func (r *Receipt) writeFirstPart(data []byte) (byteCount int, mustWait bool, err
 		r.isFinal, r.isUnread = true, true
 	}
 	if r.writtenBytes == 0 && r.firstPartBytes > 0 {
-		data = data[:min(len(data), r.firstPartBytes)]
+		if len(data) > r.firstPartBytes {
+			data, r.checkedAt = data[:r.firstPartBytes], time.Now()
+		}
 		byteCount, err = r.conn.Write(data)
 	}
 	if r.writtenBytes == 0 {
@@ -120,10 +127,14 @@ func (r *Receipt) waitForRead() {
 	for delay := minCheckDelay; isSocket && r.countUnread != nil; delay = min(delay*5/4, maxCheckDelay) {
 		time.Sleep(delay)
 		// A socket is gone a moment before its reset arrives.
+		checkedAt := time.Now()
 		unreadBytes, err := r.countUnread(socket)
 		if !errors.Is(err, io.EOF) && (err != nil || unreadBytes < r.writtenBytes) || IsClosed(r.conn) {
 			return
 		}
+		r.mu.Lock()
+		r.checkedAt = checkedAt
+		r.mu.Unlock()
 	}
 }
 
@@ -155,10 +166,29 @@ func (r *Receipt) isUnreadLocked() bool {
 	case r.isPendingLocked():
 		events, _ := pollEvents(r.conn, unix.POLLRDHUP) // A connection that the host has closed proves nothing.
 		// A FIN acknowledges all that its socket has received. Later bytes get their reset only once that close has finished.
-		return events&^unix.POLLRDHUP != 0 || events != 0 && hasUnacknowledgedBytes(r.conn)
+		return events&^unix.POLLRDHUP != 0 || events != 0 && (r.mayHaveAwaitedRest() || hasUnacknowledgedBytes(r.conn))
 	default:
 		return r.isUnread
 	}
+}
+
+// mayHaveAwaitedRest reports whether a reader that has closed after the first part has probably timed out. One that wants only
+// the status closes at once.
+func (r *Receipt) mayHaveAwaitedRest() bool {
+	return !r.checkedAt.IsZero() && (r.firstPartBytes == 1 || time.Since(r.checkedAt)-getTimeSinceLastSegment(r.conn) > maxCheckGap)
+}
+
+// getTimeSinceLastSegment dates the peer's FIN, however late the host looks.
+func getTimeSinceLastSegment(conn io.Writer) (elapsed time.Duration) {
+	if socket, isSocket := conn.(syscall.Conn); isSocket {
+		raw, _ := socket.SyscallConn() // fails only for a nil connection
+		_ = raw.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.SOL_TCP, unix.TCP_INFO); err == nil {
+				elapsed = time.Duration(info.Last_ack_recv) * time.Millisecond
+			}
+		})
+	}
+	return elapsed
 }
 
 // Finish makes IsUnread final. It must precede the next request on the connection, and the connection's Close.
