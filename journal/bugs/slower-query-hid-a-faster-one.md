@@ -9,4 +9,6 @@
 **Fix.** An entry also has the time since the last write of each sum. A faster query can still be hidden if an equal one follows it under the same timer. Comparing the last eight writes by position was tried first,
 but a concurrent write just before the call shifted them, and divergences without a timer rose from 11 to 29 of 10,024.
 
+The tester's script then passed twice. With two more clusters on the same two cores, 2 of its 7 orders were still wrong, which was not traced.
+
 **Test.** "expired long timer, slow query before it in a rerun" in `TestRerunRepeatsTheReleaseAfterAnExpiredTimer`.

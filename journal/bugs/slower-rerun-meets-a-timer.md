@@ -14,4 +14,6 @@ after a slower query, which is far more common than the bug.
 
 **Open.** The restarted run passes its writes, however slow it is. Local time is not compared, because every cold rerun is slower. A step that alone exceeds the timer has the same effect without any wait, and no host can prevent that.
 
+On a real cluster, a payment that had won a race of 1 s at 0.75 or 0.85 s, just after a query, was released in 5 of 22 mixed orders on two shared cores. A cold SDK that is slower by the remaining time would explain that; it was not traced.
+
 **Tests.** `TestProbeAfterAQueryThatIsSlowOnceCausesNoRelease` and `TestSlowerQueryMakesNoHandlerWithoutATimerDiverge`. `TestProbeAfterASlowerComputationCausesNoRelease` is an expected failure.

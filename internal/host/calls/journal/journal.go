@@ -6,7 +6,7 @@
 //   - An output leaves the host only after its entry, and every answer that the run had got before it, have committed.
 //   - A recorded call has one invocation at a time, and keeps its recorded answer in every later run.
 //   - A new call waits until the run has repeated every recorded output, unless it fills a cache (history.go).
-//   - A run that has not repeated every recorded output has diverged, and its result is not saved. unsent.go has the exception.
+//   - A run that has not repeated every recorded output has diverged, and its result is not saved.
 //
 // An output beside an open call is concurrent work or the reaction to a timer, so a rerun repeats that wait (probe.go).
 //
@@ -68,9 +68,7 @@ type Call struct {
 	answerAge time.Duration
 	// recordedClosureCount is math.MaxInt if an earlier release has recorded that there were closures.
 	recordedClosureCount int
-	// closureIndex is the position of the last of them, or zero.
-	closureIndex    int
-	recordsClosures bool
+	recordsClosures      bool
 	probeLimits
 
 	// The fields below describe this run.
@@ -126,8 +124,6 @@ type Journal struct {
 	callsByIndex   map[uint32]*Call
 	// unrepeated holds the indexes of the recorded outputs that this run has yet to make, in order.
 	unrepeated []int
-	// unsentCalls holds the recorded calls that this run may omit.
-	unsentCalls []*Call
 	// unsettled holds this run's calls that are unanswered, or that have failed without a write since.
 	unsettled []*Call
 	// overtakenCount is zero until the run departs from the record, for example by an answer before an output that had
@@ -170,7 +166,7 @@ func New(entries []*wire.JournalEntry) *Journal {
 		if call := j.callsByIndex[entry.CallIndex]; entry.GetWrite() != nil {
 			call.addRecordedWrite(index, entry.GetWrite())
 		} else if entry.GetClosure() != nil && call.recordedClosureCount < maxClosureCount {
-			call.recordedClosureCount, call.closureIndex = call.recordedClosureCount+1, index
+			call.recordedClosureCount++
 		}
 	}
 	return j
@@ -257,11 +253,7 @@ func (j *Journal) BeginCall(draft *wire.JournalCall, history *History, now time.
 	}
 	if j.mustEnd {
 		return nil, nil
-	}
-	if call = j.FindCall(draft.RequestHash, draft.Occurrence); call == nil || call.startedAt.IsZero() {
-		j.requireUnsentCalls(draft.Function)
-	}
-	if call == nil {
+	} else if call = j.FindCall(draft.RequestHash, draft.Occurrence); call == nil {
 		if len(j.calls) >= MaxCallCount {
 			return nil, ErrFull
 		} else if !j.admitNewCall() {
@@ -280,7 +272,6 @@ func (j *Journal) BeginCall(draft *wire.JournalCall, history *History, now time.
 	if call.startedAt.IsZero() {
 		call.startedAt, call.startSteps, j.unsettled = now, j.steps, append(j.unsettled, call)
 		j.stepIndex = localStep
-		j.skipUnsentCalls(call)
 		j.markRepeated(call.index)
 		j.detectReordering(call)
 		j.outputCount, j.lastCall = j.outputCount+1, call
