@@ -1,0 +1,45 @@
+# Finding rare test failures before CI does
+
+**Problem.** CI refused four of five submissions, each for one failure that no local run had shown. With 2,000 tests, a few that fail once in 500 runs are enough, and 20 repetitions do not find them.
+
+## Method
+
+Each test binary was built once with `go test -c`, with all tags, and again with `-race`. A queue gave each test a time budget of 1 to 45 s in place of a count, in rounds with `-cpu` 1, 2, 8 and 32 and with `-shuffle`.
+`RAPID_SEED` was 1, as in CI. Whole packages ran between those rounds. The binaries were rebuilt six times, from c629fdd2 to 47deca98, and the tests that had changed went first. Most new tests were also read.
+
+The runs took two hours on 8 cores of a 32-core virtual machine, whose load average was mostly 60 to 130 from other work. That work was the only disk load. Only the quick tests also ran on partly idle cores, for five minutes.
+
+| Tests | Count | Runs | At least 5 runs | 20 | 100 | 1,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Packages | 1,654 | 13.5 million | 1,417 | 1,157 | 899 | 565 |
+| The same with `-race` | 1,548 | 682,000 | 794 | 677 | 482 | 242 |
+| `test/e2e`, with tags | 210 | 510 | 21 | 0 | 0 | 0 |
+| `test/corpus`, with tags | 180 | 587 | 9 | 0 | 0 | 0 |
+| `test/upgrade` | 21 | 79 | 4 | 0 | 0 | 0 |
+| `test/applications` | 1 | 2 | 0 | 0 | 0 | 0 |
+
+The counts add up all commits. Each fuzz target ran for 30 s, which is over ten times CI's 2,000 inputs. The 67 packages that had changed since fdf6ed87 passed the README's test command on two cores in 10 minutes, at ef0584c2 and without `test/e2e`.
+
+## Failures
+
+| Test | Rate | Cause |
+| --- | --- | --- |
+| `TestWriteStopsWhenCancelled` | 17 of 381, and 82 of 5,000 | [A race in the product](bugs/cancellation-reported-as-a-damaged-zip.md), fixed. |
+| `TestUploadNeedsAMajority` | Once in a run of `.ci/run`, and never in 303 runs of the queue | [Another test took a released port](bugs/tests-shared-released-ports.md), fixed. |
+| Eight tests under `-race`, listed below | Once each, in the first pass | Timeouts of a starved process. Nothing was changed. |
+
+The eight were `TestCrashEndsTheEpochWithoutWaitingForTheLease`, `TestIsolatedHostLosesItsLeaseBeforeItsEpochEnds`, `TestDyingPeerInMidTransfer`, `TestSnapshotThatLacksRecordsOfABucketIsRefused`, `TestRecordThatPebbleLostIsFoundInTheBackground`,
+`TestDrainEndsOnADiskWithoutAName`, `TestOneFailedLinkRetiresNoStore` and `TestStoreWithFullDiskCanBeDrained`. Their processes had about half a core for eight parallel tests, where CI gives four cores, and one write to a disk in memory took 82 s.
+With three parallel tests on about two cores, all 86 packages of a later pass succeeded. The single timeout of `TestBucketReadsStayWithinTheBound/healthy`, at a load average of 300, did not recur and has no known cause.
+
+## What worked and what did not
+
+- **A budget finds a race inside one test.** The old binary showed the zip file's race within its first seconds of repetition. It found no second one.
+- **Repetition cannot find interference between tests.** That needs parallel tests and a scarce shared resource. A network namespace with 800 ephemeral ports turned a failure that had been seen once into 13 of 200.
+- **Reading found the port race first,** in five helpers for third-party servers, but missed the same race in `transporttest`, where the port is released by a stop and not by the helper.
+- **Too much load finds only timeouts.** With `sched_autogroup_enabled`, each detached node of a local cluster gets the share of a whole session, so the end-to-end tests starved the other test processes. Separate cores for the two kinds ended that.
+- **`go test` reports 0.00 s for a test whose subtests are parallel.** Counts derived from that ran for minutes. The queue then measured each round and scaled the next.
+- **A binary with `-race` sleeps for 1 s at its exit,** which used up the budgets of quick tests until `GORACE=atexit_sleep_ms=0` was set.
+
+**What remains.** Tests that start a cluster ran two to five times, which finds only failure rates above about one in three. Together, the 1,178 runs of the four directories under `test/` had no failure, which bounds
+the chance that one pass of their 412 tests fails only to about 65% (95% confidence). No run had 32 idle cores, as CI has.
