@@ -43,6 +43,8 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [Keeping sandboxes within the concurrency cap](sandboxes-within-the-cap.md) | In use |
 | [Ending the sandboxes of replaced and deleted versions](outdated-versions.md) | In use |
 | [systemd and cgroup v2](systemd-and-cgroup-v2.md) | In use |
+| [Installing a version once, and while it arrives](installing-once.md) | In use |
+| [Starts and fills ahead of the handlers that wait](fault-queue.md) | In use |
 
 ## Network of a sandbox
 
@@ -60,7 +62,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | Decision | Status |
 | --- | --- |
 | [A journal of calls](call-journal.md) | In use |
-| [Replay without causing timeouts](replay-without-causing-timeouts.md) | In use |
+| [Replay without causing timeouts](replay-without-causing-timeouts.md) | Partly replaced by [repeating the wait](repeating-the-wait.md) |
 | [Queued calls and suspended callers](queued-calls.md) | In use |
 | [One clock for a handler's timeout](one-clock.md) | In use |
 | [One rule for provisional failures](one-rerun-rule.md) | In use |
@@ -73,6 +75,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [A durable queue for events and waiting requests](durable-queue.md) | Partly replaced by [one-queue-for-events](one-queue-for-events.md) and [cancellation-as-state](cancellation-as-state.md) |
 | [One queue for every Event](one-queue-for-events.md) | In use |
 | [A cancellation is part of its function's state](cancellation-as-state.md) | In use |
+| [Repeating the wait](repeating-the-wait.md) | In use |
 
 ## Admission and placement
 
@@ -98,6 +101,8 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [Evidence that a host is dead](exit-reports.md) | In use |
 | [Hosts that cannot run invocations, and two processes with one name](faulty-hosts.md) | In use |
 | [Hosts that come and go](hosts-that-come-and-go.md) | In use |
+| [Placement in the sale](placement-in-the-sale.md) | In use |
+| [First tries on machines that pause](slow-machines.md) | In use |
 
 ## Delivery
 
@@ -129,6 +134,8 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [Repair of the origin from the hosts' caches](repair-from-host-caches.md) | In use |
 | [Two clusters on one prefix, and a changed `--origin`](bucket-owners.md) | In use |
 | [Deploy throughput, lone cold starts and idle hosts](deploy-throughput.md) | In use |
+| [Slow owners](slow-owners.md) | In use |
+| [A bound on peers, and searches after a restart](bounded-peers.md) | In use |
 
 ## Stores
 
@@ -207,6 +214,9 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 - [The first sale on 2,000 hosts](onsale.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [The sale, a zone's loss and 100,000 calls a second on separate machines](sale-with-searches.md)
+- [The sale after scaling out: its collapse, and where the time goes now](sale-after-scaling-out.md)
+- [Why recovery from dropped results takes longer each time](recovery-from-dropped-results.md)
+- [Leads on calls that did not reproduce](leads-on-calls-that-did-not-reproduce.md)
 - [Delivery against BitTorrent, and the shaper against tbf](delivery-against-bittorrent.md)
 - [What freezing, process IDs and residency cost, against the previous release](release-comparison.md)
 - [Independent check](independent-check.md)

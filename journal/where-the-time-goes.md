@@ -128,6 +128,8 @@ The 2 GB function is 606 MB on the wire, or 4.8 s of a link. Its fills took 10.6
 
 ## The sale
 
+[A later table](sale-after-scaling-out.md#where-the-time-goes) has the cause of this collapse, and the sale without it.
+
 `burst bench onsale` at `a0f79082`: 40,000 starts in 15 s, half of them searches, on about 2,000 hosts that share 200 eight-core machines. [All runs and the machines](sale-with-searches.md), which had 15 to 21% steal.
 The first column is the first of the two runs with 6,000 versions. The second has no tail and no preseeding, and its stores had the fix of their send window. Its shares are from 78 of the 191 machines.
 

@@ -10,3 +10,4 @@ The last result took 90 s, against 42 without the queue.
 **Fix.** Only an invocation's first 5 s can wait in the queue. The tester also suggested queueing only while the installer has chunks. But a host that is out of CPU time also receives slowly, so its installer waits for chunks too.
 
 **Test.** `TestFaultsOfAnOldInvocationDoNotWaitForTheFill`.
+The tester's script then had all 24 on their first attempt, within 41 s. None of their faults was queued, presumably because 32 loads take over 5 s on that link.
