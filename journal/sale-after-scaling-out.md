@@ -11,7 +11,7 @@ One machine has no network between its hosts, no stolen CPU time and cores for 1
 ## Answers
 
 1. The gap was a collapse, and it is gone. The worst of three runs had a p99 start of 88 ms and a p99 overhead of 237, where ebdd70f1 took 23 to 37 s. First tries miss 99.9% in two of the three.
-2. COLD_ANSWER
+2. No. Its p99 start is 1.8 to 4.1 s, against 0.9 to 4.5 at ebdd70f1, and **its median start has doubled**.
 3. No. A minute after scaling out it gave 114 / 458 ms, with every answer right. It misses the goals and promise 1, and a minute after a restart of the whole cluster one of two runs missed promise 5.
 
 A pair is p99 start / p99 overhead in ms.
@@ -115,4 +115,23 @@ The limits are [counted as before](where-the-time-goes.md#how-the-limits-are-cou
 | A deploy within the burst | It waits for four fifths of its set to install the version. I did not divide its time. | 15 s after scaling out, and 22 to 24 s after the restarts; 11 to 13 s on a ninth. |
 | Hosts' CPU time | A MB still costs [32 ms](installing-once.md), and ten hosts of a machine each have their own copy. | Nodes used 4,700 s before the burst, of 12,700 s in all. |
 
-COLD_SECTION
+## Cold searches
+
+`burst bench cold --search` ran on 100 two-core machines with one host of 253 slots each, and the ninth's other nodes. Each run had a new cluster and seed. They ran in this order, and no answer was wrong or lost.
+
+| Commit | Pair | Median start | First try, % | Refused for good | Steal, %: median and worst host; worst store; worst gateway | The median host: computing; idle, % | Remote faults for each start | Sent, GB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **26a2a33b** | 4,115 / 28,337 | 228 | 93.8 | 0 | 11, 34; 13; 48 | 86; 3 | 16 | 21 |
+| ebdd70f1 | 2,165 / 34,455 | 98 | 94.7 | 27 | 9, 36; 12; 44 | 79; 8 | 44 | 17 |
+| **26a2a33b** | 1,927 / 32,162 | 174 | 94.6 | 49 | 11, 41; 28; 39 | 84; 4 | 18 | 25 |
+| ebdd70f1 | 4,498 / 47,049 | 83 | 93.2 | 9 | 9, 59; 27; 12 | 78; 10 | 45 | 21 |
+| **26a2a33b** | 1,753 / 28,493 | 152 | 92.1 | 0 | 11, 52; 50; 57 | 83; 5 | 17 | 20 |
+| ebdd70f1 | 855 / 28,542 | 80 | 88.4 | 0 | 9, 64; 21; 57 | 79; 8 | 38 | 15 |
+
+**Hosts are out of CPU time, so each needs less to do.** The searches alone take about half of a host's two cores, and a version costs it about 3.4 s of CPU time more.
+In the third row's run, hosts opened 2.5 versions each: once all hosts of a set are behind, starts spill to the other sets' hosts, which then fill a second and third version. The median host finished its first search after 7 s, where the limit is 1.1.
+One version for each host would need a rule that queues starts behind their own set instead, or refuses them, which the design forbids for a cold version. I did not separate what doubled the median: placement, the hedges or the hosts' changes.
+
+With four hosts pinned to two cores each on 28 eight-core machines, 56da41de gave 823 / 25,079. On other such machines, ed0a6116 had p99 starts of 1.3 to 2.3 s for the three functions, against 0.5 to 0.9.
+
+ONE_MACHINE
