@@ -10,7 +10,7 @@ and a registry that redirects to a private address. Copies that require the refu
 
 The scripts of limits should run on eight idle cores, and have not: on busy ones, some miss their bugs. At 40224a7c, 118 controls passed.
 One could not test, because it also requests a join token before the signer is renewed, which is now refused. A copy without that request passes; only the fix's author has checked it.
-A script that passes does not show that its cause is gone. Four of the 110 have a variant that is still open: a retry after an unread answer, a timeout that a replay causes, a response to an unread upload, and `ExecutedVersion`.
+A script that passes does not show that its cause is gone. Four of the 110 had a variant that it missed, of which a timeout that a replay causes is still open.
 
 ## New testers
 
@@ -25,32 +25,40 @@ A script that passes does not show that its cause is gone. Four of the 110 have 
 | The fixes | Snapshots, with over 40 further libraries | 2 | 2 |
 | The fixes | HTTP servers | 2 | 2 |
 
-Four more were found while fixing, and one regression by CI beside load. Of these 48, five are open in whole or in part.
+Four more were found while fixing, and one regression by CI beside load.
 
 Three quarters of the finds in the fixes were regressions, although every fix had passed its test, its script and its control. Three came from a rule that was right for a finalized cluster or a new snapshot, and wrong for what the release had stored or still ran.
-**The second fixes have had no tester.** Those of `internal/host/calls/journal/probe.go` need one most: time still decides there, and [each reading has found a defect](replay-without-causing-timeouts.md).
+
+## Testers of the changes after 56da41de
+
+| Part | Without a find | Finds | Regressions among them |
+| --- | --- | --- | --- |
+| Delivery, placement, hosts and the decision's path | 51 faults and 15,716 IDs; 3,649 answers through an upgrade and a rollback; origin reads of 1.0x through 15 restarts of stores and 25 wipes; 104 hosts | 3, all fixed | 3 |
+| Calls and servers | 15 faults, 420 orders and 120 large results; 32 events of serial queues | 6: three fixed, one by undoing its cause, two open | 5 |
+
+Three of those regressions gave a double charge or confirmed a released seat, although each fix had passed the model and the earlier scripts.
+**Their second fixes have had no tester**, and their controls have not run. Nor has anyone tested the stores' fixes, of which cluster time by the median has never met a wrong clock.
 
 ## Leads that nobody has followed
 
 | Part | Lead | Evidence |
 | --- | --- | --- |
-| Stores | Eleven injections of `store:drop-results-and-wipe` all recovered, but took from 20 s to 130 s, as the results grew to 68,000 and the load average to 230. The run was stopped before its check. | One run |
-| | Three of six stores that lose their disks together lose chunks that no host has stored yet. | Seen on starved cores |
-| | A store panicked on a full disk, apparently while it was stopped. | Seen once |
-| | A cancellation that is repeated across `burst finalize` may take later work, and an SDK's retry across it may get 400. | Read |
-| | After `burst accept-loss`, a shard's permit accounts and fence are not compared with the catalog's. | Read |
-| | A restored store's damaged database may be deleted although the others cannot prove it redundant. | Read |
-| Queue | Beside 1,000 backlogs with a cap of 2, another function had 1,045 of 1,500 first tries. The known issue on kept slots is the inferred cause. | One of two runs |
-| | One inversion of a serial queue's order while nodes of the release remained. Watermarks come from unconfirmed leaders. | Seen once; read |
-| | An invocation whose large event is lost holds its permit. Recursive Events escape the pace. `--failed --since` reads all failures. | Read |
-| Calls | An abort signal of 300 ms fired in a cold rerun before its request was sent, and the run diverged. TLS and a drain with uncommitted results were not tried. | Seen on busy cores, also in the release |
+| Calls | The script of [a slower query that hides a faster one](bugs/slower-query-hid-a-faster-one.md) passes alone, but had 2 wrong results of 7 on overloaded cores. | Seen once; not traced |
+| | The journal's model has one wrong result in 40,000 with `-seeds 2000`, and 18 of 10,024 handlers without a timer diverge in it, where none did. | Simulated |
+| | A timer that expires before its call has been in the host for 0.1 s has a known issue, but no test of its own. TLS and a drain with uncommitted results were not tried. | 1 of 30 cold runs on busy cores |
+| Stores | Three of six stores that lose their disks together lose chunks that no host has stored yet. | Seen on starved cores |
+| | An experimental build of the decision's path left 3,341 requests without a right answer. Its harness counted wrong and missing ones together, and kept no log. | One local run; not reproduced |
+| | An acceptance after 5 ms counts free slots without regard to reservations or memory. One store can lead every group. | Read |
+| Queue | Beside 1,000 backlogs with a cap of 2, another function had 1,045 of 1,500 first tries. The inferred cause is fixed in simulation, and that load was not repeated. | One of two runs |
+| | A checkout's ticket has a p99 of 590 to 820 ms, against the release's 40 to 140, probably because events yield on saturated hosts. | Measured |
+| | One inversion of a serial queue's order while nodes of the release remained. Recursive Events escape the pace. `--failed --since` reads all failures. | Seen once; read |
+| | `TestWorkForWaitingBacklogsDoesNotGrowWithTheFunctions/permits` passes by its seed: eight others take 4.0 to 7.2 simulated seconds against its 5. | Measured |
+| Delivery | After a restart, a store may send a chunk once more although a host has it. A fleet that grows between restarts was not tried against the bound of 3x. | Read |
 | Hosts | With a host's sandboxes stopped by SIGSTOP, four invocations waited 50 to 101 s under a healthy status. | One run |
 | | The limit on process IDs has not run on cgroup v2. More simultaneous `clone` calls than its reserve can fail one. Recursion under saturation can prolong a drain. | Read |
-| Snapshots | Copies share the `authkey` of `multiprocessing`. | Seen |
-| | With `--port`, a layer's `.pth` files and `nodejs/nodeN` are ignored. A direct `_ssl.RAND_bytes` is missed in a Python with stripped, static OpenSSL. No wheel was tried. | Read |
-| Images | Whiteouts below a link that their layer restates are ignored. | Read |
-| URLs | While stores of the release remain, an alias's URL answered 4 of 2,356 requests with outdated CORS settings. A new gateway with an old host answers a text of 3.9 MB with 502. | Seen |
+| | The end of a start's short time slice can undo a handler's `nice()` of the same instant. | Read |
+| URLs | A new gateway with an old host answers a text of 3.9 MB with 502. | Seen |
 | | The gateway overwrites `x-forwarded-prefix`. An absolute or relative `Location` can leave `/fn/NAME`. Work after a response is cut off, or logged under the next invocation. | Read |
 | Java | `java.time` and `Optional` were not compared with AWS's client. | |
 
-Not timed: a start with a large writable file in `/tmp`, Java's first invocation, a warm `--port` server, and [the write-back](paced-write-back.md) after its second fix. [The checkout](one-queue-for-events.md#cost) was.
+Not timed: a start with a large writable file in `/tmp`, Java's first invocation, a warm `--port` server, [the write-back](paced-write-back.md) after its second fix, and the further commits of [repeating a wait](repeating-the-wait.md).

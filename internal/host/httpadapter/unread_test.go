@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func waitForInput(conn *net.TCPConn) {
@@ -85,4 +86,14 @@ func TestServerThatHasReadOrAnsweredMayHaveRunItsRoute(t *testing.T) {
 		_ = conn.SetNoDelay(true)
 		_, _ = io.WriteString(conn, "HTTP/1.1 200")
 	}).FailedBeforeHandler)
+}
+
+func TestServerThatResetsAfterReadingMayHaveRunItsRoute(t *testing.T) {
+	result := invokeClosingServer(t, 0, func(conn *net.TCPConn) {
+		_, _ = conn.Read(make([]byte, 4096))
+		_ = conn.SetLinger(0)
+	})
+	knownfailure.Expect(t, "a short request is repeated if its server has read it and resets the connection", func(t require.TestingT) {
+		require.False(t, result.FailedBeforeHandler)
+	})
 }
