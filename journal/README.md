@@ -200,6 +200,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [A benchmark that real functions resemble](object-heap-benchmark.md) | In use |
 | [The verifier, and evidence that it can fail](verifier.md) | In use |
 | [Which faults the stores' simulation has](simulated-faults.md) | In use |
+| [Finding rare test failures before CI does](finding-rare-failures.md) | In use |
 | [The end-to-end tests on two cores, and their time](end-to-end-time.md) | In use |
 | [No imports between roles, and one meaning for each term](packages-and-terms.md) | In use |
 

@@ -39,6 +39,20 @@ Three quarters of the finds in the fixes were regressions, although every fix ha
 Three of those regressions gave a double charge or confirmed a released seat, although each fix had passed the model and the earlier scripts.
 **Their second fixes have had no tester**, and their controls have not run. Nor has anyone tested the stores' fixes, of which cluster time by the median has never met a wrong clock.
 
+A reader who had changed none of them compared the tests that lost lines between 56da41de and 025e624d. **These are weaker**, and the others as strict:
+
+| Test | How |
+| --- | --- |
+| The placement's simulations | The limits are unchanged, but the model was refitted until the release's placement met them, and bursts drain for four times as long. They are no independent evidence. |
+| `TestPayloadCommitsWhenAllDisksAreEquallySlow` | As an expected failure it needed 40 commits without an error at 3 s a write. It now has 4 with retries at 2 s, and looks for one reason in the log. |
+| `TestResponseSurvivesACloseWithUnreadInput` | It has a larger buffer, bypasses the adapter, and needs `CAP_NET_ADMIN`. |
+| `TestWaitersForALostChunkShareItsFailedFetch`, `TestHandlerGetsTheNumberOfTheVersionThatItCalled`, `TestSilentPeerIsAvoidedUntilItAnswers` | The first one's bound grows with the time taken, and the others poll. |
+| Three tests of the swarm that count requests | They run without hedges. |
+| Three tests of the probe, and `TestEveryOtherRuleIsWrongOrDivergesMore` | They have narrower workloads, a timeout of 500 ms for 1, and more ways to pass. |
+| `TestExtractionCopiesFilledRangesInsteadOfFetchingThem` | An evicted page is no longer covered. |
+
+That reader also found promises narrower: a slower rerun can undo a step under more conditions, recorded writes may leave a run that is restarted, and a store's restart can cost one more origin read.
+
 ## Leads that nobody has followed
 
 | Part | Lead | Evidence |

@@ -134,4 +134,21 @@ One version for each host would need a rule that queues starts behind their own 
 
 With four hosts pinned to two cores each on 28 eight-core machines, 56da41de gave 823 / 25,079. On other such machines, ed0a6116 had p99 starts of 1.3 to 2.3 s for the three functions, against 0.5 to 0.9.
 
-ONE_MACHINE
+## On one machine
+
+64 hosts shared 16 cores and one disk of an otherwise idle 32-core AMD EPYC virtual machine, with lookups only. No answer was wrong or lost.
+
+```sh
+taskset -c 0-15 burst bench onsale --hosts 64 --slots 64 --starts 1280 --running 8 --versions 12 --large-versions 3 \
+  --tail-rate 6 --link-mbit 140 --node-flag=--cache-size=400MB --ignore-timing --functions inventory,loyalty,cards
+```
+
+| Commit | The deploy begins, s | Pairs | First try, % | Responses of 503, of 1,510 with the lead-in and the tail |
+| --- | --- | --- | --- | --- |
+| ebdd70f1 | 1.5 | 1,487 / 1,659; 2,383 / 2,409; 1,647 / 1,680 | 76; 73; 69 | 360; 410; 433 |
+| 26a2a33b, alternating with that | -7.5 | 98 / 355; 47 / 75; 120 / 173 | 100; 100; 99.92 | 15; 33; 15 |
+| fc021a62 with `--deploy-at 0.1`, on another such machine | 1.5 | 254 / 339; 97 / 181; 57 / 104 | 98.6; 97.7; 100 | 37; 63; 14 |
+
+Each commit ran its own generator, and I had overlooked that their deploys begin at different times. The last row has the release's load, but did not alternate with it.
+The worst runs meet an overhead of 500 ms, and miss a start of 100 ms, and in the last row 99.9%. The nodes use 260 to 300 ms of CPU time for each invocation at either commit, and [their fills saturate the cores](installing-once.md) that the stores need too.
+With searches, earlier commits of this work had p99 starts of seconds there, and that load was not repeated.
