@@ -34,10 +34,10 @@ Three quarters of the finds in the fixes were regressions, although every fix ha
 | Part | Without a find | Finds | Regressions among them |
 | --- | --- | --- | --- |
 | Delivery, placement, hosts and the decision's path | 51 faults and 15,716 IDs; 3,649 answers through an upgrade and a rollback; origin reads of 1.0x through 15 restarts of stores and 25 wipes; 104 hosts | 3, all fixed | 3 |
-| Calls and servers | 15 faults, 420 orders and 120 large results; 32 events of serial queues | 6: three fixed, one by undoing its cause, two open | 5 |
+| Calls and servers | 15 faults, 420 orders and 120 large results; 32 events of serial queues | 6: three fixed, one of them by undoing its cause; one much rarer; two open | 5 |
 
 Three of those regressions gave a double charge or confirmed a released seat, although each fix had passed the model and the earlier scripts.
-**Their second fixes have had no tester**, and their controls have not run. Nor has anyone tested the stores' fixes, of which cluster time by the median has never met a wrong clock.
+**Their second fixes have had no tester**. At fc021a62 three of those scripts and four controls passed, and [the double charge](bugs/retry-after-an-unread-answer.md) still showed. Of the first testers' 119, 117 passed, with the same two exceptions. Nor has anyone tested the stores' fixes, of which cluster time by the median has never met a wrong clock.
 
 A reader who had changed none of them compared the tests that lost lines between 56da41de and 025e624d. **These are weaker**, and the others as strict:
 

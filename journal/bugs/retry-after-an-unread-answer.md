@@ -32,3 +32,5 @@ A close while the rest is held back now takes the answer back, if the kernel dat
 The SDKs of Java and .NET were imitated by their headers and their reset, and not run.
 
 **Tests.** `TestRetryAfterAnUnreadAnswerJoinsItsCall`, `TestRetryThatOverlapsAnUnreadAnswerIsNotRefused` and `TestClosedRequestThatItsRetryHasOvertakenStartsNoCall`.
+
+**Still open in part.** At fc021a62, on busy cores, the tester's script ran 2 of 9,925 steps under two IDs in 50 pauses, both after one of 30 timeouts in the body. Its control had 0 of 6,050, and 56da41de had 12 of 14,175. That remainder is not traced, and has no test.
