@@ -54,8 +54,8 @@ var clients = map[string]func() request{
 	},
 	"http": func() request {
 		// net/http cannot repeat a request with this body.
-		return loadConcurrently(func() (string, error) {
-			return readBody(must(http.Post(url, "text/plain", io.MultiReader(strings.NewReader("request")))).Body)
+		return loadBodies(func() io.ReadCloser {
+			return must(http.Post(url, "text/plain", io.MultiReader(strings.NewReader("request")))).Body
 		})
 	},
 	"s3": func() request {
@@ -65,8 +65,8 @@ var clients = map[string]func() request{
 				return aws.Credentials{AccessKeyID: "dummy", SecretAccessKey: "dummy"}, nil
 			})),
 		})
-		return loadConcurrently(func() (string, error) {
-			return readBody(must(client.GetObject(ctx, &s3.GetObjectInput{Bucket: new("bucket"), Key: new("key")})).Body)
+		return loadBodies(func() io.ReadCloser {
+			return must(client.GetObject(ctx, &s3.GetObjectInput{Bucket: new("bucket"), Key: new("key")})).Body
 		})
 	},
 
@@ -183,6 +183,19 @@ func loadConcurrently(send request) request {
 	}
 	group.Wait()
 	return send
+}
+
+// loadBodies is loadConcurrently for net/http, whose concurrent requests can return while a spare dial is still in its handshake.
+// Each body stays unread until all are open, so that every HTTP/1 request has a connection of its own.
+func loadBodies(openBody func() io.ReadCloser) request {
+	var bodies []io.ReadCloser
+	for range concurrency {
+		bodies = append(bodies, openBody())
+	}
+	for _, body := range bodies {
+		must(readBody(body))
+	}
+	return func() (string, error) { return readBody(openBody()) }
 }
 
 func scanRow(row pgx.Row) (reply string, err error) {
