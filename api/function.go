@@ -67,7 +67,8 @@ type FunctionConfig struct {
 	// MemoryMB and TimeoutMs take their defaults when zero.
 	MemoryMB  uint32 `json:"memory_mb,omitempty"`
 	TimeoutMs uint32 `json:"timeout_ms,omitempty"`
-	// MaxConcurrency is a cluster-wide cap on accepted, unfinished invocations, and on sandboxes; zero means none.
+	// MaxConcurrency is a cluster-wide cap on sandboxes, and on the unfinished invocations that are not queued, suspended or
+	// waiting for a retry; zero means none.
 	MaxConcurrency uint32 `json:"max_concurrency,omitempty"`
 	// ReservedConcurrency is the number of slots that no other function may take.
 	ReservedConcurrency uint32   `json:"reserved_concurrency,omitempty"`

@@ -694,7 +694,7 @@ components:
       content:
         application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Version"}}}
   schemas:
-    InvocationID: {type: string, pattern: '^[!"$&->@-~]{1,255}$'}
+    InvocationID: {type: string, pattern: '^[!"$&->@-~]{1,255}$', not: {pattern: '^[./]+$'}}
     VersionID: {type: string, pattern: "^[0-9a-f]{64}$"}
     Problem:
       type: object
@@ -766,6 +766,7 @@ components:
             env: {type: object, additionalProperties: {type: string}}
             warmup_events: {type: array, items: {type: string, contentEncoding: base64}}
             prime_events: {type: array, items: {type: string, contentEncoding: base64}}
+            no_promote: {type: boolean, description: Stages the version; see docs/releases.md.}
             registry_credentials: {$ref: "#/components/schemas/RegistryCredentials"}
     Version:
       type: object

@@ -11,11 +11,11 @@ import (
 
 // Scopes of a token. None includes another.
 const (
-	// ScopeInvoke allows submitting invocations and reading their results, on every API.
+	// ScopeInvoke allows submitting invocations, reading their results, and cancelling or replaying one by its ID, on every API.
 	ScopeInvoke = "invoke"
 	// ScopeLogs allows listing invocations and reading their output.
 	ScopeLogs = "logs"
-	// ScopeDeploy allows deploys, updates, rollbacks, prewarms and listing versions.
+	// ScopeDeploy allows deploys, updates, promotions, rollbacks, aliases, pauses, prewarms, cancelling a queue and listing versions.
 	ScopeDeploy = "deploy"
 )
 
