@@ -84,6 +84,23 @@ def handler(event, context):
 	assert.NotEmpty(t, postOrder("", "4000"))
 }
 
+func TestLinksAndRedirectsWorkBehindTheDocumentedProxy(t *testing.T) {
+	_, browser := startDocumentedProxy(t, `
+def handler(event, context):
+    prefix = event["headers"]["x-forwarded-prefix"]
+    if event["rawPath"] == "/account/orders":
+        return {"statusCode": 302, "headers": {"Location": prefix + "/login"}}
+    return {"statusCode": 200, "body": event["rawPath"] + " links to " + prefix + "/cart"}`)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		response, err := browser.Get("http://tickets.example/account/orders")
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.Equal(t, "/login links to /cart", string(body))
+	}, time.Minute, pollInterval)
+}
+
 func TestDocumentedProxyOutlastsThePagesOwn503AndADeadGateway(t *testing.T) {
 	cluster, browser := startDocumentedProxy(t, `
 def handler(event, context):

@@ -123,7 +123,7 @@ func (x *exchange) buildHeaders(sourceIP string, latin1 *urlresponse.Latin1Heade
 	headers["host"] = x.r.Host
 	headers["x-forwarded-for"] = strings.TrimPrefix(headers["x-forwarded-for"]+", "+sourceIP, ", ")
 	headers["x-forwarded-proto"] = cmp.Or(headers["x-forwarded-proto"], x.getScheme())
-	headers["x-forwarded-prefix"] = api.URLPathPrefix + api.JoinQualifier(x.function, x.qualifier)
+	headers["x-forwarded-prefix"], _ = x.getPrefix()
 	return headers
 }
 

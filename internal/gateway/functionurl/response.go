@@ -90,22 +90,6 @@ func (x *exchange) setContentLength(response *urlresponse.Response) {
 	}
 }
 
-// relativizeLocation keeps a redirect to the application's own "/PATH" below /fn/NAME. The result is relative to
-// the request, so it is also right behind a proxy that maps a host name to /fn/NAME/.
-func (x *exchange) relativizeLocation(location string) string {
-	path := strings.TrimPrefix(location, x.getScheme()+"://"+x.r.Host)
-	// A browser reads "//" and "/\" as the start of a host name.
-	isRooted := strings.HasPrefix(path, "/") && !strings.HasPrefix(path, "//") && !strings.HasPrefix(path, `/\`)
-	switch {
-	case !isRooted || strings.HasPrefix(path, api.URLPathPrefix):
-		return location
-	case x.rawPath == "/" && !strings.HasSuffix(getRequestPath(x.r), "/"):
-		return "./" + api.JoinQualifier(x.function, x.qualifier) + path // NAME:ALIAS alone begins like a scheme.
-	default:
-		return cmp.Or(strings.Repeat("../", strings.Count(x.rawPath, "/")-1), "./") + path[1:]
-	}
-}
-
 // isReservedHeader includes Date, because a server's cached one is as old as its snapshot.
 func (x *exchange) isReservedHeader(name string) bool {
 	return name == "Date" || slices.Contains(originWideHeaders, name) || strings.HasPrefix(name, "Burst-") ||
