@@ -11,7 +11,7 @@ A tester found five differences, two of which let a caller set a price.
 | Compare with the client, and follow it | Chosen. |
 
 **Method.** `aws-lambda-java-libs` (9f9998d5) was compiled outside the project with Debian's Jackson 2.14; it ships with 2.18. Its modules for `java.time` and `Optional` were not
-available and were replaced by empty ones, so **those types were not compared**, and nothing ran on Lambda itself. `EventHandlerLoader` then ran the handlers and events of
+available and were replaced by empty ones, so those types were compared [only later](bugs/java-times-differed-from-lambda.md), and nothing ran on Lambda itself. `EventHandlerLoader` then ran the handlers and events of
 `internal/bundle/testdata/java`, and its outcomes are the last column of `cases.tsv`. The one exception is a class with conflicting setters, which fails every invocation there and the deploy here.
 
 | Comparison | Cases | Differed before | After |
@@ -29,4 +29,4 @@ Of the last three, `S3Event` is refused, and in two a member that AWS's client d
 - **A tie between overloads is refused**, because the order of `Class.getMethods` decides it on Lambda.
 - **Jackson's coercions apply**: 2.9 becomes 2 in an `int`, an unknown enum constant becomes null, and one value a list of one. They were errors here. Strictness is better design, but a handler must behave as it does on Lambda.
 - **A result has only the properties of its declared type.** The wrong guess was that this holds only for a bean at the top: the client also applies it to the elements of a returned list, map or array.
-- Results with `java.time` values stay in ISO 8601. By its configuration the client writes numbers, which could not be run.
+- Results with `java.time` values first stayed in ISO 8601, and now follow the client too.

@@ -36,7 +36,7 @@ var lambdaDeclarations = map[string]string{
 // compileJavaCases returns the directory of the classes.
 func compileJavaCases(t *testing.T) string {
 	directory := t.TempDir()
-	arguments := []string{"-d", directory, "-cp", "java/" + javaBootstrapName, "testdata/java/Cases.java", "testdata/java/Driver.java"}
+	arguments := []string{"-d", directory, "-cp", "java/" + javaBootstrapName, "testdata/java/Cases.java", "testdata/java/TimeCases.java", "testdata/java/Driver.java"}
 	for name, declaration := range lambdaDeclarations {
 		qualified := lambdaPackage + "." + name
 		separator := strings.LastIndexByte(qualified, '.')

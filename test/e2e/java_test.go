@@ -41,7 +41,7 @@ func TestJavaHandlers(t *testing.T) {
 	deployment.Runtime, deployment.Handler, deployment.NoReuse = "java17", "shop.Handlers$Checkout", true
 	version := c.deploy(t, deployment)
 	assert.Equal(t, []string{"java17", api.SnapshotFull}, []string{version.Config.Runtime, version.SnapshotMode})
-	const seats = `"seats":{"friday":[{"row":"é\u0001\"","number":7,"tier":"FLOOR"}]},"extra":[1,2.5,9007199254740993,null,{"a":true}],"time":"2030-01-02T03:04:05Z"`
+	const seats = `"seats":{"friday":[{"row":"é\u0001\"","number":7,"tier":"FLOOR"}]},"extra":[1,2.5,9007199254740993,null,{"a":true}],"time":1893553445.250000000`
 	c.requireDistinctAnswers(t, version, `{`+seats+`, "totalCents": 100, "TotalCents": 1, "note": "n", "unknown": []}`, `{"order":{`+seats+`,"totalCents":107},"hasTime":true,"token":"`)
 
 	for event, expectedType := range map[string]string{

@@ -21,6 +21,9 @@ import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
@@ -64,13 +67,14 @@ final class Binder {
     return (Class<?>) (type instanceof ParameterizedType ? ((ParameterizedType) type).getRawType() : type);
   }
 
-  /** Returns the class of the innermost elements of an array, collection or map, and otherwise that of the type itself. */
+  /** Returns the class of the innermost elements of an array, collection, map or Optional, and otherwise that of the type itself. */
   static Class<?> getElementClass(Type unresolved, Map<Type, Type> outer) {
     Type type = resolve(unresolved, outer);
     Class<?> raw = getRawType(type, outer);
     if (raw.isArray()) {
       return getElementClass(type instanceof GenericArrayType ? ((GenericArrayType) type).getGenericComponentType() : raw.getComponentType(), outer);
-    } else if (type instanceof ParameterizedType && Beans.isPlatformClass(raw) && (Collection.class.isAssignableFrom(raw) || Map.class.isAssignableFrom(raw))) {
+    } else if (type instanceof ParameterizedType && Beans.isPlatformClass(raw)
+        && (Collection.class.isAssignableFrom(raw) || Map.class.isAssignableFrom(raw) || raw == Optional.class)) {
       Type[] actual = ((ParameterizedType) type).getActualTypeArguments();
       return getElementClass(actual[actual.length - 1], outer);
     }
@@ -82,6 +86,15 @@ final class Binder {
     Class<?> raw = getRawType(type, outer);
     if (raw == Optional.class) {
       return Optional.ofNullable(fromJson(json, Optional.class.getTypeParameters()[0], collectTypeArguments(type, outer)));
+    } else if (raw == OptionalInt.class) {
+      Integer value = (Integer) fromJson(json, Integer.class, outer);
+      return value == null ? OptionalInt.empty() : OptionalInt.of(value);
+    } else if (raw == OptionalLong.class) {
+      Long value = (Long) fromJson(json, Long.class, outer);
+      return value == null ? OptionalLong.empty() : OptionalLong.of(value);
+    } else if (raw == OptionalDouble.class) {
+      Double value = (Double) fromJson(json, Double.class, outer);
+      return value == null ? OptionalDouble.empty() : OptionalDouble.of(value);
     } else if (json == null || raw == Void.class) {
       return Array.get(Array.newInstance(raw, 1), 0); // null, or a primitive's zero
     } else if (raw == Object.class) {
@@ -94,6 +107,8 @@ final class Binder {
       return null;
     } else if (raw.isArray() || raw == Iterable.class || Collection.class.isAssignableFrom(raw)) {
       return bindElements(json instanceof List ? (List<?>) json : List.of(json), type, outer);
+    } else if (json instanceof List && Scalars.isTime(raw) && Times.isFieldList((List<?>) json, raw)) {
+      return Times.parseFields((List<?>) json, raw);
     } else if (json instanceof List && (((List<?>) json).size() == 1 || ((List<?>) json).isEmpty() && !raw.isPrimitive())) {
       return fromJson(((List<?>) json).isEmpty() ? null : ((List<?>) json).get(0), type, outer);
     } else if (json instanceof Map && Map.class.isAssignableFrom(raw)) {
@@ -129,8 +144,10 @@ final class Binder {
   private static Object bindMap(Map<?, ?> json, Class<?> type, Map<Type, Type> arguments) throws ReflectiveOperationException {
     Map<Object, Object> members = (Map<Object, Object>) createContainer(type);
     Type[] variables = Map.class.getTypeParameters();
+    Class<?> keyType = getRawType(variables[0], arguments);
     for (Map.Entry<?, ?> member : json.entrySet()) {
-      members.put(fromJson(member.getKey(), variables[0], arguments), fromJson(member.getValue(), variables[1], arguments));
+      Object key = Scalars.isTime(keyType) ? Times.parseIso((String) member.getKey(), keyType) : fromJson(member.getKey(), variables[0], arguments);
+      members.put(key, fromJson(member.getValue(), variables[1], arguments));
     }
     return members;
   }

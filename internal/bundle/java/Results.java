@@ -5,14 +5,21 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Date;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.stream.BaseStream;
 
 /** Converts a handler's result to a value of Json. As on Lambda, properties and map values that are null are left out. */
 final class Results {
@@ -34,10 +41,18 @@ final class Results {
       return toJson(copyRemaining((ByteBuffer) value));
     } else if (value instanceof char[]) {
       return new String((char[]) value);
+    } else if (Scalars.isTime(value.getClass())) {
+      return Times.toJson(value);
     } else if (value instanceof CharSequence || Scalars.isScalar(value.getClass())) {
       return value.toString();
     } else if (value instanceof Optional) {
-      return toJson(((Optional<?>) value).orElse(null));
+      return toJson(((Optional<?>) value).orElse(null), declaredType);
+    } else if (value instanceof OptionalInt) {
+      return ((OptionalInt) value).isPresent() ? ((OptionalInt) value).getAsInt() : null;
+    } else if (value instanceof OptionalLong) {
+      return ((OptionalLong) value).isPresent() ? ((OptionalLong) value).getAsLong() : null;
+    } else if (value instanceof OptionalDouble) {
+      return ((OptionalDouble) value).isPresent() ? toJson(((OptionalDouble) value).getAsDouble()) : null;
     } else if (value instanceof Map) {
       return listMembers(((Map<?, ?>) value).entrySet(), declaredType);
     } else if (value instanceof Map.Entry) {
@@ -51,6 +66,12 @@ final class Results {
     } else if (value instanceof Collection || value instanceof Iterable && !hasProperties(value.getClass())) {
       for (Object element : (Iterable<?>) value) {
         elements.add(toJson(element, declaredType));
+      }
+    } else if (value instanceof BaseStream) {
+      try (BaseStream<?, ?> stream = (BaseStream<?, ?>) value) {
+        for (Iterator<?> iterator = stream.iterator(); iterator.hasNext(); ) {
+          elements.add(toJson(iterator.next()));
+        }
       }
     } else {
       return listProperties(value, declaredType.isInstance(value) && !Beans.isPlatformClass(declaredType) ? declaredType : value.getClass());
@@ -72,10 +93,17 @@ final class Results {
     Map<String, Object> members = new LinkedHashMap<>();
     for (Map.Entry<?, ?> entry : entries) {
       if (entry.getValue() != null) {
-        members.put(String.valueOf(toJson(entry.getKey())), toJson(entry.getValue(), declaredType));
+        members.put(formatKey(entry.getKey()), toJson(entry.getValue(), declaredType));
       }
     }
     return members;
+  }
+
+  private static String formatKey(Object key) throws ReflectiveOperationException {
+    if (key instanceof ZonedDateTime) {
+      return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format((ZonedDateTime) key);
+    }
+    return String.valueOf(key != null && Scalars.isTime(key.getClass()) ? key : toJson(key));
   }
 
   private static boolean hasProperties(Class<?> type) {

@@ -1,6 +1,5 @@
 package burst;
 
-import java.lang.reflect.Method;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
@@ -49,7 +48,11 @@ final class Scalars {
   }
 
   static boolean isScalar(Class<?> type) {
-    return PARSERS.containsKey(type) || type.isEnum() || type.getName().startsWith("java.time.") || type.getName().startsWith("org.joda.time.");
+    return PARSERS.containsKey(type) || type.isEnum() || isTime(type) || type.getName().startsWith("org.joda.time.");
+  }
+
+  static boolean isTime(Class<?> type) {
+    return type.getName().startsWith("java.time.") && !type.isEnum();
   }
 
   /** Returns null for an unknown constant of an enum, and for an empty string unless type is text or binary. */
@@ -69,8 +72,7 @@ final class Scalars {
     if (PARSERS.containsKey(type)) {
       return PARSERS.get(type).apply(text.isBlank() ? text : text.trim());
     }
-    Method parse = type.getMethod("parse", type.getName().startsWith("java.") ? CharSequence.class : String.class); // ISO 8601
-    return parse.invoke(null, text);
+    return isTime(type) ? Times.parse(json, type) : type.getMethod("parse", String.class).invoke(null, text); // Joda-Time reads ISO 8601.
   }
 
   private static boolean isInteger(Class<?> type) {
