@@ -28,6 +28,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/descriptors"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/logexport"
@@ -313,6 +314,9 @@ func (h *Host) runMaintenance(ctx context.Context) {
 		case <-ticker.C:
 		}
 		now := time.Now()
+		if count := tracee.ContinueStoppedChildren(); count > 0 {
+			h.config.Logger.Warn("continued child processes that a signal had stopped", "count", count)
+		}
 		h.processors.Adjust()
 		h.slots.Expire(now)
 		h.versions.EvictUnused(now)

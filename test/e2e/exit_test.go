@@ -61,6 +61,7 @@ func TestOnlyAnExitReportOrTheLeaseEndsAHostsEpoch(t *testing.T) {
 	// Without its reporter, the stores see only what a firewall can cause too.
 	for name, expected := range map[string]string{"host-1": "lease_expired", "host-2": "process_gone"} {
 		pid, arguments := c.findExitReporter(t, name, 0)
+		c.stopAllThreads(t, name) // A running host would continue its reporter.
 		require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
 		applyFaults(t, name, c.Kill)
 		require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))

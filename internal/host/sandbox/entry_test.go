@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 )
 
@@ -70,11 +70,10 @@ func TestEntryTimeOfAnotherClientFollowsItsRead(t *testing.T) {
 	image.process.RecordsEntryTime = false // as in the snapshots of earlier releases
 	s := restore(t, image)
 	invoke[any](t, s, "")
-	require.NoError(t, unix.Kill(s.process.PID, unix.SIGSTOP))
-	require.Eventually(t, s.wasStopped.Load, testTimeout, time.Millisecond)
+	s.supervisor.SetFrozen(tracee.Suspended, true)
 	freezeAndWait(t, s)
 	continuedAt := time.Now().Add(100 * time.Millisecond)
-	time.AfterFunc(time.Until(continuedAt), func() { _ = unix.Kill(s.process.PID, unix.SIGCONT) })
+	time.AfterFunc(time.Until(continuedAt), func() { s.supervisor.SetFrozen(tracee.Suspended, false) })
 	var deliveredAt time.Time
 	result, err := s.Invoke(t.Context(), runtimeapi.Invocation{
 		ID: "id", Event: []byte(`""`), Timeout: testTimeout, OnDelivered: func(at time.Time) { deliveredAt = at },

@@ -44,7 +44,6 @@ type Sandbox struct {
 	killTargets  killTargets
 	hasResumed   atomic.Bool
 	isPageSample atomic.Bool // until its first invocation; see pageLearner
-	wasStopped   atomic.Bool // by a SIGSTOP from outside
 	// awaitsProcessIDs is set while handleThreadStart keeps the sandbox frozen.
 	awaitsProcessIDs atomic.Bool
 	// hasTemporaryRoom is set once prepareFileCreation has succeeded.
@@ -254,8 +253,6 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 	case err != nil:
 	case s.refreshOOMCause() == cgroup.OuterLimit:
 		result, err = runtimeapi.Result{}, errOutsideKill
-	case result.FunctionError == runtimeapi.ErrorTypeTimeout && s.wasStopped.Load():
-		result, err = runtimeapi.Result{}, errStoppedTimeout
 	case wasIdle && result.FailedBeforeHandler: // the cause may have ended before the invocation was submitted
 		result, err = runtimeapi.Result{}, fmt.Errorf("%w: %s", runtimeapi.ErrStaleSandbox, result.FunctionError)
 	case s.image != nil && s.image.process.RecordsEntryTime:

@@ -21,9 +21,8 @@ import (
 // or exceeded one of its own limits.
 
 var (
-	errOutsideKill    = errors.New("a process of the sandbox was killed from outside, or because the host ran out of memory")
-	errOutsideSignal  = errors.New("a process of the sandbox received a signal from outside")
-	errStoppedTimeout = errors.New("the function timed out in a sandbox that had been stopped from outside")
+	errOutsideKill   = errors.New("a process of the sandbox was killed from outside, or because the host ran out of memory")
+	errOutsideSignal = errors.New("a process of the sandbox received a signal from outside")
 )
 
 const (
@@ -150,11 +149,7 @@ func (s *Sandbox) handleKilledThread(tid int) {
 }
 
 func (s *Sandbox) handleOutsideSignal(signal syscall.Signal) {
-	switch signal {
-	case unix.SIGCONT:
-	case unix.SIGSTOP:
-		s.wasStopped.Store(true)
-	default:
+	if signal != unix.SIGCONT {
 		s.fail(fmt.Errorf("%w: %s", errOutsideSignal, signal))
 	}
 }

@@ -73,15 +73,6 @@ func TestSignalFromOutsideToASubprocessIsAPlatformError(t *testing.T) {
 	}
 }
 
-func TestTimeoutAfterAStopFromOutsideIsAPlatformError(t *testing.T) {
-	t.Parallel()
-	s := restore(t, python.withInit(pythonPrelude).openImage(t))
-	invoke[any](t, s, "")
-	require.NoError(t, syscall.Kill(s.process.PID, syscall.SIGSTOP))
-	require.Eventually(t, s.wasStopped.Load, testTimeout, time.Millisecond)
-	require.ErrorIs(t, invokeAndSignal(t, s, "time.sleep(0.05)", time.Second, s.process.PID, 0), errStoppedTimeout)
-}
-
 // A cgroup that the manager does not know stands for the machine.
 func TestHostOutOfMemoryInASubprocessWithoutCgroupsIsAPlatformError(t *testing.T) {
 	t.Parallel()

@@ -31,6 +31,7 @@ type Observer struct {
 	// OnAttached reports the outcome of attaching. After an error it must kill the process.
 	OnAttached func(error)
 	// OnOutsideSignal reports a signal from outside the process's PID namespace, before the receiver can act on it.
+	// SIGSTOP is discarded instead.
 	OnOutsideSignal func(syscall.Signal)
 	// OnKilled reports a thread that SIGKILL has ended, before its parent can see that. The thread is
 	// still in /proc. It is never the leader of the supervised process.
@@ -66,6 +67,8 @@ type Supervisor struct {
 	hasIdleLeader bool
 	// hasParkedLeader is set until an exec replaces the leader, which must never run a signal handler.
 	hasParkedLeader bool
+	// hasOwnStop is set once a thread has received a stop signal from inside the sandbox.
+	hasOwnStop bool
 	// hasSignalDescriptor is set once a thread has created a signalfd.
 	hasSignalDescriptor bool
 	heldStops           []Stop
@@ -331,8 +334,8 @@ func (s *Supervisor) handleStop(stop Stop) {
 	s.hasIdleLeader = s.hasIdleLeader && tid != s.pid // after a stop it runs code that the function can replace
 	if stop.isSignalDelivery() && s.forwarded.forward(s.pid, stop) {
 		stop.Signal = 0
-	} else if stop.isSignalDelivery() && isFromOutside(stop.Thread) {
-		s.observer.OnOutsideSignal(stop.Signal)
+	} else if stop.isSignalDelivery() {
+		s.inspectSender(&stop)
 	}
 	state := s.threads[tid]
 	if s.needsSyscallStops(state) {
@@ -368,7 +371,7 @@ func (s *Supervisor) resume(stop Stop) {
 		return
 	}
 	if stop.Event == unix.PTRACE_EVENT_STOP && stop.Signal != unix.SIGTRAP {
-		_ = stop.Thread.Listen()
+		s.enterGroupStop(stop.Thread)
 		return
 	}
 	if !stop.isSignalDelivery() {

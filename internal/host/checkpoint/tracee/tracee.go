@@ -290,7 +290,7 @@ func (t *Thread) StepToSyscallStop() error {
 		switch {
 		case err != nil || stop.Signal == SyscallStopSignal:
 			return err
-		case stop.Event != 0:
+		case stop.Event != 0 || stop.Signal == 0: // a Supervisor has discarded the signal
 			signal = 0
 		case stop.Signal == unix.SIGSTOP: // cannot be blocked; takes effect at detach
 			signal = stop.Signal
