@@ -1,13 +1,20 @@
 # A server that resets a short request runs it twice
 
-**Open. Found by** an independent tester (a model). It is a regression of [the fix for servers that shut down by themselves](server-that-shuts-down-fails-an-unread-request.md).
+**Found by** an independent tester (a model). It was a regression of [the fix for servers that shut down by themselves](server-that-shuts-down-fails-an-unread-request.md).
 
 **How it showed.** Python and Node.js servers handled a request of up to 4 KiB and then reset the connection without a response, by `SO_LINGER` 0 or `resetAndDestroy`. Their route ran twice within one attempt in 12 of 12 requests, and never after a plain close.
 
-**Cause.** The host takes a reset without a response for a close with unread input, which looks the same on the wire.
+**Cause.** The host took a reset without a response for a close with unread input, which looks the same on the wire.
 
-**Why the fix stays.** The earlier bug saved errors for requests that had never run, with an ordinary setting of uvicorn. This one takes a deliberate reset.
+**Fix.** The kernel counts the two differently, and each sandbox has its own namespace. A reset now shows an unread request only if `TCPAbortOnData` has not grown since the request was written, or if a FIN had preceded the request.
+An abort of another socket in that moment makes the host save an error, as the last release did. It never makes a route run twice.
 
-**Not tried.** The host could withhold a short request's last byte until the rest has been read, as it does beyond 4 KiB. That would delay every request.
+| Option | Verdict |
+| --- | --- |
+| Withhold the last byte until the rest has been read | It delays every request, and a server that shuts down between the two parts is as ambiguous as before. |
+| Repeat only if the port has stopped listening | Wrong for a server that aborts and exits, and for a worker that its master replaces. |
+| [The report on the destroyed socket](retry-after-an-unread-answer.md) | `SO_LINGER` 0 clears it, and so does the close of a listener with the connection in its backlog. Those are the two cases to tell apart. |
 
-**Test.** `TestServerThatResetsAfterReadingMayHaveRunItsRoute`, an expected failure.
+**Cost.** One read of `/proc/net/netstat` for each request, 40 µs on a machine with 32 cores, and one descriptor for each namespace that has had a server.
+
+**Tests.** `TestServerThatResetsAfterReadingMayHaveRunItsRoute` and `TestOnlyAResetWithoutUnreadBytesCountsAsAnAbort`.

@@ -48,7 +48,7 @@ type recorder struct {
 
 type openRequest struct {
 	call    *journal.Call
-	receipt *receipt.Receipt
+	receipt *receipt.Answer
 }
 
 func (r *recorder) endRequestLocked(request *openRequest) {

@@ -27,7 +27,7 @@ type series struct {
 	open *openCall
 	// lastCallID is the last answered call, and lastReceipt that of its latest try.
 	lastCallID  string
-	lastReceipt *receipt.Receipt
+	lastReceipt *receipt.Answer
 }
 
 type openCall struct {
@@ -42,7 +42,7 @@ type try struct {
 	series  *series
 	callID  string
 	index   int
-	receipt *receipt.Receipt
+	receipt *receipt.Answer
 	// call is nil if the call was answered before this try.
 	call *openCall
 }
@@ -52,7 +52,7 @@ func newSeries() *series { return &series{indexes: map[string]int{}} }
 // beginTry waits while another call is unanswered, because its client may have given up without the host having
 // noticed yet. If that call is answered, the two were parallel, which only mayBeParallel allows. The try is nil if
 // isParallel is set or the client is gone; otherwise its end must follow. answerReceipt may be nil.
-func (s *series) beginTry(ctx context.Context, callID string, mayBeParallel bool, answerReceipt *receipt.Receipt) (_ *try, isParallel bool) {
+func (s *series) beginTry(ctx context.Context, callID string, mayBeParallel bool, answerReceipt *receipt.Answer) (_ *try, isParallel bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for firstIndex := len(s.indexes); ctx.Err() == nil; {

@@ -34,7 +34,7 @@ func TestTriesOfOneCallKeepItsIndex(t *testing.T) {
 }
 
 // newClosedReceipt returns the receipt of a request whose client has closed its connection.
-func newClosedReceipt(t *testing.T) *receipt.Receipt {
+func newClosedReceipt(t *testing.T) *receipt.Answer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -46,7 +46,7 @@ func newClosedReceipt(t *testing.T) *receipt.Receipt {
 	require.NoError(t, client.Close())
 	_, err = server.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
-	return receipt.New(server, nil)
+	return receipt.NewAnswer(server, nil)
 }
 
 // A paused host finds several tries of a handler's retry loop in its backlog, and serves them in any order.

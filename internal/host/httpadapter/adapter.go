@@ -134,7 +134,7 @@ func (s Server) Run(session *runtimeapi.Session) {
 // receiptConn writes a request through its receipt.
 type receiptConn struct {
 	conn io.Reader
-	*receipt.Receipt
+	*receipt.Request
 }
 
 func (c receiptConn) Read(buffer []byte) (int, error) {

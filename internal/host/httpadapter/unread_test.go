@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -12,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/host/calls/receipt"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func waitForInput(conn *net.TCPConn) {
@@ -24,10 +25,34 @@ func waitForInput(conn *net.TCPConn) {
 	})
 }
 
-func countUnreadBytes(conn *net.TCPConn) (byteCount int, err error) {
-	raw, _ := conn.SyscallConn() // fails only for a nil connection
-	controlErr := raw.Control(func(fd uintptr) { byteCount, err = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
-	return byteCount, errors.Join(controlErr, err)
+// serverNetwork has only the server's end of one connection.
+type serverNetwork struct {
+	receipt.Network
+	conn       *net.TCPConn
+	isClosed   chan struct{}
+	abortCount atomic.Uint64
+}
+
+func (n *serverNetwork) CountUnreadBytes(syscall.Conn) (byteCount int, err error) {
+	raw, _ := n.conn.SyscallConn() // fails only for a nil connection
+	if raw.Control(func(fd uintptr) { byteCount, err = unix.IoctlGetInt(int(fd), unix.SIOCINQ) }) != nil {
+		<-n.isClosed
+		return 0, io.EOF
+	}
+	return byteCount, err
+}
+
+func (n *serverNetwork) CountAborts() (uint64, error) { return n.abortCount.Load(), nil }
+
+func (n *serverNetwork) closeConnection() {
+	defer close(n.isClosed)
+	raw, _ := n.conn.SyscallConn() // fails only for a nil connection
+	_ = raw.Control(func(fd uintptr) {
+		if linger, _ := unix.GetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER); linger.Onoff != 0 {
+			n.abortCount.Add(1)
+		}
+	})
+	n.conn.Close()
 }
 
 // invokeClosingServer returns the result of an event of eventBytes, whose server closes the connection after serve.
@@ -39,22 +64,14 @@ func invokeClosingServer(t *testing.T, eventBytes int, serve func(*net.TCPConn))
 	require.NoError(t, err)
 	serverConn, err := listener.AcceptTCP()
 	require.NoError(t, err)
-	isClosed := make(chan struct{})
+	network := &serverNetwork{conn: serverConn, isClosed: make(chan struct{})}
 	go func() {
-		defer close(isClosed)
 		serve(serverConn)
-		serverConn.Close()
+		network.closeConnection()
 	}()
 	session := runtimeapi.NewSession()
 	defer session.Fail(errors.New("the test has ended"))
-	session.SetUnreadCounter(func(syscall.Conn) (int, error) {
-		byteCount, err := countUnreadBytes(serverConn)
-		if err != nil {
-			<-isClosed
-			return 0, io.EOF
-		}
-		return byteCount, nil
-	})
+	session.SetNetwork(network)
 	go Server{
 		Connect:      func() (ServerConn, error) { return conn, nil },
 		IsExiting:    func() bool { return false },
@@ -89,11 +106,10 @@ func TestServerThatHasReadOrAnsweredMayHaveRunItsRoute(t *testing.T) {
 }
 
 func TestServerThatResetsAfterReadingMayHaveRunItsRoute(t *testing.T) {
-	result := invokeClosingServer(t, 0, func(conn *net.TCPConn) {
-		_, _ = conn.Read(make([]byte, 4096))
-		_ = conn.SetLinger(0)
-	})
-	knownfailure.Expect(t, "a short request is repeated if its server has read it and resets the connection", func(t require.TestingT) {
-		require.False(t, result.FailedBeforeHandler)
-	})
+	for _, eventBytes := range []int{0, 100_000} {
+		require.False(t, invokeClosingServer(t, eventBytes, func(conn *net.TCPConn) {
+			_, _ = conn.Read(make([]byte, 4096))
+			_ = conn.SetLinger(0)
+		}).FailedBeforeHandler, eventBytes)
+	}
 }

@@ -35,6 +35,8 @@ type namespace struct {
 	deniesDatagrams bool
 	hasOpenWindow   bool  // of openLoopbackWindow
 	bufferBytes     int64 // of setBufferSize
+	// statistics is /proc/net/netstat, or nil before Network.CountAborts.
+	statistics *os.File
 }
 
 func createNamespace() (*namespace, error) {
@@ -60,7 +62,10 @@ func createNamespace() (*namespace, error) {
 	return created, nil
 }
 
-func (n *namespace) close() { _ = n.handle.Close() }
+func (n *namespace) close() {
+	_ = n.handle.Close()
+	_ = n.statistics.Close() // fails if it is nil
+}
 
 // run calls work with the calling thread inside the namespace.
 func (n *namespace) run(work func() error) error {

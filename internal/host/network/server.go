@@ -1,6 +1,7 @@
 package network
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"strconv"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -88,7 +90,7 @@ func getConnectResult(fd int, port uint16) error {
 // unreadBytesOffset is in struct inet_diag_msg.
 const unreadBytesOffset = 56
 
-// CountUnreadBytes is a receipt.UnreadCounter for the host's end of a TCP connection in this network.
+// CountUnreadBytes implements receipt.Network.
 func (n *Network) CountUnreadBytes(conn syscall.Conn) (byteCount int, err error) {
 	var addresses [2]*net.TCPAddr
 	err = getRawConn(conn).Control(func(fd uintptr) {
@@ -117,6 +119,50 @@ func (n *Network) CountUnreadBytes(conn syscall.Conn) (byteCount int, err error)
 		return err
 	})
 	return byteCount, err
+}
+
+// maxStatisticsBytes is twice the length of the two lines of TcpExt in /proc/net/netstat.
+const maxStatisticsBytes = 8 << 10
+
+// CountAborts implements receipt.Network. TCPAbortOnData counts each close with SO_LINGER 0, and the data that reaches a closed socket.
+// The file stays open, because each request to a server needs it.
+func (n *Network) CountAborts() (uint64, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.namespace == nil {
+		return 0, net.ErrClosed
+	} else if n.namespace.statistics == nil {
+		err := n.namespace.run(func() (err error) {
+			n.namespace.statistics, err = os.Open("/proc/thread-self/net/netstat")
+			return err
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	var buffer [maxStatisticsBytes]byte
+	byteCount, err := n.namespace.statistics.ReadAt(buffer[:], 0)
+	names, values, _ := bytes.Cut(buffer[:byteCount], []byte("\n"))
+	precedingNames, _, isFound := bytes.Cut(names, []byte(" TCPAbortOnData "))
+	index := 1 + bytes.Count(precedingNames, []byte(" "))
+	if fields := bytes.SplitN(values, []byte(" "), index+2); isFound && len(fields) > index {
+		return strconv.ParseUint(string(fields[index]), 10, 64)
+	}
+	return 0, errors.Join(errors.New("/proc/net/netstat has no TCPAbortOnData"), err)
+}
+
+// OpenDiagSocket implements receipt.Network.
+func (n *Network) OpenDiagSocket() (fd int, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.namespace == nil {
+		return -1, net.ErrClosed
+	}
+	err = n.namespace.run(func() (err error) {
+		fd, err = unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+		return err
+	})
+	return fd, err
 }
 
 // IsListening reports whether a TCP socket listens on port. Unlike Connect, it leaves no trace in the server, but it takes milliseconds.

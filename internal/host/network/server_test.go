@@ -77,3 +77,27 @@ func TestUnreadBytesAreThoseInTheSandboxsSocket(t *testing.T) {
 		assert.Error(t, err)
 	}, time.Minute, time.Millisecond)
 }
+
+func TestOnlyAResetWithoutUnreadBytesCountsAsAnAbort(t *testing.T) {
+	private := openNetwork(t, openPool(t))
+	for readCount, expectedCount := range []uint64{0, 0, 1} {
+		conn, serverConn := connectToSandboxServer(t, private)
+		initialCount, err := private.CountAborts()
+		require.NoError(t, err)
+		_, err = conn.WriteString("ab")
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			byteCount, _ := private.CountUnreadBytes(conn)
+			return byteCount == 2
+		}, time.Minute, time.Millisecond)
+		_, err = io.ReadFull(serverConn, make([]byte, readCount))
+		require.NoError(t, err)
+		require.NoError(t, serverConn.(*net.TCPConn).SetLinger(0))
+		require.NoError(t, serverConn.Close())
+		_, err = conn.Read(make([]byte, 1))
+		require.ErrorIs(t, err, unix.ECONNRESET)
+		count, err := private.CountAborts()
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, count-initialCount, readCount)
+	}
+}

@@ -27,6 +27,8 @@ const (
 	maxKeptConnections = 8
 	// maxCallHeaderBytes is several times a signature, a client context and a trace header together.
 	maxCallHeaderBytes = 16 << 10
+	// serverBufferBytes is the size of net/http's buffer for a connection's output.
+	serverBufferBytes = 4 << 10
 )
 
 // CallEnvironment returns the variables that lead an AWS SDK's default Lambda client to Invocation.Calls. An SDK
@@ -35,8 +37,8 @@ func CallEnvironment() map[string]string {
 	return map[string]string{"AWS_ENDPOINT_URL_LAMBDA": "http://" + Address, "AWS_ACCESS_KEY_ID": "burst", "AWS_SECRET_ACCESS_KEY": "unchecked"}
 }
 
-// SetUnreadCounter must precede the first connection. Without it, no message waits for the read of its first part.
-func (s *Session) SetUnreadCounter(countUnread receipt.UnreadCounter) { s.countUnread = countUnread }
+// SetNetwork must precede the first connection. Without it, fewer resets show that a message is unread.
+func (s *Session) SetNetwork(network receipt.Network) { s.network = network }
 
 type threadWaiterKey struct{}
 
@@ -62,7 +64,7 @@ func startsWithCall(reader *bufio.Reader) bool {
 
 // serveCalls lends a connection to net/http's server, which notices a client that stops waiting. It returns after one call,
 // because a client with one pool may send a Runtime API request next. If the connection stays open, its further input is in next.
-func (s *Session) serveCalls(conn net.Conn, reader *bufio.Reader, answerReceipt *receipt.Receipt) (next io.Reader, isOpen bool) {
+func (s *Session) serveCalls(conn net.Conn, reader *bufio.Reader, answerReceipt *receipt.Answer) (next io.Reader, isOpen bool) {
 	buffered, _ := reader.Peek(reader.Buffered()) // cannot fail
 	lent := &lentConn{Conn: conn, reader: io.MultiReader(bytes.NewReader(buffered), conn), receipt: answerReceipt}
 	listener := &connListener{conn: lent, closed: make(chan struct{})}
@@ -71,6 +73,9 @@ func (s *Session) serveCalls(conn net.Conn, reader *bufio.Reader, answerReceipt 
 		lent.isComplete = true
 	})
 	server := http.Server{Handler: handler, MaxHeaderBytes: maxCallHeaderBytes, ConnState: func(_ net.Conn, state http.ConnState) {
+		if state == http.StateIdle || state == http.StateClosed {
+			_ = answerReceipt.Flush(lent.isComplete) // after an error, the next read fails too
+		}
 		if state == http.StateClosed {
 			close(listener.closed)
 		} else {
@@ -127,7 +132,7 @@ func (s *Session) serveCall(w http.ResponseWriter, r *http.Request) {
 type lentConn struct {
 	net.Conn
 	reader  io.Reader
-	receipt *receipt.Receipt
+	receipt *receipt.Answer
 	// isComplete is false if the handler has aborted its response, which only the end of the connection tells the client.
 	isComplete bool
 	// isIdle is set once the response is complete and the connection could carry another request.
@@ -155,7 +160,12 @@ func (c *lentConn) Write(data []byte) (int, error) {
 		return c.Conn.Write(data)
 	}
 	c.hasAnswered.Store(true)
-	return c.receipt.Write(data)
+	byteCount, err := c.receipt.Write(data)
+	// A short write ends the response. After an unread request, the server reports that only half a second later.
+	if err == nil && c.isComplete && len(data) < serverBufferBytes {
+		err = c.receipt.Flush(true)
+	}
+	return byteCount, err
 }
 
 // Close leaves the connection to serveConnection, which finishes its receipt first.

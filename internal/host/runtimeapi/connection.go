@@ -66,7 +66,7 @@ func (s *Session) serveConnection(conn net.Conn) {
 	limited := &requestReader{LimitedReader: io.LimitedReader{R: conn}, largeRequest: &s.largeRequest}
 	defer limited.endRequest()
 	// lastReceipt belongs to the connection's latest call.
-	var lastReceipt *receipt.Receipt
+	var lastReceipt *receipt.Answer
 	defer func() { lastReceipt.Finish() }()
 	reader := bufio.NewReaderSize(limited, readBufferBytes)
 	for isOpen, heldReply := true, []byte(nil); isOpen; {
@@ -76,7 +76,7 @@ func (s *Session) serveConnection(conn net.Conn) {
 		if lastReceipt.Finish(); err != nil {
 			return
 		} else if startsWithCall(reader) {
-			lastReceipt = receipt.New(conn, s.countUnread)
+			lastReceipt = receipt.NewAnswer(conn, s.network)
 			limited.R, isOpen = s.serveCalls(conn, reader, lastReceipt)
 		} else {
 			heldReply, isOpen = s.serveRequest(conn, reader, limited, heldReply)

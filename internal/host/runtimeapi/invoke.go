@@ -42,7 +42,7 @@ type run struct {
 	isPollOverdue    bool
 	isHandlerSkipped bool
 	// requestReceipt is nil unless the event has gone to an HTTP server.
-	requestReceipt *receipt.Receipt
+	requestReceipt *receipt.Request
 }
 
 // Invoke sends an event to the process and returns its result once the process

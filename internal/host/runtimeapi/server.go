@@ -50,12 +50,12 @@ func (s *Session) ReportAdapterStarted() {
 
 // BeginServerRequest returns the receipt through which the event goes to conn. A run whose server leaves it unread has failed
 // before the handler too. It is nil if the session has ended, and the event must not be sent then, because it may run again.
-func (s *Session) BeginServerRequest(conn io.Writer) *receipt.Receipt {
+func (s *Session) BeginServerRequest(conn io.Writer) *receipt.Request {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.cause != nil || s.run == nil {
 		return nil
 	}
-	s.run.isHandlerSkipped, s.run.requestReceipt = false, receipt.NewForRequest(conn, s.countUnread)
+	s.run.isHandlerSkipped, s.run.requestReceipt = false, receipt.NewRequest(conn, s.network)
 	return s.run.requestReceipt
 }

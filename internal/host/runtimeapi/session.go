@@ -32,7 +32,7 @@ const (
 // Session is the Runtime API server of one sandbox.
 type Session struct {
 	callHistory    journal.History
-	countUnread    receipt.UnreadCounter
+	network        receipt.Network
 	waitForThreads func(context.Context)
 
 	log             logTail

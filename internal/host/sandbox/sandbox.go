@@ -93,7 +93,7 @@ func (m *Manager) adoptSpare(prepared spare, image *Image, memoryMB int, allowli
 	s.network.LimitBuffers(network.BufferLimit{Bytes: int64(memoryMB) << 20, OnExceeded: s.handleExceededBuffers})
 	s.network.SetThreadLister(s.ListThreadIDs)
 	s.network.SetFailureHandler(s.fail)
-	s.session.SetUnreadCounter(s.network.CountUnreadBytes)
+	s.session.SetNetwork(s.network)
 	s.session.SetThreadWaiter(func(ctx context.Context) { s.waitQuiescent(ctx) })
 	s.session.SetNoticeSource(s.network.TakeNotices)
 	s.SetMemoryShare(0)
