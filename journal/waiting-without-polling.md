@@ -21,6 +21,7 @@ At cluster version 7 the same interface is served by the old polls, so the cost 
 
 Waking a shard when a permit becomes free needs the holder, the owner and the waiter to agree across changes of leader, and still a poll as the safety net. I kept the polls and gave each kind one rate for the shard, with the functions taking turns.
 A function with short runs would then wait 8 s behind 1,000 others, so it also gets a turn in a second line whenever its wait has tripled.
+That [left permits idle](bugs/free-permit-awaited-a-poll.md), so the owner now also wakes the next shard, as a hint that needs no agreement.
 
 | Variant | Calls in 10 simulated seconds: 200 functions at a cap of 2 without slots, 4 shards | Stores' cores with 1,000 such functions |
 | --- | --- | --- |

@@ -2181,8 +2181,10 @@ type PermitGrant struct {
 	IsCapReached bool `protobuf:"varint,2,opt,name=is_cap_reached,json=isCapReached,proto3" json:"is_cap_reached,omitempty"`
 	// Another shard has answered with PermitHolding.has_stalled_holder, or has not answered.
 	HasStalledHolder bool `protobuf:"varint,3,opt,name=has_stalled_holder,json=hasStalledHolder,proto3" json:"has_stalled_holder,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Another shard waits for a permit, so the requester should report each one that it no longer uses.
+	HasOtherWaiters bool `protobuf:"varint,4,opt,name=has_other_waiters,json=hasOtherWaiters,proto3" json:"has_other_waiters,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PermitGrant) Reset() {
@@ -2232,6 +2234,13 @@ func (x *PermitGrant) GetIsCapReached() bool {
 func (x *PermitGrant) GetHasStalledHolder() bool {
 	if x != nil {
 		return x.HasStalledHolder
+	}
+	return false
+}
+
+func (x *PermitGrant) GetHasOtherWaiters() bool {
+	if x != nil {
+		return x.HasOtherWaiters
 	}
 	return false
 }
@@ -2487,9 +2496,12 @@ type RecallPermitsRequest struct {
 	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Function string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
 	// The shard also gives up each permit in use when its invocation ends.
-	IncludesUsed  bool `protobuf:"varint,3,opt,name=includes_used,json=includesUsed,proto3" json:"includes_used,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IncludesUsed bool `protobuf:"varint,3,opt,name=includes_used,json=includesUsed,proto3" json:"includes_used,omitempty"`
+	// Nothing is recalled: a permit is free for the shard's denied request, which it should repeat now. A store that does not
+	// know this field gives up its idle permits instead, which is always allowed.
+	AnnouncesFreePermit bool `protobuf:"varint,4,opt,name=announces_free_permit,json=announcesFreePermit,proto3" json:"announces_free_permit,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RecallPermitsRequest) Reset() {
@@ -2539,6 +2551,13 @@ func (x *RecallPermitsRequest) GetFunction() string {
 func (x *RecallPermitsRequest) GetIncludesUsed() bool {
 	if x != nil {
 		return x.IncludesUsed
+	}
+	return false
+}
+
+func (x *RecallPermitsRequest) GetAnnouncesFreePermit() bool {
+	if x != nil {
+		return x.AnnouncesFreePermit
 	}
 	return false
 }
@@ -2883,11 +2902,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x121\n" +
 	"\aholding\x18\x04 \x01(\v2\x17.burst.v1.PermitHoldingR\aholding\x12!\n" +
 	"\fneeded_count\x18\x05 \x01(\rR\vneededCount\x12)\n" +
-	"\x05ranks\x18< \x03(\v2\x13.burst.v1.QueueRankR\x05ranksJ\x04\b\x06\x10\a\"w\n" +
+	"\x05ranks\x18< \x03(\v2\x13.burst.v1.QueueRankR\x05ranksJ\x04\b\x06\x10\a\"\xa3\x01\n" +
 	"\vPermitGrant\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12$\n" +
 	"\x0eis_cap_reached\x18\x02 \x01(\bR\fisCapReached\x12,\n" +
-	"\x12has_stalled_holder\x18\x03 \x01(\bR\x10hasStalledHolder\"\xba\x01\n" +
+	"\x12has_stalled_holder\x18\x03 \x01(\bR\x10hasStalledHolder\x12*\n" +
+	"\x11has_other_waiters\x18\x04 \x01(\bR\x0fhasOtherWaiters\"\xba\x01\n" +
 	"\x13MarkReplayedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -2904,11 +2924,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\tEqualCall\x12#\n" +
 	"\rinvocation_id\x18\x01 \x01(\tR\finvocationId\"*\n" +
 	"\x0fExpiryWatermark\x12\x17\n" +
-	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"m\n" +
+	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\xa1\x01\n" +
 	"\x14RecallPermitsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
-	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\"\x8d\x04\n" +
+	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\x122\n" +
+	"\x15announces_free_permit\x18\x04 \x01(\bR\x13announcesFreePermit\"\x8d\x04\n" +
 	"\vFailedEvent\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
 	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +

@@ -15,4 +15,4 @@ Other functions' watermarks are not confirmed. Those functions overtake a shard 
 **Test.** `TestSerialQueueKeepsItsOrderBesideDeposedLeaders`.
 
 **Seen on the way.** Confirming all watermarks changed the simulation's random draws, and `TestWorkForWaitingBacklogsDoesNotGrowWithTheFunctions` failed. Its 100 events of 50 ms at a cap of 2 took 4.0 to 7.2 s
-over eight seeds without any confirmation, against its limit of 5 s and a least time of 2.5 s. The inferred cause is that a refused shard asks again after three times its wait, while the owner keeps its turn for only 500 ms.
+over eight seeds without any confirmation, against its limit of 5 s and a least time of 2.5 s. That was [another bug](free-permit-awaited-a-poll.md).

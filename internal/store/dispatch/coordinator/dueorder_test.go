@@ -189,28 +189,57 @@ func TestSerialEventThatAwaitsALaterOneSavesTheTimeoutOfADeadlock(t *testing.T) 
 	}
 }
 
+// newWorldWithBacklogs has testFunction with a cap of 2, and functionCount others whose events have waited for 10 s behind runs of an hour.
+func newWorldWithBacklogs(t *testing.T, config worldConfig, functionCount int, maxConcurrency uint32) *world {
+	const eventCount = 12
+	config.hostCount, config.maxAttempts = 1, 3
+	w := newWorld(t, config, NewMetrics(nil))
+	w.drawRunTime = func() time.Duration { return time.Hour }
+	w.deployVersion(buildVersion(testFunction, 1, 2))
+	w.queueShare = 1
+	for _, function := range listFunctionNames(functionCount) {
+		w.deployVersion(buildVersion(function, 1, maxConcurrency))
+		w.advanceTime(10 * time.Millisecond)
+		for index := range eventCount {
+			w.sendRequest(ledger.Key{Function: function, InvocationID: fmt.Sprint(index)}, smallEvent, false)
+			w.advanceTime(time.Millisecond)
+		}
+	}
+	w.advanceTime(10 * time.Second)
+	return w
+}
+
+func TestSimulatedBacklogUsesItsCapBesideManyWaitingFunctions(t *testing.T) {
+	t.Parallel()
+	const eventCount, runTime = 100, 50 * time.Millisecond
+	const minTime = eventCount * runTime / 2
+	for seed := range uint64(8) {
+		shardCount, interval := []int{4, 12}[seed%2], []time.Duration{0, 10 * time.Millisecond}[seed/2%2]
+		t.Run(fmt.Sprintf("seed %d, %d shards, interval %s", seed, shardCount, interval), func(t *testing.T) {
+			t.Parallel()
+			w := newWorldWithBacklogs(t, worldConfig{seed: seed, shardCount: shardCount, slotCount: 1000}, 200, 2)
+			w.runTimes = map[string]time.Duration{testFunction: runTime}
+			var requests []*simRequest
+			for range eventCount {
+				requests = append(requests, w.submitEvents(1, smallEvent)...)
+				w.advanceTime(interval)
+			}
+			w.advanceTime(minTime*3/2 - eventCount*interval)
+			require.Equal(t, map[string]int{"": eventCount}, w.countErrors(requests))
+		})
+	}
+}
+
 func TestWorkForWaitingBacklogsDoesNotGrowWithTheFunctions(t *testing.T) {
 	t.Parallel()
-	const functionCount, eventCount, shardCount, measuredTime = 200, 12, 4, 10 * time.Second
+	const functionCount, shardCount, measuredTime = 200, 4, 10 * time.Second
 	for name, test := range map[string]struct {
 		maxConcurrency uint32
 		slotCount      int
 	}{"watermarks": {1, 1000}, "permits": {2, 1000}, "slots": {0, 10}, "permits and slots": {2, 10}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, worldConfig{shardCount: shardCount, hostCount: 1, slotCount: test.slotCount, maxAttempts: 3}, NewMetrics(nil))
-			w.drawRunTime = func() time.Duration { return time.Hour }
-			w.deployVersion(buildVersion(testFunction, 1, 2))
-			w.queueShare = 1
-			for _, function := range listFunctionNames(functionCount) {
-				w.deployVersion(buildVersion(function, 1, test.maxConcurrency))
-				w.advanceTime(10 * time.Millisecond)
-				for index := range eventCount {
-					w.sendRequest(ledger.Key{Function: function, InvocationID: fmt.Sprint(index)}, smallEvent, false)
-					w.advanceTime(time.Millisecond)
-				}
-			}
-			w.advanceTime(measuredTime)
+			w := newWorldWithBacklogs(t, worldConfig{shardCount: shardCount, slotCount: test.slotCount}, functionCount, test.maxConcurrency)
 			callCount, stepCount := w.callCount, w.eventCount
 			w.advanceTime(measuredTime)
 			maxCallCount := 2 * shardCount * int(measuredTime/pollSpacing)

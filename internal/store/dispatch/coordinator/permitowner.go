@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -16,10 +17,12 @@ import (
 // permitDemandLifetime outlasts a recall that gets no answer. A shard withdraws its demand, unless its leader has changed.
 const permitDemandLifetime = 500 * time.Millisecond
 
-// permitDemand is what one shard's last request did not get. The owner grants those permits to no higher rank.
+// permitDemand is what one shard's last request did not get. The owner grants those permits to no higher rank until expiresAt.
 type permitDemand struct {
 	ranks     []*wire.QueueRank
 	expiresAt time.Time
+	// isNotified is set once announceFreePermits has told the shard. Until then the demand is kept beyond expiresAt.
+	isNotified bool
 }
 
 // uncommittedAccount is what the owner of a cap knows beyond the ledger's account. Concurrent requests share it, so that they
@@ -71,7 +74,9 @@ type permitRecall struct {
 // GrantPermits answers a shard's request for permits of a function whose cap this shard owns. The
 // ledger computes the grant; the checks here order the shards, and avoid recalls and commits that cannot help.
 func (c *Coordinator) GrantPermits(request *wire.AcquirePermitsRequest, reply func(*wire.PermitGrant)) {
-	maps.DeleteFunc(c.getQueue(request.Function).demands, func(_ uint32, demand permitDemand) bool { return c.env.Now().After(demand.expiresAt) })
+	maps.DeleteFunc(c.getQueue(request.Function).demands, func(_ uint32, demand permitDemand) bool {
+		return demand.isNotified && c.env.Now().After(demand.expiresAt)
+	})
 	recall := &permitRecall{request: request, holdings: c.getExpectedHoldings(request.Function), reply: reply}
 	// Every shard with a queue polls the owner, so only the one that is next causes recalls.
 	if _, isSufficient := c.countGrantable(recall); !isSufficient && c.countPrecedingDemand(request, 0) == 0 {
@@ -91,7 +96,7 @@ func (c *Coordinator) countPrecedingDemand(request *wire.AcquirePermitsRequest, 
 		rank = request.Ranks[index]
 	}
 	for shard, demand := range c.getQueue(request.Function).demands {
-		if shard != request.Holding.GetShard() {
+		if shard != request.Holding.GetShard() && !c.env.Now().After(demand.expiresAt) {
 			precedingCount, _ := slices.BinarySearchFunc(demand.ranks, rank, compareRanks)
 			count += precedingCount
 		}
@@ -137,9 +142,12 @@ func (c *Coordinator) maybeDecideGrant(recall *permitRecall) {
 	}
 	recall.reply = nil
 	demands, shard := c.getQueue(request.Function).demands, request.Holding.GetShard()
-	if delete(demands, shard); grantableCount < len(request.Ranks) {
-		demands[shard] = permitDemand{request.Ranks[grantableCount:], c.env.Now().Add(permitDemandLifetime)}
+	delete(demands, shard)
+	hasOtherWaiters := len(demands) > 0
+	if grantableCount < len(request.Ranks) {
+		demands[shard] = permitDemand{ranks: request.Ranks[grantableCount:], expiresAt: c.env.Now().Add(permitDemandLifetime)}
 	}
+	c.announceFreePermits(request, recall.countFreePermits()-grantableCount)
 	demandedCount := c.countPrecedingDemand(request, len(request.Ranks))
 	isCapReached := demandedCount > 0 || recall.usedCount+request.NeededCount > request.MaxConcurrency
 	account := &c.getQueue(request.Function).uncommitted
@@ -147,7 +155,7 @@ func (c *Coordinator) maybeDecideGrant(recall *permitRecall) {
 		if c.mayLackGrants(request.Function) { // Shards that keep asking would answer no recall with a statement.
 			account.statements, _ = account.statements.Merge(request.Holding)
 		}
-		reply(&wire.PermitGrant{IsCapReached: isCapReached})
+		reply(&wire.PermitGrant{IsCapReached: isCapReached, HasOtherWaiters: hasOtherWaiters})
 		return
 	}
 	expected := proto.CloneOf(request.Holding)
@@ -155,7 +163,7 @@ func (c *Coordinator) maybeDecideGrant(recall *permitRecall) {
 	account.grants = append(account.grants, expected)
 	// The lower cap keeps the permits for which other shards wait out of the grant.
 	grant := &wire.LedgerCommand_GrantPermits{Recalled: account.statements, Request: &wire.AcquirePermitsRequest{
-		Function: request.Function, Holding: request.Holding, NeededCount: request.NeededCount,
+		Function: request.Function, Holding: request.Holding, NeededCount: expected.Count,
 		MaxConcurrency: request.MaxConcurrency - uint32(min(demandedCount, recall.countFreePermits()-grantableCount)),
 	}}
 	if c.env.GetClusterVersion() >= clusterversion.V8 {
@@ -163,6 +171,25 @@ func (c *Coordinator) maybeDecideGrant(recall *permitRecall) {
 	}
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_GrantPermits_{GrantPermits: grant}}, func(outcome ledger.Outcome) {
 		account.grants = slices.DeleteFunc(account.grants, func(other *wire.PermitHolding) bool { return other == expected })
-		reply(&wire.PermitGrant{Count: outcome.GrantedCount, IsCapReached: isCapReached})
+		reply(&wire.PermitGrant{Count: outcome.GrantedCount, IsCapReached: isCapReached, HasOtherWaiters: hasOtherWaiters})
 	})
+}
+
+// announceFreePermits tells the shards with the lowest ranks of the freeCount permits that request has left. Beside many
+// waiting functions, their next polls can be seconds away. A lost announcement costs only that time.
+func (c *Coordinator) announceFreePermits(request *wire.AcquirePermitsRequest, freeCount int) {
+	if freeCount <= 0 {
+		return
+	}
+	demands := c.getQueue(request.Function).demands
+	shards := slices.SortedFunc(maps.Keys(demands), func(a, b uint32) int {
+		return cmp.Or(compareRanks(demands[a].ranks[0], demands[b].ranks[0]), cmp.Compare(a, b))
+	})
+	for _, shard := range shards[:min(freeCount, len(shards))] {
+		if demand := demands[shard]; !demand.isNotified && shard != request.Holding.GetShard() {
+			demand.isNotified = true
+			demands[shard] = demand
+			c.env.RecallPermits(&wire.RecallPermitsRequest{Shard: shard, Function: request.Function, AnnouncesFreePermit: true}, func(*wire.PermitHolding) {})
+		}
+	}
 }

@@ -48,6 +48,16 @@ type permitPool struct {
 	capReachedAt time.Time
 	// hasSentRanks is set while the owner may keep permits for the ranks of the last request. The next one replaces them.
 	hasSentRanks bool
+	// hasOtherWaiters is set while another shard is known to wait for a permit.
+	hasOtherWaiters bool
+	// isRequestDue overrides isThrottled until the next request, also if one is in flight. It is set when the owner announces a
+	// free permit, and when a permit becomes idle with hasOtherWaiters, so that no permit stays idle until a poll.
+	isRequestDue bool
+}
+
+// needsRequest reports whether there is anything to ask or tell the owner.
+func (queue *functionQueue) needsRequest() bool {
+	return len(queue.waiters) > 0 || queue.hasSentRanks || queue.isRequestDue
 }
 
 func (pool *permitPool) takePermit(inv *invocation) {
@@ -97,12 +107,13 @@ func (c *Coordinator) acquirePermits(queue *functionQueue) {
 		ranks = append(ranks, inv.rank)
 	}
 	neededCount := usedCount + uint32(cmp.Or(len(ranks), queue.countPrecedingWaiters(arrivalRank)))
-	queue.usableCount, queue.isGrantVoid = min(queue.usableCount, usedCount), false
+	queue.usableCount, queue.isGrantVoid, queue.isRequestDue = min(queue.usableCount, usedCount), false, false
 	queue.acquisition = &wire.AcquirePermitsRequest{
 		Function: queue.function, MaxConcurrency: limit, Holding: c.stateHolding(usedCount), NeededCount: neededCount, Ranks: ranks,
 	}
 	c.env.AcquirePermits(queue.acquisition, func(grant *wire.PermitGrant) {
 		grantedCount := grant.GetCount()
+		queue.hasOtherWaiters = grant.GetHasOtherWaiters()
 		if queue.acquisition, queue.capReachedAt = nil, (time.Time{}); grant.GetIsCapReached() {
 			queue.capReachedAt = c.env.Now()
 		}
@@ -181,8 +192,14 @@ func (c *Coordinator) schedulePermitPoll(queue *functionQueue, polls *throttle) 
 // RecallPermits gives up a function's idle permits and returns the statement of what remains. While a request to the
 // owner is in flight it makes no statement, which would contradict the grant, unless the recall outranks that request.
 func (c *Coordinator) RecallPermits(request *wire.RecallPermitsRequest) *wire.PermitHolding {
-	switch pool := &c.getQueue(request.Function).permitPool; {
+	queue := c.getQueue(request.Function)
+	switch pool := &queue.permitPool; {
+	case request.AnnouncesFreePermit:
+		pool.isRequestDue = true
+		c.serveQueue(queue)
+		return &wire.PermitHolding{}
 	case request.IncludesUsed && len(pool.acquisition.GetRanks()) == 0:
+		pool.hasOtherWaiters = true
 		return c.surrenderPermits(pool)
 	case pool.acquisition != nil:
 		return &wire.PermitHolding{Count: pool.usedCount}

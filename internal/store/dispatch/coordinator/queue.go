@@ -101,12 +101,13 @@ func (c *Coordinator) leaveQueue(inv *invocation) {
 		queue := c.queues[inv.key.Function]
 		inv.hasPermit = false
 		queue.usedCount, queue.isThrottled = queue.usedCount-1, false
+		queue.isRequestDue = queue.isRequestDue || queue.hasOtherWaiters && len(queue.waiters) == 0
 		c.serveQueue(queue)
 	}
 }
 
 func (c *Coordinator) serveQueue(queue *functionQueue) {
-	if len(queue.waiters) == 0 && !queue.hasSentRanks || c.config.Ledger.IsPaused(queue.function) {
+	if !queue.needsRequest() || c.config.Ledger.IsPaused(queue.function) {
 		return
 	}
 	if version := c.config.Ledger.GetVersion(queue.function); version != nil { // The cap may change while records wait.
@@ -126,7 +127,7 @@ func (c *Coordinator) serveQueue(queue *functionQueue) {
 			c.placeArrival(inv)
 		}
 	}
-	if (len(queue.waiters) > 0 || queue.hasSentRanks) && queue.acquisition == nil && !queue.isBackingOff && !queue.isThrottled {
+	if queue.needsRequest() && queue.acquisition == nil && !queue.isBackingOff && (!queue.isThrottled || queue.isRequestDue) {
 		c.acquirePermits(queue)
 	}
 }
