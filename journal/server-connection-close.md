@@ -20,7 +20,7 @@ Only this design was built. The others were rejected by reasoning, so they have 
 
 **Cost.** One run of 300 sequential requests to FastAPI, on three shared and busy cores, had a median of 4.7 ms on the release and 4.5 ms with the wait. That rules out only a stall.
 A result waits for one more turn of the server's loop. A server that blocks that loop, or the request's thread, after its response delays the result
-as a handler does that polls late: by at most 250 ms, or 2 s with `--allow-invoke`. Work in other tasks or threads is not awaited, so its output can still reach the next invocation.
+as a handler does that polls late: by at most 250 ms, or 2 s with `--allow-invoke`. Work in other tasks or threads is not awaited, so its output can still reach the next invocation. uvicorn [closes too early](bugs/fastapi-lost-its-commit-after-the-response.md), so the preload delays its close.
 
 **A wrong guess.** The first test let the process spin for 200 ms before its exit, and passed without the fix: on busy cores the failure was provisional, and the second attempt answered.
 The test now exits when the next connection arrives, and requires the first attempt.
