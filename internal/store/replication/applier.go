@@ -64,6 +64,7 @@ func newApplier(db *database, groupID uint32, machine StateMachine) *applier {
 			deleteRange(batch, all, current)
 			deleteRange(batch, makePrefixEnd(current), makePrefixEnd(all))
 		}
+		deleteOutdatedKeyCopies(db, batch, groupID, state)
 	})
 	a.reset(state)
 	return a
@@ -116,6 +117,7 @@ func (a *applier) applyJobs(jobs []applyJob) (isSaveDue bool, err error) {
 	previous, records, samples := a.state.Load(), a.records.Load(), *a.samples.Load()
 	if records == nil {
 		records = loadRecordCache(a.db, a.groupID, previous)
+		records.stored.abort = a.db.abortForDamage
 		if err := a.machine.Load(records.stored); err != nil {
 			return false, fmt.Errorf("load state of group %d at index %d: %w", a.groupID, previous.Index, err)
 		}

@@ -54,17 +54,15 @@ func (s indexSegments) write(batch *pebble.Batch, recordPrefix []byte) {
 	}
 }
 
-// convertToIndexKey returns the key of kindIndex that corresponds to one of kindRecord.
-func convertToIndexKey(recordKey []byte) []byte { return append([]byte{kindIndex}, recordKey[1:]...) }
-
 func makeIndexPrefix(recordPrefix []byte, bucketID uint64, tag byte) []byte {
-	return slices.Concat(convertToIndexKey(recordPrefix), makeBucketPrefix(bucketID), []byte{tag})
+	return slices.Concat(replaceKind(recordPrefix, kindIndex), makeBucketPrefix(bucketID), []byte{tag})
 }
 
-// deleteRecords deletes the generations or the bucket whose keys start with prefix, and their indexes.
+// deleteRecords deletes the generations or the bucket whose keys start with prefix, with their indexes and key copies.
 func deleteRecords(batch *pebble.Batch, prefix []byte) {
-	deletePrefix(batch, prefix)
-	deletePrefix(batch, convertToIndexKey(prefix))
+	for _, kind := range generationKinds {
+		deletePrefix(batch, replaceKind(prefix, kind))
+	}
 }
 
 // bucketIndex is the sum of a bucket's summaries.

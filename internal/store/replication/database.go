@@ -53,6 +53,8 @@ type database struct {
 	fileSystem vfs.FS
 	path       string
 	tables     *tablePacingFS
+	// abortForDamage marks the database as corrupt, and does not return.
+	abortForDamage func(error)
 	// maxMemTableCount is the number of memtables at which writes stop.
 	maxMemTableCount int
 	// hasUnverifiedRecords is set from a partial verification until the end of the first scrub.
@@ -82,6 +84,7 @@ func openDatabase(ctx context.Context, config Config) (*database, error) {
 		}
 		panic(err)
 	}
+	db.abortForDamage = func(cause error) { abort(db.markCorrupt(cause)) }
 	db.tables = &tablePacingFS{FS: &spaceWaitingFS{FS: config.FileSystem, ctx: ctx, logger: config.Logger, abort: abort}, ctx: ctx}
 	db.maxMemTableCount = countMemTables(config)
 	if err := config.FileSystem.Remove(config.FileSystem.PathJoin(path, readErrorMarkerName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -91,7 +94,7 @@ func openDatabase(ctx context.Context, config Config) (*database, error) {
 	options.MemTableStopWritesThreshold = db.maxMemTableCount
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			abort(db.markCorrupt(fmt.Errorf("%s: %w", info.Path, info.Details)))
+			db.abortForDamage(fmt.Errorf("%s: %w", info.Path, info.Details))
 		},
 		// Pebble would repeat the compaction for ever. The next start finds out whether the error lasts.
 		BackgroundError: func(err error) {
@@ -231,6 +234,10 @@ func readValue(reader pebble.Reader, key []byte) ([]byte, bool) {
 	iterator, err := reader.NewIter(&lookupOptions)
 	mustSucceed(err)
 	defer func() { mustSucceed(iterator.Close()) }()
+	return seekValue(iterator, key)
+}
+
+func seekValue(iterator *pebble.Iterator, key []byte) ([]byte, bool) {
 	if !iterator.SeekPrefixGE(key) {
 		mustSucceed(iterator.Error())
 		return nil, false
@@ -247,6 +254,11 @@ func scanRange(reader pebble.Reader, start, end []byte, visit func(key, value []
 	}
 	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	mustSucceed(err)
+	scanIterator(iterator, visit)
+}
+
+// scanIterator calls visit for the keys of iterator, until that returns false. It closes iterator.
+func scanIterator(iterator *pebble.Iterator, visit func(key, value []byte) bool) {
 	defer func() { mustSucceed(iterator.Close()) }()
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		value, err := iterator.ValueAndErr()

@@ -8,6 +8,7 @@
 // disk, and it survives a power loss of all stores. A store never trusts its disk after a start: each
 // replica first polls its peers (recovery.go). Before that, the store verifies its database
 // (verify.go; the buckets of a large one by their index, bucketindex.go), and replicas keep comparing the checksums of their states (comparison.go).
+// A read that misses a record which the database has lost stops the store (keycopies.go).
 //
 // # The rule of evidence
 //

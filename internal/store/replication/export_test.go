@@ -180,3 +180,9 @@ func DeleteFirstResult(disk vfs.FS, groupID uint32) error {
 	})
 	return errors.Join(err, db.close())
 }
+
+// LoseRecord deletes a record of a running store from Pebble alone, as a defect of the database would.
+func (g *Group) LoseRecord(key []byte) error {
+	g.replica.applier.save()
+	return g.replica.applier.db.Delete(slices.Concat(g.records.stored.prefix, key), pebble.Sync)
+}

@@ -1,25 +1,32 @@
 package replication_test
 
 import (
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 )
 
-// A record that is gone from tables with valid checksums looks like one that was never written, until a scrub has read its group.
+// The blocks' checksums stay valid, and no scrub is due.
 func TestLeaderAnswersNothingWithoutARecordThatPebbleLost(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, replicationtest.Config{StoreCount: 1}, nil)
-	c.writeAll(1, savedValue)
-	group, _ := c.waitForGroup(1)
-	require.NoError(t, group.EditRecords(deleteRegister))
-	actual, err := c.execute(testTimeout, 1, operationRead, 1, nil)
-	knownfailure.Expect(t, "a leader answers without a record that its database has lost", func(t require.TestingT) {
-		if err == nil {
-			require.Equal(t, savedValue, actual)
+	outcomes := make(chan error, 1)
+	c := startCluster(t, replicationtest.Config{}, func(store *replicationtest.Store) {
+		store.Config.Abort = func(err error) {
+			outcomes <- err
+			runtime.Goexit()
 		}
 	})
+	c.writeAll(1, savedValue)
+	group, index := c.waitForGroup(1)
+	require.NoError(t, group.LoseRecord([]byte{1}))
+	go func() { outcomes <- group.Read(func(state kv.Reader) { state.Get([]byte{1}) }) }()
+	require.ErrorContains(t, <-outcomes, `restart this store to rebuild it: group 1 has lost the record with key "\x01"`)
+	c.Stop(index)
+	c.Restart(index)
+	c.WaitFullyReplicated()
+	c.requireAll(1, savedValue)
 }

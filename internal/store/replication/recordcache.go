@@ -21,7 +21,7 @@ import (
 //
 // One goroutine at a time writes and saves. Others may read concurrently, and see each write as it is made.
 type recordCache struct {
-	stored *recordReader
+	stored checkedReader
 	// checksum follows the writes. It, dirtyByteCount, changedKeys and the segments of the next save belong to the goroutine that writes.
 	checksum       checksum
 	segments       indexSegments
@@ -51,7 +51,7 @@ type dirtyRecord struct {
 
 func loadRecordCache(source pebble.Reader, groupID uint32, state *wire.AppliedState) *recordCache {
 	c := &recordCache{
-		stored:           newRecordReader(source, groupID, state),
+		stored:           checkedReader{newRecordReader(source, groupID, state), mustSucceed},
 		checksum:         decodeChecksum(state.Checksum),
 		dirty:            map[string]dirtyRecord{},
 		hashes:           map[string]uint64{},
@@ -196,13 +196,22 @@ func (c *recordCache) save(batch *pebble.Batch) {
 	c.segments.write(batch, c.stored.prefix)
 	clear(c.segments)
 	// Pebble inserts sorted keys faster.
-	for _, key := range slices.Sorted(maps.Keys(c.dirty)) {
+	keys, keyCopyPrefix := slices.Sorted(maps.Keys(c.dirty)), replaceKind(c.stored.prefix, kindKeyCopy)
+	for _, key := range keys {
+		if record := c.dirty[key]; record.isDeleted {
+			mustSucceed(batch.Delete(append(slices.Clip(keyCopyPrefix), key...), nil))
+		} else if !record.isStored {
+			insertRecord(batch, keyCopyPrefix, []byte(key), nil)
+		}
+	}
+	for _, key := range keys {
 		if record := c.dirty[key]; record.isDeleted {
 			mustSucceed(batch.Delete(append(slices.Clip(c.stored.prefix), key...), nil))
 		} else {
 			insertRecord(batch, c.stored.prefix, []byte(key), record.value)
 		}
 	}
+	writeKeyCopySum(batch, c.stored.prefix, &c.checksum)
 	mustSucceed(batch.Commit(pebble.NoSync))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -23,11 +23,16 @@ func (r *recordReader) Get(key []byte) ([]byte, bool) {
 }
 
 func (r *recordReader) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	upper := makePrefixEnd(r.prefix)
-	if end != nil {
-		upper = slices.Concat(r.prefix, end)
+	lower, upper := r.makeBounds(start, end)
+	scanRange(r.source, lower, upper, func(key, value []byte) bool { return visit(key[len(r.prefix):], value) })
+}
+
+// makeBounds returns the database's keys for the arguments of Scan.
+func (r *recordReader) makeBounds(start, end []byte) (lower, upper []byte) {
+	if end == nil {
+		return slices.Concat(r.prefix, start), makePrefixEnd(r.prefix)
 	}
-	scanRange(r.source, slices.Concat(r.prefix, start), upper, func(key, value []byte) bool { return visit(key[len(r.prefix):], value) })
+	return slices.Concat(r.prefix, start), slices.Concat(r.prefix, end)
 }
 
 // scanWithSkips visits the records in order. If visit returns a prefix of the key, the other keys with that prefix are not read.

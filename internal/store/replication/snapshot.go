@@ -174,7 +174,7 @@ func importPart(db *database, header *wire.SnapshotHeader, records []byte) error
 	batch := db.NewBatch()
 	defer batch.Close()
 	prefix, sum := makeRecordPrefix(header.Group, header.State.Generation), decodeChecksum(header.State.Checksum)
-	segments := indexSegments{}
+	segments, keyCopyPrefix := indexSegments{}, replaceKind(prefix, kindKeyCopy)
 	for len(records) > 0 {
 		key, keySize := protowire.ConsumeBytes(records)
 		value, valueSize := protowire.ConsumeBytes(records[max(keySize, 0):])
@@ -186,6 +186,7 @@ func importPart(db *database, header *wire.SnapshotHeader, records []byte) error
 			return err
 		}
 		insertRecord(batch, prefix, key, value)
+		insertRecord(batch, keyCopyPrefix, key, nil)
 		recordHash := hashRecord(key, value)
 		sum.adjust(key, recordHash)
 		if bucketID, isBucketed := findBucket(key); isBucketed {
@@ -194,6 +195,7 @@ func importPart(db *database, header *wire.SnapshotHeader, records []byte) error
 		records = records[keySize+valueSize:]
 	}
 	segments.write(batch, prefix)
+	writeKeyCopySum(batch, prefix, &sum)
 	header.State.Checksum = sum.encode()
 	return batch.Commit(pebble.NoSync)
 }

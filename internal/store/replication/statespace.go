@@ -25,10 +25,14 @@ var errNoSpace = status.Error(codes.ResourceExhausted, "the receiving store has 
 
 // estimateStateBytes returns the size of a group's state in the tables, with its payloads.
 func (e *engine) estimateStateBytes(groupID uint32) int64 {
-	prefix := makeRecordPrefix(groupID, e.replicas[groupID].applier.state.Load().Generation)
-	byteCount, err := e.db.EstimateDiskUsage(prefix, makePrefixEnd(prefix))
-	mustSucceed(err)
-	return int64(byteCount) + e.replicas[groupID].payloads.stateBytes.Load()
+	totalBytes, generation := e.replicas[groupID].payloads.stateBytes.Load(), e.replicas[groupID].applier.state.Load().Generation
+	for _, kind := range []byte{kindRecord, kindKeyCopy} {
+		prefix := makeGenerationPrefix(kind, groupID, generation)
+		byteCount, err := e.db.EstimateDiskUsage(prefix, makePrefixEnd(prefix))
+		mustSucceed(err)
+		totalBytes += int64(byteCount)
+	}
+	return totalBytes
 }
 
 // stateAdmission accounts for one transfer. The goroutine that fetches calls its methods.
