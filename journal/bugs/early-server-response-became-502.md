@@ -10,3 +10,8 @@ The tester's script and its control pass. Omitting the header for every server [
 **Second fix.** Other servers still lost what their kernel had not sent by the close: Go's 40 of 100 responses of 1 MB, and 68 of 100 at 4 MB. The route to localhost in a server's namespace now has initial windows that hold a whole response,
 no pacing and no delayed acknowledgements, so a write has arrived when it returns. The same script then lost 0 of 800. [The options and their numbers](../server-connection-close.md#connection-close) are recorded apart.
 The receive buffer needs `CAP_NET_ADMIN` in the initial user namespace. `TestResponseSurvivesACloseWithUnreadInput` fails without the route.
+
+**Third fix.** That test's server is Go's, which turns Nagle's algorithm off. A developer (a model) repeated it through the adapter with a Python server, which lost 13 of 500 responses in 100 writes, and 14 of 500 in three
+writes of 100 bytes. With `TCP_NODELAY`, or with one write for the body, it lost none. The inferred cause is that the adapter's socket acknowledges nothing while a read holds its lock, so the last small write stays behind.
+Every TCP socket of a server's sandbox now starts with `TCP_NODELAY`, also in an earlier snapshot, and 0 of 10,000 were lost. Its outgoing connections have the option too, as those of most client libraries do anyway.
+`TestResponseOfAServerThatLeavesTheRequestUnreadArrivesWhole` fails without it.

@@ -94,7 +94,8 @@ func (m *Manager) prepareBoot(ctx context.Context, directory string, spec Spec, 
 		mounts.Close()
 	}()
 	return s, func() {
-		if s.start(program.newEntry(), mounts); spec.Port != 0 {
+		s.isServer = spec.Port != 0
+		if s.start(program.newEntry(), mounts); s.isServer {
 			go s.bootServer(spec.Port)
 		}
 	}, nil

@@ -84,6 +84,10 @@ func (s *Sandbox) openSocket(call *seccomp.Notification) {
 		return
 	}
 	defer unix.Close(descriptor)
+	// A close with unread input discards what Nagle's algorithm holds back of a response. Connections inherit the listener's option.
+	if s.isServer {
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_NODELAY, 1) // fails for other protocols
+	}
 	call.ReturnDescriptor(descriptor, socketType&unix.SOCK_CLOEXEC != 0)
 }
 
