@@ -39,17 +39,20 @@ Three quarters of the finds in the fixes were regressions, although every fix ha
 Three of those regressions gave a double charge or confirmed a released seat, although each fix had passed the model and the earlier scripts.
 **Their second fixes have had no tester**. At fc021a62 three of those scripts and four controls passed, and [the double charge](bugs/retry-after-an-unread-answer.md) still showed. Of the first testers' 119, 117 passed, with the same two exceptions. Nor has anyone tested the stores' fixes, of which cluster time by the median has never met a wrong clock.
 
-A reader who had changed none of them compared the tests that lost lines between 56da41de and 025e624d. **These are weaker**, and the others as strict:
+A reader who had changed none of them compared the tests that lost lines between 56da41de and 025e624d, and found these weaker. Another has since gone through all but the first:
 
-| Test | How |
-| --- | --- |
-| The placement's simulations | The limits are unchanged, but the model was refitted until the release's placement met them, and bursts drain for four times as long. They are no independent evidence. |
-| `TestPayloadCommitsWhenAllDisksAreEquallySlow` | As an expected failure it needed 40 commits without an error at 3 s a write. It now has 4 with retries at 2 s, and looks for one reason in the log. |
-| `TestResponseSurvivesACloseWithUnreadInput` | It has a larger buffer, bypasses the adapter, and needs `CAP_NET_ADMIN`. |
-| `TestWaitersForALostChunkShareItsFailedFetch`, `TestHandlerGetsTheNumberOfTheVersionThatItCalled`, `TestSilentPeerIsAvoidedUntilItAnswers` | The first one's bound grows with the time taken, and the others poll. |
-| Three tests of the swarm that count requests | They run without hedges. |
-| Three tests of the probe, and `TestEveryOtherRuleIsWrongOrDivergesMore` | They have narrower workloads, a timeout of 500 ms for 1, and more ways to pass. |
-| `TestExtractionCopiesFilledRangesInsteadOfFetchingThem` | An evicted page is no longer covered. |
+| Test | How it was weaker | Now |
+| --- | --- | --- |
+| The placement's simulations | The limits are unchanged, but the model was refitted until the release's placement met them, and bursts drain for four times as long. They are no independent evidence. | Unchanged |
+| `TestPayloadCommitsWhenAllDisksAreEquallySlow` | As an expected failure it needed 40 commits without an error at 3 s a write. It has 4 with retries at 2 s, and looks for one reason in the log. | `TestStoresWithEquallySlowDisksNeverHandOver` has the 40 writes of 3 s, in ticks and for 20 orders of the stalls. A real cluster cannot exclude every error, because a starved store may lose its leadership. |
+| `TestResponseSurvivesACloseWithUnreadInput` | It has a larger buffer, bypasses the adapter, and needs `CAP_NET_ADMIN`. | `TestResponseOfAServerThatLeavesTheRequestUnreadArrivesWhole` takes the whole path and never skips. **It showed that [the bug was not gone](bugs/early-server-response-became-502.md).** |
+| `TestWaitersForALostChunkShareItsFailedFetch` | Its bound grows with the time taken. | Unchanged. It never had another bound: two fetches, and two more for each second, after which the product must ask again. That second is tested in virtual time. |
+| `TestHandlerGetsTheNumberOfTheVersionThatItCalled` | It polled. | The first answer must have the number, unless it took the second for which a host waits for the catalog. |
+| `TestSilentPeerIsAvoidedUntilItAnswers` | It polled. | It also runs without hedges, with the old assertion. |
+| Three tests of the swarm that count requests | They run without hedges. | Unchanged. They were written before hedges, and have their old assertions and workloads. |
+| Three tests of the probe | They have narrower workloads, and a timeout of 500 ms for 1. | A rerun now [repeats the wait](repeating-the-wait.md), so the old workloads reach no extension, and no answer can come in 1 ms. The two loosened bounds are exact times instead. |
+| `TestEveryOtherRuleIsWrongOrDivergesMore` | Any variant could also pass by a drawn handler. | Only one may, and it must. Its chosen handlers show no harm. |
+| `TestExtractionCopiesFilledRangesInsteadOfFetchingThem` | An evicted page was no longer covered. | It evicts one page of some filled ranges. |
 
 That reader also found promises narrower: a slower rerun can undo a step under more conditions, recorded writes may leave a run that is restarted, and a store's restart can cost one more origin read.
 
@@ -66,7 +69,6 @@ That reader also found promises narrower: a slower rerun can undo a step under m
 | Queue | Beside 1,000 backlogs with a cap of 2, another function had 1,045 of 1,500 first tries. The inferred cause is fixed in simulation, and that load was not repeated. | One of two runs |
 | | A checkout's ticket has a p99 of 590 to 820 ms, against the release's 40 to 140, probably because events yield on saturated hosts. | Measured |
 | | One inversion of a serial queue's order while nodes of the release remained. Recursive Events escape the pace. `--failed --since` reads all failures. | Seen once; read |
-| | `TestWorkForWaitingBacklogsDoesNotGrowWithTheFunctions/permits` passes by its seed: eight others take 4.0 to 7.2 simulated seconds against its 5. | Measured |
 | Delivery | After a restart, a store may send a chunk once more although a host has it. A fleet that grows between restarts was not tried against the bound of 3x. | Read |
 | Hosts | With a host's sandboxes stopped by SIGSTOP, four invocations waited 50 to 101 s under a healthy status. | One run |
 | | The limit on process IDs has not run on cgroup v2. More simultaneous `clone` calls than its reserve can fail one. Recursion under saturation can prolong a drain. | Read |

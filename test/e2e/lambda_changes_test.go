@@ -233,7 +233,13 @@ def handler(event, context):
 		return string(invocation.Body)
 	}
 	require.Equal(t, []string{"204", "404"}, []string{call("shop:live", "DryRun"), call("shop:missing", "DryRun")})
-	// The first results of a version wait only a second for the catalog.
-	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Equal(t, `"1"`, call("shop:live", "RequestResponse")) }, time.Minute, 100*time.Millisecond)
+	startTime := time.Now()
+	executedVersion := call("shop:live", "RequestResponse")
+	// The first results of a version wait only a second for the catalog, so only a slower one may lack the number.
+	isWaitOver := time.Since(startTime) >= time.Second
+	for isWaitOver && executedVersion != `"1"` && time.Since(startTime) < time.Minute {
+		executedVersion = call("shop:live", "RequestResponse")
+	}
+	require.Equal(t, `"1"`, executedVersion)
 	require.Equal(t, `"$LATEST"`, call("shop", "RequestResponse"))
 }

@@ -215,25 +215,32 @@ func TestAwaitedFillOutlivesAnOwnerThatIsKilledInMidTransfer(t *testing.T) {
 
 // A root drops all packets before any connection to it opens (field fault 8).
 func TestSilentPeerIsAvoidedUntilItAnswers(t *testing.T) {
-	f := startFleet(t, fleetConfig{hostCount: 5})
-	deployed := f.deploy(1, 64, 4<<10)
-	failedHost := f.findTopRoot(deployed.id)
-	failedHost.stop()
-	f.startHost(failedHost)
-	failedHost.endpoint.SetIsolated(true)
-	f.publishView(f.hosts, f.hosts)
-	others := f.listHostsExcept(failedHost)
-	f.runReads(others, deployed, faultAll)
-	require.Less(t, f.getOriginRatio(deployed), originBound)
+	for name, disableHedges := range map[string]bool{"with hedges": false, "without hedges": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, fleetConfig{hostCount: 5, disableHedges: disableHedges})
+			deployed := f.deploy(1, 64, 4<<10)
+			failedHost := f.findTopRoot(deployed.id)
+			failedHost.stop()
+			f.startHost(failedHost)
+			failedHost.endpoint.SetIsolated(true)
+			f.publishView(f.hosts, f.hosts)
+			others := f.listHostsExcept(failedHost)
+			f.runReads(others, deployed, faultAll)
+			require.Less(t, f.getOriginRatio(deployed), originBound)
 
-	peer := others[0].fetcher.hosts.GetPeer(failedHost.endpoint.Address())
-	isHealthy := func() bool {
-		health, _ := peer.GetHealth()
-		return health == exchange.Healthy
+			peer := others[0].fetcher.hosts.GetPeer(failedHost.endpoint.Address())
+			isHealthy := func() bool {
+				health, _ := peer.GetHealth()
+				return health == exchange.Healthy
+			}
+			if !disableHedges { // They may end the reads before the probe's timeout.
+				f.waitUntil(func() bool { return !isHealthy() })
+			}
+			require.False(t, isHealthy())
+			failedHost.endpoint.SetIsolated(false)
+			f.waitUntil(isHealthy)
+		})
 	}
-	f.waitUntil(func() bool { return !isHealthy() }) // Hedges may end the reads before the probe's timeout.
-	failedHost.endpoint.SetIsolated(false)
-	f.waitUntil(isHealthy)
 }
 
 func TestStoreFailureInMidTransfer(t *testing.T) {

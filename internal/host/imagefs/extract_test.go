@@ -6,6 +6,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -74,22 +76,28 @@ func TestExtractionCopiesFilledRangesInsteadOfFetchingThem(t *testing.T) {
 	require.NoError(t, volume.Manifest().LoadTable(t.Context()))
 	pages := f.ListPages(t, "memory")
 	var filled, others []manifest.Range
+	var evictedOffsets []string
 	for index, page := range pages {
 		// The runs cross a hole, and the last range ends within a page.
 		switch current, rangeIndex := f.FindRange(page), index/f.PagesPerChunk(); {
 		case current.Start != page:
-		case rangeIndex%37 < 2, rangeIndex%37 == 9:
+		case rangeIndex%37 < 2:
 			others = append(others, current)
+		case rangeIndex%37 == 9:
+			filled, evictedOffsets = append(filled, current), append(evictedOffsets, strconv.FormatInt(page.Offset(), 10))
 		default:
 			filled = append(filled, current)
 		}
 	}
 	require.NoError(t, volume.Fill(t.Context(), filled, imagefs.InstallOptions{IsAwaited: true}))
+	require.NotEmpty(t, evictedOffsets)
+	runShell(t, volume.Directory(), `python3 -c "import mmap, os, sys
+for offset in sys.argv[1:]: os.posix_fadvise(0, int(offset), mmap.PAGESIZE, os.POSIX_FADV_DONTNEED)" <memory `+strings.Join(evictedOffsets, " "))
 	f.lockStoredPages(volume)
 
 	subscribedCount.Store(0)
 	require.NoError(t, volume.Extract(t.Context(), []manifest.NodeID{pages[0].Node}, imagefs.InstallOptions{IsAwaited: true}))
-	require.LessOrEqual(t, int(subscribedCount.Load()), len(others)+len(f.TableChunks)+f.reclaimedCount)
+	require.LessOrEqual(t, int(subscribedCount.Load()), len(others)+len(evictedOffsets)+len(f.TableChunks)+f.reclaimedCount)
 	require.True(t, volume.IsExtracted(pages[0].Node))
 	contents, err := os.ReadFile(filepath.Join(directory, "memory"))
 	require.NoError(t, err)

@@ -242,9 +242,12 @@ func TestEveryOtherRuleIsWrongOrDivergesMore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if variant.admitsEveryOutput { // It lets chosen handlers finish that would diverge, and only drawn ones show the harm.
+				require.True(t, hasWrongDrawnOutcome(variant))
+				return
+			}
 			counts := sumOutcomes(t, variant)
-			isWorse := counts[wrong] > 0 || counts[diverged] > production[diverged]
-			require.True(t, isWorse || hasWrongDrawnOutcome(variant))
+			require.True(t, counts[wrong] > 0 || counts[diverged] > production[diverged])
 		})
 	}
 }
