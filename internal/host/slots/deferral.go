@@ -21,8 +21,8 @@ const (
 	minColdTime          = 12 * time.Millisecond
 	maxDeferral          = time.Second
 	deferralPollInterval = 3 * time.Millisecond
-	// maxRootDeferral applies to an invocation that no function has called, and keeps its start within the promised 300 ms.
-	maxRootDeferral = 210 * time.Millisecond
+	// maxClaimedDeferral applies once an invocation waits for the restore, and keeps its start within the promised 300 ms.
+	maxClaimedDeferral = 210 * time.Millisecond
 	// Each poll takes one in freeCPUDivisor of the free CPUs, because a restore loads them only after a delay.
 	freeCPUDivisor = 4
 	// rateWindow is the window of group.freed and group.served.
@@ -82,8 +82,8 @@ func (p *Pool[S]) startDueRestores(freeCPUCount int) bool {
 		return cmp.Or(b.deferral.callDepth-a.deferral.callDepth, a.deferral.startedAt.Compare(b.deferral.startedAt))
 	}) {
 		g, timeout := slot.group, slot.group.getMaxDeferral()
-		if slot.deferral.callDepth == 0 {
-			timeout = min(timeout, maxRootDeferral)
+		if slot.deferral.callDepth != unclaimedDepth {
+			timeout = min(timeout, maxClaimedDeferral)
 		}
 		if now.Sub(slot.deferral.startedAt) >= timeout || startCount > 0 && !g.expectsWarmSandbox(now) {
 			p.endDeferralLocked(slot)

@@ -175,5 +175,5 @@ func TestCallStartsWithinThePromisedTimeWhileTheCPUsAreShort(t *testing.T) {
 		isUsed(call)
 		waitTime = time.Since(claimedAt)
 	})
-	knownfailure.Expect(t, "the calls of an overloaded checkout start late", func(t require.TestingT) { require.Less(t, waitTime, 300*time.Millisecond) })
+	require.Less(t, waitTime, 300*time.Millisecond)
 }
