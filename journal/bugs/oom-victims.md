@@ -24,3 +24,32 @@ After ebdd70f1 the case failed again, in 6 of 16 runs: one run of the other func
 The runs now get equal parts of their function's limit (`TestRunThatBeganUnmeasuredTakesNoShareFromLaterRuns`). Side by side, 3 of 8 runs failed before and 0 of 8 after.
 Of 15 other runs with the change, 4 failed in another way, at a load average of 140 to 165 with four such clusters on 11 cores: hosts at their memory limit lost their leases, so all runs were repeated.
 In two of the three whose logs were read, one run of the other function was also killed. That is not explained.
+
+## On a machine that is also short of CPU
+
+Those failures repeat reliably with three such clusters on 4 cores beside 36 busy loops, each in a session of its own. Samples of the hosts' cgroups and threads, and the kernel's reports of its kills, showed three causes.
+
+| Cause | Change |
+| --- | --- |
+| A host and its sandboxes had one limit. A victim without a CPU takes seconds to exit, and meanwhile the host had no page cache left, and its threads spun in reclaim or waited in `mem_cgroup_out_of_memory`. | The cgroup of all sandboxes has a limit of its own: their use, plus the available memory, less a twentieth or 256 MiB. The host renews it with each sample of its capacity. |
+| The other function's runs were measured before they had allocated. They were killed at 127 to 154 MB with scores of 963 to 980, which are shares of 17 to 30 MB. | Until a function has ended a run on the host, each run counts as its whole `--memory`. A function's runs get equal parts. |
+| A share had no margin. Twenty runs that grow together exhaust the memory while each is a few MB above its share, which is less than the error of an estimate. | The shares now sum to the limit. An eighth of it, and whatever no run was admitted with, is divided equally among the functions. |
+
+By reading, the kernel also ranked a sandbox by the pages that it shares with other copies, and not by its `/tmp`. The share is now corrected by the sampled difference.
+
+| Build | Runs in which the other function ran again | With a lost lease |
+| --- | --- | --- |
+| Before, alternating with the last row | 6 of 6 | 6 |
+| A common limit that stayed 4 MiB above the use, and margins | 3 of 3 | 3 |
+| That limit only falls while there is no room | 3 of 3 | 0 |
+| **All changes** | **0 of 6** | **0** |
+
+**A wrong step.** The first limit was never set below the use plus 4 MiB, so that setting it killed nothing. It rose by that much at every sample, and reached the host's own.
+
+**Tests.** `TestSurgeKillsNoRunOfAnotherFunction` (seeded), `TestFilesInTmpCountAgainstAShare`, `TestSandboxesTogetherGetOnlyTheRoomOfThePool`, `TestLimitWithoutRoomDoesNotFollowTheUseUpwards`
+and `TestSandboxesOfAHostHaveACommonLimitBelowTheMachinesMemory`. Two earlier tests expect the new shares.
+
+**Cost.** A sandbox can no longer use the host's reserve. Each sample of the capacity reads four more files and writes one, and a sandbox's score is written up to four times a second.
+
+**Limits.** If both functions are new to a host, or both exceed their estimates, each has half of the memory, and the one that uses more loses a run. Hosts that share a machine can each grow into the same
+available memory between two samples. `--cgroups=false` has no common limit, and cgroup v2 was not run.

@@ -61,9 +61,12 @@ func (g *Group) GetUnreclaimableBytes() (anonymousBytes, sharedBytes int64) {
 	return int64(v.anonymous.parse(stat)), int64(v.shared.parse(stat))
 }
 
+// reclaimableSlab counts cached directory entries and inodes. Only version 2 reports it.
+var reclaimableSlab = counter{"memory.stat", "slab_reclaimable "}
+
 func readUsedBytes(directory string, v version) int {
 	stat, _ := procfile.Read(filepath.Join(directory, v.activeFile.file))
-	return max(0, readCounter(directory, v.usage)-v.activeFile.parse(stat)-v.inactiveFile.parse(stat))
+	return max(0, readCounter(directory, v.usage)-v.activeFile.parse(stat)-v.inactiveFile.parse(stat)-reclaimableSlab.parse(stat))
 }
 
 func readCounter(directory string, source counter) int {
