@@ -124,6 +124,8 @@ type comparison struct {
 	nextTicks map[uint64]int
 	// agreements holds the stores whose checksum was equal the last time that there was a common index.
 	agreements map[uint64]bool
+	// conflictIndexes holds, by live store, the index of its last conflict, until the checksums agree at a later one.
+	conflictIndexes map[uint64]uint64
 	// keptRivals holds the stores that were found to lack records of this replica.
 	keptRivals map[uint64]bool
 	// wasOutvoted is set from a vote against this replica until it is replaced, agrees again, or is not outvoted in a complete vote.
@@ -133,7 +135,7 @@ type comparison struct {
 }
 
 func newComparison() comparison {
-	return comparison{nextTicks: map[uint64]int{}, agreements: map[uint64]bool{}, keptRivals: map[uint64]bool{}}
+	return comparison{nextTicks: map[uint64]int{}, agreements: map[uint64]bool{}, conflictIndexes: map[uint64]uint64{}, keptRivals: map[uint64]bool{}}
 }
 
 func (r *replica) updateAgreements() {
@@ -144,7 +146,27 @@ func (r *replica) updateAgreements() {
 			r.logger.Warn("the checksums of two replicas differ", "store", findEntry(r.engine.directory, id).GetName())
 		}
 		r.comparison.agreements[id] = haveAgreement(own, other) || r.comparison.agreements[id] && len(own) > 0 && len(other) > 0 && !haveConflict(own, other)
+		r.comparison.updateConflictIndex(id, own, other)
 	}
+}
+
+// updateConflictIndex bridges the reports in which the samples have no common index, or only one from before the conflict.
+func (c *comparison) updateConflictIndex(storeID uint64, own, other []*wire.ChecksumSample) {
+	for _, sample := range own {
+		if counterpart := findSample(other, sample.Index); counterpart != nil && sample.Index >= c.conflictIndexes[storeID] {
+			if c.conflictIndexes[storeID] = 0; counterpart.Total != sample.Total {
+				c.conflictIndexes[storeID] = sample.Index
+			}
+			return // The other samples are older.
+		}
+	}
+	if len(own) == 0 || len(other) == 0 {
+		c.conflictIndexes[storeID] = 0
+	}
+}
+
+func (r *replica) hasRival() bool {
+	return slices.ContainsFunc(r.replicas.GetVoters(), func(id uint64) bool { return r.comparison.conflictIndexes[id] != 0 })
 }
 
 // canVerify reports whether the other voters have shown that this state lacks no record that they have. A healthy

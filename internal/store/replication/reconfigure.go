@@ -89,6 +89,8 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 			r.startTransfer(id, "this store's disk lacks space")
 		case target.canRelieveStall():
 			r.startTransfer(id, "this store completes no write")
+		// A new term voids the rival's comparison, and the new leader may serve nothing until it has made its own.
+		case r.hasRival():
 		case slices.Contains(fasterVoters, id):
 			r.startTransfer(id, "this store is slower: "+e.delays.describeCause())
 		// For balance, one group moves at a time, so that few requests are disturbed at once.
