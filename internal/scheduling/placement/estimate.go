@@ -241,6 +241,16 @@ func (h *Host) estimateCost(v *Version, costs *versionCosts, set *replicaSet, no
 	return cost + remoteStall*(waitSlowdown+remoteStallFactor-1) + installTime*waitSlowdown + h.getFetchLag(now)*held.getMissingShare(), work
 }
 
+// LacksCPUForFill reports whether a run of v would make a saturated host fetch or install all of v outside the plan, although v runs
+// elsewhere. That takes seconds of CPU time from the host's other runs. Runs that await a fill are not yet in the reported queue.
+func (h *Host) LacksCPUForFill(v *Version) bool {
+	if !v.function.costs.needsWholeVersion || v.busyCount == 0 || h.awaitingCount == 0 && h.Load.GetCpuQueueLength() == 0 {
+		return false
+	}
+	held := v.getHolding(h)
+	return !held.isOpen() && !held.isOpening() && !slices.Contains(h.sets, v.cell.sets[v.function])
+}
+
 // Candidate is a type that embeds *Host.
 type Candidate interface{ getHost() *Host }
 

@@ -84,7 +84,7 @@ func (c *cpuCharge) getHostQueue(h *Host) cpuQueue {
 func (g *grant) isLimitedByCPU() bool { return !math.IsInf(g.cpuFactor, 1) }
 
 func (g *grant) isShortOfCPU(h *Host) bool {
-	return g.isLimitedByCPU() && (g.hasFullStartQueue(h) || g.hasFullCPUQueue(h) || g.exceedsPace())
+	return g.isLimitedByCPU() && (g.hasFullStartQueue(h) || g.hasFullCPUQueue(h) || h.LacksCPUForFill(g.cpuCharge.version) || g.exceedsPace())
 }
 
 func (g *grant) hasFullCPUQueue(h *Host) bool {
