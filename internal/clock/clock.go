@@ -13,11 +13,25 @@ import (
 // minStep is the least difference between the advances of the wall clock and the monotonic clock that counts as a step.
 const minStep = time.Second
 
-// Clock is safe for concurrent use. The zero value and nil are the wall clock. From its first
+// maxUncertainty is the greatest difference between the middle references of an observation that confirms a clock.
+const maxUncertainty = time.Minute
+
+// Clock is safe for concurrent use. The zero value and nil are the wall clock, and count as confirmed. From its first
 // observation on, a step of the wall clock moves it only if the next observation confirms that.
 type Clock struct {
-	correction atomic.Pointer[correction]
+	correction    atomic.Pointer[correction]
+	isUnconfirmed atomic.Bool
 }
+
+// NewUnconfirmed returns the clock of a node that has just started, whose wall clock may be wrong.
+func NewUnconfirmed() *Clock {
+	c := &Clock{}
+	c.isUnconfirmed.Store(true)
+	return c
+}
+
+// IsConfirmed reports whether due times and expiry may depend on the readings that follow. It then stays true.
+func (c *Clock) IsConfirmed() bool { return c == nil || !c.isUnconfirmed.Load() }
 
 // correction is the result of one observation.
 type correction struct {
@@ -68,6 +82,7 @@ func (c *Clock) Observe(now time.Time, samples ...Sample) {
 	next := &correction{offset: c.getOffsetAt(now), observedAt: now, wallUnixNs: now.UnixNano(), stepped: make(chan struct{})}
 	next.signalStep = sync.OnceFunc(func() { close(next.stepped) })
 	var lowest, highest []time.Duration
+	isConclusive := false
 	for _, sample := range samples {
 		difference := time.Duration(sample.Reference.UnixNano() - now.UnixNano())
 		lowest, highest = append(lowest, difference+now.Sub(sample.Received)), append(highest, difference+now.Sub(sample.Sent))
@@ -75,7 +90,11 @@ func (c *Clock) Observe(now time.Time, samples ...Sample) {
 	if count := len(samples); count > 0 {
 		slices.Sort(lowest)
 		slices.Sort(highest)
-		next.offset = min(max(next.offset, lowest[(count-1)/2]), highest[count/2])
+		low, high := lowest[(count-1)/2], highest[count/2]
+		next.offset, isConclusive = min(max(next.offset, low), high), high-low <= maxUncertainty
 	}
 	c.correction.Store(next)
+	if isConclusive {
+		c.isUnconfirmed.Store(false)
+	}
 }

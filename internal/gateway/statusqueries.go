@@ -89,7 +89,11 @@ func (s *statusCollector) queryStore(ctx context.Context, store *wire.Store) err
 	if err != nil {
 		return err
 	}
-	s.update(func() { s.nodes[store.Name].URL = info.HttpUrl })
+	s.update(func() {
+		if s.nodes[store.Name].URL = info.HttpUrl; info.LacksClusterTime {
+			s.observation.StoresWithoutClusterTime = append(s.observation.StoresWithoutClusterTime, store.Name)
+		}
+	})
 	view, err := wire.NewStoreAdminClient(conn).GetStatus(ctx, &wire.Empty{})
 	if loss := describeEmptyStore(err); loss != "" {
 		s.update(func() { s.observation.Losses = []string{loss} })

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"testing"
@@ -17,13 +18,18 @@ import (
 type skewedStore struct {
 	wire.UnimplementedNodeServer
 	skew *time.Duration
+	// clusterTime is zero until the store's clock is confirmed.
+	clusterTime time.Time
 }
 
 func (s skewedStore) GetNodeInfo(context.Context, *wire.Empty) (*wire.NodeInfo, error) {
 	if s.skew == nil {
 		return &wire.NodeInfo{}, nil
 	}
-	return &wire.NodeInfo{WallTimeUnixNs: time.Now().Add(*s.skew).UnixNano()}, nil
+	wallTime := time.Now().Add(*s.skew)
+	return &wire.NodeInfo{
+		WallTimeUnixNs: wallTime.UnixNano(), ClusterTimeUnixNs: cmp.Or(s.clusterTime, wallTime).UnixNano(), LacksClusterTime: s.clusterTime.IsZero(),
+	}, nil
 }
 
 func TestClusterTimeFollowsMostOfTheStores(t *testing.T) {
@@ -38,14 +44,46 @@ func TestClusterTimeFollowsMostOfTheStores(t *testing.T) {
 		}
 		return stores
 	}
-	require.Nil(t, sampleStoreClocks(t.Context(), leader, startStores(new(skew), nil, nil)))
+	require.Nil(t, sampleStoreClocks(t.Context(), leader, startStores(new(skew), nil, nil), false))
 
 	stores := startStores(new(skew), new(skew), new(time.Duration(0)))
 	var clusterClock clock.Clock
 	require.Eventually(t, func() bool {
-		samples := sampleStoreClocks(t.Context(), leader, stores)
+		samples := sampleStoreClocks(t.Context(), leader, stores, false)
 		clusterClock.Observe(time.Now(), samples...)
 		return len(samples) == len(stores)
 	}, time.Minute, time.Millisecond)
 	require.InDelta(t, skew, clusterClock.Offset(), float64(time.Minute))
+}
+
+func TestStoreThatHasJustStartedNeedsAgreeingClocksOrAConfirmedOne(t *testing.T) {
+	const skew = 7 * time.Hour
+	right, wrong := skewedStore{skew: new(time.Duration(0))}, skewedStore{skew: new(skew)}
+	for name, test := range map[string]struct {
+		servers     []skewedStore
+		isConfirmed bool
+	}{
+		"one of three is wrong":         {[]skewedStore{wrong, right, right}, true},
+		"one of two is wrong":           {[]skewedStore{wrong, right}, false},
+		"one of two has a cluster time": {[]skewedStore{wrong, {skew: wrong.skew, clusterTime: time.Now()}}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var stores []*wire.Store
+			for index, server := range test.servers {
+				endpoint := transporttest.NewEndpoint(t, fmt.Sprint("store-", index))
+				wire.RegisterNodeServer(endpoint, server)
+				transporttest.Start(t, endpoint.Serve)
+				stores = append(stores, &wire.Store{Address: endpoint.Address()})
+			}
+			sampler, samples := transporttest.NewEndpoint(t, "sampler"), []clock.Sample(nil)
+			require.Eventually(t, func() bool {
+				samples = sampleStoreClocks(t.Context(), sampler, stores, true)
+				return len(samples) == 1 || len(samples) == len(stores)
+			}, time.Minute, time.Millisecond)
+			clusterClock := clock.NewUnconfirmed()
+			clusterClock.Observe(time.Now(), samples...)
+			require.Equal(t, test.isConfirmed, clusterClock.IsConfirmed())
+			require.Less(t, clusterClock.Offset().Abs(), skew/2)
+		})
+	}
 }

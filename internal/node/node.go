@@ -108,7 +108,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 		ballastBytes = hostBallastBytes
 	}
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
-	n := &node{config: config, logger: logger, metrics: prometheus.NewRegistry(), functionMetrics: prometheus.NewRegistry(), clock: &clock.Clock{}, mux: http.NewServeMux()}
+	n := &node{config: config, logger: logger, metrics: prometheus.NewRegistry(), functionMetrics: prometheus.NewRegistry(), clock: clock.NewUnconfirmed(), mux: http.NewServeMux()}
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	for _, add := range []func() error{n.addTransport, n.addClusterView, n.addHTTPServer, n.addRoles} {
 		if err := add(); err != nil {

@@ -399,9 +399,11 @@ type SubmitRequest struct {
 	InvocationId string                 `protobuf:"bytes,3,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
 	Event        []byte                 `protobuf:"bytes,4,opt,name=event,proto3" json:"event,omitempty"`
 	// Cluster time at which the request reached the gateway.
-	ArrivalUnixNs int64  `protobuf:"varint,5,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
-	Wait          bool   `protobuf:"varint,6,opt,name=wait,proto3" json:"wait,omitempty"`
-	ClientContext string `protobuf:"bytes,7,opt,name=client_context,json=clientContext,proto3" json:"client_context,omitempty"`
+	ArrivalUnixNs int64 `protobuf:"varint,5,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
+	// The gateway had no cluster time yet, so arrival_unix_ns is by its own clock.
+	LacksClusterTime bool   `protobuf:"varint,81,opt,name=lacks_cluster_time,json=lacksClusterTime,proto3" json:"lacks_cluster_time,omitempty"`
+	Wait             bool   `protobuf:"varint,6,opt,name=wait,proto3" json:"wait,omitempty"`
+	ClientContext    string `protobuf:"bytes,7,opt,name=client_context,json=clientContext,proto3" json:"client_context,omitempty"`
 	// Time left for the decision.
 	DecisionTimeoutUs uint32 `protobuf:"varint,8,opt,name=decision_timeout_us,json=decisionTimeoutUs,proto3" json:"decision_timeout_us,omitempty"`
 	// An offer has the event's SHA-256 in place of the event, so that a refusal moves no payload. An
@@ -495,6 +497,13 @@ func (x *SubmitRequest) GetArrivalUnixNs() int64 {
 		return x.ArrivalUnixNs
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetLacksClusterTime() bool {
+	if x != nil {
+		return x.LacksClusterTime
+	}
+	return false
 }
 
 func (x *SubmitRequest) GetWait() bool {
@@ -2722,13 +2731,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x15.burst.v1.LedgerReplyR\areplies\"W\n" +
 	"\vLedgerReply\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xee\x05\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\x9c\x06\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12\x14\n" +
 	"\x05event\x18\x04 \x01(\fR\x05event\x12&\n" +
-	"\x0farrival_unix_ns\x18\x05 \x01(\x03R\rarrivalUnixNs\x12\x12\n" +
+	"\x0farrival_unix_ns\x18\x05 \x01(\x03R\rarrivalUnixNs\x12,\n" +
+	"\x12lacks_cluster_time\x18Q \x01(\bR\x10lacksClusterTime\x12\x12\n" +
 	"\x04wait\x18\x06 \x01(\bR\x04wait\x12%\n" +
 	"\x0eclient_context\x18\a \x01(\tR\rclientContext\x12.\n" +
 	"\x13decision_timeout_us\x18\b \x01(\rR\x11decisionTimeoutUs\x12,\n" +

@@ -38,6 +38,8 @@ type Event struct {
 	receivedAt    time.Time
 	reservation   reservation
 	trace         traceContext
+	// lacksClusterTime is set if arrivalUnixNs is by an unconfirmed clock.
+	lacksClusterTime bool
 }
 
 // EventOptions configures ReadEvent.
@@ -54,7 +56,8 @@ func (i *Invoker) ReadEvent(w http.ResponseWriter, r *http.Request, options Even
 	if r.ContentLength > api.MaxEventBytes {
 		return nil, &http.MaxBytesError{Limit: api.MaxEventBytes}
 	}
-	event := &Event{arrivalUnixNs: i.config.Clock.Now().UnixNano(), trace: readTraceContext(r.Header, i.config.Tokens.ContainsToken)}
+	event := &Event{lacksClusterTime: !i.config.Clock.IsConfirmed(), trace: readTraceContext(r.Header, i.config.Tokens.ContainsToken)}
+	event.arrivalUnixNs = i.config.Clock.Now().UnixNano()
 	event.isShed = admission.GetTicket(r.Context()) == admission.LookupOnly
 	// Setting the deadline fails only for a ResponseWriter that is not a server's.
 	abortRead := func() { _ = http.NewResponseController(w).SetReadDeadline(time.Unix(1, 0)) }

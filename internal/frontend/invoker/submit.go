@@ -172,7 +172,7 @@ func (s *submission) sendTry(deadline time.Time) *wire.InvocationState {
 		Shard: s.shard, Function: s.Function, InvocationId: s.ID, RequestHash: event.hash, ArrivalUnixNs: event.arrivalUnixNs,
 		Wait: s.Wait > 0, CallerKind: s.CallerKind, IsIdNew: s.IsIDGenerated && s.term == 0, IsLookupOnly: event.IsShed(),
 		IsAsync: s.IsAsync, CallDepth: s.CallDepth, CallContext: s.CallContext, Qualifier: s.Qualifier, IsQueued: s.IsQueued, DelayNs: int64(s.Delay),
-		ClientContext: event.trace.extendClientContext(s.ClientContext), TraceId: event.trace.amazonTraceID,
+		ClientContext: event.trace.extendClientContext(s.ClientContext), TraceId: event.trace.amazonTraceID, LacksClusterTime: event.lacksClusterTime,
 	}
 	setTimeout := func(remaining time.Duration) {
 		request.DecisionTimeoutUs = uint32(max(min(remaining, DecisionTimeout+replicationTime).Microseconds(), 1))

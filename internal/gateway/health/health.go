@@ -47,6 +47,8 @@ type Observation struct {
 	DuplicateNodes []string
 	// ExpiredCertificates names the nodes that can open and accept no new connection, once for each role.
 	ExpiredCertificates []string
+	// StoresWithoutClusterTime names the stores whose clocks no others have confirmed since their start.
+	StoresWithoutClusterTime []string
 	// SlowGateways names the gateways that fail their health check for being much later than the others.
 	SlowGateways []string
 	// These count the decisions of all gateways in the last minute.
@@ -246,6 +248,8 @@ func (a *assessment) checkRedundancy() {
 		cause = "its members are unknown"
 	case len(a.ExpiredCertificates) > 0:
 		cause = "no connection can be opened until these expired certificates are renewed with `burst cert issue`: " + joinNames(slices.Compact(slices.Sorted(slices.Values(a.ExpiredCertificates))))
+	case len(a.StoresWithoutClusterTime) > 0:
+		cause = "the queues of these stores wait until the clocks of most stores agree within a minute: " + joinNames(slices.Sorted(slices.Values(a.StoresWithoutClusterTime)))
 	case len(causes) > 0:
 		cause = "that needs " + strings.Join(causes, ", ")
 	case !a.AreGroupsReplicated || a.UnavailableShardCount > 0:

@@ -18,6 +18,8 @@ import (
 
 // This file implements coordinator.BacklogEnvironment.
 
+func (l *leader) HasClusterTime() bool { return l.service.config.Clock.IsConfirmed() }
+
 func (l *leader) GetClusterTime() time.Time { return l.service.config.Clock.Now() }
 
 func (l *leader) GetClusterVersion() uint32 { return l.service.config.Endpoint.GetClusterVersion() }

@@ -79,7 +79,7 @@ func (l *leader) advanceTime() {
 		if !clock.Sleep(l.ctx, interval) {
 			return
 		}
-		if !l.ledger.HasResults() {
+		if !l.ledger.HasResults() || !l.HasClusterTime() {
 			continue
 		}
 		expiryAge := max(l.service.config.ResultRetention, l.group.GetExpiryAge())

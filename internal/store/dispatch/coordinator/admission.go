@@ -58,6 +58,8 @@ type admission struct {
 	backlogPosition *wire.BacklogPosition
 	// isIDNew and isLookupOnly come from wire.SubmitRequest.
 	isIDNew, isLookupOnly bool
+	// lacksClusterTime is set if the draft's arrival is by an unconfirmed clock, so that it cannot serve as a due time.
+	lacksClusterTime bool
 	// eventBytes is the size of the event, offered or sent.
 	eventBytes int
 	// releaseBytes is set while the invocation holds a part of the store's byte budget.
@@ -94,18 +96,22 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 		}
 		return
 	}
+	if request.LacksClusterTime && c.env.HasClusterTime() {
+		request.ArrivalUnixNs, request.LacksClusterTime = c.env.GetClusterTime().UnixNano(), false
+	}
 	inv := &invocation{key: caller.Key, state: stateAdmitting, isNested: request.CallDepth > 0, callers: []*Caller{caller}, event: request.Event}
 	inv.admission = &admission{
-		submitter:       caller,
-		callerKind:      request.CallerKind,
-		continuesChain:  request.CallContext != nil,
-		isIDNew:         request.IsIdNew,
-		isLookupOnly:    request.IsLookupOnly,
-		eventBytes:      max(len(request.Event), int(request.OfferedEventBytes)),
-		decisionTimeout: cmp.Or(time.Duration(request.DecisionTimeoutUs)*time.Microsecond, defaultDecisionTimeout),
-		isOffer:         request.OfferedEventHash != nil,
-		draft:           c.buildDraft(request, caller),
-		backlogPosition: getBacklogPosition(request),
+		submitter:        caller,
+		callerKind:       request.CallerKind,
+		continuesChain:   request.CallContext != nil,
+		isIDNew:          request.IsIdNew,
+		isLookupOnly:     request.IsLookupOnly,
+		lacksClusterTime: request.LacksClusterTime,
+		eventBytes:       max(len(request.Event), int(request.OfferedEventBytes)),
+		decisionTimeout:  cmp.Or(time.Duration(request.DecisionTimeoutUs)*time.Microsecond, defaultDecisionTimeout),
+		isOffer:          request.OfferedEventHash != nil,
+		draft:            c.buildDraft(request, caller),
+		backlogPosition:  getBacklogPosition(request),
 	}
 	c.invocations[inv.key] = inv
 	c.env.FindResult(inv.key, func(result *wire.LedgerResult) {

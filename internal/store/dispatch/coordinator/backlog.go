@@ -27,12 +27,15 @@ const (
 var (
 	causeQuota  = refusalCause{"queue_quota", "the function's queue has reached its --queue-quota"}
 	causePaused = refusalCause{"paused", "the function is paused"}
+	causeClock  = refusalCause{"clock", "the stores have not yet agreed on the time since their start"}
 )
 
 // BacklogEnvironment is the part of Environment that the backlog needs.
 type BacklogEnvironment interface {
 	// GetClusterTime returns the clock of arrival times and due times.
 	GetClusterTime() time.Time
+	// HasClusterTime is false from the store's start until other clocks have confirmed that one. Nothing becomes due or overdue meanwhile.
+	HasClusterTime() bool
 	// GetClusterVersion returns the active version, which no later proposal's is below.
 	GetClusterVersion() uint32
 	GetShardCount() int
@@ -140,6 +143,8 @@ func (c *Coordinator) admitToBacklog(inv *invocation) {
 	}
 	c.leaveQueue(inv)
 	switch {
+	case state.lacksClusterTime:
+		c.refuseInvocation(inv, causeClock, nil)
 	case !c.config.Ledger.FitsQuota(state.draft, state.eventBytes, c.getEnqueueQuotaBytes(inv)), inv.isNested && c.exceedsQuota(inv.key.Function, callQuotaFactor):
 		c.refuseInvocation(inv, causeQuota, &wire.PlaceResponse{RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
 	case state.releaseBytes == nil && !c.reserveBytes(inv):

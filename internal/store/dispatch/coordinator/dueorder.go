@@ -141,7 +141,10 @@ func (c *Coordinator) trackUnfinished(inv *invocation) {
 // MeasureWatermark returns this shard's watermark for a shard that awaits one. Later arrivals are not due before now, and the
 // awaited time has passed on the asking shard's clock.
 func (c *Coordinator) MeasureWatermark(awaited *wire.Watermark) *wire.Watermark {
-	key, unixNs := dueOrderKey{awaited.Function, awaited.Class}, max(awaited.UnixNs, c.env.GetClusterTime().UnixNano())
+	key, unixNs := dueOrderKey{awaited.Function, awaited.Class}, awaited.UnixNs
+	if c.env.HasClusterTime() {
+		unixNs = max(unixNs, c.env.GetClusterTime().UnixNano())
+	}
 	if order := c.dueOrders[key]; order != nil {
 		unixNs = min(unixNs, c.getEarliestUnfinishedDue(order))
 	}

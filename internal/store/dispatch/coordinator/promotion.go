@@ -127,6 +127,10 @@ func (c *Coordinator) scanPartition(p *partition) {
 
 // servePartition starts whatever the partition's records are ready for. Whatever a record waits for calls it again, so waiting costs no work.
 func (c *Coordinator) servePartition(p *partition) {
+	if !c.env.HasClusterTime() {
+		c.wakePartition(p, backlogPollInterval)
+		return
+	}
 	now := c.env.GetClusterTime().UnixNano()
 	for index := len(p.selected) - 1; index >= 0; index-- {
 		if inv := p.selected[index]; c.mustEnd(p, inv.record, now) {

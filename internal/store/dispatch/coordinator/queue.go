@@ -136,10 +136,17 @@ func (c *Coordinator) serveQueue(queue *functionQueue) {
 func (c *Coordinator) enqueueWhenDue(inv *invocation) {
 	record := inv.record
 	c.setState(inv, stateDelayed)
-	// The limit bounds the effect of an earlier leader's wrong clock.
-	c.env.StartTimer(min(max(time.Unix(0, record.RetryUnixNs).Sub(c.env.Now()), 0), api.MaxAsyncRetryDelay), func() {
-		if inv.isInState(stateDelayed, record) {
+	isDueTimeKnown, delay := record.RetryUnixNs == 0 || c.env.HasClusterTime(), backlogPollInterval
+	if isDueTimeKnown { // The limit bounds the effect of an earlier leader's wrong clock.
+		delay = min(max(time.Unix(0, record.RetryUnixNs).Sub(c.env.GetClusterTime()), 0), api.MaxAsyncRetryDelay)
+	}
+	c.env.StartTimer(delay, func() {
+		switch {
+		case !inv.isInState(stateDelayed, record):
+		case isDueTimeKnown:
 			c.enqueueRecord(inv, c.computeRank(record))
+		default:
+			c.enqueueWhenDue(inv)
 		}
 	})
 }
@@ -162,7 +169,7 @@ func (c *Coordinator) yieldPermit(inv *invocation) {
 	c.leaveQueue(inv)
 	c.env.StartTimer(maxProbeDelay, func() {
 		if inv.isInState(stateQueued, record) {
-			c.enqueueRecord(inv, &wire.QueueRank{Class: c.computeRank(record).Class, DueUnixNs: c.env.Now().UnixNano()})
+			c.enqueueRecord(inv, &wire.QueueRank{Class: c.computeRank(record).Class, DueUnixNs: c.env.GetClusterTime().UnixNano()})
 		}
 	})
 }

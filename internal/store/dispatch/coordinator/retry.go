@@ -29,7 +29,7 @@ func (c *Coordinator) buildRetry(record *wire.LedgerRecord, report *wire.Complet
 		return nil
 	}
 	firstDelay := cmp.Or(time.Duration(config.AsyncRetryDelayMs)*time.Millisecond, api.DefaultAsyncRetryDelay)
-	due := c.env.Now().Add(min(firstDelay<<record.RetryCount, api.MaxAsyncRetryDelay))
+	due := c.env.GetClusterTime().Add(min(firstDelay<<record.RetryCount, api.MaxAsyncRetryDelay))
 	move := &wire.LedgerCommand_Move{Run: c.buildRunID(record), Rerun: true, RetryUnixNs: due.UnixNano(), StartedUnixNs: result.StartedUnixNs, CallIds: record.CallIds}
 	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Move_{Move: move}}
 }

@@ -90,4 +90,4 @@ func TestFinalFailureIsNotRetried(t *testing.T) {
 
 type fixedTimeEnvironment struct{ Environment }
 
-func (fixedTimeEnvironment) Now() time.Time { return time.Unix(0, 0) }
+func (fixedTimeEnvironment) GetClusterTime() time.Time { return time.Unix(0, 0) }

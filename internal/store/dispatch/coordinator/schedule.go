@@ -33,8 +33,7 @@ func (c *Coordinator) startSchedule(function string) {
 	}
 	delete(c.schedules, function)
 	if schedule, err := api.ParseSchedule(expression); err == nil { // A deploy has checked any but the empty one.
-		// Earlier due times would expire under every setting, and a restore of an old backup can have millions.
-		c.schedules[function] = &scheduleWalk{function, expression, schedule, c.env.GetClusterTime().Add(-api.MaxQueueAgeLimit)}
+		c.schedules[function] = &scheduleWalk{function, expression, schedule, time.Time{}}
 		c.continueSchedule(c.schedules[function])
 	}
 }
@@ -43,10 +42,17 @@ func (c *Coordinator) continueSchedule(walk *scheduleWalk) {
 	if c.schedules[walk.function] != walk {
 		return
 	}
+	resume, delay := func() { c.continueSchedule(walk) }, time.Duration(0)
+	if !c.env.HasClusterTime() {
+		c.env.StartTimer(backlogPollInterval, resume)
+		return
+	}
+	if walk.cursor.IsZero() { // Earlier due times would expire under every setting, and a restore of an old backup can have millions.
+		walk.cursor = c.env.GetClusterTime().Add(-api.MaxQueueAgeLimit)
+	}
 	if committed := time.Unix(0, c.config.Ledger.GetBacklogAccount(walk.function).GetScheduleCursorUnixNs()); committed.After(walk.cursor) {
 		walk.cursor = committed
 	}
-	resume, delay := func() { c.continueSchedule(walk) }, time.Duration(0)
 	for range maxSkippedCount {
 		due := walk.schedule.FindNext(walk.cursor)
 		key := ledger.Key{Function: walk.function, InvocationID: api.FormatScheduledID(due)}
