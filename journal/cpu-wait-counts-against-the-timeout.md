@@ -69,7 +69,7 @@ An independent tester (a model) of this fix found both.
 - A hung handler that spins on `sched_yield` beside a busy function is almost always in the run queue. It reached the limit six times, and saved `Platform.AttemptsExhausted` after 464 s.
   A wait for a CPU now repeats a run once, in all three rules that use it (`TestWaitForACPURepeatsARunOnlyOnce`). The cost is that a second starved run saves its error.
 
-Still open: `schedstat` cannot tell a yield from a preemption, and the queue times of threads overlap. So that handler takes two runs of 77 s with a timeout of 1 s, and
+[A later change](bugs/yielding-handler-timed-out-late.md) fixed the first of the following. `schedstat` cannot tell a yield from a preemption, and the queue times of threads overlap. So that handler takes two runs of 77 s with a timeout of 1 s, and
 32 Python threads that poll every millisecond timed out after 6.1 s in one run. The fix stays, because a late timeout of a hung handler does less harm than a false one of a healthy handler.
 
 ## The violations in the histories

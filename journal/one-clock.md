@@ -51,4 +51,4 @@ A caller is now blocked only if one call has made no progress for a minute, or i
 - A joined run that is lost before its first report leaves no record of how far it was, so its rerun counts for nothing. Counting it in full, as at first, could save a false timeout. The callee's own timeout bounds the wait.
 - A result that arrives without any report counts for at most one interval, which may precede a join.
 - A call counts 50 ms however long its payload takes, so a loop of large calls times out late.
-- `schedstat` shows a thread that yields as it shows a preempted one. Counting that time would save false timeouts on a saturated host, so [the late, bounded timeout](cpu-wait-counts-against-the-timeout.md) stays.
+- `schedstat` shows a thread that yields as it shows a preempted one. Counting that time would save false timeouts on a saturated host, so [such a run loses its yields](bugs/yielding-handler-timed-out-late.md) instead.

@@ -68,6 +68,7 @@ func TestHandlerThatSharesACPUStillTimesOutInOneRun(t *testing.T) {
 	for name, body := range map[string]string{
 		"spins":             "spin(2)",
 		"yields-then-spins": "[os.sched_yield() for _ in range(100)], spin(2)",
+		"yields":            "while True: os.sched_yield()",
 		"sleeps":            "time.sleep(30)",
 		"long-processes":    "run_processes(8, lambda: spin(0.25))",
 		"short-processes":   "run_processes(8, lambda: [run_processes(1, lambda: spin(0.001)) for _ in range(250)])",

@@ -114,7 +114,7 @@ func TestThreadDelayIsTheWorstIntervalBeyondRoutineWaits(t *testing.T) {
 	})
 }
 
-// The kernel shows a thread that spins on sched_yield beside a busy one as always waiting.
+// The kernel shows a thread that spins on sched_yield beside a busy one as always waiting. The limit holds even if its yields stay enabled.
 func TestHandlerThatYieldsItsCPUTimesOutAtTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = time.Second

@@ -68,7 +68,7 @@ type Interval struct{ Elapsed, Pause, Pages, CPU, Network time.Duration }
 func (f Failure) IsProvisional() bool {
 	switch after := f.AfterLastWrite; {
 	case f.IsTimeout && (f.Pages >= MaxPageLoss || f.CPU >= cpuwait.GetMaxExtension(f.Timeout) && f.Attempt <= 1):
-		return true // Lost time has counted. A handler that spins on sched_yield reaches the second limit in every run.
+		return true // Lost time has counted. A handler that lowers its own priority can reach the second limit in every run.
 	case f.MayHaveCompensated:
 		return false
 	case f.Calls.Abandoned >= MinFaultLoss && (after == nil || after.Elapsed >= minLossAfterWrite):

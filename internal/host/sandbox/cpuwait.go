@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/host/cpuwait"
@@ -22,7 +23,20 @@ func (s *Sandbox) addCPUWait(meter *cpuwait.Meter, timeout time.Duration, stallT
 		meter.OmitStatesAtTheEnds(s.supervisor.ReadTimes)
 	}
 	meter.Start(runtimeapi.GetFirstSampleDelay(timeout), s.readThreads, stallTime)
-	return func() time.Duration { return meter.GetExtension(timeout) + stallTime() }
+	detector := cpuwait.NewStarvationDetector(timeout)
+	return func() time.Duration {
+		extension := meter.GetExtension(timeout)
+		if detector.IsStarved(extension) {
+			s.disableYields()
+		}
+		return extension + stallTime()
+	}
+}
+
+// disableYields gives a starved run its share of the CPUs if it has been giving that away. Only by running can it show whether
+// it spins or computes. See journal/bugs/yielding-handler-timed-out-late.md.
+func (s *Sandbox) disableYields() {
+	s.supervisor.DisableYields(slices.DeleteFunc(s.ListThreadIDs(), func(id int) bool { return !threadstate.ReadStates([]int{id}).IsRunnable }))
 }
 
 // withInitTimeout is context.WithTimeoutCause with a timeout that leaves out the wait for a CPU.

@@ -263,7 +263,7 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 		s.image.samplePages(s)
 	}
 	mustKill := err != nil || !result.Reusable
-	if !mustKill && s.isLeakingDescriptors() {
+	if !mustKill && (s.isLeakingDescriptors() || s.supervisor.HasDisabledYields()) {
 		// The caller kills a sandbox that is still finishing, once that is idle.
 		result.Reusable, mustKill = false, result.BecameIdle == nil
 	}

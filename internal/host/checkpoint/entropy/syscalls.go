@@ -1,10 +1,7 @@
 package entropy
 
 import (
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"math"
 	"os"
 	"strconv"
 	"strings"
@@ -25,7 +22,7 @@ const (
 )
 
 // Injector makes a stopped thread run one system call, and leaves its registers as they were.
-type Injector func(thread *tracee.Thread, number int, args ...uint64) (result uint64, _ error)
+type Injector = tracee.Injector
 
 func buildDrawFilter() []bpf.Instruction {
 	return seccomp.BuildTraceFilter(seccomp.AnyArgument, unix.SYS_GETRANDOM, unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_CONNECT, unix.SYS_ACCESS)
@@ -38,23 +35,8 @@ func buildDescriptorFilter(descriptor uint64) []bpf.Instruction {
 
 // installFilter adds filter to every thread of the process of thread.
 func (t *Tracker) installFilter(thread *tracee.Thread, inject Injector, filter []bpf.Instruction) error {
-	const headerBytes = 16 // of struct sock_fprog
-	instructions, err := bpf.Assemble(filter)
-	if err != nil {
+	if err := thread.InstallFilter(inject, filter); err != nil {
 		return err
-	}
-	size := uint64(headerBytes + binary.Size(instructions))
-	address, err := inject(thread, unix.SYS_MMAP, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, math.MaxUint64, 0)
-	if err != nil {
-		return fmt.Errorf("map a seccomp filter: %w", err)
-	}
-	program, _ := binary.Append(nil, binary.LittleEndian, []uint64{uint64(len(instructions)), address + headerBytes}) // the types are valid
-	program, _ = binary.Append(program, binary.LittleEndian, instructions)
-	_, writeErr := tracee.Memory(thread.ID).WriteAt(program, int64(address))
-	_, installErr := inject(thread, unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, seccomp.TraceFilterFlags, address)
-	_, unmapErr := inject(thread, unix.SYS_MUNMAP, address, size)
-	if err := errors.Join(writeErr, installErr, unmapErr); err != nil {
-		return fmt.Errorf("install a seccomp filter: %w", err)
 	}
 	if !t.isSubprocess(thread) {
 		t.FilterCount++

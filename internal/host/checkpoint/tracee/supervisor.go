@@ -51,6 +51,8 @@ type Supervisor struct {
 	observer       Observer
 	attached, done chan struct{}
 	discardsTimes  atomic.Bool
+	// hasDisabledYields is set before the filter of DisableYields is installed.
+	hasDisabledYields atomic.Bool
 
 	mu            sync.Mutex
 	tracer        *tracerThread // nil until Run
@@ -82,6 +84,8 @@ type supervisedThread struct {
 	transfer        *transfer
 	// isInterrupted is set from an interruption until a stop other than at a system call.
 	isInterrupted bool
+	// mayBeYielding is set from DisableYields until the next stop.
+	mayBeYielding bool
 	// isInSignalWait lasts until the exit from rt_sigtimedwait. hasSubstituteInfo is set if its caller passed no siginfo.
 	isInSignalWait, hasSubstituteInfo bool
 	// finalTimes is nil until the thread has exited.
@@ -342,11 +346,15 @@ func (s *Supervisor) handleStop(stop Stop) {
 		s.inspectSignalCall(state, stop)
 	}
 	state.isInterrupted = state.isInterrupted && stop.Signal == SyscallStopSignal
+	mayBeYielding := state.mayBeYielding
+	state.mayBeYielding = false
 	switch {
 	case state.continueRequest != nil:
 		state.continueRequest(&stop)
 	case s.isFrozen:
 		s.heldStops = append(s.heldStops, stop)
+	case mayBeYielding:
+		s.resumeAfterYieldCheck(stop)
 	default:
 		s.resume(stop)
 	}

@@ -113,7 +113,7 @@ var conditionalCalls = []conditionalCall{
 	{unix.SYS_RT_TGSIGQUEUEINFO, notifyIfKill(2)},
 	{unix.SYS_PIDFD_SEND_SIGNAL, notifyIfKill(1)},
 	{unix.SYS_PRCTL, []block{loadArgument(0), buildConditional(bpf.JumpEqual, unix.PR_SET_PDEATHSIG, notifyIfKill(1)...), allow}},
-	// A build adds the filters of BuildTraceFilter. Like prctl, this can only restrict the caller's process.
+	// The host adds the filters of BuildTraceFilter and BuildYieldFilter. Like prctl, this can only restrict the caller's process.
 	{unix.SYS_SECCOMP, []block{
 		loadArgument(0), buildConditional(bpf.JumpNotEqual, unix.SECCOMP_SET_MODE_FILTER, fail(unix.ENOSYS)),
 		loadArgument(1), buildMatchAny(allow, TraceFilterFlags), fail(unix.ENOSYS),

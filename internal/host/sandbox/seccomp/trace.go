@@ -22,3 +22,8 @@ func BuildTraceFilter(firstArgument int, numbers ...uint32) []bpf.Instruction {
 	}
 	return slices.Concat(block{bpf.LoadAbsolute{Off: numberOffset, Size: 4}}, buildMatchAny(trace, numbers...), allow)
 }
+
+// BuildYieldFilter returns a filter under which sched_yield returns 0 and does nothing.
+func BuildYieldFilter() []bpf.Instruction {
+	return slices.Concat(block{bpf.LoadAbsolute{Off: numberOffset, Size: 4}}, buildMatchAny(fail(0), unix.SYS_SCHED_YIELD), allow)
+}
