@@ -94,8 +94,8 @@ func (m *Manager) prepareBoot(ctx context.Context, directory string, spec Spec, 
 		mounts.Close()
 	}()
 	return s, func() {
-		s.isServer = spec.Port != 0
-		if s.start(program.newEntry(), mounts); s.isServer {
+		s.isServer.Store(spec.Port != 0)
+		if s.start(program.newEntry(), mounts); spec.Port != 0 {
 			go s.bootServer(spec.Port)
 		}
 	}, nil

@@ -162,7 +162,7 @@ func (i *Image) Restore(ctx context.Context) (*Sandbox, error) {
 	if err != nil {
 		return nil, fmt.Errorf("restore: %w", err)
 	}
-	s.isServer = i.metadata.Port != 0
+	s.isServer.Store(i.metadata.Port != 0)
 	s.start(i.prepareEntry(s), mounts)
 	return s, nil
 }

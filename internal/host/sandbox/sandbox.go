@@ -33,7 +33,7 @@ type Sandbox struct {
 	manager   *Manager
 	image     *Image // nil for a booted sandbox
 	memoryMB  int
-	isServer  bool // of a function with a port; set before start
+	isServer  atomic.Bool // of a function with a port; set before start
 	session   *runtimeapi.Session
 	network   *network.Network
 	createdAt time.Time

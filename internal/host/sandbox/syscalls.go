@@ -85,7 +85,7 @@ func (s *Sandbox) openSocket(call *seccomp.Notification) {
 	}
 	defer unix.Close(descriptor)
 	// A close with unread input discards what Nagle's algorithm holds back of a response. Connections inherit the listener's option.
-	if s.isServer {
+	if s.isServer.Load() {
 		_ = unix.SetsockoptInt(descriptor, unix.SOL_TCP, unix.TCP_NODELAY, 1) // fails for other protocols
 	}
 	call.ReturnDescriptor(descriptor, socketType&unix.SOCK_CLOEXEC != 0)
