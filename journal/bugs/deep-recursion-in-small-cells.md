@@ -24,3 +24,11 @@ and 20 of depth 15 finish at their first attempt.
 **Left.** Three runaway cycles stop a fourth (`TestThreeRunawayRecursionsLeaveSlotsToAFourth`), and fewer do in smaller cells. Nothing is preempted and each admitted cycle needs a chain's slots,
 so some number of cycles whose runs never end always stops the next.
 A larger `maxOtherCycleCount` would only move that number, and take concurrency from every recursive function.
+
+## Runaway events
+
+A recursion by synchronous calls ends with its first caller's timeout, but one by `Event` calls can keep a backlog for hours. Those runs end, and the same cycles took each freed slot again.
+An arrival or a queued event of a cycle now also leaves as many slots as that cycle has, up to a chain's. The cycles' shares then converge to equal ones, and leave a whole chain to a cycle without runs.
+Calls keep their limits, so no admitted chain can deadlock. One cycle alone has the limit that it had; two or more that saturate a cell get up to 16 slots fewer together.
+
+`TestRunawayEventsOfManyCyclesLeaveAChainToAnother` has up to 12 cycles, and fails without it. It did not run on a cluster. What is left needs runs that do not end, and so lasts at most for their timeouts, unless new ones keep arriving.

@@ -15,6 +15,9 @@ import (
 // the recursive functions together have all of their levels below the limit of other callers' arrivals. Within that,
 // each cycle may have the slots of one chain. What the cycles use beyond those has one common limit, which leaves room
 // for the chains of other cycles.
+//
+// No run waits for an arrival or a queued event, which both have the depth zero. Such a start also leaves as many slots as its
+// cycle has, up to a chain's, so a cycle with few slots gets those that the others' runs free.
 
 const (
 	// One cycle leaves otherCyclePercent of the slots for recursion, but no more than the chains of maxOtherCycleCount cycles.
@@ -71,6 +74,9 @@ func (s *shares) hasRoomForRecursion(cycle []*function, depth, slots int) bool {
 		if key != cycle[0].cycleKey {
 			cycleLimit -= max(0, count-chainLength)
 		}
+	}
+	if depth == 0 {
+		totalLimit -= min(usedCount, otherCycleSlots, chainLength)
 	}
 	return usedCount+levelSlots < max(cycleLimit, chainLength) && s.recursiveSlots+levelSlots < totalLimit
 }

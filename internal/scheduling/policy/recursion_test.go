@@ -1,7 +1,9 @@
 package policy
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,4 +48,25 @@ func TestThreeRunawayRecursionsLeaveSlotsToAFourth(t *testing.T) {
 	knownfailure.Expect(t, "Three runaway recursive functions stop a fourth recursive one", func(t require.TestingT) {
 		require.Equal(t, 1, o.acceptedCount, o.lastReason)
 	})
+}
+
+// Each runaway function has an endless backlog of its own events.
+func TestRunawayEventsOfManyCyclesLeaveAChainToAnother(t *testing.T) {
+	for _, test := range []struct{ slotCount, cycleCount, chainLength int }{{32, 3, 4}, {64, 5, 16}, {128, 3, 16}, {128, 12, 16}, {512, 8, 16}} {
+		w := newWorld(t, 1, 1, uint32(test.slotCount))
+		var backlogs []*[]int
+		for index := range test.cycleCount {
+			name := fmt.Sprint("crawl-", index)
+			backlogs = append(backlogs, w.startBacklog(newCallerVersion(name, name), wire.BacklogClass_BACKLOG_CLASS_EVENT, 20_000, 500*time.Millisecond))
+			w.advanceTime(100 * time.Millisecond)
+		}
+		w.advanceTime(time.Second)
+		for index, started := range backlogs {
+			require.NotEmpty(t, *started, "%+v: cycle %d", test, index)
+		}
+		for depth := range uint32(test.chainLength) {
+			o := w.submitAll(&wire.PlaceRequest{Version: newCallerVersion("render", "render"), CallDepth: depth}, 1)
+			require.Equal(t, 1, o.acceptedCount, "%+v: depth %d: %s", test, depth, o.lastReason)
+		}
+	}
 }
