@@ -69,6 +69,8 @@ type bucket struct {
 	peerLocations sync.Map
 	// isScrubbed is set after the first round of the bucketScrubber.
 	isScrubbed atomic.Bool
+	// listingProblem is nil unless the bucket refuses the scrubber's listings, or has failed them for long.
+	listingProblem atomic.Pointer[error]
 	// outage is the error that makes reads fail at once. outages has an element from its start until run handles it.
 	outage  atomic.Pointer[error]
 	outages chan struct{}

@@ -67,8 +67,11 @@ func (b *bucket) checkNoOtherCluster(owners []string) error {
 		b.getLocation(), owners[index], b.formatOwnerURL(owners[index]))}
 }
 
-// checkOwnership returns a warning if another owner prevents collection.
+// checkOwnership returns a warning if another owner prevents collection. It also fails while the bucket cannot be listed.
 func (b *bucket) checkOwnership(ctx context.Context) (warning string, err error) {
+	if problem := b.listingProblem.Load(); problem != nil {
+		return "", *problem
+	}
 	known := b.owners.Load()
 	if known == nil || len(known.others) > 0 || time.Since(known.listTime) > ownerListLifetime {
 		listCtx, cancel := context.WithTimeout(ctx, bucketTimeout)
@@ -77,6 +80,8 @@ func (b *bucket) checkOwnership(ctx context.Context) (warning string, err error)
 			known = current
 		} else if known == nil || errors.As(err, new(refusalError)) {
 			return "", err
+		} else if isPermanentRefusal(err) || time.Since(known.listTime) > 2*ownerListLifetime { // The scrubber of a large bucket lists it far less often.
+			return "", describeListingProblem(err)
 		}
 	} else if err := b.checkMajorityLocation(ctx); errors.As(err, new(refusalError)) {
 		return "", err

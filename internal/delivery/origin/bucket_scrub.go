@@ -28,6 +28,8 @@ const (
 	pausePerScrubRead    = 10 * time.Millisecond
 	// minScrubReadCount is the read limit of the first round, and of every round in a small bucket.
 	minScrubReadCount = 1024
+	// A transient error of the listings is reported once it has lasted for outageIntervalCount intervals.
+	outageIntervalCount = 6
 )
 
 // bucketScrubber finds the live chunks that the bucket has lost, before a host needs them.
@@ -40,6 +42,8 @@ type bucketScrubber struct {
 	live          manifest.ChunkSet
 	addedVersions map[string]bool
 	verifications map[chunk.Hash]verification
+	// failingSince is zero unless the last listing has failed.
+	failingSince time.Time
 }
 
 // listedChunk describes the objects of a chunk. It is zero if there are none.
@@ -50,7 +54,7 @@ type listedChunk struct {
 
 // run sets bucket.isScrubbed after the first complete round, and returns when ctx ends.
 func (s *bucketScrubber) run(ctx context.Context) {
-	interval := cmp.Or(s.bucket.config.BucketScrubInterval, defaultBucketScrubInterval)
+	interval := s.getInterval()
 	s.verifications = loadVerifications(s.getPath())
 	for {
 		pause, err := s.runRound(ctx)
@@ -66,6 +70,30 @@ func (s *bucketScrubber) run(ctx context.Context) {
 	}
 }
 
+func (s *bucketScrubber) getInterval() time.Duration {
+	return cmp.Or(s.bucket.config.BucketScrubInterval, defaultBucketScrubInterval)
+}
+
+// recordListing takes the outcome of a listing. A round that cannot list reads no chunk, so no damaged chunk would show the failure.
+func (s *bucketScrubber) recordListing(err error) {
+	if err == nil {
+		s.failingSince = time.Time{}
+		s.bucket.listingProblem.Store(nil)
+		return
+	}
+	s.failingSince = cmp.Or(s.failingSince, time.Now())
+	if isPermanentRefusal(err) || time.Since(s.failingSince) >= outageIntervalCount*s.getInterval() {
+		s.bucket.listingProblem.Store(new(describeListingProblem(err)))
+	}
+}
+
+func describeListingProblem(err error) error {
+	if response, hasResponse := errors.AsType[minio.ErrorResponse](err); hasResponse {
+		err = fmt.Errorf("%w (HTTP %d, %s)", err, response.StatusCode, response.Code)
+	}
+	return fmt.Errorf("%w; check the bucket and the stores' credentials, and restart no store meanwhile", err)
+}
+
 func (s *bucketScrubber) getPath() string {
 	return filepath.Join(s.bucket.config.DataDirectory, verificationsFileName)
 }
@@ -78,7 +106,7 @@ func (s *bucketScrubber) runRound(ctx context.Context) (pause time.Duration, err
 		return 0, cmp.Or(err, errNoStores)
 	}
 	listed, err := s.bucket.listChunks(ctx)
-	if err != nil {
+	if s.recordListing(err); err != nil {
 		return 0, err
 	}
 	hasDroppedVersions := s.addVersions(ctx, stored.Versions)
