@@ -65,6 +65,8 @@ func (s *statusCollector) waitForStore(ctx context.Context) error {
 		return nil
 	case loss != "":
 		return errors.New(loss)
+	case s.Router.HasRefusedSoleStore():
+		return fmt.Errorf("gateway %s: %w", s.Endpoint.Name(), router.ErrSoleStore)
 	}
 	return errNoStore
 }

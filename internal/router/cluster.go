@@ -3,6 +3,7 @@ package router
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,6 +25,15 @@ var ErrReplacedCluster = errors.New("the stores have started a new cluster, but 
 
 // HasRefusedCluster reports whether the router has refused a store with ErrReplacedCluster, and follows no cluster.
 func (r *Router) HasRefusedCluster() bool { return r.hasRefusedCluster.Load() && r.ShardCount() == 0 }
+
+// ErrSoleStore describes a store that knows no other one, although this node does.
+var ErrSoleStore = errors.New("not using a store that knows no other store, because its disk may be outdated: start the others, or, " +
+	"if they never joined or a backup was restored onto that store alone, restart this node with only that store in --stores")
+
+// HasRefusedSoleStore reports whether a store answers that the router does not use because of ErrSoleStore.
+func (r *Router) HasRefusedSoleStore() bool {
+	return slices.Contains(slices.Collect(maps.Values(r.table.Load().announcements)), outdatedAnnouncement)
+}
 
 // isUnfamiliar reports whether the cluster is undecided, and announcement lists fewer than half of several seeds.
 func (r *Router) isUnfamiliar(announcement *wire.LeaderAnnouncement) bool {

@@ -191,8 +191,7 @@ func (r *Router) setAnnouncement(address string, announcement *wire.LeaderAnnoun
 	}
 	isChanged := !proto.Equal(r.announcements[address], announcement)
 	if isOutdated && isChanged {
-		r.config.Logger.Warn("not using a store that knows no other store, because its disk may be outdated: start the others, "+
-			"or remove them from --stores if they never joined", "address", address)
+		r.config.Logger.Warn(ErrSoleStore.Error(), "address", address)
 	}
 	if announcement == nil {
 		delete(r.announcements, address)

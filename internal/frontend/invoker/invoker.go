@@ -35,7 +35,7 @@ const (
 	meanRetryAfter = 100 * time.Millisecond
 )
 
-var errNoStore = errors.New("the gateway has not reached a store yet")
+var errNoStore = errors.New("the gateway has not reached a store yet, or may not use the one that answers; `burst status` has the cause")
 
 // ShardRouter is the part of *router.Router that an Invoker uses.
 type ShardRouter interface {
