@@ -13,7 +13,7 @@ A step of 6 hours on that leader's machine moved it everywhere for good. One on 
 | The shard's leader subtracts the steps that it has seen | Its successor has seen none, and a gateway's step is not covered. |
 | Expire only what has been overdue for two samples | It delays every `--queue-timeout` by 20 s, and a step of the reference lasts. |
 
-**Limits.** The clock of a sole store is the median. A node that starts with a wrong clock has it until the catalog's leader has answered it once. When all clocks step together, as after a suspension, nodes follow within
+**Limits.** The clock of a sole store is the median. A node that starts with a wrong clock had it until its first sample, which was [a bug of its own](clock-before-its-first-sample.md). When all clocks step together, as after a suspension, nodes follow within
 their next samples, 0.1 to 1 s later by the intervals, and an invocation that is queued in between can count the step as its age. During an upgrade, the median needs most stores to be upgraded.
 
 **Tests.** `TestOneWrongReferenceMovesNoClock`, `TestStepOfTheWallClockCountsOnlyOnceTheReferencesHaveIt` and `TestClusterTimeFollowsMostOfTheStores`.
