@@ -2509,8 +2509,10 @@ type RecallPermitsRequest struct {
 	// Nothing is recalled: a permit is free for the shard's denied request, which it should repeat now. A store that does not
 	// know this field gives up its idle permits instead, which is always allowed.
 	AnnouncesFreePermit bool `protobuf:"varint,4,opt,name=announces_free_permit,json=announcesFreePermit,proto3" json:"announces_free_permit,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The first waiter of the requester is an event, which goes behind arrivals.
+	IsForEvent    bool `protobuf:"varint,5,opt,name=is_for_event,json=isForEvent,proto3" json:"is_for_event,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecallPermitsRequest) Reset() {
@@ -2567,6 +2569,13 @@ func (x *RecallPermitsRequest) GetIncludesUsed() bool {
 func (x *RecallPermitsRequest) GetAnnouncesFreePermit() bool {
 	if x != nil {
 		return x.AnnouncesFreePermit
+	}
+	return false
+}
+
+func (x *RecallPermitsRequest) GetIsForEvent() bool {
+	if x != nil {
+		return x.IsForEvent
 	}
 	return false
 }
@@ -2934,12 +2943,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\tEqualCall\x12#\n" +
 	"\rinvocation_id\x18\x01 \x01(\tR\finvocationId\"*\n" +
 	"\x0fExpiryWatermark\x12\x17\n" +
-	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\xa1\x01\n" +
+	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\xc3\x01\n" +
 	"\x14RecallPermitsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
 	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\x122\n" +
-	"\x15announces_free_permit\x18\x04 \x01(\bR\x13announcesFreePermit\"\x8d\x04\n" +
+	"\x15announces_free_permit\x18\x04 \x01(\bR\x13announcesFreePermit\x12 \n" +
+	"\fis_for_event\x18\x05 \x01(\bR\n" +
+	"isForEvent\"\x8d\x04\n" +
 	"\vFailedEvent\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
 	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +

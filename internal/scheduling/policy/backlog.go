@@ -113,6 +113,16 @@ func (g *grant) leavesRoomForArrivals() bool {
 	return hasRoom || g.function.busyCount == 0 && g.takeExemption(max(1, keptCount/2))
 }
 
+// isExemptFromCPULimit is false for any request but that of a queued event. The runs with an exemption are at most one for
+// each core, so that they and the other events stay below the least limit of arrivals.
+func (g *grant) isExemptFromCPULimit() bool {
+	if charge := &g.cpuCharge; charge.isExempt == nil {
+		f := g.function
+		charge.isExempt = new(isQueuedEvent(g.request) && (f.busyCount < f.reservedCount || f.busyCount == 0 && g.takeExemption(charge.coreCount)))
+	}
+	return *g.cpuCharge.isExempt
+}
+
 // takeExemption lets a function without a slot have one although arrivals lack room, so that its events do not expire in a long
 // overload. Only maxCount functions have one at a time, or enough of them would fill the cell.
 func (g *grant) takeExemption(maxCount int) bool {

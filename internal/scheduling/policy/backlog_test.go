@@ -118,3 +118,22 @@ func TestUsableSlotsAreThoseThatArrivalsGet(t *testing.T) {
 		require.InDelta(t, usableCount, w.submitAll(&wire.PlaceRequest{Version: version}, 200).acceptedCount, 1)
 	}
 }
+
+func TestReservedAndExemptEventsStartWhileTheCPUsAreShort(t *testing.T) {
+	w, reserved := newWorld(t, 1, 2, 100), newTestVersion("tickets")
+	w.getActiveScheduler().cells["cell-0"].SetReservations(map[string]uint32{reserved.Function: 3}, w.view.Cells())
+	w.setCPUQueues(1000, 1000)
+	var startedLists []*[]int
+	for index := range 10 {
+		startedLists = append(startedLists, w.startBacklog(newTestVersion(fmt.Sprint(index, "-worker")), wire.BacklogClass_BACKLOG_CLASS_EVENT, 2, time.Second))
+	}
+	w.startBacklog(reserved, wire.BacklogClass_BACKLOG_CLASS_EVENT, 10, time.Hour)
+	w.advanceTime(400 * time.Millisecond)
+	require.Equal(t, 3, w.countRuns(reserved))
+	require.Len(t, slices.DeleteFunc(slices.Clone(startedLists), func(started *[]int) bool { return len(*started) == 0 }), 4, "one for each core")
+
+	w.advanceTime(15 * time.Second)
+	for _, started := range startedLists {
+		require.Len(t, *started, 2)
+	}
+}

@@ -38,6 +38,9 @@ type cpuCharge struct {
 	// utilization is the share of the cell's CPUs that is in use, or 1 if threads wait.
 	utilization float64
 	version     *placement.Version
+	coreCount   int
+	// isExempt caches isExemptFromCPULimit.
+	isExempt *bool
 }
 
 // cpuQueue counts runs.
@@ -69,7 +72,7 @@ func (c *Cell) getCPUCharge(version *wire.Version) (charge cpuCharge) {
 			charge.cell = cpuQueue{charge.cell.length + queue.length, charge.cell.creditCount + queue.creditCount, charge.cell.limit + queue.limit}
 		}
 	}
-	charge.utilization = min(1, load/max(1, coreCount))
+	charge.utilization, charge.coreCount = min(1, load/max(1, coreCount)), int(coreCount)
 	return charge
 }
 
@@ -84,7 +87,8 @@ func (c *cpuCharge) getHostQueue(h *Host) cpuQueue {
 func (g *grant) isLimitedByCPU() bool { return !math.IsInf(g.cpuFactor, 1) }
 
 func (g *grant) isShortOfCPU(h *Host) bool {
-	return g.isLimitedByCPU() && (g.hasFullStartQueue(h) || g.hasFullCPUQueue(h) || h.LacksCPUForFill(g.cpuCharge.version) || g.exceedsPace())
+	return g.isLimitedByCPU() && (g.hasFullStartQueue(h) || g.hasFullCPUQueue(h) || h.LacksCPUForFill(g.cpuCharge.version) || g.exceedsPace()) &&
+		!g.isExemptFromCPULimit()
 }
 
 func (g *grant) hasFullCPUQueue(h *Host) bool {

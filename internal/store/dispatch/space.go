@@ -65,6 +65,10 @@ type spaceVerdict struct {
 	shardBytes map[*shard]int64
 	// availableBytes is that of the store that has least.
 	availableBytes int64
+	// endingBytes is the quota that the errors of queued events may still take. They leave as much as one function's results do.
+	endingBytes int64
+	// quotaBytes is the least quota.
+	quotaBytes int64
 	// isReserveReached makes large results wait.
 	isReserveReached bool
 }
@@ -85,7 +89,7 @@ func countAvailableBytes(space *wire.StoreSpace) int64 {
 func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 	verdict := &spaceVerdict{
 		functionShortages: map[string]string{}, callShortages: map[string]string{}, urlShortages: map[string]string{}, urlBytes: map[string]int64{},
-		queuedCallShortages: map[string]string{}, availableBytes: math.MaxInt64,
+		queuedCallShortages: map[string]string{}, availableBytes: math.MaxInt64, endingBytes: math.MaxInt64, quotaBytes: math.MaxInt64,
 	}
 	var expectedBytes int64
 	for _, space := range spaces {
@@ -95,6 +99,8 @@ func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 		space := spaces[name]
 		availableBytes := countAvailableBytes(space) - expectedBytes
 		verdict.availableBytes = min(verdict.availableBytes, availableBytes)
+		verdict.quotaBytes = min(verdict.quotaBytes, cmp.Or(space.GetQuotaBytes(), math.MaxInt64))
+		verdict.endingBytes = min(verdict.endingBytes, countAvailableQuotaBytes(space)-space.GetQuotaBytes()/(shareFactor+1))
 		verdict.isReserveReached = verdict.isReserveReached || space.FreeBytes < space.ReserveBytes
 		if availableBytes <= 0 {
 			verdict.shortage = describeShortage(name, space, "")
@@ -186,17 +192,29 @@ func (l *leader) GetAnonymousShortage(function string, eventBytes int) string {
 	if shortage := l.findShortage(function, verdict.urlShortages); shortage != "" {
 		return shortage
 	}
-	availableBytes, usedBytes := verdict.availableBytes, int64(eventBytes)
+	availableBytes := verdict.availableBytes
 	if urlBytes, isLarge := verdict.urlBytes[function]; isLarge {
 		availableBytes = min(availableBytes, urlBytes)
 	}
-	if measuredBytes, isMeasured := verdict.shardBytes[l.shard]; isMeasured {
-		usedBytes += max(0, l.ledger.CountResultBytes()-measuredBytes)
-	}
-	if usedBytes > availableBytes/anonymousShareDivisor/int64(max(1, l.service.config.Router.ShardCount())) {
+	if int64(eventBytes)+l.countBytesSince(verdict) > availableBytes/anonymousShareDivisor/int64(max(1, l.service.config.Router.ShardCount())) {
 		return "a store has too little room to keep this request of a public URL if it fails"
 	}
 	return ""
+}
+
+// HasQuotaForEnding gives each shard an equal part. An event that is large for that part waits only until half of the quota is free.
+func (l *leader) HasQuotaForEnding(eventBytes int) bool {
+	verdict, shardCount := l.service.getSpaceVerdict(), int64(max(1, l.service.config.Router.ShardCount()))
+	return l.countBytesSince(verdict)+min(int64(eventBytes), verdict.quotaBytes/2/shardCount) <= verdict.endingBytes/shardCount
+}
+
+// countBytesSince returns the size of the results that the shard has saved since verdict.
+func (l *leader) countBytesSince(verdict *spaceVerdict) int64 {
+	measuredBytes, isMeasured := verdict.shardBytes[l.shard]
+	if !isMeasured {
+		return 0
+	}
+	return max(0, l.ledger.CountResultBytes()-measuredBytes)
 }
 
 // describeShortages adds the public URLs that are refused, if nothing else is.

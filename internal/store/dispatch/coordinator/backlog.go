@@ -36,6 +36,8 @@ type BacklogEnvironment interface {
 	GetClusterTime() time.Time
 	// HasClusterTime is false from the store's start until other clocks have confirmed that one. Nothing becomes due or overdue meanwhile.
 	HasClusterTime() bool
+	// HasQuotaForEnding reports whether the error of a queued event, which keeps that event, fits the stores' quota of results.
+	HasQuotaForEnding(eventBytes int) bool
 	// GetClusterVersion returns the active version, which no later proposal's is below.
 	GetClusterVersion() uint32
 	GetShardCount() int

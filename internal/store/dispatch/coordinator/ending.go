@@ -13,7 +13,7 @@ import (
 // This file saves the errors of the records that leave the backlog without a run. Arrivals commit behind these commands, so a shard
 // has few in flight, and those of events are paced. Those of requests are not, because clients wait for them.
 const (
-	// An error costs endingOverheadBytes and the event, which its command copies. None is proposed while maxEndingBytes are in flight.
+	// An error costs endingOverheadBytes and the event, which it keeps. None is proposed while maxEndingBytes are in flight.
 	endingOverheadBytes = 16 << 10
 	maxEndingBytes      = 8 * endingOverheadBytes
 )
@@ -49,8 +49,12 @@ func (c *Coordinator) mustEnd(p *partition, record *wire.LedgerRecord, nowUnixNs
 	return c.isOverdue(p, record.BacklogPosition.DueUnixNs, nowUnixNs) || c.selectVersion(record) == nil
 }
 
-// reserveEnding reports whether p may end a record now. If not, servePartition is called when that may have changed.
-func (c *Coordinator) reserveEnding(p *partition) bool {
+// reserveEnding reports whether p may end record now. If not, servePartition is called when that may have changed.
+func (c *Coordinator) reserveEnding(p *partition, record *wire.LedgerRecord) bool {
+	if p.Class == backlogEvent && !c.env.HasQuotaForEnding(int(record.EventBytes)) {
+		c.pollBlockedPartition(p)
+		return false
+	}
 	if c.endings.usedBytes < maxEndingBytes {
 		return p.Class == backlogRequest || c.claimTurn(p, &c.endings.pacing, &p.endingTurn, c.env.ReserveEventEnding)
 	}
@@ -61,10 +65,7 @@ func (c *Coordinator) reserveEnding(p *partition) bool {
 }
 
 func (c *Coordinator) endBacklogRecord(p *partition, inv *invocation) {
-	byteCount := endingOverheadBytes
-	if inv.record.EventPayload == nil {
-		byteCount += int(inv.record.EventBytes)
-	}
+	byteCount := endingOverheadBytes + int(inv.record.EventBytes)
 	c.setState(inv, stateEnding)
 	c.endings.usedBytes += byteCount
 	p.endingCount++

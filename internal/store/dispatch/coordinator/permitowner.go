@@ -120,6 +120,7 @@ func (c *Coordinator) countGrantable(recall *permitRecall) (count int, isSuffici
 func (c *Coordinator) recallFromShard(recall *permitRecall, shard uint32) {
 	recall.pendingCount++
 	request := &wire.RecallPermitsRequest{Shard: shard, Function: recall.request.Function, IncludesUsed: len(recall.request.Ranks) > 0}
+	request.IsForEvent = request.IncludesUsed && recall.request.Ranks[0].Class == classBacklogEvent
 	c.env.RecallPermits(request, func(statement *wire.PermitHolding) {
 		recall.pendingCount--
 		recall.usedCount += statement.GetCount()

@@ -153,6 +153,10 @@ func (c *Coordinator) delayNextAcquisition(queue *functionQueue) {
 	queue.retryDelay = min(queue.retryDelay+permitRetryStep, maxPermitRetryDelay)
 }
 
+func (queue *functionQueue) isNextAnArrival() bool {
+	return len(queue.waiters) > 0 && queue.waiters[0].rank == arrivalRank
+}
+
 func (queue *functionQueue) isNextAnEvent() bool {
 	return len(queue.waiters) > 0 && queue.waiters[0].rank.Class == classBacklogEvent
 }
@@ -198,8 +202,12 @@ func (c *Coordinator) RecallPermits(request *wire.RecallPermitsRequest) *wire.Pe
 		pool.isRequestDue = true
 		c.serveQueue(queue)
 		return &wire.PermitHolding{}
-	case request.IncludesUsed && len(pool.acquisition.GetRanks()) == 0:
+	case request.IncludesUsed && len(pool.acquisition.GetRanks()) == 0 && (!request.IsForEvent || !queue.isNextAnArrival()):
 		pool.hasOtherWaiters = true
+		return c.surrenderPermits(pool)
+	case !request.IncludesUsed && pool.usableCount <= pool.usedCount && c.hasPreemptibleEvent(queue): // The recall is for an arrival.
+		pool.usableCount = 0
+		c.preemptEvent(queue)
 		return c.surrenderPermits(pool)
 	case pool.acquisition != nil:
 		return &wire.PermitHolding{Count: pool.usedCount}

@@ -36,6 +36,7 @@ func (c *Coordinator) startPlacement(inv *invocation, request *wire.PlaceRequest
 	call := &placement{}
 	inv.placement = call
 	inv.awaitPlacement(done)
+	c.notePreemptible(inv, request)
 	c.env.Place(request, func(response *wire.PlaceResponse) {
 		if response != nil && response.Credit == nil && request.BacklogPosition.GetClass() != backlogEvent {
 			c.lastFullTime = c.env.Now()

@@ -193,7 +193,7 @@ func (c *Coordinator) startItem(p *partition, item ledger.BacklogItem, nowUnixNs
 		return true
 	}
 	switch mustEnd := c.mustEnd(p, inv.record, nowUnixNs); {
-	case mustEnd && c.reserveEnding(p):
+	case mustEnd && c.reserveEnding(p, inv.record):
 		c.endBacklogRecord(p, inv)
 	case !mustEnd && c.reserveSelection(p, item.DueUnixNs, nowUnixNs):
 		c.setState(inv, stateSelected)
@@ -211,18 +211,22 @@ func (c *Coordinator) reserveSelection(p *partition, dueUnixNs, nowUnixNs int64)
 		return false
 	}
 	if c.isShardBlocked(p) {
-		if !p.hasBlockPoll {
-			p.hasBlockPoll = true
-			c.schedulePoll(&c.blockPolls, p.Function, backlogPollInterval, func() {
-				p.hasBlockPoll = false
-				c.servePartition(p)
-			})
-		}
+		c.pollBlockedPartition(p)
 		return false
 	}
 	isLate := time.Duration(nowUnixNs-dueUnixNs) > c.getMaxWait(p)/lateWaitDivisor
 	return c.isInDueOrder(p, dueUnixNs) &&
 		(p.Class == backlogRequest || c.claimTurn(p, &c.eventStarts, &p.startTurn, func() time.Duration { return c.env.ReserveEventStart(isLate) }))
+}
+
+func (c *Coordinator) pollBlockedPartition(p *partition) {
+	if !p.hasBlockPoll {
+		p.hasBlockPoll = true
+		c.schedulePoll(&c.blockPolls, p.Function, backlogPollInterval, func() {
+			p.hasBlockPoll = false
+			c.servePartition(p)
+		})
+	}
 }
 
 // isShardBlocked covers the reasons that may not apply to the other shards. A queued record is accepted work, and only its run frees

@@ -44,6 +44,8 @@ type functionQueue struct {
 	depthLengths map[uint32]int
 	// delayedCount counts the invocations with counterDelayed.
 	delayedCount int
+	// preemptible is in the order of the placements' starts, and may include some that have ended.
+	preemptible []preemptiblePlacement
 }
 
 func (c *Coordinator) getQueue(function string) *functionQueue {
@@ -126,6 +128,9 @@ func (c *Coordinator) serveQueue(queue *functionQueue) {
 		} else if inv.admission.maxConcurrency = queue.maxConcurrency; inv.isAtStage(stagePermit) {
 			c.placeArrival(inv)
 		}
+	}
+	if queue.isNextAnArrival() && c.hasPreemptibleEvent(queue) {
+		c.preemptEvent(queue)
 	}
 	if queue.needsRequest() && queue.acquisition == nil && !queue.isBackingOff && (!queue.isThrottled || queue.isRequestDue) {
 		c.acquirePermits(queue)
