@@ -1,5 +1,7 @@
 # Repeating the wait
 
+[Control runs](control-runs.md) have since replaced the rule for slower runs, and the divergence after any unrecorded output. The figures and limits below are from before that.
+
 **Problem.** [The previous probe](replay-without-causing-timeouts.md) tried to classify each write beside an open call, as concurrent work or as the reaction to a timer, by how late it came and by what had preceded it. Every reading found
 a handler that it misjudged, and two stayed open. Its model had only chosen handlers. One that draws them from parts (timer, earlier step, two branches, release, mail, cold client) gave 1,232 wrong results in 40,000 invocations.
 

@@ -43,6 +43,8 @@ That replaces the first part, the polling and the threshold, and covers a timeou
 | Restart the run in that case | Never wrong by itself, but a call in the handler's `except` block would make the rerun diverge. |
 | **The report on the destroyed socket** | Chosen. |
 
+With the tester's script on two shared cores, the previous code had 113 timeouts in a body and this one none, because 20 kB now leave in one write. Neither ran a step twice, in 6,525 and 7,525 steps, so that run does not show the remainder. The tests below do not depend on a pause.
+
 **Cost and limits.** An answer of over 4 KiB to botocore, or any to an SDK other than the three known ones, holds a netlink socket until its connection's next request or end. It no longer waits for a poll. A long answer is copied once more.
 A client that stops by itself exactly at the end of a write, which takes reading at least 256 KiB of a longer answer, has its next identical call joined. Without `tcp_diag`, such a reset costs 2 s and counts as a read.
 The SDKs of Java and .NET were imitated by their headers and their reset, and not run.

@@ -15,6 +15,8 @@ An abort of another socket in that moment makes the host save an error, as the l
 | Repeat only if the port has stopped listening | Wrong for a server that aborts and exits, and for a worker that its master replaces. |
 | [The report on the destroyed socket](retry-after-an-unread-answer.md) | `SO_LINGER` 0 clears it, and so does the close of a listener with the connection in its backlog. Those are the two cases to tell apart. |
 
+The tester's script then ran none of 390 requests twice. With uvicorn and a limit of three requests, 0 of 3,000 failed, and 428 went to a new sandbox.
+
 **Cost.** One read of `/proc/net/netstat` for each request, 40 µs on a machine with 32 cores, and one descriptor for each namespace that has had a server.
 
 **Tests.** `TestServerThatResetsAfterReadingMayHaveRunItsRoute` and `TestOnlyAResetWithoutUnreadBytesCountsAsAnAbort`.

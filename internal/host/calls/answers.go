@@ -17,9 +17,9 @@ const minRetryDelay = 5 * time.Millisecond
 
 // answerCall calls onAnswer before the first byte of an answer to a client that still waits. Afterwards the client may
 // have closed its connection, or have sent its next call.
-func (c *caller) answerCall(ctx context.Context, w http.ResponseWriter, request *lambdaapi.NestedCall, call *journal.Call, onAnswer func()) error {
+func (c *caller) answerCall(ctx context.Context, w http.ResponseWriter, request *lambdaapi.NestedCall, opened *openRequest, onAnswer func()) error {
 	return repeatUntilFinal(ctx, func() error {
-		id, state, versionNumber, err := c.waitForAnswer(ctx, w, request, call)
+		id, state, versionNumber, err := c.waitForAnswer(ctx, w, request, opened.call)
 		if err != nil {
 			return err
 		}
@@ -27,7 +27,10 @@ func (c *caller) answerCall(ctx context.Context, w http.ResponseWriter, request 
 		recorded.VersionNumber = versionNumber
 		answer := &answerWriter{caller: c, key: waitKey{request.Function, id}, statusWriter: statusWriter{ResponseWriter: w, onStatus: func(int) {
 			if isClientWaiting(ctx) {
-				c.updateJournal(func(j *journal.Journal) { j.RecordAnswer(call, recorded, time.Now()) })
+				c.updateJournal(func(j *journal.Journal) {
+					j.RecordAnswer(opened.call, recorded, time.Now())
+					opened.hasAnswer = true
+				})
 				onAnswer()
 			}
 		}}}

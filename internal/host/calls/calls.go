@@ -276,8 +276,8 @@ func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, reques
 	}()
 	opened, err := c.recordCall(ctx, request, hash, uint32(try.index))
 	if err == nil {
-		defer c.updateJournal(func(*journal.Journal) { c.endRequestLocked(opened) })
-		err = c.answerCall(ctx, w, request, opened.call, func() {
+		defer c.updateJournal(func(*journal.Journal) { c.finishRequestLocked(opened) })
+		err = c.answerCall(ctx, w, request, opened, func() {
 			try.markAnswered()
 			onAnswer()
 		})

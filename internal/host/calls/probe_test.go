@@ -213,3 +213,53 @@ func TestHeldReplyThatRepeatsAWriteRestartsTheRun(t *testing.T) {
 		group.Wait()
 	})
 }
+
+// A slower rerun makes an unrecorded write while its answer waits. It is a release if hasTimer is set, and otherwise a cold handshake.
+func TestControlRunDecidesWhetherAHeldWriteMayLeave(t *testing.T) {
+	metricsWrite := journal.Write{Destination: "metrics:8125", ByteCount: 7, SinceInput: time.Hour}
+	ticketWrite := journal.Write{Destination: "mail:25", ByteCount: 9, SinceInput: time.Hour}
+	for _, hasTimer := range []bool{false, true} {
+		runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+			f.server.getClusterVersion = func() uint32 { return clusterversion.V8 }
+			first := f.startRun(t, 0, nil)
+			time.AfterFunc(calleeTime/2, func() { assert.NoError(t, first.BeforeNetworkWrite(metricsWrite)) })
+			sendPayload(t, first, "pay", time.Hour)
+			require.NoError(t, first.BeforeNetworkWrite(ticketWrite))
+
+			var sentCount atomic.Int32
+			var last Caller
+			for run := f.startRun(t, 0, nil); run != nil; {
+				ctx, expire := context.WithCancel(t.Context())
+				startedAt := time.Now()
+				run.StartClock(func() time.Duration { return time.Since(startedAt) }, expire)
+				time.Sleep(time.Minute)
+				var group sync.WaitGroup
+				var isAnswered atomic.Bool
+				write := func(write journal.Write) {
+					if run.BeforeNetworkWrite(write) == nil {
+						sentCount.Add(1)
+					}
+				}
+				group.Go(func() {
+					if time.Sleep(calleeTime / 4); !hasTimer || !isAnswered.Load() {
+						write(journal.Write{Destination: "database:5432", ByteCount: 517, SinceInput: time.Hour})
+					}
+				})
+				group.Go(func() {
+					if sendPayload(t, run, "pay", time.Hour) != "" {
+						isAnswered.Store(true)
+						write(ticketWrite)
+					}
+				})
+				go func() { group.Wait(); expire() }()
+				<-ctx.Done()
+				next := run.Restart()
+				run.Close()
+				group.Wait()
+				last, run = run, next
+			}
+			require.Equal(t, hasTimer, finishRun(t, last, nil) != nil)
+			require.Equal(t, hasTimer, sentCount.Load() == 0)
+		})
+	}
+}

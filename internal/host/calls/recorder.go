@@ -49,6 +49,15 @@ type recorder struct {
 type openRequest struct {
 	call    *journal.Call
 	receipt *receipt.Answer
+	// hasAnswer is set if the request has got the call's answer. It then stays open after hasReturned while that may be taken back.
+	hasAnswer, hasReturned bool
+}
+
+// finishRequestLocked follows the response.
+func (r *recorder) finishRequestLocked(request *openRequest) {
+	if request.hasReturned = true; !request.hasAnswer || !r.journal.MayTakeBackAnswer(request.call) {
+		r.endRequestLocked(request)
+	}
 }
 
 func (r *recorder) endRequestLocked(request *openRequest) {
@@ -62,7 +71,12 @@ func (r *recorder) endRequestLocked(request *openRequest) {
 // abandonClosedRequestsLocked precedes each output, which can otherwise overtake the closure that has caused it.
 func (r *recorder) abandonClosedRequestsLocked() {
 	for request := range r.openRequests {
-		if request.call.MayHaveTimeout(time.Now()) && request.receipt.IsUnread() {
+		mayTakeBack := request.hasAnswer && r.journal.MayTakeBackAnswer(request.call)
+		isUnread := (mayTakeBack || request.call.MayHaveTimeout(time.Now())) && request.receipt.IsUnread()
+		if isUnread && mayTakeBack {
+			r.journal.TakeBackAnswer(request.call)
+		}
+		if isUnread || request.hasReturned && !mayTakeBack {
 			r.endRequestLocked(request)
 		}
 	}
@@ -199,7 +213,7 @@ func (c *caller) waitForReplay(ctx context.Context, mayProceed func(*journal.Jou
 	})
 }
 
-// recordCall waits while the call is new and the run has yet to repeat other outputs. endRequestLocked must follow a success.
+// recordCall waits while the call is new and the run has yet to repeat other outputs. finishRequestLocked must follow a success.
 func (c *caller) recordCall(ctx context.Context, request *lambdaapi.NestedCall, hash requestHash, occurrence uint32) (opened *openRequest, err error) {
 	draft, err := c.draftCall(ctx, request, hash, occurrence)
 	if err != nil {
@@ -211,7 +225,7 @@ func (c *caller) recordCall(ctx context.Context, request *lambdaapi.NestedCall, 
 		if call, err = j.BeginCall(draft, journal.GetHistory(ctx), time.Now()); call == nil {
 			return err != nil
 		}
-		opened = &openRequest{call, receipt.FromContext(ctx)}
+		opened = &openRequest{call: call, receipt: receipt.FromContext(ctx)}
 		c.openRequests[opened] = struct{}{}
 		c.announceChangeLocked()
 		return true

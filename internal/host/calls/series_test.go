@@ -10,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/host/calls/receipt"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 func TestTriesOfOneCallKeepItsIndex(t *testing.T) {
@@ -33,8 +35,8 @@ func TestTriesOfOneCallKeepItsIndex(t *testing.T) {
 	begin("d", 1)
 }
 
-// newClosedReceipt returns the receipt of a request whose client has closed its connection.
-func newClosedReceipt(t *testing.T) *receipt.Answer {
+// newReceipt returns the receipt of a request, and a function that closes its client's connection.
+func newReceipt(t *testing.T) (_ *receipt.Answer, closeClient func()) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -42,11 +44,39 @@ func newClosedReceipt(t *testing.T) *receipt.Answer {
 	require.NoError(t, err)
 	server, err := listener.Accept()
 	require.NoError(t, err)
-	t.Cleanup(func() { server.Close() })
-	require.NoError(t, client.Close())
-	_, err = server.Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF)
-	return receipt.NewAnswer(server, nil)
+	t.Cleanup(func() { client.Close(); server.Close() })
+	return receipt.NewAnswer(server, nil), func() {
+		require.NoError(t, client.Close())
+		_, err = server.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF)
+	}
+}
+
+func newClosedReceipt(t *testing.T) *receipt.Answer {
+	closed, closeClient := newReceipt(t)
+	closeClient()
+	return closed
+}
+
+// The handler's timeout expires with the answer in its socket, and it releases the seat.
+func TestRerunWithholdsAnAnswerThatTheFirstRunHasNotRead(t *testing.T) {
+	answerReceipt, closeClient := newReceipt(t)
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		f.server.getClusterVersion = func() uint32 { return clusterversion.V8 }
+		first := f.startRun(t, 0, nil)
+		require.NotEmpty(t, invoke(receipt.NewContext(t.Context(), answerReceipt), first))
+		closeClient()
+		require.NoError(t, first.BeforeNetworkWrite(releaseWrite))
+
+		run := f.startRun(t, 0, nil)
+		ctx, cancel := context.WithTimeout(t.Context(), calleeTime)
+		defer cancel()
+		invoke(ctx, run)
+		require.Error(t, ctx.Err(), "the answer has come before the timeout")
+		require.NoError(t, run.BeforeNetworkWrite(releaseWrite))
+		require.Nil(t, run.Restart())
+		require.Nil(t, finishRun(t, run, nil))
+	})
 }
 
 // A paused host finds several tries of a handler's retry loop in its backlog, and serves them in any order.

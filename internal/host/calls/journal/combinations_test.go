@@ -79,6 +79,8 @@ type drawnHandler struct {
 	step, branch, secondBranch func(*run) bool
 	paymentTime                string
 	hasColdClient              bool
+	// The SDK takes firstSendTime or rerunSendTime to send the payment, after its timer has begun.
+	firstSendTime, rerunSendTime time.Duration
 	// hasUnseenUndo is set if an answer has arrived between the timer and the first output of the release. That output then looks
 	// like one that acts on the answer, which is a limit in docs/calls.md.
 	hasUnseenUndo bool
@@ -94,6 +96,20 @@ func drawHandler(random *rand.Rand) *drawnHandler {
 	return h
 }
 
+// drawHandlerWithColdSDK leaves the timers little time to spare. No rerun's SDK alone outlasts the timer of its call.
+func drawHandlerWithColdSDK(random *rand.Rand) *drawnHandler {
+	h := drawHandler(random)
+	for h.names[0] == "SDK timeout" {
+		h = drawHandler(random)
+	}
+	if h.paymentTime == "600ms" {
+		h.paymentTime = drawPart(random, map[string]string{"0.6 s": "600ms", "0.8 s": "800ms"}, &h.names)
+	}
+	h.firstSendTime = drawPart(random, map[string]time.Duration{"warm": 0, "warm again": 0, "cold": 6 * tick, "at the timer": 19 * tick, "after the timer": 23 * tick}, &h.names)
+	h.rerunSendTime = drawPart(random, map[string]time.Duration{"fast rerun": 2 * tick, "slow rerun": 8 * tick, "slower rerun": 14 * tick}, &h.names)
+	return h
+}
+
 func (h *drawnHandler) handle(r *run) bool {
 	r.failingOperation = ""
 	timeout, isBranchDone, isAnswered := time.Hour, false, false
@@ -101,6 +117,11 @@ func (h *drawnHandler) handle(r *run) bool {
 		timeout = 2500 * time.Millisecond
 	}
 	charge := func() bool {
+		if r.runCount == 1 {
+			r.sleep(h.firstSendTime)
+		} else {
+			r.sleep(h.rerunSendTime)
+		}
 		isAnswered = h.pay(r, "payment charge "+r.order+" takes="+h.paymentTime)
 		return isAnswered
 	}
@@ -129,10 +150,10 @@ func (h *drawnHandler) handle(r *run) bool {
 }
 
 // countDrawnOutcomes groups the outcomes by timer and payment. It leaves out the wrong ones that follow an unseen undo.
-func countDrawnOutcomes(variant rules) (counts map[string]outcomeCounts, unseenUndoCount int) {
+func countDrawnOutcomes(draw func(*rand.Rand) *drawnHandler, variant rules) (counts map[string]outcomeCounts, unseenUndoCount int) {
 	counts = map[string]outcomeCounts{}
 	for seed := range 20 * *seedCount {
-		h := drawHandler(rand.New(rand.NewPCG(seed, 1)))
+		h := draw(rand.New(rand.NewPCG(seed, 1)))
 		result, group := executeInvocation(h.handle, timedKillTime, variant, seed), h.names[0]+", "+h.names[1]
 		if result == wrong && h.hasUnseenUndo {
 			unseenUndoCount++
@@ -146,20 +167,20 @@ func countDrawnOutcomes(variant rules) (counts map[string]outcomeCounts, unseenU
 }
 
 func hasWrongDrawnOutcome(variant rules) bool {
-	counts, _ := countDrawnOutcomes(variant)
+	counts, _ := countDrawnOutcomes(drawHandler, variant)
 	return slices.ContainsFunc(slices.Collect(maps.Values(counts)), func(group outcomeCounts) bool { return group[wrong] > 0 })
 }
 
 func TestDrawnHandlersNeverConfirmAReleasedSeat(t *testing.T) {
 	t.Parallel()
-	counts, unseenUndoCount := countDrawnOutcomes(rules{})
+	counts, unseenUndoCount := countDrawnOutcomes(drawHandler, rules{})
 	t.Logf("wrong after an unseen undo: %d", unseenUndoCount)
 	assert.Less(t, unseenUndoCount, int(*seedCount)/20)
 	for _, group := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%s: confirmed, failed, diverged and wrong: %v", group, counts[group])
 		assert.Zero(t, counts[group][wrong], group)
 		if strings.HasPrefix(group, "no timer") {
-			assert.Less(t, 200*counts[group][diverged], counts[group][confirmed], group)
+			assert.Zero(t, counts[group][diverged], group)
 		}
 	}
 }

@@ -30,7 +30,7 @@ const (
 	maxBodyBytes = 1 << 20
 	// maxClosureCount bounds the closures of a call that are told apart.
 	maxClosureCount = 32
-	// minTimeout is the age of an open call below which a write counts as concurrent work, and not as the reaction to a timer.
+	// minTimeout is the shortest timer of a handler that the rules allow for.
 	minTimeout = 100 * time.Millisecond
 	// withholdingMargin is added to the time that the recorded run took for a missing output.
 	withholdingMargin = time.Second
@@ -86,9 +86,9 @@ type Call struct {
 	outputCountAtEnd int
 	probeState
 
-	// coveredAge and fingerprints describe the writes that any run has recorded while the call was open.
-	coveredAge   time.Duration
-	fingerprints []uint32
+	// These describe the writes that any run has recorded while the call was open. coveredReactionAge leaves out those that follow an input.
+	coveredAge, coveredReactionAge time.Duration
+	fingerprints                   []uint32
 }
 
 func (c *Call) isOpen() bool { return !c.isAnswered && c.requestCount > 0 }
@@ -138,8 +138,8 @@ type Journal struct {
 	// writeEntryCount is the number of entries up to the last write that this run has added.
 	writeEntryCount int
 	// writeCounts counts this run's writes by their fingerprint.
-	writeCounts               map[uint32]writeTally
-	lastWriteAt, lastAnswerAt time.Time
+	writeCounts map[uint32]writeTally
+	causes
 	// outputCount counts this run's calls and writes, and lastCall is its latest call.
 	outputCount int
 	lastCall    *Call
@@ -152,11 +152,14 @@ type Journal struct {
 	// skipsEarlyCalls is set once an extension for a call at less than minTimeout has ended in a restart.
 	skipsEarlyCalls       bool
 	mustEnd, needsRestart bool
+	// control is set in a control run, and nextControl in the run before it.
+	control, nextControl *controlRun
 }
 
 // New returns the state of a run that follows entries.
 func New(entries []*wire.JournalEntry) *Journal {
 	j := &Journal{calls: map[callKey]*Call{}, callsByIndex: map[uint32]*Call{}, lastCalls: map[string]*wire.JournalCall{}, writeCounts: map[uint32]writeTally{}}
+	j.unexplainedConnections = map[string]time.Duration{}
 	for index, entry := range entries {
 		j.addEntry(entry)
 		j.bodyBytes += len(entry.GetAnswer().GetBody()) + len(entry.GetFailure().GetBody())
@@ -256,7 +259,7 @@ func (j *Journal) BeginCall(draft *wire.JournalCall, history *History, now time.
 	} else if call = j.FindCall(draft.RequestHash, draft.Occurrence); call == nil {
 		if len(j.calls) >= MaxCallCount {
 			return nil, ErrFull
-		} else if !j.admitNewCall() {
+		} else if !j.admitNewCall(getCallID(draft)) {
 			return nil, nil
 		} else if j.HasDiverged() && !j.isCacheFill(draft) {
 			j.scheduleWriteHold(draft, now)
@@ -266,12 +269,13 @@ func (j *Journal) BeginCall(draft *wire.JournalCall, history *History, now time.
 		draft.RecordsClosures = j.MayRecordV8
 		j.addOutput(&wire.JournalEntry{Kind: &wire.JournalEntry_Call{Call: draft}}, j.steps, now)
 		call = j.FindCall(draft.RequestHash, draft.Occurrence)
+		j.recordEarlyWrite(call)
 	} else if call.startedAt.IsZero() && !j.admitRecordedCall() {
 		return nil, nil
 	}
 	if call.startedAt.IsZero() {
 		call.startedAt, call.startSteps, j.unsettled = now, j.steps, append(j.unsettled, call)
-		j.stepIndex = localStep
+		j.stepIndex, j.earlyWrite = localStep, nil
 		j.markRepeated(call.index)
 		j.detectReordering(call)
 		j.outputCount, j.lastCall = j.outputCount+1, call
@@ -328,7 +332,7 @@ func (j *Journal) AbandonCall(call *Call, now time.Time) {
 		return
 	}
 	call.hasWrittenAfterEnd = false
-	if call.closureCount > call.recordedClosureCount && call.isProbed {
+	if call.closureCount > call.recordedClosureCount && (call.isProbed || call.hasRecordedAnswer() && call.recordsClosures) {
 		call.timeoutAge = now.Sub(call.startedAt)
 	}
 	// The recorded run has ended here too, and no answer will end the tentative writes.
@@ -355,19 +359,39 @@ func (j *Journal) RecordAnswer(call *Call, answer *wire.JournalAnswer, now time.
 	if index, isFound := j.findAwaitedOutput(call); isFound && call.wasGivenUp() {
 		j.overtakenCount = max(j.overtakenCount, index+1)
 	}
-	call.answeredAt, call.outputCountAtEnd, j.stepIndex, j.lastAnswerAt = now, j.outputCount, localStep, now
+	call.answeredAt, call.outputCountAtEnd, j.stepIndex = now, j.outputCount, localStep
+	j.lastAnswerAt, j.isAnswerLast = now, true
 	// A success whose body was omitted runs again once its result has expired, and can then fail.
 	if call.Answer == nil || call.Answer.FunctionError != answer.FunctionError {
 		if j.bodyBytes+len(answer.Body) > maxBodyBytes {
 			answer.Body, answer.IsBodyOmitted = nil, true
 		}
 		call.Answer, j.bodyBytes = answer, j.bodyBytes+len(answer.Body)
-		j.pendingEntries = append(j.pendingEntries, &wire.JournalEntry{
-			Kind: &wire.JournalEntry_Answer{Answer: answer}, CallIndex: uint32(call.index), WaitMs: toMilliseconds(now.Sub(call.startedAt)),
-		})
+		age := now.Sub(call.startedAt)
+		entry := &wire.JournalEntry{Kind: &wire.JournalEntry_Answer{Answer: answer}, CallIndex: uint32(call.index), WaitMs: toMilliseconds(age)}
+		if j.MayRecordV8 && (call.coveredAge > 0 || age >= minTimeout) {
+			entry.StepMs = call.startSteps.encode()
+		}
+		j.pendingEntries = append(j.pendingEntries, entry)
 		j.hasPendingRace = j.hasPendingRace || call.coveredAge > 0 && !call.HasFailed()
 	}
 	if call.isAnswered, call.hasWrittenAfterEnd = true, false; !call.HasFailed() {
 		j.unsettled = slices.DeleteFunc(j.unsettled, func(other *Call) bool { return other == call })
 	}
+}
+
+// MayTakeBackAnswer reports whether call has just got a success, for which it has waited long enough to meet a handler's timer.
+func (j *Journal) MayTakeBackAnswer(call *Call) bool {
+	return call.isAnswered && !call.HasFailed() && call.requestCount == 1 && call.outputCountAtEnd == j.outputCount &&
+		call.answeredAt.Sub(call.startedAt) >= minTimeout
+}
+
+// TakeBackAnswer notes that the handler has given up on the answer without reading it. It requires MayTakeBackAnswer, and AbandonCall must follow.
+func (j *Journal) TakeBackAnswer(call *Call) {
+	if !call.hasRecordedAnswer() {
+		j.pendingEntries = slices.DeleteFunc(j.pendingEntries, func(entry *wire.JournalEntry) bool { return entry.GetAnswer() == call.Answer })
+		call.Answer = nil
+	}
+	position, _ := slices.BinarySearchFunc(j.unsettled, call.startedAt, func(other *Call, startedAt time.Time) int { return other.startedAt.Compare(startedAt) })
+	call.isAnswered, j.unsettled = false, slices.Insert(j.unsettled, position, call)
 }

@@ -138,6 +138,8 @@ type run struct {
 	journal *Journal
 	// inputAt is the time of the last reply from the network.
 	inputAt time.Time
+	// isInputLast is set if no write has followed it, which the time does not show within a tick.
+	isInputLast bool
 }
 
 // commit can be cut short by a kill, before or after the entries are stored.
@@ -232,11 +234,14 @@ func (r *run) query(statement string, latency time.Duration) {
 		r.hasConnection = true
 		r.write("")
 		r.write("handshake")
+		r.receiveReply()
 	}
 	r.write(statement)
 	r.sleep(latency)
-	r.inputAt = r.now.Add(time.Nanosecond) // after the write of the same tick
+	r.receiveReply()
 }
+
+func (r *run) receiveReply() { r.inputAt, r.isInputLast = r.now, true }
 
 // sendBytes is a network write that needs no reply.
 func (r *run) sendBytes() { r.write("bytes") }
@@ -247,6 +252,13 @@ func (r *run) write(text string) {
 		return
 	}
 	write := Write{ByteCount: len(text), SinceInput: r.now.Sub(r.inputAt)}
+	if text == "metrics" {
+		write.Destination = text
+	}
+	if r.isInputLast && write.SinceInput == 0 {
+		write.SinceInput--
+	}
+	r.isInputLast = r.isInputLast && text == ""
 	if r.hasNoFingerprints {
 		defer clear(r.journal.writeCounts)
 	}
@@ -265,7 +277,7 @@ func (r *run) sendRequest(request string) (hasSucceeded bool) {
 	r.write(request)
 	result := r.startOperation(request, request)
 	r.waitUntil(func() bool { return result.isDone })
-	r.inputAt = r.now
+	r.receiveReply()
 	return !result.hasFailed
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -222,10 +221,12 @@ func TestSlowerQueryMakesNoHandlerWithoutATimerDiverge(t *testing.T) {
 	require.Equal(t, outcomeCounts{confirmed: int(*seedCount)}, counts)
 }
 
-// Every cold start is slower, so that alone must not make a run diverge. A query that stays slow has the same effect.
 func TestProbeAfterASlowerComputationCausesNoRelease(t *testing.T) {
 	counts := countOutcomesAfterDelay((*run).sleep)
-	knownfailure.Expect(t, "a rerun that computes for longer can run into a timer that the first run has met", func(t require.TestingT) {
-		require.Zero(t, counts[wrong], "%v", counts)
-	})
+	require.Zero(t, counts[wrong]+counts[diverged], "%v", counts)
+}
+
+func TestProbeAfterASlowerQueryCausesNoRelease(t *testing.T) {
+	counts := countOutcomesAfterDelay(func(r *run, delay time.Duration) { r.query("select seat", delay) })
+	require.Zero(t, counts[wrong]+counts[diverged], "%v", counts)
 }
