@@ -44,17 +44,29 @@ While it lasts, other stalled requests have half as long, and a sender can start
 **A cost that lasts.** An independent tester (a model) sent 400 uploads a second of 3 s each beside 550 of 12 s. Before the fix, all 10,023 short ones were served and no long one; after it, 4,119 and 5,314.
 The fix stays: the total fell by 6%, whereas the old rule lost three quarters of it when all uploads were alike.
 
-## Short uploads beside slower ones: open
+## Short uploads beside slower ones
 
 **Found by** an independent tester (a model) of the stores. With 400 uploads a second of 3 s and 550 of 12 s, the last 25 s of one run served 10,023 short and no long uploads before the fix, and 4,119 and 5,314 after it. The others got 503.
 
 **Cause.** The slow uploads finish, so they keep half of the limit exempt. The other half holds each request for about 2 s, which is less than the short ones need.
 
-No fix was built. Before its last byte a short upload looks like a slow one, so serving all short ones means keeping every upload for that long. For short ones that only just fit, this takes the whole limit and leaves no exemption.
+At first no fix was built. Before its last byte a short upload looks like a slow one, so serving all short ones means keeping every upload for that long. For short ones that only just fit, this takes the whole limit and leaves no exemption.
 
 | Option, on paper | Objection |
 | --- | --- |
 | Undo the exemption | Equal uploads again get almost nothing under overload. Here the total falls by 6%. |
 | End it when exempt requests finish that would not have needed it | A few short uploads would end it for all slow ones. Weighing the two needs an estimate of the distribution of durations, from samples that the policy itself selects, and such feedback has already failed once above. |
 
-**Test.** `TestShortUploadsKeepTheirGoodputBesideSlowerOnes` is an expected failure on a simulated clock: 770 of 1,500 short uploads are served, and all of them beside uploads that never finish.
+**Fix.** That objection was wrong. The share of the held requests of one range of waits that finish in a sweep does not depend on how many of them were aborted before, so the policy's own samples estimate it
+in either state. It is also what a unit of the limit gains by holding them. Half of the limit is now exempt only while that rate is higher for the waits that need the exemption than for those that it displaces.
+
+| Served | Before | After |
+| --- | --- | --- |
+| Separate processes on three cores, HTTP/1.1, the tester's load; the last 25 s of one run each: short, of 10,000; long | 849; 1,167 | 10,000; 2,703 |
+| Simulated: short ones, of 1,500, beside those that take 3, 5, 10 and 20 s longer | 1,225; 770; 694; 1,089 | 1,489; 1,500; 1,500; 1,500 |
+| Simulated: 150 random mixtures of two to four durations, in all | 567,380 | 575,829 |
+
+**Cost.** Of those mixtures, 17 gained over 5%, up to 114%, and 7 lost over 5%, up to 30%. I did not trace the losses; a change of state discards the waits of the exempt requests, which may be why. A margin of 1.3 to 2 in favour of the exemption
+did not remove them, and served fewer short uploads. Nor did forgetting the samples whenever an exemption ends.
+
+**Tests.** `TestShortUploadsKeepTheirGoodputBesideSlowerOnes` was an expected failure. `TestFewShortUploadsDoNotEndTheExemption` guards the other side.

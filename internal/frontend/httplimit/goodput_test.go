@@ -10,9 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 // abortableWriter fails the reads of a request's body when a read deadline is set.
@@ -182,8 +181,17 @@ func TestShortUploadsKeepTheirGoodputBesideSlowerOnes(t *testing.T) {
 		return int(servedCount.Load())
 	}
 	require.Equal(t, uploadsPerSweep*sweepCount, countShortUploads(readTimeout), "beside uploads that never finish")
-	servedCount := countShortUploads(uploadDuration + 5*time.Second)
-	knownfailure.Expect(t, "short uploads lose goodput to slower ones above the limit of stalled requests", func(t require.TestingT) {
-		require.GreaterOrEqual(t, servedCount, uploadsPerSweep*sweepCount*9/10)
-	})
+	for _, extra := range []time.Duration{3 * time.Second, 5 * time.Second, 10 * time.Second, 20 * time.Second} {
+		servedCount := countShortUploads(uploadDuration + extra)
+		assert.GreaterOrEqual(t, servedCount, uploadsPerSweep*sweepCount*9/10, "beside uploads that take %v longer", extra)
+	}
+}
+
+// Keeping every upload for as long as the short ones take would leave almost nothing to the others.
+func TestFewShortUploadsDoNotEndTheExemption(t *testing.T) {
+	const sweepCount, longDuration = 300, uploadDuration + 2*time.Second
+	limits := stallLimits
+	limits.StalledBytes *= 4
+	servedCount := countServedUploads(t, limits, sweepCount, uploadLoad{ClassToken, 1, uploadDuration}, uploadLoad{ClassToken, 11, longDuration})
+	require.GreaterOrEqual(t, servedCount, int(256*sweepCount*sweepInterval/longDuration/2))
 }
