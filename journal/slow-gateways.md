@@ -1,6 +1,6 @@
 # A gateway that is far later than its peers
 
-**Status:** built.
+**Status:** built. [The window has since grown](bugs/pausing-gateway-stayed-healthy.md) to 150 pings.
 
 ## Problem
 

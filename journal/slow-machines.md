@@ -86,7 +86,7 @@ One store can now lead every group of three. 100,000 calls a second were not run
 | Always turn to the standby after 14 ms | With one paused scheduler the p99 start fell from 55 to 27 ms, and with both it was unchanged (one run each). Not kept: a standby plans by itself once it is used, and what that does to a large cell's replica sets was not measured. |
 | Send a request without an ID to the quickest shard | Not built. The requests that fail are sent early in a pause, before anything shows it. A second try elsewhere could run twice, and the sale's requests have IDs. |
 | Weigh long pauses more | Not built. One collection could then move a store's groups, and in mid-sale each has thousands of waiting calls. |
-| Fail a gateway's health check at fewer late pings | Not built. The paused gateway has 8 late pings of 50, and the check needs 15. A threshold of 6 would fail a healthy one in about 0.3% of the windows (calculated). `TestGatewayThatPausesForAThirdOfTheTimeFailsItsHealthCheck` is an expected failure. |
+| Fail a gateway's health check at fewer late pings | Not built. The paused gateway has 8 late pings of 50, and the check needs 15. A threshold of 6 would fail a healthy one in about 0.3% of the windows (calculated). [A longer window](bugs/pausing-gateway-stayed-healthy.md) later did it. |
 
 ## What stands in the way
 

@@ -3,7 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
-	"math/bits"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,9 +21,11 @@ const (
 	probeInterval  = 100 * time.Millisecond
 	lateProbeDelay = 25 * time.Millisecond
 	// A gateway is slow if minLateProbeCount of its last probeWindow probes were late, and most others have 1/slowGatewayFactor as many at most.
-	// It recovers at the latest after minLateProbeCount timely ones in succession.
-	probeWindow, minLateProbeCount = 50, 15
+	probeWindow, minLateProbeCount = 150, 15
 	slowGatewayFactor              = 8
+	// Late probes are forgotten after a run of timely ones that their recent share gives a chance below recoveryChance, and that has
+	// minLateProbeCount at least. Fewer than minSampleCount tell no share, and only leave the window.
+	recoveryChance, minSampleCount = 5e-5, 10
 	comparisonInterval             = time.Second
 
 	metricLateProbes = "burst_gateway_late_probes"
@@ -40,15 +42,34 @@ type latenessDetector struct {
 	cutOff *cutOffDetector
 	// readPeerCounts returns the late probes of each other gateway, or probeWindow for one that does not answer.
 	readPeerCounts func(context.Context) []int
-	// history has a bit for each of the last probes that was late. The newest is the lowest.
-	history     atomic.Uint64
-	isOutranked atomic.Bool
+	lateCount      atomic.Int64
+	isOutranked    atomic.Bool
+}
+
+// lateProbes has the indexes of the late probes that still count, in order.
+type lateProbes []int
+
+func (l lateProbes) recordProbe(index int, isLate bool) lateProbes {
+	if isLate {
+		l = append(l, index)
+	}
+	if len(l) > 0 && l[0] <= index-probeWindow {
+		l = l[1:]
+	}
+	if recent := l[max(0, len(l)-minLateProbeCount):]; len(recent) >= minSampleCount {
+		newest := recent[len(recent)-1]
+		lateShare, timelyCount := float64(len(recent)-1)/float64(newest-recent[0]), index-newest
+		if timelyCount >= minLateProbeCount && math.Pow(1-lateShare, float64(timelyCount)) < recoveryChance {
+			return nil
+		}
+	}
+	return l
 }
 
 func (d *latenessDetector) registerMetrics(registerer prometheus.Registerer) {
 	factory := promauto.With(registerer)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricLateProbes, Help: "Round trips to a store, of the last 50, that took over 25 ms."},
-		func() float64 { return float64(d.countLateProbes(probeWindow)) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricLateProbes, Help: "Round trips to a store, of the last 150, that took over 25 ms. A recovery resets it."},
+		func() float64 { return float64(d.lateCount.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricSlow, Help: "1 while the gateway fails its health check for being much later than the others."},
 		func() float64 {
 			if d.checkReady() != nil {
@@ -58,13 +79,7 @@ func (d *latenessDetector) registerMetrics(registerer prometheus.Registerer) {
 		})
 }
 
-func (d *latenessDetector) countLateProbes(probeCount int) int {
-	return bits.OnesCount64(d.history.Load() & (1<<probeCount - 1))
-}
-
-func (d *latenessDetector) isLate() bool {
-	return d.countLateProbes(probeWindow) >= minLateProbeCount && d.countLateProbes(minLateProbeCount) > 0
-}
+func (d *latenessDetector) isLate() bool { return d.lateCount.Load() >= minLateProbeCount }
 
 func (d *latenessDetector) checkReady() error {
 	if d.isOutranked.Load() && d.isLate() {
@@ -84,17 +99,17 @@ func (d *latenessDetector) run(ctx context.Context) {
 
 // sendProbes counts one pause as one late probe, however long it is.
 func (d *latenessDetector) sendProbes(ctx context.Context) {
+	var history lateProbes
 	for index, dueTime := 0, time.Now(); clock.Sleep(ctx, time.Until(dueTime)); index++ {
-		var history uint64
 		if leaders := d.cutOff.listLeaders(); len(leaders) > 0 && d.cutOff.checkReady() == nil {
 			pingCtx, cancel := context.WithDeadline(ctx, dueTime.Add(probeInterval))
 			_ = d.cutOff.ping(pingCtx, leaders[index%len(leaders)]) // Only its duration counts.
 			cancel()
-			if history = d.history.Load() << 1; time.Since(dueTime) > lateProbeDelay {
-				history |= 1
-			}
+			history = history.recordProbe(index, time.Since(dueTime) > lateProbeDelay)
+		} else {
+			history = nil
 		}
-		d.history.Store(history)
+		d.lateCount.Store(int64(len(history)))
 		if dueTime = dueTime.Add(probeInterval); time.Since(dueTime) > 0 {
 			dueTime = time.Now()
 		}
@@ -106,7 +121,7 @@ func (d *latenessDetector) hasTimelyMajority(ctx context.Context) bool {
 	defer cancel()
 	peerCounts, timelyCount := d.readPeerCounts(ctx), 0
 	for _, lateCount := range peerCounts {
-		if slowGatewayFactor*lateCount <= d.countLateProbes(probeWindow) {
+		if slowGatewayFactor*lateCount <= int(d.lateCount.Load()) {
 			timelyCount++
 		}
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/clock"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func TestGatewayFailsItsHealthCheckOnlyWhileItIsMuchLaterThanMostOthers(t *testing.T) {
@@ -45,7 +45,7 @@ func TestGatewayFailsItsHealthCheckOnlyWhileItIsMuchLaterThanMostOthers(t *testi
 				go detector.run(t.Context())
 				time.Sleep(comparisonInterval + probeInterval)
 				require.NoError(t, detector.checkReady(), "one late second")
-				time.Sleep(probeWindow * probeInterval)
+				time.Sleep(5 * time.Second)
 				require.Equal(t, test.isSlow, detector.checkReady() != nil)
 				hasRecovered.Store(true)
 				time.Sleep((minLateProbeCount + 2) * probeInterval)
@@ -71,5 +71,61 @@ func TestGatewayThatPausesForAThirdOfTheTimeFailsItsHealthCheck(t *testing.T) {
 		time.Sleep(time.Minute)
 		err = detector.checkReady()
 	})
-	knownfailure.Expect(t, "a gateway whose pauses make some decisions late stays in its load balancer", func(t require.TestingT) { require.Error(t, err) })
+	require.Error(t, err)
+}
+
+// measureFleet runs gateways whose probes are late at random, each by its share, for 20 minutes. It returns the share of the
+// time in which each has failed its health check.
+func measureFleet(t *testing.T, lateShares ...float64) []float64 {
+	const sampleCount = 1200
+	failedShares := make([]float64, len(lateShares))
+	synctest.Test(t, func(t *testing.T) {
+		detectors := make([]*latenessDetector, len(lateShares))
+		for index, lateShare := range lateShares {
+			random := rand.New(rand.NewPCG(1, uint64(index)))
+			cutOff := &cutOffDetector{listLeaders: func() []string { return []string{"a"} }, ping: func(ctx context.Context, _ string) error {
+				if random.Float64() < lateShare {
+					clock.Sleep(ctx, 2*lateProbeDelay)
+				}
+				return ctx.Err()
+			}}
+			detectors[index] = &latenessDetector{cutOff: cutOff, readPeerCounts: func(context.Context) (counts []int) {
+				for _, peer := range detectors {
+					if peer != detectors[index] {
+						counts = append(counts, int(peer.lateCount.Load()))
+					}
+				}
+				return counts
+			}}
+		}
+		for _, detector := range detectors {
+			go detector.run(t.Context())
+		}
+		time.Sleep(lateProbeDelay) // No probe or comparison has the instant of a sample.
+		for range sampleCount {
+			time.Sleep(time.Second)
+			failedCount := 0
+			for index, detector := range detectors {
+				if detector.checkReady() != nil {
+					failedCount++
+					failedShares[index] += 1.0 / sampleCount
+				}
+			}
+			require.LessOrEqual(t, 2*failedCount, len(detectors))
+		}
+	})
+	return failedShares
+}
+
+func TestOnlyAMinorityOfMuchLaterGatewaysLeavesTheLoadBalancer(t *testing.T) {
+	shares := measureFleet(t, 1.0/6, 0.005, 0.005)
+	require.Greater(t, shares[0], 0.9)
+	require.Equal(t, []float64{0, 0}, shares[1:])
+	shares = measureFleet(t, 1.0/6, 1.0/6, 0)
+	require.InDeltaSlice(t, []float64{0, 0, 0}, shares, 0.005, "most are slow")
+	require.Zero(t, measureFleet(t, 0.03, 0, 0)[0], "rarely late")
+	for _, lateShare := range []float64{0.03, 0.06, 0.1, 1.0 / 6, 0.5} {
+		shares = measureFleet(t, lateShare, lateShare)
+		require.Less(t, shares[0]+shares[1], 0.005, "all have a share of %v", lateShare)
+	}
 }
