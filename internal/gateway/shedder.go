@@ -21,10 +21,12 @@ const (
 	nativePathPrefix = "/v1/functions/"
 	lambdaPathPrefix = "/2015-03-31/functions/"
 	shedReason       = "the function has more requests than the cluster can decide in time, and this one did not run"
-	// admissionTimeout is how long a request waits over HTTP/1, whose refusal would cost half of an acceptance. Early
-	// refusals would take the CPU from the admitted, while a waiting client sends nothing more. Over HTTP/2, a wait
+	// A request over HTTP/1 waits admissionTimeout for a ticket, which leaves its decision within 50 ms. Over HTTP/2, a wait
 	// would stop every request on the connection.
-	admissionTimeout = time.Second
+	admissionTimeout = 10 * time.Millisecond
+	// busyAdmissionTimeout replaces it on busy CPUs. A refusal costs half of an acceptance there, so early ones would take all the
+	// CPU time from the admitted and still be late, while a waiting client sends nothing more. See journal/bugs/http1-submits-waited-a-second.md.
+	busyAdmissionTimeout = time.Second
 )
 
 // These encode without an error.
@@ -56,7 +58,11 @@ func (s Shedder) Admit(method, path string, getHeader func(string) string, isMul
 	if !isMultiplexed {
 		timeout = admissionTimeout
 	}
-	if ticket := s.window.Admit(function, timeout); ticket != nil {
+	ticket := s.window.Admit(function, timeout)
+	if ticket == nil && !isMultiplexed && s.window.AreCPUsBusy() {
+		ticket, timeout = s.window.Admit(function, busyAdmissionTimeout-timeout), busyAdmissionTimeout
+	}
+	if ticket != nil {
 		return ticket, nil
 	}
 	if !isRefusable {

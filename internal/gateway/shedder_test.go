@@ -42,12 +42,18 @@ func TestShedderRefusesOnlySubmitsAndGivesNoCallersID429(t *testing.T) {
 func TestRequestBeyondTheWindowIsRefusedAtOnceOrWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		submitter := invoker.New(invoker.Config{})
-		shedder := Shedder{invoker: submitter, window: admission.NewWindow(0, nil)}
+		var utilization float64
+		shedder := Shedder{invoker: submitter, window: admission.NewWindow(0, func() float64 { return utilization })}
 		getHeader := http.Header{api.HeaderIdempotencyKey: {"id"}}.Get
-		for isMultiplexed, expectedDelay := range map[bool]time.Duration{true: 0, false: admissionTimeout} {
+		for _, test := range []struct {
+			isMultiplexed bool
+			utilization   float64
+			expectedDelay time.Duration
+		}{{true, 0.5, 0}, {true, 1, 0}, {false, 0.5, 10 * time.Millisecond}, {false, 1, time.Second}} {
 			startTime := time.Now()
-			_, refusal := shedder.Admit(http.MethodPost, "/v1/functions/f/invocations", getHeader, isMultiplexed)
-			require.Equal(t, []any{http.StatusServiceUnavailable, expectedDelay}, []any{refusal.Status, time.Since(startTime)})
+			utilization = test.utilization
+			_, refusal := shedder.Admit(http.MethodPost, "/v1/functions/f/invocations", getHeader, test.isMultiplexed)
+			require.Equal(t, []any{http.StatusServiceUnavailable, test.expectedDelay}, []any{refusal.Status, time.Since(startTime)})
 		}
 
 		startTime := time.Now()

@@ -138,6 +138,9 @@ func (w *Window) GetOverloadFactor() float64 {
 	return min(1+float64(w.previous.refusedCount)/float64(w.previous.admittedCount+1), maxOverloadFactor)
 }
 
+// AreCPUsBusy reports whether requests may wait for the gateway's CPUs.
+func (w *Window) AreCPUsBusy() bool { return w.getUtilization() > busyUtilization }
+
 // Ticket is one request's part of a Window. Only that request's goroutine may use it. A nil Ticket does nothing.
 type Ticket struct {
 	window  *Window
@@ -181,7 +184,7 @@ func (t *Ticket) IsGatewayBusy() bool {
 	t.window.mu.Lock()
 	defer t.window.mu.Unlock()
 	t.window.advanceLocked()
-	return t.window.current.refusedCount+t.window.previous.refusedCount > 0 || t.window.getUtilization() > busyUtilization
+	return t.window.current.refusedCount+t.window.previous.refusedCount > 0 || t.window.AreCPUsBusy()
 }
 
 type contextKey struct{}
