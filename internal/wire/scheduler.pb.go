@@ -580,6 +580,8 @@ type CreditGrant struct {
 	HasOnlySmallHosts bool `protobuf:"varint,6,opt,name=has_only_small_hosts,json=hasOnlySmallHosts,proto3" json:"has_only_small_hosts,omitempty"`
 	// Set instead of refusal_reason if the missing credits need a sandbox that the function has already.
 	AwaitsSandbox bool `protobuf:"varint,30,opt,name=awaits_sandbox,json=awaitsSandbox,proto3" json:"awaits_sandbox,omitempty"`
+	// The memory that the cell counts for one run of the function.
+	RunBytes      uint64 `protobuf:"varint,7,opt,name=run_bytes,json=runBytes,proto3" json:"run_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,6 +663,13 @@ func (x *CreditGrant) GetAwaitsSandbox() bool {
 		return x.AwaitsSandbox
 	}
 	return false
+}
+
+func (x *CreditGrant) GetRunBytes() uint64 {
+	if x != nil {
+		return x.RunBytes
+	}
+	return 0
 }
 
 type CreditReturn struct {
@@ -825,6 +834,9 @@ type CellSummary struct {
 	HostCount uint32                 `protobuf:"varint,2,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	Slots     uint32                 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	FreeSlots uint32                 `protobuf:"varint,4,opt,name=free_slots,json=freeSlots,proto3" json:"free_slots,omitempty"`
+	// What is free beyond the reservations that their functions do not use. A scheduler of cluster version 7 sends neither.
+	UnreservedFreeSlots uint32 `protobuf:"varint,11,opt,name=unreserved_free_slots,json=unreservedFreeSlots,proto3" json:"unreserved_free_slots,omitempty"`
+	UnreservedFreeBytes uint64 `protobuf:"varint,12,opt,name=unreserved_free_bytes,json=unreservedFreeBytes,proto3" json:"unreserved_free_bytes,omitempty"`
 	// Restores that are granted or in progress.
 	StartCount uint32 `protobuf:"varint,5,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
 	// The cell grants no spare credits, and stores return those that they have.
@@ -898,6 +910,20 @@ func (x *CellSummary) GetSlots() uint32 {
 func (x *CellSummary) GetFreeSlots() uint32 {
 	if x != nil {
 		return x.FreeSlots
+	}
+	return 0
+}
+
+func (x *CellSummary) GetUnreservedFreeSlots() uint32 {
+	if x != nil {
+		return x.UnreservedFreeSlots
+	}
+	return 0
+}
+
+func (x *CellSummary) GetUnreservedFreeBytes() uint64 {
+	if x != nil {
+		return x.UnreservedFreeBytes
 	}
 	return 0
 }
@@ -2015,7 +2041,7 @@ const file_scheduler_proto_rawDesc = "" +
 	" \x01(\rR\tcallDepth\x12.\n" +
 	"\x13other_sandbox_count\x18\x1e \x01(\rR\x11otherSandboxCount\x128\n" +
 	"\frestore_role\x18\x1f \x01(\x0e2\x15.burst.v1.RestoreRoleR\vrestoreRole\x12D\n" +
-	"\x10backlog_position\x18< \x01(\v2\x19.burst.v1.BacklogPositionR\x0fbacklogPosition\"\x9a\x02\n" +
+	"\x10backlog_position\x18< \x01(\v2\x19.burst.v1.BacklogPositionR\x0fbacklogPosition\"\xb7\x02\n" +
 	"\vCreditGrant\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12*\n" +
@@ -2024,7 +2050,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1b\n" +
 	"\tis_queued\x18\x05 \x01(\bR\bisQueued\x12/\n" +
 	"\x14has_only_small_hosts\x18\x06 \x01(\bR\x11hasOnlySmallHosts\x12%\n" +
-	"\x0eawaits_sandbox\x18\x1e \x01(\bR\rawaitsSandbox\"2\n" +
+	"\x0eawaits_sandbox\x18\x1e \x01(\bR\rawaitsSandbox\x12\x1b\n" +
+	"\trun_bytes\x18\a \x01(\x04R\brunBytes\"2\n" +
 	"\fCreditReturn\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"v\n" +
@@ -2033,14 +2060,16 @@ const file_scheduler_proto_rawDesc = "" +
 	"\areturns\x18\x02 \x03(\v2\x16.burst.v1.CreditReturnR\areturns\"r\n" +
 	"\fPlacerUpdate\x12-\n" +
 	"\x06grants\x18\x01 \x03(\v2\x15.burst.v1.CreditGrantR\x06grants\x123\n" +
-	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"\xf2\x04\n" +
+	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"\xda\x05\n" +
 	"\vCellSummary\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1d\n" +
 	"\n" +
 	"host_count\x18\x02 \x01(\rR\thostCount\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x1d\n" +
 	"\n" +
-	"free_slots\x18\x04 \x01(\rR\tfreeSlots\x12\x1f\n" +
+	"free_slots\x18\x04 \x01(\rR\tfreeSlots\x122\n" +
+	"\x15unreserved_free_slots\x18\v \x01(\rR\x13unreservedFreeSlots\x122\n" +
+	"\x15unreserved_free_bytes\x18\f \x01(\x04R\x13unreservedFreeBytes\x12\x1f\n" +
 	"\vstart_count\x18\x05 \x01(\rR\n" +
 	"startCount\x12$\n" +
 	"\x0eis_nearly_full\x18\x06 \x01(\bR\fisNearlyFull\x12\x1b\n" +

@@ -136,6 +136,7 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 		bytes: GetMemoryCharge(request.Version, f.memoryBytes), cpuFactor: c.shares.getCPUFactor(f, request.Priority, now),
 		cycle: c.listCycle(request.Version), chainCharges: c.listChainCharges(request.Version, minCallLevels-int(request.CallDepth)),
 	}
+	g.answer.RunBytes = uint64(g.bytes)
 	if isQueuedEvent(request) {
 		g.cpuFactor = queuedEventCPUFactor
 	}

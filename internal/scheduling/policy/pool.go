@@ -48,6 +48,8 @@ type pool struct {
 	arrivals, restores decay.Sum
 	refillTime         time.Duration
 	zones              []zoneUsage
+	// runBytes is the last CreditGrant.RunBytes.
+	runBytes uint64
 
 	// requestCount counts the unanswered requests of the round, which is for the first askedCount waiters.
 	requestCount, askedCount int
@@ -203,6 +205,7 @@ func (f *Fleet) refuseWaiters(p *pool, count int, refusal *wire.CreditGrant) {
 
 func (f *Fleet) applyAnswer(r *request, answer *wire.CreditGrant, now time.Time) {
 	p := r.pool
+	p.runBytes = answer.RunBytes
 	for _, granted := range answer.Credits {
 		p.credits = append(p.credits, pooledCredit{granted, now})
 	}

@@ -44,6 +44,7 @@ func (c *Cell) GetCompleteSummary() *wire.CellSummary {
 func (c *Cell) summarize(warmth map[placement.VersionKey]wire.Warmth, sandboxCounts map[string]uint32) *wire.CellSummary {
 	summary := &wire.CellSummary{
 		Cell: c.name, HostCount: uint32(len(c.hosts)), Slots: uint32(c.total.slots), FreeSlots: uint32(c.total.freeSlots),
+		UnreservedFreeSlots: uint32(max(0, c.total.freeSlots-c.shares.unusedSlots)), UnreservedFreeBytes: uint64(max(0, c.total.freeBytes-c.shares.unusedBytes)),
 		IsNearlyFull: c.getSurplusSlots() <= 0, IsSilent: c.isSilent, Warmth: warmth, SandboxCounts: sandboxCounts,
 	}
 	for _, h := range c.hosts {

@@ -201,7 +201,7 @@ func (f *fixture) Place(_ *wire.PlaceRequest, done func(*wire.PlaceResponse)) {
 
 func (*fixture) Cancel(*wire.Credit) {}
 
-func (*fixture) CountFreeSlots() int { return 0 }
+func (*fixture) CountFreeSlots(*wire.Version) int { return 0 }
 
 func callLedger[Request, Response any](
 	f *fixture, shard uint32, method func(wire.LedgerClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,

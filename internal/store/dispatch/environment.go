@@ -93,8 +93,8 @@ func (l *leader) CancelReservation(credit *wire.Credit) {
 	l.service.config.Placer.Cancel(credit)
 }
 
-func (l *leader) CountFreeSlots() int {
-	return l.service.config.Placer.CountFreeSlots() / l.group.GetShardCount()
+func (l *leader) CountFreeSlots(version *wire.Version) int {
+	return l.service.config.Placer.CountFreeSlots(version) / l.group.GetShardCount()
 }
 
 // A pool of permits has one call in flight, however many invocations wait, so these calls have a goroutine each.

@@ -53,7 +53,7 @@ type Placer interface {
 	// Place calls done once, before it returns or on any goroutine, with nil if no scheduler answered.
 	Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse))
 	Cancel(credit *wire.Credit)
-	CountFreeSlots() int
+	CountFreeSlots(version *wire.Version) int
 }
 
 // Config configures a Service. Zero values of the fields after Placer select the defaults.

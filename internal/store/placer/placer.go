@@ -106,7 +106,7 @@ func (p *Placer) Cancel(credit *wire.Credit) {
 }
 
 // CountFreeSlots is policy.Fleet.CountFreeSlots.
-func (p *Placer) CountFreeSlots() (slotCount int) {
-	p.update(func(time.Time) { slotCount = p.fleet.CountFreeSlots() })
+func (p *Placer) CountFreeSlots(version *wire.Version) (slotCount int) {
+	p.update(func(time.Time) { slotCount = p.fleet.CountFreeSlots(version) })
 	return slotCount
 }

@@ -49,6 +49,8 @@ type runState struct {
 	isStartUnobserved bool
 	// failureTime is when the first failure since the last acknowledged release became known.
 	failureTime time.Time
+	// rerunTurn is the last turn that the invocation has had in the window of reruns, or nil.
+	rerunTurn *rerunTurn
 }
 
 // startAssignment acts on a newly committed or adopted record.
@@ -172,7 +174,7 @@ func (c *Coordinator) handleEpochEnd(inv *invocation) {
 	c.noteFailure(inv, "epoch_ended")
 	inv.run.recordFailedAttempt(inv.record.Slot.Address, c.env.Now())
 	inv.run.mayHaveRun = true
-	c.leaveAssignment(inv)
+	c.enqueueRerun(inv)
 }
 
 func (c *Coordinator) noteFailure(inv *invocation, cause string) {
@@ -223,7 +225,7 @@ func (c *Coordinator) leaveAssignment(inv *invocation) {
 // findSlot places an accepted invocation, then moves it there or queues it. It reuses a placement
 // that admission stopped waiting for.
 func (c *Coordinator) findSlot(inv *invocation) {
-	record, startTime := inv.record, c.env.Now()
+	record, startTime, turn := inv.record, c.env.Now(), inv.run.rerunTurn
 	done := func(call *placement) {
 		switch {
 		case inv.record != record:
@@ -244,11 +246,14 @@ func (c *Coordinator) findSlot(inv *invocation) {
 			} else {
 				c.enqueueForSlot(inv, call.response != nil)
 			}
+			c.endRerunTurn(turn)
 		default:
 			c.confirmCaller(inv, call, func() {
+				turn.awaitCommit()
 				c.env.Propose(c.buildMove(inv, call.getSlot(), inv.run.mayHaveRun), func(outcome ledger.Outcome) {
 					c.cancelUnusedSlot(call, outcome)
 					c.observeOutcome(inv, outcome)
+					c.endRerunTurn(turn)
 				})
 			})
 			if !isWaitingRetry(record) && !inv.run.isRejectedEvent {

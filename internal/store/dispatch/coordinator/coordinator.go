@@ -57,8 +57,8 @@ type Environment interface {
 	// Place passes nil to done if no scheduler answered.
 	Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse))
 	CancelReservation(credit *wire.Credit)
-	// CountFreeSlots returns the shard's share of the slots that the schedulers last reported as free.
-	CountFreeSlots() int
+	// CountFreeSlots returns the shard's share of the slots that the schedulers last reported as free for arrivals of version.
+	CountFreeSlots(version *wire.Version) int
 	// Release first reads storedEventBytes of request.Event from storage, unless that is zero. It
 	// passes nil to done if the host did not answer.
 	Release(address string, request *wire.ReleaseRequest, storedEventBytes int, done func(*wire.ReleaseResponse))
@@ -103,6 +103,7 @@ type Coordinator struct {
 
 	invocations map[ledger.Key]*invocation
 	slotQueues  map[slotQueueKey]*slotQueue
+	reruns      rerunWindow
 	// queues is keyed by function. longQueueCount counts those of longQueueLength or more.
 	queues         map[string]*functionQueue
 	longQueueCount int
@@ -184,6 +185,7 @@ func New(config Config) *Coordinator {
 		eventSlotPolls:   throttle{maxSpacing: maxEventPollSpacing},
 		eventPermitPolls: throttle{maxSpacing: maxEventPollSpacing},
 		headLength:       headLength,
+		reruns:           rerunWindow{maxActiveCount: maxActiveRerunCount},
 		schedules:        map[string]*scheduleWalk{},
 	}
 	c.adoptRecords()

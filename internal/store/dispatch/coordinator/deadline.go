@@ -23,7 +23,7 @@ func (c *Coordinator) startAdmissionTimer(inv *invocation) {
 		return
 	}
 	state.stopTimer = c.env.StartTimer(shortPlacementTimeout, func() {
-		if inv.isAtStage(stagePlacement) && c.mayAcceptUnplaced(inv) && !c.wasFleetFull() && c.env.CountFreeSlots() >= maxUnplacedCount {
+		if inv.isAtStage(stagePlacement) && c.mayAcceptUnplaced(inv) && !c.wasFleetFull() && c.env.CountFreeSlots(state.version) >= maxUnplacedCount {
 			expire()
 		} else {
 			state.stopTimer = c.env.StartTimer(timeout-shortPlacementTimeout, expire)

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
-func (l *simLeader) CountFreeSlots() int { return l.world.reportedFreeSlotCount }
+func (l *simLeader) CountFreeSlots(*wire.Version) int { return l.world.reportedFreeSlotCount }
 
 func TestArrivalLeavesItsTimeToTheCommitWhileTheFleetHasRoom(t *testing.T) {
 	for freeSlotCount, expected := range map[int]statusCounts{maxUnplacedCount: {statusAccepted: 10}, maxUnplacedCount - 1: {0: 10}} {

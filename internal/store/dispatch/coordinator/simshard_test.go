@@ -76,6 +76,7 @@ func (s *simShard) electLeader() {
 		MaxAttempts: s.world.config.maxAttempts,
 	})
 	l.coordinator.headLength = cmp.Or(s.world.config.headLength, headLength)
+	l.coordinator.reruns.maxActiveCount = cmp.Or(s.world.config.maxActiveRerunCount, maxActiveRerunCount)
 	l.coordinator.maxQueueLength = cmp.Or(s.world.config.maxQueueLength, maxQueueLength)
 }
 
@@ -183,7 +184,8 @@ func (l *simLeader) appendProposal(next proposal) {
 	if l.isCurrent() {
 		l.world.checker.checkFirstSlot(next.command.GetMove())
 		l.uncommitted = append(l.uncommitted, next)
-		l.schedule(l.world.commitDelay+l.world.drawLatency(), l.commitNext)
+		l.world.commitsEnd = max(l.world.commitsEnd, l.world.now) + l.world.commitCost
+		l.schedule(l.world.commitsEnd-l.world.now+l.world.commitDelay+l.world.drawLatency(), l.commitNext)
 	}
 }
 

@@ -26,8 +26,8 @@ type worldConfig struct {
 	seed                             uint64
 	shardCount, hostCount, slotCount int
 	maxAttempts                      uint32
-	// maxQueueLength and headLength replace the constants, unless they are zero.
-	maxQueueLength, headLength int
+	// These replace the constants, unless they are zero.
+	maxQueueLength, headLength, maxActiveRerunCount int
 }
 
 type world struct {
@@ -49,6 +49,8 @@ type world struct {
 	// schedulerDelay and commitDelay are added to every placement and every commit.
 	schedulerDelay, commitDelay time.Duration
 	placeCount                  int
+	// Each commit occupies the stores for commitCost, and they are busy until commitsEnd.
+	commitCost, commitsEnd time.Duration
 	// reportedFreeSlotCount is the result of CountFreeSlots, whatever the hosts have.
 	reportedFreeSlotCount int
 	// callCount counts the leaders' calls of other nodes.
