@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -35,6 +36,14 @@ func (c *change) send(ctx context.Context, method, endpoint, path string, header
 		}
 	}
 	return response, err
+}
+
+// describeUnanswered returns the error for a change whose tries have ended with err, and without a final answer.
+func (c *change) describeUnanswered(err error) error {
+	if c.id == 0 {
+		return err
+	}
+	return fmt.Errorf("%w; change %d may have taken effect, so check before you make it again", err, c.id)
 }
 
 func (c *change) requestID(ctx context.Context, endpoint string) error {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
@@ -68,4 +70,31 @@ func TestGetReturnsARefusedErrorFor503(t *testing.T) {
 	require.True(t, isRefused, "%v", err)
 	require.Equal(t, "order-1", refused.ID)
 	require.Positive(t, refused.RetryAfter)
+}
+
+// vanishingGateway loses the response to the first change, and refuses every later connection.
+type vanishingGateway struct{ failingBalancer }
+
+func (g *vanishingGateway) RoundTrip(request *http.Request) (*http.Response, error) {
+	if len(g.changeIDs) > 0 {
+		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+	}
+	return g.failingBalancer.RoundTrip(request)
+}
+
+func TestUpdateWithoutAnAnswerMayHaveTakenEffect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		update := func(transport http.RoundTripper) error {
+			c, err := client.New(client.Config{Endpoints: []string{"http://gateway.test"}, HTTPClient: &http.Client{Transport: transport}})
+			require.NoError(t, err)
+			_, err = c.Update(t.Context(), "shop", api.UpdateRequest{})
+			require.Error(t, err)
+			return err
+		}
+		const notice = "change 7 may have taken effect"
+		require.ErrorContains(t, update(&vanishingGateway{failingBalancer{statuses: []int{0}}}), notice)
+		require.ErrorContains(t, update(&failingBalancer{statuses: []int{http.StatusServiceUnavailable}}), notice)
+		require.NotContains(t, update(&failingBalancer{statuses: []int{0, http.StatusBadRequest}}).Error(), notice)
+		require.NotContains(t, update(&vanishingGateway{failingBalancer{changeIDs: []string{"earlier"}}}).Error(), "may have")
+	})
 }

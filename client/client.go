@@ -176,10 +176,7 @@ func (c *Client) sendIdempotent(ctx context.Context, method, path string, body [
 		if tryCount < len(c.endpoints) && ctx.Err() == nil || repeatsLoss && clock.Sleep(ctx, networkRetryDelay) {
 			continue
 		}
-		if tries.id != 0 {
-			err = fmt.Errorf("%w; change %d may have taken effect, so check before you make it again", err, tries.id)
-		}
-		return nil, err
+		return nil, tries.describeUnanswered(err)
 	}
 }
 

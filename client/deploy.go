@@ -119,23 +119,28 @@ func (c *Client) retryDeploy(ctx context.Context, try func(tries *change, endpoi
 		case isProblem && problem.Status == http.StatusTooManyRequests:
 			clock.Sleep(ctx, fullQueueDelay/2+rand.N(fullQueueDelay))
 			unreachedCount, lastReachedAt = 0, time.Now()
-		case !isTemporaryError(err):
+		case err == nil, isProblem && !isTemporaryError(err):
 			return err
+		case !isTemporaryError(err): // An earlier try may have been sent, or ctx has interrupted this one.
+			if failureCount == 0 && ctx.Err() == nil {
+				return err
+			}
+			return tries.describeUnanswered(err)
 		case isConnectError(err) || tries.id == 0: // No build has started, so the try does not count.
 			if unreachedCount++; unreachedCount >= len(c.endpoints) {
 				if time.Since(lastReachedAt) > networkRetryWindow {
-					return err
+					return tries.describeUnanswered(err)
 				}
 				clock.Sleep(ctx, reconnectDelay)
 			}
 		default:
 			if failureCount++; failureCount == maxFailureCount {
-				return err
+				return tries.describeUnanswered(err)
 			}
 			unreachedCount, lastReachedAt = 0, time.Now()
 		}
 		if ctx.Err() != nil {
-			return err
+			return tries.describeUnanswered(err)
 		}
 	}
 }
