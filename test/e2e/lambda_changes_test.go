@@ -122,6 +122,26 @@ func TestManagementRequestIsOneChange(t *testing.T) {
 		assert.Equal(t, cors, requireCORS(nil, cors.AllowOrigins[0]))
 		c.updateConfig(t, "shop", map[string]any{"cors_origins": []string{"https://new.test"}})
 		requireCORS(nil, "https://new.test")
+
+		// OpenTofu removes its block this way, and plans a change for as long as it gets the empty object back.
+		_, err = sdk.UpdateFunctionUrlConfig(ctx, &lambda.UpdateFunctionUrlConfigInput{FunctionName: shopName, Cors: &types.Cors{}})
+		require.NoError(t, err)
+		config, err := sdk.GetFunctionUrlConfig(ctx, &lambda.GetFunctionUrlConfigInput{FunctionName: shopName})
+		require.NoError(t, err)
+		assert.Nil(t, config.Cors)
+	})
+	t.Run("the limit of tags counts those of earlier requests", func(t *testing.T) {
+		addTags := func(firstIndex, count int) error {
+			tags := map[string]string{}
+			for index := range count {
+				tags[strconv.Itoa(firstIndex+index)] = "a"
+			}
+			_, err := sdk.TagResource(ctx, &lambda.TagResourceInput{Resource: aws.String(shopARN), Tags: tags})
+			return err
+		}
+		require.NoError(t, addTags(0, 30))
+		require.ErrorContains(t, addTags(30, 21), "would have 51 tags")
+		require.NoError(t, addTags(20, 30))
 	})
 	t.Run("the URL of an alias can be created again after the command has closed it", func(t *testing.T) {
 		c.updateConfig(t, "shop", map[string]any{"url": nil, "cors_origins": nil})

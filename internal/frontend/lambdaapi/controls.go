@@ -2,6 +2,7 @@ package lambdaapi
 
 import (
 	"cmp"
+	"maps"
 	"strings"
 	"unicode/utf8"
 
@@ -99,7 +100,14 @@ func (c *call) addTags() (any, error) {
 	if err := cmp.Or(c.fields.takeAll(map[string]any{"Tags": &tags}), validateTags(tags), c.refuseQualifier()); err != nil {
 		return nil, err
 	}
-	return c.changeLabels(&wire.LabelChange{Set: formatTagLabels(tags)})
+	return c.editFunction(func(state functionState) (Edit, error) {
+		allTags := state.listTags()
+		previousCount := len(allTags)
+		if maps.Copy(allTags, tags); len(allTags) > max(previousCount, maxTagCount) {
+			return Edit{}, newParameterError("function %q would have %d tags, above the limit of %d", c.function, len(allTags), maxTagCount)
+		}
+		return Edit{Labels: &wire.LabelChange{Set: formatTagLabels(tags)}}, nil
+	})
 }
 
 func (c *call) removeTags() (any, error) {
@@ -110,9 +118,5 @@ func (c *call) removeTags() (any, error) {
 	for _, key := range c.r.URL.Query()["tagKeys"] {
 		change.Removed = append(change.Removed, tagLabelPrefix+strings.ToValidUTF8(key, ""))
 	}
-	return c.changeLabels(change)
-}
-
-func (c *call) changeLabels(change *wire.LabelChange) (any, error) {
 	return c.editFunction(func(functionState) (Edit, error) { return Edit{Labels: change}, nil })
 }

@@ -25,6 +25,8 @@ type corsSettings struct {
 	encoded           json.RawMessage
 	origins           []string
 	allowsCredentials bool
+	// isEmpty is set if the member is absent or {}, by which a client removes the settings.
+	isEmpty bool
 }
 
 func parseCORS(encoded json.RawMessage) (cors corsSettings, err error) {
@@ -33,6 +35,7 @@ func parseCORS(encoded json.RawMessage) (cors corsSettings, err error) {
 	if cors.encoded = encoded; len(encoded) > 0 && json.Unmarshal(encoded, &members) != nil {
 		return cors, newParameterError("Cors must be an object")
 	}
+	cors.isEmpty = len(members) == 0
 	err = members.takeAll(map[string]any{
 		"AllowOrigins": &cors.origins, "AllowCredentials": &cors.allowsCredentials, "AllowMethods": &methods, "AllowHeaders": &headers, "MaxAge": new(int),
 	})
@@ -166,7 +169,7 @@ func (c *call) describeURL(state functionState, url *wire.FunctionURL, sentCORS 
 	if !url.IsPublic {
 		description["AuthType"] = "AWS_IAM" // the only other value of Lambda's model
 	}
-	if sent, err := parseCORS(sentCORS); err == nil && len(sentCORS) > 0 && sent.matches(url) {
+	if sent, err := parseCORS(sentCORS); err == nil && !sent.isEmpty && sent.matches(url) {
 		description["Cors"] = sentCORS
 	} else if len(url.CorsOrigins) > 0 {
 		description["Cors"] = document{"AllowOrigins": url.CorsOrigins, "AllowCredentials": url.CorsCredentials, "AllowMethods": []string{"*"}, "AllowHeaders": []string{"*"}}
