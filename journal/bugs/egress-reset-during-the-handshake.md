@@ -17,10 +17,13 @@ never seen the client's data. I did not trace the lookup in the kernel.
 | Fast Open without a cookie | 270,310; 278,783 | 0; 0 |
 
 **Fix.** The gate adds a Fast Open option to the SYN, so the kernel creates the socket before it answers, and nothing is replaced. The gate drops a SYN's data, which a repeated SYN could otherwise deliver twice.
-This needs `net.ipv4.tcp_fastopen` in the sandbox's namespace. Where `/proc/sys` is read-only, the handshake is the ordinary one.
+This needs `net.ipv4.tcp_fastopen` in the sandbox's namespace.
 
 | Not chosen | Why |
 | --- | --- |
 | `TCP_DEFER_ACCEPT` | The data then replaces the request while the ACK is looked up, and a server could not speak first. |
 | A filter that drops data at the listener | The kernel applies it to requests and accepted sockets too. |
 | A simultaneous open | The host would enter the namespace for each connection. |
+
+**A read-only `/proc/sys`** left the race in place, by reading; [100,000 connections on two cores](../leads-on-calls-that-did-not-reproduce.md) did not show it. The host now writes its sandboxes' settings through a detached procfs of its own,
+which needs no privilege beyond that of a sandbox's `/proc`. `TestNamespaceGetsItsSettingsIfProcSysIsReadOnly` shows it.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -52,8 +51,7 @@ func (n *namespace) setBufferSize(limit BufferLimit) {
 	}
 	n.bufferBytes = bufferBytes
 	for name, initialBytes := range map[string]int{"tcp_rmem": 128 << 10, "tcp_wmem": 16 << 10} {
-		// /proc/sys is read-only in most containers, where only the measurement applies.
-		_ = os.WriteFile("/proc/sys/net/ipv4/"+name, fmt.Appendf(nil, "4096 %d %d", initialBytes, bufferBytes), 0)
+		writeIPv4Setting(name, fmt.Sprintf("4096 %d %d", initialBytes, bufferBytes))
 	}
 }
 

@@ -46,11 +46,10 @@ func createNamespace() (*namespace, error) {
 		return err
 	}
 	err := runOnThread(unshare, func() error {
-		// Without TIME_WAIT, the next sandbox finds every port free. The setting
-		// is optional because /proc/sys is read-only in most containers.
-		_ = os.WriteFile("/proc/sys/net/ipv4/tcp_max_tw_buckets", []byte("0"), 0)
-		_ = os.WriteFile("/proc/sys/net/ipv4/ip_unprivileged_port_start", []byte("0"), 0) // as in a container, a server may listen on port 80
-		_ = os.WriteFile("/proc/sys/net/ipv4/tcp_fastopen", []byte("3"), 0)               // for servers too; see configureGateListener
+		// Without TIME_WAIT, the next sandbox finds every port free.
+		writeIPv4Setting("tcp_max_tw_buckets", "0")
+		writeIPv4Setting("ip_unprivileged_port_start", "0") // as in a container, a server may listen on port 80
+		writeIPv4Setting("tcp_fastopen", "3")               // for servers too; see configureGateListener
 		// The default route leads only to the denialMonitor.
 		anywhere := &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)}
 		return errors.Join(netlink.LinkSetUp(loopback), netlink.RouteAdd(&netlink.Route{LinkIndex: loopback.Index, Dst: anywhere, Src: localhost.AsSlice()}))

@@ -34,7 +34,7 @@ func (n *namespace) denyDatagrams() error {
 	if n.deniesDatagrams {
 		return nil
 	}
-	_ = os.WriteFile(portRangePath, []byte(ephemeralPorts), 0) // /proc/sys is read-only in most containers
+	writeIPv4Setting("ip_local_port_range", ephemeralPorts)
 	ephemeral, err := readEphemeralPorts()
 	for _, family := range addressFamilies {
 		deny := newRoutingRule(family, denyPriority)
