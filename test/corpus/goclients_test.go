@@ -129,6 +129,8 @@ func TestOnlyIdleConnectionsOfGoPoolsKeepAFullSnapshot(t *testing.T) {
 		"HTTP/1":                       {"http", http1.URL, ""},
 		"HTTP/1 with TLS":              {"http", https1.URL, ""},
 		"HTTP/2":                       {"http", http2.URL, ""},
+		"spare dial of HTTP/1":         {"http_spare_dial", https1.URL, ""},
+		"spare dial of HTTP/2":         {"http_spare_dial", http2.URL, ""},
 		"S3 with HTTP/1":               {"s3", https1.URL, ""},
 		"S3 with HTTP/2":               {"s3", http2.URL, ""},
 		"large TLS pool of go-redis":   {"redis", redisTLS + "?pool_size=8&min_idle_conns=4", connection},

@@ -106,6 +106,7 @@ func (c *capture) captureAll() (err error) {
 	}{
 		{"an idle process", c.waitForIdleProcess},
 		{"stopped threads", c.stopThreads},
+		{"dials of net/http", c.runIfGo(c.waitForGoDials)},
 		{"idle HTTP connections", c.runIfGo(c.closeIdleHTTPConnections)},
 		{"an idle Go collector", c.runIfGo(c.settleGoCollector)},
 		{"the Go client", c.runIfGo(c.probeGoClient)},

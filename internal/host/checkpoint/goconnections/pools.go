@@ -3,6 +3,7 @@
 package goconnections
 
 import (
+	"encoding/binary"
 	"reflect"
 	"slices"
 	"time"
@@ -12,6 +13,9 @@ import (
 
 // pgxPingDelay is the idle time after which pgx checks a connection before it uses it.
 const pgxPingDelay = time.Second
+
+// unusedHTTP2Delay is the age below which net/http keeps a closed HTTP/2 connection without requests, and fails the next request with it.
+const unusedHTTP2Delay = 5 * time.Second
 
 // maxCandidateCount bounds the memory and the time of the search for one kind of pool.
 const maxCandidateCount = 1 << 16
@@ -25,6 +29,8 @@ type Idle struct {
 	HasReader bool
 	// CheckDelay is the time for which the client may still use the connection without checking it.
 	CheckDelay time.Duration
+	// IsInHandshake is set for a connection that is not idle yet. net/http finishes a dial that no request awaits any more.
+	IsInHandshake bool
 }
 
 // poolKind describes a struct that lists idle connections.
@@ -124,8 +130,22 @@ func (v value) hasTarget(typeName string) bool {
 
 func isTLS(connection value) bool { return connection.hasTarget("tls.Conn") }
 
+// isInHandshake reports a persistConn for HTTPS that still has its bare connection. The scheme also tells it from other memory.
+func isInHandshake(connection value) bool {
+	const expectedScheme = "https"
+	scheme := connection.selectField("cacheKey.scheme")
+	if !scheme.exists() || connection.readWord(scheme.address+8) != uint64(len(expectedScheme)) || isTLS(connection.selectField("conn")) {
+		return false
+	}
+	text := binary.LittleEndian.AppendUint64(nil, connection.readWord(connection.readWord(scheme.address)))
+	return string(text[:len(expectedScheme)]) == expectedScheme
+}
+
 // listHTTP1 looks for a persistConn in its Transport's list of idle ones.
 func listHTTP1(connection value) []Idle {
+	if isInHandshake(connection) {
+		return describeConnection(connection.selectField("conn"), Idle{IsInHandshake: true})
+	}
 	list := connection.selectField("t.idleLRU.ll")
 	element := list.selectField("root")
 	for range min(list.selectField("len").getWord(), maxElementCount) {
@@ -149,7 +169,11 @@ func listHTTP2(connection value) []Idle {
 	}) {
 		return nil
 	}
-	return describeConnection(connection.selectField("tconn"), Idle{HasReader: true})
+	idle := Idle{HasReader: true}
+	if isUsed := connection.selectField("atomicReused"); isUsed.exists() && uint32(isUsed.getWord()) == 0 {
+		idle.CheckDelay = unusedHTTP2Delay
+	}
+	return describeConnection(connection.selectField("tconn"), idle)
 }
 
 // listSQL relies on pgx, which checks a connection at checkout. lib/pq does not, and database/sql repeats neither Ping nor Conn.

@@ -9,9 +9,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/aws/aws-lambda-go/lambda"
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -149,6 +151,19 @@ var clients = map[string]func() request{
 			must(client.Publish(ctx, "channel", "reply").Result())
 			return must(subscription.ReceiveMessage(ctx)).Payload, nil
 		}
+	},
+	// The dial outlasts its request, like one whose request has found another connection.
+	"http_spare_dial": func() request {
+		requestCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		requestCtx = httptrace.WithClientTrace(requestCtx, &httptrace.ClientTrace{TLSHandshakeStart: func() {
+			cancel()
+			time.Sleep(300 * time.Millisecond)
+		}})
+		if _, err := http.DefaultClient.Do(must(http.NewRequestWithContext(requestCtx, http.MethodGet, url, nil))); !errors.Is(err, context.Canceled) {
+			panic(err)
+		}
+		return func() (string, error) { return readBody(must(http.Get(url)).Body) }
 	},
 	"http_unread_body": func() request {
 		must(readBody(must(http.Get(url)).Body))
