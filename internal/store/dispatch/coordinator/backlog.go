@@ -99,13 +99,14 @@ func (c *Coordinator) mayWaitInBacklog(inv *invocation) bool {
 	return !inv.isNested && inv.admission.version.GetConfig().GetQueueTimeoutMs() > 0
 }
 
-// mustWaitInBacklog is true for a request for the queue, and for an arrival that would overtake waiting ones.
+// mustWaitInBacklog is true for a request for the queue, and for an arrival that might overtake waiting ones. Those of a serial
+// function may be in any shard, and only the backlog keeps an order between shards.
 func (c *Coordinator) mustWaitInBacklog(inv *invocation) bool {
 	if inv.admission.backlogPosition != nil || !c.mayWaitInBacklog(inv) {
 		return inv.admission.backlogPosition != nil
 	}
 	waitingCount, _ := c.config.Ledger.MeasureBacklog(inv.key.Function, backlogRequest)
-	return waitingCount > 0
+	return waitingCount > 0 || c.isSerial(inv.key.Function)
 }
 
 // isLackOfCapacity is false for a cause that a record in the backlog would make worse.
@@ -193,17 +194,17 @@ func (c *Coordinator) proposeEnqueue(inv *invocation, schedule string, done func
 
 // ObserveFunction follows a committed change of a function or of its backlog's epoch.
 func (c *Coordinator) ObserveFunction(function string) {
+	c.startSchedule(function)
 	for _, partition := range c.config.Ledger.ListPartitions(function) {
 		c.servePartition(c.getPartition(partition))
 	}
-	if order := c.dueOrders[dueOrderKey{function, backlogEvent}]; order != nil { // The function may no longer be serial.
+	if order := c.dueOrders[dueOrderKey{function, backlogEvent}]; order != nil { // The function may no longer be serial, or have a schedule.
 		c.reportWatermarks(order)
 	}
 	if queue := c.queues[function]; queue != nil {
 		queue.isThrottled = false
 		c.serveQueue(queue)
 	}
-	c.startSchedule(function)
 }
 
 // DescribeBacklogs returns the status of each function that has queued invocations.

@@ -75,7 +75,7 @@ func (c *Coordinator) isInDueOrder(p *partition, dueUnixNs int64) bool {
 	if !isSerial {
 		dueUnixNs -= int64(maxOvertaking)
 	}
-	isInOrder := min(p.getEarliestStartingDue(), c.getEarliestUnfinishedDue(order)) >= dueUnixNs
+	isInOrder := min(p.getEarliestStartingDue(), c.getEarliestUnfinishedDue(order), c.getEarliestScheduledDue(order.dueOrderKey)) >= dueUnixNs
 	for index := range order.peers {
 		if shard := uint32(index + 1); shard != c.config.Shard && order.peers[index].watermarkUnixNs < dueUnixNs {
 			peer := c.getPeer(shard)
@@ -145,6 +145,7 @@ func (c *Coordinator) MeasureWatermark(awaited *wire.Watermark) *wire.Watermark 
 	if c.env.HasClusterTime() {
 		unixNs = max(unixNs, c.env.GetClusterTime().UnixNano())
 	}
+	unixNs = min(unixNs, c.getEarliestScheduledDue(key))
 	if order := c.dueOrders[key]; order != nil {
 		unixNs = min(unixNs, c.getEarliestUnfinishedDue(order))
 	}

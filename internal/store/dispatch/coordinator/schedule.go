@@ -23,6 +23,16 @@ type scheduleWalk struct {
 	schedule             api.Schedule
 	// cursor is the last due time that needs no command.
 	cursor time.Time
+	// nextDueUnixNs is not after any due time that this shard has yet to enqueue. Later events wait for it (dueorder.go).
+	nextDueUnixNs int64
+}
+
+// getEarliestScheduledDue returns noDueTime unless key is that of a schedule's events.
+func (c *Coordinator) getEarliestScheduledDue(key dueOrderKey) int64 {
+	if walk := c.schedules[key.function]; walk != nil && key.class == backlogEvent {
+		return walk.nextDueUnixNs
+	}
+	return noDueTime
 }
 
 // startSchedule does nothing if the function's schedule is unchanged.
@@ -33,7 +43,7 @@ func (c *Coordinator) startSchedule(function string) {
 	}
 	delete(c.schedules, function)
 	if schedule, err := api.ParseSchedule(expression); err == nil { // A deploy has checked any but the empty one.
-		c.schedules[function] = &scheduleWalk{function, expression, schedule, time.Time{}}
+		c.schedules[function] = &scheduleWalk{function: function, expression: expression, schedule: schedule}
 		c.continueSchedule(c.schedules[function])
 	}
 }
@@ -42,7 +52,12 @@ func (c *Coordinator) continueSchedule(walk *scheduleWalk) {
 	if c.schedules[walk.function] != walk {
 		return
 	}
-	resume, delay := func() { c.continueSchedule(walk) }, time.Duration(0)
+	resume, delay := func() {
+		c.continueSchedule(walk)
+		if order := c.dueOrders[dueOrderKey{walk.function, backlogEvent}]; order != nil {
+			c.serveDueOrder(order)
+		}
+	}, time.Duration(0)
 	if !c.env.HasClusterTime() {
 		c.env.StartTimer(backlogPollInterval, resume)
 		return
@@ -57,8 +72,8 @@ func (c *Coordinator) continueSchedule(walk *scheduleWalk) {
 		due := walk.schedule.FindNext(walk.cursor)
 		key := ledger.Key{Function: walk.function, InvocationID: api.FormatScheduledID(due)}
 		if due.IsZero() {
-			walk.cursor = walk.cursor.AddDate(1, 0, 0)
-		} else if !c.env.IsOwnKey(key) {
+			walk.cursor, walk.nextDueUnixNs = walk.cursor.AddDate(1, 0, 0), walk.cursor.UnixNano()
+		} else if walk.nextDueUnixNs = due.UnixNano(); !c.env.IsOwnKey(key) {
 			walk.cursor = due
 		} else if delay = due.Sub(c.env.GetClusterTime()); delay > 0 {
 			break

@@ -1,0 +1,67 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDueTimesOfAnOutageStartInOrder(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		maxConcurrency := []uint32{1, 1, 1, 0}[seed%4]
+		w := newQuietWorld(t, worldConfig{seed: seed, shardCount: 1 + int(seed%3)*2, hostCount: 1, slotCount: 4}, maxConcurrency, time.Millisecond)
+		version := buildVersion(testFunction, 2, maxConcurrency)
+		version.Config.Schedule = "* * * * * *"
+		w.deployVersion(version)
+		w.advanceTime(2500 * time.Millisecond)
+		for _, shard := range w.shards {
+			shard.getCurrentLeader().isStopped = true
+		}
+		w.advanceTime(40 * time.Second)
+		w.faults.latePayload, w.queueShare = 0.3, 1
+		for _, shard := range w.shards {
+			shard.replaceLeader(0)
+		}
+		w.submitEvents(3, smallEvent)
+		w.advanceTime(20 * time.Second)
+		w.deployVersion(buildVersion(testFunction, 3, maxConcurrency))
+		w.advanceTime(time.Second)
+		require.Greater(t, len(w.checker.promotions), 60, "seed %d", seed)
+		require.LessOrEqual(t, measureOvertaking(w.checker.promotions), map[uint32]time.Duration{0: maxOvertaking}[maxConcurrency], "seed %d", seed)
+	}
+}
+
+func TestSerialFunctionStartsRequestsInOrderOfAcceptance(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		w := newQuietWorld(t, worldConfig{seed: seed, shardCount: 6, hostCount: 1, slotCount: 4}, 1, 0)
+		w.drawRunTime = func() time.Duration { return w.drawDelay(20 * time.Millisecond) }
+		version := buildVersion(testFunction, 2, 1)
+		version.Config.QueueTimeoutMs = 60_000
+		w.deployVersion(version)
+		w.advanceTime(decisionLimit)
+		var histories []*history
+		for index := range 100 {
+			if w.unreachableShard = 0; index/10%2 == 1 {
+				w.unreachableShard = w.findShardWithoutCap().id
+			}
+			past := w.checker.getHistory(w.submitEvents(1, smallEvent)[0].key)
+			for past.record == nil {
+				w.advanceTime(time.Millisecond)
+			}
+			histories = append(histories, past)
+			w.advanceTime(w.drawDelay(20 * time.Millisecond))
+		}
+		w.unreachableShard = 0
+		w.advanceTime(time.Minute)
+		var completionTimes []time.Duration
+		for _, past := range histories {
+			require.Len(t, past.runs, 1, "seed %d", seed)
+			completionTimes = append(completionTimes, past.completionTime)
+		}
+		require.True(t, slices.IsSorted(completionTimes), "seed %d: %v", seed, completionTimes)
+	}
+}

@@ -1,0 +1,18 @@
+# A new request overtook waiting ones at a cap of 1
+
+**Found by** an independent tester (a model) of the core.
+
+**How it showed.** One client sent each request after the 202 of the last, to a function with `--max-concurrency 1` and
+`--queue-timeout`. 3 of 888 started ahead of an earlier one without a fault, and 53 of 566 with one failed link between stores.
+
+**Cause.** An arrival went to the backlog only if a request waited in its own shard. Otherwise it asked for the permit directly.
+The cap's owner ranks only the requests that have reached it, so one that still awaited watermarks was overtaken.
+
+**Fix.** With these two settings every arrival goes through the backlog, which has the exact order.
+Asking all shards for their watermarks before a direct admission would save one commit, but it needs the same round
+of requests, and a second implementation of the order.
+
+**Test.** `TestSerialFunctionStartsRequestsInOrderOfAcceptance`.
+
+**Cost.** A request of such a function takes one more commit and a round of watermarks also when nothing waits, and its 202 has no
+`Burst-Version`. While any shard has no leader, all of its requests wait. Stores of the previous release still admit directly.
