@@ -999,9 +999,11 @@ type StoreSpace struct {
 	// The part of result_bytes of each function that is near its share.
 	FunctionBytes map[string]int64 `protobuf:"bytes,7,rep,name=function_bytes,json=functionBytes,proto3" json:"function_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The queued invocations of those functions, which are not part of result_bytes.
-	QueuedBytes   map[string]int64 `protobuf:"bytes,8,rep,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QueuedBytes map[string]int64 `protobuf:"bytes,8,rep,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Each function's part of expected_bytes.
+	ExpectedFunctionBytes map[string]int64 `protobuf:"bytes,9,rep,name=expected_function_bytes,json=expectedFunctionBytes,proto3" json:"expected_function_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StoreSpace) Reset() {
@@ -1086,6 +1088,13 @@ func (x *StoreSpace) GetFunctionBytes() map[string]int64 {
 func (x *StoreSpace) GetQueuedBytes() map[string]int64 {
 	if x != nil {
 		return x.QueuedBytes
+	}
+	return nil
+}
+
+func (x *StoreSpace) GetExpectedFunctionBytes() map[string]int64 {
+	if x != nil {
+		return x.ExpectedFunctionBytes
 	}
 	return nil
 }
@@ -2797,7 +2806,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\apayload\x18Z \x01(\v2\x1a.burst.v1.PayloadReferenceR\apayload\" \n" +
 	"\n" +
 	"ResultPart\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xfa\x03\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xad\x05\n" +
 	"\n" +
 	"StoreSpace\x12\x1d\n" +
 	"\n" +
@@ -2809,11 +2818,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0eexpected_bytes\x18\x05 \x01(\x03R\rexpectedBytes\x12!\n" +
 	"\fmargin_bytes\x18\x06 \x01(\x03R\vmarginBytes\x12N\n" +
 	"\x0efunction_bytes\x18\a \x03(\v2'.burst.v1.StoreSpace.FunctionBytesEntryR\rfunctionBytes\x12H\n" +
-	"\fqueued_bytes\x18\b \x03(\v2%.burst.v1.StoreSpace.QueuedBytesEntryR\vqueuedBytes\x1a@\n" +
+	"\fqueued_bytes\x18\b \x03(\v2%.burst.v1.StoreSpace.QueuedBytesEntryR\vqueuedBytes\x12g\n" +
+	"\x17expected_function_bytes\x18\t \x03(\v2/.burst.v1.StoreSpace.ExpectedFunctionBytesEntryR\x15expectedFunctionBytes\x1a@\n" +
 	"\x12FunctionBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a>\n" +
 	"\x10QueuedBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aH\n" +
+	"\x1aExpectedFunctionBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd8\x01\n" +
 	"\x16ListInvocationsRequest\x12\x14\n" +
@@ -3018,7 +3031,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_ledger_proto_goTypes = []any{
 	(CallerKind)(0),                // 0: burst.v1.CallerKind
 	(InvocationStatus)(0),          // 1: burst.v1.InvocationStatus
@@ -3056,103 +3069,105 @@ var file_ledger_proto_goTypes = []any{
 	(*FailedEvent)(nil),            // 33: burst.v1.FailedEvent
 	nil,                            // 34: burst.v1.StoreSpace.FunctionBytesEntry
 	nil,                            // 35: burst.v1.StoreSpace.QueuedBytesEntry
-	nil,                            // 36: burst.v1.FunctionActivity.VersionsEntry
-	nil,                            // 37: burst.v1.ShardStatus.UnfinishedCountsEntry
-	nil,                            // 38: burst.v1.ShardStatus.BacklogsEntry
-	nil,                            // 39: burst.v1.ShardStatus.SlotDemandsEntry
-	(*AppendJournalRequest)(nil),   // 40: burst.v1.AppendJournalRequest
-	(*CallContext)(nil),            // 41: burst.v1.CallContext
-	(*FunctionURL)(nil),            // 42: burst.v1.FunctionURL
-	(*PayloadReference)(nil),       // 43: burst.v1.PayloadReference
-	(*Result)(nil),                 // 44: burst.v1.Result
-	(*Version)(nil),                // 45: burst.v1.Version
-	(*FunctionRouting)(nil),        // 46: burst.v1.FunctionRouting
-	(*QueueRank)(nil),              // 47: burst.v1.QueueRank
-	(*BacklogStatus)(nil),          // 48: burst.v1.BacklogStatus
-	(*Empty)(nil),                  // 49: burst.v1.Empty
-	(*CheckCallRequest)(nil),       // 50: burst.v1.CheckCallRequest
-	(*WatermarkRequest)(nil),       // 51: burst.v1.WatermarkRequest
-	(*BacklogProgressRequest)(nil), // 52: burst.v1.BacklogProgressRequest
-	(*CancelRequest)(nil),          // 53: burst.v1.CancelRequest
-	(*CallStatus)(nil),             // 54: burst.v1.CallStatus
-	(*WatermarkResponse)(nil),      // 55: burst.v1.WatermarkResponse
-	(*BacklogProgress)(nil),        // 56: burst.v1.BacklogProgress
-	(*CancelResponse)(nil),         // 57: burst.v1.CancelResponse
+	nil,                            // 36: burst.v1.StoreSpace.ExpectedFunctionBytesEntry
+	nil,                            // 37: burst.v1.FunctionActivity.VersionsEntry
+	nil,                            // 38: burst.v1.ShardStatus.UnfinishedCountsEntry
+	nil,                            // 39: burst.v1.ShardStatus.BacklogsEntry
+	nil,                            // 40: burst.v1.ShardStatus.SlotDemandsEntry
+	(*AppendJournalRequest)(nil),   // 41: burst.v1.AppendJournalRequest
+	(*CallContext)(nil),            // 42: burst.v1.CallContext
+	(*FunctionURL)(nil),            // 43: burst.v1.FunctionURL
+	(*PayloadReference)(nil),       // 44: burst.v1.PayloadReference
+	(*Result)(nil),                 // 45: burst.v1.Result
+	(*Version)(nil),                // 46: burst.v1.Version
+	(*FunctionRouting)(nil),        // 47: burst.v1.FunctionRouting
+	(*QueueRank)(nil),              // 48: burst.v1.QueueRank
+	(*BacklogStatus)(nil),          // 49: burst.v1.BacklogStatus
+	(*Empty)(nil),                  // 50: burst.v1.Empty
+	(*CheckCallRequest)(nil),       // 51: burst.v1.CheckCallRequest
+	(*WatermarkRequest)(nil),       // 52: burst.v1.WatermarkRequest
+	(*BacklogProgressRequest)(nil), // 53: burst.v1.BacklogProgressRequest
+	(*CancelRequest)(nil),          // 54: burst.v1.CancelRequest
+	(*CallStatus)(nil),             // 55: burst.v1.CallStatus
+	(*WatermarkResponse)(nil),      // 56: burst.v1.WatermarkResponse
+	(*BacklogProgress)(nil),        // 57: burst.v1.BacklogProgress
+	(*CancelResponse)(nil),         // 58: burst.v1.CancelResponse
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
 	6,  // 1: burst.v1.LedgerCall.submit:type_name -> burst.v1.SubmitRequest
 	9,  // 2: burst.v1.LedgerCall.get:type_name -> burst.v1.GetRequest
-	40, // 3: burst.v1.LedgerCall.append_journal:type_name -> burst.v1.AppendJournalRequest
+	41, // 3: burst.v1.LedgerCall.append_journal:type_name -> burst.v1.AppendJournalRequest
 	5,  // 4: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
 	20, // 5: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
 	0,  // 6: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	41, // 7: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
-	42, // 8: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
-	43, // 9: burst.v1.BodyReference.payload:type_name -> burst.v1.PayloadReference
-	43, // 10: burst.v1.ReadResultPartRequest.payload:type_name -> burst.v1.PayloadReference
+	42, // 7: burst.v1.SubmitRequest.call_context:type_name -> burst.v1.CallContext
+	43, // 8: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	44, // 9: burst.v1.BodyReference.payload:type_name -> burst.v1.PayloadReference
+	44, // 10: burst.v1.ReadResultPartRequest.payload:type_name -> burst.v1.PayloadReference
 	34, // 11: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
 	35, // 12: burst.v1.StoreSpace.queued_bytes:type_name -> burst.v1.StoreSpace.QueuedBytesEntry
-	16, // 13: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
-	16, // 14: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
-	18, // 15: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
-	36, // 16: burst.v1.FunctionActivity.versions:type_name -> burst.v1.FunctionActivity.VersionsEntry
-	1,  // 17: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	44, // 18: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	10, // 19: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	45, // 20: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	46, // 21: burst.v1.SetFunctionRequest.routing:type_name -> burst.v1.FunctionRouting
-	37, // 22: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	38, // 23: burst.v1.ShardStatus.backlogs:type_name -> burst.v1.ShardStatus.BacklogsEntry
-	39, // 24: burst.v1.ShardStatus.slot_demands:type_name -> burst.v1.ShardStatus.SlotDemandsEntry
-	25, // 25: burst.v1.AcquirePermitsRequest.holding:type_name -> burst.v1.PermitHolding
-	47, // 26: burst.v1.AcquirePermitsRequest.ranks:type_name -> burst.v1.QueueRank
-	41, // 27: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
-	43, // 28: burst.v1.FailedEvent.event_payload:type_name -> burst.v1.PayloadReference
-	19, // 29: burst.v1.FunctionActivity.VersionsEntry.value:type_name -> burst.v1.VersionActivity
-	48, // 30: burst.v1.ShardStatus.BacklogsEntry.value:type_name -> burst.v1.BacklogStatus
-	24, // 31: burst.v1.ShardStatus.SlotDemandsEntry.value:type_name -> burst.v1.SlotDemand
-	14, // 32: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	11, // 33: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	9,  // 34: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	28, // 35: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
-	29, // 36: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
-	22, // 37: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
-	7,  // 38: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	49, // 39: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	21, // 40: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	22, // 41: burst.v1.Ledger.SyncFunctions:input_type -> burst.v1.ShardStatusRequest
-	22, // 42: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	26, // 43: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquirePermitsRequest
-	32, // 44: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallPermitsRequest
-	26, // 45: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquirePermitsRequest
-	50, // 46: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
-	51, // 47: burst.v1.Ledger.ExchangeWatermarks:input_type -> burst.v1.WatermarkRequest
-	52, // 48: burst.v1.Ledger.AwaitBacklogProgress:input_type -> burst.v1.BacklogProgressRequest
-	53, // 49: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
-	15, // 50: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	12, // 51: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	33, // 52: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	49, // 53: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
-	30, // 54: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
-	31, // 55: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
-	8,  // 56: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	17, // 57: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	49, // 58: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	49, // 59: burst.v1.Ledger.SyncFunctions:output_type -> burst.v1.Empty
-	23, // 60: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	27, // 61: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.PermitGrant
-	25, // 62: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.PermitHolding
-	49, // 63: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
-	54, // 64: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
-	55, // 65: burst.v1.Ledger.ExchangeWatermarks:output_type -> burst.v1.WatermarkResponse
-	56, // 66: burst.v1.Ledger.AwaitBacklogProgress:output_type -> burst.v1.BacklogProgress
-	57, // 67: burst.v1.Ledger.Cancel:output_type -> burst.v1.CancelResponse
-	50, // [50:68] is the sub-list for method output_type
-	32, // [32:50] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	36, // 13: burst.v1.StoreSpace.expected_function_bytes:type_name -> burst.v1.StoreSpace.ExpectedFunctionBytesEntry
+	16, // 14: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
+	16, // 15: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
+	18, // 16: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
+	37, // 17: burst.v1.FunctionActivity.versions:type_name -> burst.v1.FunctionActivity.VersionsEntry
+	1,  // 18: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
+	45, // 19: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	10, // 20: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
+	46, // 21: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	47, // 22: burst.v1.SetFunctionRequest.routing:type_name -> burst.v1.FunctionRouting
+	38, // 23: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	39, // 24: burst.v1.ShardStatus.backlogs:type_name -> burst.v1.ShardStatus.BacklogsEntry
+	40, // 25: burst.v1.ShardStatus.slot_demands:type_name -> burst.v1.ShardStatus.SlotDemandsEntry
+	25, // 26: burst.v1.AcquirePermitsRequest.holding:type_name -> burst.v1.PermitHolding
+	48, // 27: burst.v1.AcquirePermitsRequest.ranks:type_name -> burst.v1.QueueRank
+	42, // 28: burst.v1.FailedEvent.call_context:type_name -> burst.v1.CallContext
+	44, // 29: burst.v1.FailedEvent.event_payload:type_name -> burst.v1.PayloadReference
+	19, // 30: burst.v1.FunctionActivity.VersionsEntry.value:type_name -> burst.v1.VersionActivity
+	49, // 31: burst.v1.ShardStatus.BacklogsEntry.value:type_name -> burst.v1.BacklogStatus
+	24, // 32: burst.v1.ShardStatus.SlotDemandsEntry.value:type_name -> burst.v1.SlotDemand
+	14, // 33: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	11, // 34: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	9,  // 35: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	28, // 36: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
+	29, // 37: burst.v1.Ledger.FindEqualCall:input_type -> burst.v1.FindEqualCallRequest
+	22, // 38: burst.v1.Ledger.GetExpiryWatermark:input_type -> burst.v1.ShardStatusRequest
+	7,  // 39: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	50, // 40: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	21, // 41: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	22, // 42: burst.v1.Ledger.SyncFunctions:input_type -> burst.v1.ShardStatusRequest
+	22, // 43: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	26, // 44: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquirePermitsRequest
+	32, // 45: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallPermitsRequest
+	26, // 46: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquirePermitsRequest
+	51, // 47: burst.v1.Ledger.CheckCall:input_type -> burst.v1.CheckCallRequest
+	52, // 48: burst.v1.Ledger.ExchangeWatermarks:input_type -> burst.v1.WatermarkRequest
+	53, // 49: burst.v1.Ledger.AwaitBacklogProgress:input_type -> burst.v1.BacklogProgressRequest
+	54, // 50: burst.v1.Ledger.Cancel:input_type -> burst.v1.CancelRequest
+	15, // 51: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	12, // 52: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	33, // 53: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	50, // 54: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	30, // 55: burst.v1.Ledger.FindEqualCall:output_type -> burst.v1.EqualCall
+	31, // 56: burst.v1.Ledger.GetExpiryWatermark:output_type -> burst.v1.ExpiryWatermark
+	8,  // 57: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	17, // 58: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	50, // 59: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	50, // 60: burst.v1.Ledger.SyncFunctions:output_type -> burst.v1.Empty
+	23, // 61: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	27, // 62: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.PermitGrant
+	25, // 63: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.PermitHolding
+	50, // 64: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	55, // 65: burst.v1.Ledger.CheckCall:output_type -> burst.v1.CallStatus
+	56, // 66: burst.v1.Ledger.ExchangeWatermarks:output_type -> burst.v1.WatermarkResponse
+	57, // 67: burst.v1.Ledger.AwaitBacklogProgress:output_type -> burst.v1.BacklogProgress
+	58, // 68: burst.v1.Ledger.Cancel:output_type -> burst.v1.CancelResponse
+	51, // [51:69] is the sub-list for method output_type
+	33, // [33:51] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -3173,7 +3188,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -57,6 +57,9 @@ type spaceVerdict struct {
 	callShortages map[string]string
 	// queuedCallShortages also counts each function's backlog, as functionShortages does.
 	queuedCallShortages map[string]string
+	// startShortages also counts each function's expected results, as functionShortages does. Calls do not, because their callers
+	// may be the ones whose results are expected.
+	startShortages map[string]string
 	// urlShortages holds the reason for each function that public URLs may no longer reach.
 	urlShortages map[string]string
 	// urlBytes replaces availableBytes for the public URLs that reach a large function.
@@ -89,11 +92,14 @@ func countAvailableBytes(space *wire.StoreSpace) int64 {
 func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 	verdict := &spaceVerdict{
 		functionShortages: map[string]string{}, callShortages: map[string]string{}, urlShortages: map[string]string{}, urlBytes: map[string]int64{},
-		queuedCallShortages: map[string]string{}, availableBytes: math.MaxInt64, endingBytes: math.MaxInt64, quotaBytes: math.MaxInt64,
+		queuedCallShortages: map[string]string{}, startShortages: map[string]string{},
+		availableBytes: math.MaxInt64, endingBytes: math.MaxInt64, quotaBytes: math.MaxInt64,
 	}
 	var expectedBytes int64
+	expectedFunctionBytes := map[string]int64{}
 	for _, space := range spaces {
 		expectedBytes += space.GetExpectedBytes()
+		addByteCounts(expectedFunctionBytes, space.GetExpectedFunctionBytes())
 	}
 	for _, name := range slices.Sorted(maps.Keys(spaces)) {
 		space := spaces[name]
@@ -122,6 +128,14 @@ func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 				verdict.callShortages[function] = verdict.functionShortages[function]
 			}
 		}
+		for function, byteCount := range expectedFunctionBytes {
+			if byteCount += space.FunctionBytes[function]; byteCount/shareFactor >= availableBytes {
+				verdict.functionShortages[function] = describeShortage(name, space, " of function "+function)
+			}
+			if byteCount/callShareFactor >= availableBytes && byteCount >= minCallQuotaBytes {
+				verdict.startShortages[function] = verdict.functionShortages[function]
+			}
+		}
 		// A backlog takes disk space, and none of the quota of results.
 		diskBytes := countAvailableDiskBytes(space) - expectedBytes
 		for function, queuedBytes := range space.QueuedBytes {
@@ -136,6 +150,12 @@ func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 		}
 	}
 	return verdict
+}
+
+func addByteCounts(sums, byteCounts map[string]int64) {
+	for function, byteCount := range byteCounts {
+		sums[function] += byteCount
+	}
 }
 
 // omitFullestDisk removes the limit of the disk that has least space. Its store's quota still counts.
@@ -167,6 +187,8 @@ func (l *leader) GetSpaceShortage(function string, use coordinator.SpaceUse) str
 		return cmp.Or(verdict.callShortage, verdict.callShortages[function])
 	case use == coordinator.SpaceForQueuedCall:
 		return cmp.Or(verdict.callShortage, verdict.callShortages[function], verdict.queuedCallShortages[function])
+	case use == coordinator.SpaceForStart:
+		return cmp.Or(verdict.callShortage, verdict.callShortages[function], verdict.startShortages[function])
 	case verdict.shortage != "" || len(verdict.functionShortages) == 0:
 		return verdict.shortage
 	}
@@ -264,9 +286,13 @@ func (s *Service) measureSpace() (space *wire.StoreSpace, shardBytes map[*shard]
 	if availableBytes := countAvailableBytes(space); (space.ResultBytes+queuedBytes)/reportedShareFactor >= availableBytes {
 		s.measureFunctions(space, availableBytes)
 	}
+	space.ExpectedFunctionBytes = map[string]int64{}
 	for l := range s.listLeaders {
-		expectedBytes, _ := askLeader(l.ctx, l, func(reply func(int64)) { reply(l.coordinator.EstimateResultBytes()) }) // zero after the term
-		space.ExpectedBytes += expectedBytes
+		byteCounts, _ := askLeader(l.ctx, l, func(reply func(map[string]int64)) { reply(l.coordinator.EstimateResultBytes()) }) // nil after the term
+		addByteCounts(space.ExpectedFunctionBytes, byteCounts)
+	}
+	for _, byteCount := range space.ExpectedFunctionBytes {
+		space.ExpectedBytes += byteCount
 	}
 	return space, shardBytes
 }

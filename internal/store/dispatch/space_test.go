@@ -55,6 +55,22 @@ func TestLargestFunctionsStopFirst(t *testing.T) {
 	require.Contains(t, verdict.functionShortages["large"], "store a has no room for new results of function large")
 }
 
+func TestExpectedResultsCountInTheirFunctionsShare(t *testing.T) {
+	const availableBytes = minCallQuotaBytes
+	l := &leader{shard: &shard{service: &Service{}, ledger: ledger.New()}}
+	for _, factor := range []int64{shareFactor - 1, shareFactor, callShareFactor} {
+		spaces, halfBytes := map[string]*wire.StoreSpace{}, factor*availableBytes/2
+		for _, name := range []string{"a", "b"} {
+			spaces[name] = &wire.StoreSpace{FreeBytes: (factor + 1) * availableBytes, ExpectedBytes: halfBytes, ExpectedFunctionBytes: map[string]int64{"export": halfBytes}}
+		}
+		l.service.spaceVerdict.Store(evaluateSpace(spaces))
+		require.Equal(t, factor >= shareFactor, l.GetSpaceShortage("export", coordinator.SpaceForArrival) != "", factor)
+		require.Equal(t, factor >= callShareFactor, l.GetSpaceShortage("export", coordinator.SpaceForStart) != "", factor)
+		require.Empty(t, l.GetSpaceShortage("export", coordinator.SpaceForCall), factor)
+		require.Empty(t, l.GetSpaceShortage("checkout", coordinator.SpaceForArrival), factor)
+	}
+}
+
 func TestCallsUseTheRoomForAcceptedInvocations(t *testing.T) {
 	for space, isRefused := range map[*wire.StoreSpace]bool{
 		{FreeBytes: 10, ReserveBytes: 10, MarginBytes: 10}:                       false,

@@ -77,10 +77,12 @@ type SpaceUse int
 const (
 	// SpaceForArrival leaves room for the invocations that are accepted already.
 	SpaceForArrival SpaceUse = iota
-	// SpaceForCall may use that room. It is for a call, and for a record that leaves the backlog.
+	// SpaceForCall may use that room. It is for a call.
 	SpaceForCall
 	// SpaceForQueuedCall is SpaceForCall for a handler's Event, which the function's backlog also counts against.
 	SpaceForQueuedCall
+	// SpaceForStart is SpaceForCall for a record of the backlog or a retry, which the function's expected results also count against.
+	SpaceForStart
 )
 
 // Config configures a Coordinator. All fields are required.

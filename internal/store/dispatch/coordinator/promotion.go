@@ -233,7 +233,7 @@ func (c *Coordinator) pollBlockedPartition(p *partition) {
 // its space, so it has the room of a call.
 func (c *Coordinator) isShardBlocked(p *partition) bool {
 	return p.Class == backlogEvent && c.getQueue(p.Function).delayedCount >= maxDelayedCount ||
-		c.findLongQueue(p.Function) != "" || c.env.GetSpaceShortage(p.Function, SpaceForCall) != ""
+		c.findLongQueue(p.Function) != "" || c.env.GetSpaceShortage(p.Function, SpaceForStart) != ""
 }
 
 func (c *Coordinator) requestSelectedPermit(inv *invocation) {

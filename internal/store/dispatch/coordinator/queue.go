@@ -163,6 +163,10 @@ func (c *Coordinator) enqueueRecord(inv *invocation, rank *wire.QueueRank) {
 }
 
 func (c *Coordinator) startQueued(inv *invocation) {
+	if isWaitingRetry(inv.record) && c.env.GetSpaceShortage(inv.key.Function, SpaceForStart) != "" {
+		c.postponeRetry(inv, c.env.Now())
+		return
+	}
 	c.setState(inv, stateStarting)
 	c.findSlot(inv)
 }
