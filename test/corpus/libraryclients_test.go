@@ -148,7 +148,7 @@ var nodeIdleClients = map[string]string{
 	"AWS SDK": `const client = new (require("@aws-sdk/client-s3").S3)({ maxAttempts: 1 });
 const query = async () => (await client.getObject({ Bucket: "bucket", Key: "key" })).Body.transformToString();`,
 	"pg.Client": `const client = new (require("pg").Client)(POSTGRES); await client.connect(); await client.query("set search_path = ok");
-const query = async () => (await client.query({ name: "prepared", text: "show search_path" })).rows[0].search_path;`,
+const query = async () => (await client.query("show search_path")).rows[0].search_path;`,
 	"pg.Pool": `const pool = new (require("pg").Pool)({ connectionString: POSTGRES });
 const query = async () => (await Promise.all([1, 2, 3].map(() => pool.query("select 'ok' as value"))))[2].rows[0].value;`,
 	"pg.Pool that a copy ends": `const { Pool } = require("pg"); let pool;
@@ -176,7 +176,7 @@ func TestIdleClientsKeepAFullSnapshot(t *testing.T) {
 	})
 	runSources(t, map[string]string{"bundle": "--minify=false", "minified bundle": "--minify=true"}, func(t *testing.T, option string) {
 		source := "const queries = [];"
-		for _, name := range []string{"AWS SDK", "pg.Pool", "ioredis", "node-redis"} {
+		for _, name := range []string{"AWS SDK", "pg.Client", "pg.Pool", "ioredis", "node-redis"} {
 			source += "{" + nodeIdleClients[name] + " queries.push(query); }"
 		}
 		source += "const query = async () => [...new Set(await Promise.all(queries.map((run) => run())))].join();"

@@ -15,7 +15,7 @@ const psycopg2AttributeSource = `import psycopg2; connection = psycopg2.connect(
 def query(): connection.autocommit = False; connection.autocommit = True; connection.cursor().execute("select 1"); return "ok"`
 
 // Each query uses the connection in a way that sends no statement through the driver's usual methods first.
-func TestConnectionIsOpenBeforeTheHandlerRuns(t *testing.T) {
+func TestConnectionIsOpenBeforeTheHandlerUsesIt(t *testing.T) {
 	t.Parallel()
 	started := startServers(t)
 	runSources(t, map[string]string{
@@ -30,13 +30,22 @@ def query():
     except psycopg2.extensions.QueryCanceledError: return "ok"
     finally: is_done.set(); thread.join()`,
 		"psycopg process ID": `import psycopg; connection = psycopg.connect(POSTGRES, autocommit=True)
-def query(): return connection.execute("select 'ok' where pg_backend_pid() = %s", [connection.info.backend_pid]).fetchone()[0]`,
+def query(): pid = connection.info.backend_pid; return connection.execute("select 'ok' where pg_backend_pid() = %s", [pid]).fetchone()[0]`,
+		"psycopg2 process ID": `import psycopg2; cursor = psycopg2.connect(POSTGRES).cursor(); info = cursor.connection.info
+def query(): cursor.execute("select 'ok' where pg_backend_pid() = %s", [info.backend_pid]); return cursor.fetchone()[0]`,
+		"psycopg pgconn": `import psycopg; connection = psycopg.connect(POSTGRES)
+def query(): return connection.pgconn.exec_(b"select 'ok'").get_value(0, 0).decode() if "loaded" in globals() else "ok"`,
+		"socket of http.client": `import http.client; connection = http.client.HTTPSConnection(URL.removeprefix("https://"))
+def query():
+    global response
+    if "loaded" in globals(): connection.sock.settimeout(60)
+    connection.request("GET", "/"); response = connection.getresponse(); return response.read().decode()`,
 	}, func(t *testing.T, source string) {
 		requireWorkingClient(t, started.newPythonFunction(t, source).deployAs(barrier.Full))
 	})
 	runSources(t, map[string]string{
-		"pg process ID": `const client = new (require("pg").Client)(POSTGRES); await client.connect();
-const query = async () => (await client.query("select 'ok' as value where pg_backend_pid() = $1", [client.processID])).rows[0].value;`,
+		"pg.Pool process ID": `const pool = new (require("pg").Pool)({ connectionString: POSTGRES });
+const query = () => pool.connect().then((client) => client.query("select 'ok' as value where pg_backend_pid() = $1", [client.processID]).then(({ rows }) => (client.release(), rows[0].value)));`,
 		"ioredis status": `const client = new (require("ioredis"))(REDIS, { enableOfflineQueue: false }); await require("node:events").once(client, "ready");
 const query = async () => (await Promise.all([1, 2].map(() => client.status === "ready" && client.echo("ok"))))[1];`,
 		"overdue timers": `const redis = new (require("ioredis"))(REDIS, { enableOfflineQueue: false }), pg = require("pg"); await require("node:events").once(redis, "ready");

@@ -27,7 +27,6 @@ from burst_dry_run import run_dry
 from burst_json import decode_json, encode_json
 from burst_logging import configure_logging, flush_output, log_error
 from burst_paths import process_path_files
-from burst_postgres import list_suspended_ports, resume_sessions
 from burst_preparation import prepare_libraries
 from burst_snapshot import prepare_snapshot, start_tracking
 
@@ -184,7 +183,6 @@ def wait_for_restore(client: Client, has_remaining_work: bool) -> bool:
     """Take the snapshot, and return in each copy whether it has asked for its first event."""
     global _start_error_path
     restore_steps = prepare_snapshot(client)
-    has_remaining_work |= bool(list_suspended_ports())
     flush_output()
     # A collection writes to every tracked object, which would copy the whole
     # heap into each sandbox. Frozen objects are not visited.
@@ -205,7 +203,6 @@ def wait_for_restore(client: Client, has_remaining_work: bool) -> bool:
     if has_remaining_work:
         client.send(format_post(b"/restore/hooks", b""))  # from here on, a delay is the function's
         client.receive_reply()
-        run_hooks(client, [(resume_sessions, (), {})], "Runtime.AfterRestoreError")
     return not has_remaining_work
 
 

@@ -10,11 +10,11 @@ import re
 import sys
 import weakref
 from collections.abc import Callable
-from types import ModuleType
+from types import FrameType, ModuleType
 from typing import Any
 
 import burst_barriers
-from burst_patches import find_library_objects, observe_calls
+from burst_patches import find_library_objects, observe_attribute, observe_calls
 
 _REDIS_COMMAND = re.compile(rb"\*\d+\r\n\$\d+\r\n(?:client\r\n\$\d+\r\n)?([\w-]+)\r\n", re.IGNORECASE)
 _REDIS_SESSION_COMMAND = re.compile(rb"auth|hello|no-\w+|readonly|reply|select|setname|[ps]?subscribe|tracking")
@@ -22,6 +22,9 @@ _REDIS_SESSION_COMMAND = re.compile(rb"auth|hello|no-\w+|readonly|reply|select|s
 # The connections of redis-py that have session state, and those in a transaction.
 _stateful_connections: weakref.WeakSet[Any] = weakref.WeakSet()
 _transactions: weakref.WeakSet[Any] = weakref.WeakSet()
+# The connections of http.client whose socket the function has accessed, and those that the deploy has closed.
+_exposed_http_connections: weakref.WeakSet[Any] = weakref.WeakSet()
+_closed_http_connections: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
 def _record_socket(connection: Any, *_args: object) -> None:
@@ -32,6 +35,24 @@ def _record_socket(connection: Any, *_args: object) -> None:
 def _track_sockets(socket: ModuleType) -> None:
     for name in ("connect", "connect_ex"):
         observe_calls(socket.socket, name, _record_socket)
+
+
+def _observe_http_socket(connection: Any, frame: FrameType) -> None:
+    """A new socket would lack what initialization has done to this one. A copy that reads it must find it open."""
+    if not burst_barriers.is_tracking and not _closed_http_connections:
+        return
+    package = frame.f_globals.get("__name__", "").partition(".")[0]
+    is_external = package not in ("http", "httplib2", "urllib3") and frame.f_code.co_name not in ("connect", "close")
+    if connection in _closed_http_connections:
+        _closed_http_connections.discard(connection)
+        if is_external:
+            connection.connect()
+    elif is_external and burst_barriers.is_tracking:
+        _exposed_http_connections.add(connection)
+
+
+def _track_http_client(module: ModuleType) -> None:
+    observe_attribute(module.HTTPConnection, "sock", _observe_http_socket)
 
 
 def _record_redis_write(connection: Any, chunks: Any = (), *_args: object) -> None:
@@ -68,8 +89,12 @@ def _close_http_connection(connection: Any) -> None:
     response = connection._HTTPConnection__response
     is_idle = connection._HTTPConnection__state == "Idle" and response is not None and response.isclosed()
     has_switched_protocols = is_idle and response.status < 200
-    if is_idle and not has_switched_protocols and connection.auto_open and len(sys._current_frames()) == 1:
+    is_replaceable = (
+        connection.auto_open and connection not in _exposed_http_connections and vars(connection).get("sock")
+    )
+    if is_idle and not has_switched_protocols and is_replaceable and len(sys._current_frames()) == 1:
         connection.close()
+        _closed_http_connections.add(connection)
 
 
 def _close_httpcore_pool(pool: Any) -> None:
@@ -115,6 +140,7 @@ _CLOSERS: tuple[tuple[str, str, Callable[[Any], None]], ...] = (
 )
 
 TRACKERS: dict[str, Callable[[ModuleType], None]] = {
+    "http.client": _track_http_client,
     "socket": _track_sockets,
     "redis.asyncio.connection": _track_redis,
     "redis.connection": _track_redis,

@@ -13,7 +13,7 @@ import sys
 import weakref
 from collections.abc import Callable
 from importlib.machinery import ModuleSpec
-from types import ModuleType
+from types import FrameType, ModuleType
 from typing import Any, cast
 
 from burst_barriers import classify_draws
@@ -70,6 +70,22 @@ def observe_calls(owner: object, name: str, observer: Callable[..., object]) -> 
         return original(*args, **kwargs)
 
     replace_attribute(owner, name, call)
+
+
+def observe_attribute(owner: type, name: str, observer: Callable[[Any, FrameType], object]) -> None:
+    """Pass the instance and the caller's frame to observer before each access to an attribute, in copies too."""
+
+    def get_value(instance: object) -> object:
+        if name not in vars(instance):
+            raise AttributeError(name)
+        observer(instance, sys._getframe(1))
+        return vars(instance)[name]
+
+    def set_value(instance: object, value: object) -> None:
+        observer(instance, sys._getframe(1))
+        vars(instance)[name] = value
+
+    setattr(owner, name, property(get_value, set_value, lambda instance: vars(instance).pop(name)))
 
 
 def set_type_attribute(owner: type, name: str, value: object) -> None:

@@ -1,7 +1,7 @@
-"""Suspends the idle connections of psycopg and psycopg2. A copy reconnects each one before its hooks.
+"""Closes the idle connections of psycopg and psycopg2, if a new one is known to be equivalent. Any other is a barrier.
 
-This works below SQLAlchemy, Django and the drivers' pools, which keep their connection objects. The server tells
-whether a session has state. Its settings are restored; any other state leaves the connection open, as a barrier.
+The server tells whether a session has state. A pool discards a connection without any, and opens another on demand.
+Otherwise the connection object stays, and its first use in a copy reconnects and restores the session's settings.
 """
 
 from __future__ import annotations
@@ -13,20 +13,24 @@ import os
 import re
 import socket
 import sys
-import time
 import weakref
 from _thread import RLock
 from collections.abc import Callable
-from types import ModuleType
+from types import FrameType, ModuleType
 from typing import Any
 
 import burst_barriers
-from burst_patches import find_library_objects, observe_calls, set_type_attribute
+from burst_patches import find_library_objects, observe_attribute, observe_calls, set_type_attribute
+from burst_postgres_pools import Owner, find_owners
 
 # The values of PQstatus, PQtransactionStatus and PQresultStatus.
 _CONNECTION_OK, _IDLE, _IN_TRANSACTION, _TUPLES_OK = 0, 0, 2, 2
 _DEFAULT_PORT, _MAX_MESSAGE_BYTES = 5432, 256
-_POOL_FILL_TIMEOUT_SECONDS, _POLL_INTERVAL_SECONDS = 10, 0.01
+_NO_SETUP_SQL = b"select 1"
+# The wrappers see every statement of these versions.
+_KNOWN_VERSIONS = {"psycopg": ("3.1.", "3.2.", "3.3."), "psycopg2": ("2.9.",)}
+_PSYCOPG_STATEMENT_METHODS = ("_convert_query", "_start_copy_gen")
+_PSYCOPG_CONNECTION_METHODS = ("_check_connection_ok", "fileno", "wait")
 _PSYCOPG2_STATEMENT_METHODS = ("callproc", "copy_expert", "copy_from", "copy_to", "execute", "executemany")
 _PSYCOPG2_CONNECTION_METHODS = (
     *("cursor", "fileno", "get_backend_pid", "lobject", "poll", "reset", "commit", "rollback"),
@@ -35,6 +39,9 @@ _PSYCOPG2_CONNECTION_METHODS = (
 _PSYCOPG2_SESSION_ATTRIBUTES = ("autocommit", "deferrable", "isolation_level", "readonly")
 
 _sessions: weakref.WeakKeyDictionary[Any, _Session] = weakref.WeakKeyDictionary()
+_closed_ports: list[int] = []
+_tracked_drivers: set[str] = set()
+_observed_cursor_classes: set[type] = set()
 
 
 @functools.cache
@@ -66,7 +73,6 @@ class _Session:
         self.has_only_queries = True  # in the current transaction
         self.words: set[str] = set()  # by which its statements may have run stored code
         self.setup_sql: bytes | None = None  # while it is suspended
-        self.port = 0  # of the server, once it is suspended
         self.cancel_handle: object = None  # a PGcancel, once it has been resumed
 
     def record_statement(self, text: str) -> None:
@@ -95,8 +101,8 @@ class _Session:
         libpq.PQclear(result)
         return row
 
-    def suspend(self) -> bool:
-        """Close the socket without libpq's knowledge, unless the session has state."""
+    def suspend(self, owner: Owner) -> bool:
+        """Close the socket without libpq's knowledge and return True, unless owner discards it or it is a barrier."""
         libpq, handle = self._get_handle()
         status, rules = libpq.PQtransactionStatus(handle), _read_rules()
         # The drivers begin a transaction before any query. Until it writes or locks, it holds nothing.
@@ -111,10 +117,18 @@ class _Session:
             if not (row := self._query_row(rules["begin_query"].encode())):
                 return False
             setup_sql = b"begin; %b; commit; %b; select 1" % (setup_sql, row[0])
+        port = int(libpq.PQport(handle) or _DEFAULT_PORT)
+        if owner.discard is not None and setup_sql == _NO_SETUP_SQL:
+            owner.discard()
+            _closed_ports.append(port)
+            return False
+        if owner.has_callback:  # PQreset would repeat the parameters of the deploy
+            return False
         near_end, far_end = socket.socketpair()
         with near_end, far_end:
             os.dup2(near_end.fileno(), libpq.PQsocket(handle), inheritable=False)
-        self.setup_sql, self.port = setup_sql, int(libpq.PQport(handle) or _DEFAULT_PORT)
+        self.setup_sql = setup_sql
+        _closed_ports.append(port)
         return True
 
     def resume(self) -> None:
@@ -129,7 +143,7 @@ class _Session:
                 raise connection.OperationalError(libpq.PQerrorMessage(handle).decode(errors="replace"))
             libpq.PQsetnonblocking(handle, hasattr(connection, "pgconn"))
             self.setup_sql, self.cancel_handle = None, libpq.PQgetCancel(handle)
-            for name in ("_check_connection_ok", "close", "wait") if hasattr(connection, "pgconn") else ():
+            for name in (*_PSYCOPG_CONNECTION_METHODS, "close") if hasattr(connection, "pgconn") else ():
                 vars(connection).pop(name, None)
 
     def cancel(self) -> None:
@@ -157,16 +171,50 @@ def _record_statement(cursor: Any, statement: Any = None, *_args: object, is_cal
         session.record_statement(text + "(" * is_call)
 
 
+def _list_subclasses(owner: type) -> set[type]:
+    return {owner}.union(*map(_list_subclasses, owner.__subclasses__()))
+
+
+def _observe_pgconn(connection: Any, frame: FrameType) -> None:
+    """With libpq's own connection, the function can send statements that no wrapper sees."""
+    package = frame.f_globals.get("__name__", "").partition(".")[0]
+    if package not in ("psycopg", "psycopg_pool", __name__):
+        if burst_barriers.is_tracking:
+            _get_session(connection).has_hidden_state = True
+        elif session := _sessions.get(connection):
+            session.resume()
+
+
+def _wrap_backend_pid(info_class: type) -> None:
+    original = vars(info_class)["backend_pid"]
+
+    def get_backend_pid(info: Any) -> object:
+        for connection, session in list(_sessions.items()):  # psycopg2's info does not expose its connection
+            is_candidate = session.setup_sql is not None and isinstance(connection.info, info_class)
+            if is_candidate and original.__get__(connection.info) == original.__get__(info):
+                session.resume()
+        return original.__get__(info)
+
+    set_type_attribute(info_class, "backend_pid", property(get_backend_pid))
+
+
 def _track_psycopg(psycopg: ModuleType) -> None:
     (base_cursor,) = psycopg.Cursor.__bases__
-    for name in ("_convert_query", "_start_copy_gen"):
-        observe_calls(base_cursor, name, _record_statement)
+    for cursor_class in _list_subclasses(base_cursor):
+        for name in vars(cursor_class).keys() & _PSYCOPG_STATEMENT_METHODS:
+            observe_calls(cursor_class, name, _record_statement)
+    _observed_cursor_classes.update(_list_subclasses(base_cursor))
+    observe_attribute(psycopg.BaseConnection, "pgconn", _observe_pgconn)
+    _wrap_backend_pid(psycopg.ConnectionInfo)
+    _tracked_drivers.add("psycopg")
 
 
-def _suspend_psycopg(connection: Any) -> None:
+def _suspend_psycopg(connection: Any, owner: Owner) -> None:
     """Every operation on the socket passes through wait, and some first through _check_connection_ok."""
     session, prepared, close = _get_session(connection), connection._prepared, connection.close
-    wait, check = connection.wait, connection._check_connection_ok
+    methods = {name: getattr(connection, name) for name in _PSYCOPG_CONNECTION_METHODS}
+    for cursor_class in set().union(*map(_list_subclasses, _observed_cursor_classes)) - _observed_cursor_classes:
+        session.has_hidden_state |= not vars(cursor_class).keys().isdisjoint(_PSYCOPG_STATEMENT_METHODS)
 
     def resume_and_call(method: Callable[..., object], /, *args: object, **kwargs: object) -> object:
         session.resume()
@@ -179,16 +227,17 @@ def _suspend_psycopg(connection: Any) -> None:
 
     if not connection.closed and not connection._num_transactions and connection.lock.acquire(blocking=False):
         try:
-            if session.suspend():
+            if session.suspend(owner):
                 prepared._names.clear()
-                connection.wait, connection.close = functools.partial(resume_and_call, wait), close_with_lock
-                connection._check_connection_ok = functools.partial(resume_and_call, check)
+                connection.close = close_with_lock
+                for name, method in methods.items():
+                    setattr(connection, name, functools.partial(resume_and_call, method))
         finally:
             connection.lock.release()
 
 
 def _wrap_psycopg2_method(original: Callable[..., object]) -> Callable[..., object]:
-    """The wrapper stays in the copies, for a call by another thread before the reconnect, or after its failure."""
+    """The wrapper records statements during initialization, and reconnects in a copy."""
     name = original.__name__
     has_statement = name in _PSYCOPG2_STATEMENT_METHODS
 
@@ -234,53 +283,38 @@ def _track_psycopg2(extensions: ModuleType) -> None:
         original = vars(extensions.connection)[name]
         attribute: Any = property(original.__get__)
         set_type_attribute(extensions.connection, name, attribute.setter(_wrap_psycopg2_method(original.__set__)))
+    _wrap_backend_pid(extensions.ConnectionInfo)
+    _tracked_drivers.add("psycopg2")
 
 
-def _suspend_psycopg2(connection: Any) -> None:
+def _suspend_psycopg2(connection: Any, owner: Owner) -> None:
     session = _get_session(connection)
     if not connection.closed and not connection.async_ and session.lock.acquire(blocking=False):
         try:
-            session.suspend()
+            session.suspend(owner)
         finally:
             session.lock.release()
 
 
-def _wait_for_pool(pool: Any) -> None:
-    """A pool opens its first connections in threads. Its method wait would close it at a timeout."""
-    deadline = time.monotonic() + _POOL_FILL_TIMEOUT_SECONDS
-    while not pool.closed and len(pool._pool) < pool._nconns and time.monotonic() < deadline:
-        time.sleep(_POLL_INTERVAL_SECONDS)
-
-
 def suspend_sessions() -> None:
-    """Suspend each idle connection, and record the call sites of the others."""
-    for module_name, class_name, prepare in (
-        ("psycopg_pool", "ConnectionPool", _wait_for_pool),
-        ("psycopg", "Connection", _suspend_psycopg),
-        ("psycopg2.extensions", "connection", _suspend_psycopg2),
-    ):
-        for owner in find_library_objects(module_name, class_name):
-            with contextlib.suppress(AttributeError):  # the connection of an unknown version stays open
-                prepare(owner)
+    """Close each idle connection that has an equivalent, and record the call sites of the others."""
+    with contextlib.suppress(AttributeError):  # with an unknown version of a library, the connections stay open
+        owners = find_owners() if _tracked_drivers else {}
+        for driver, module_name, class_name, suspend in (
+            ("psycopg", "psycopg", "Connection", _suspend_psycopg),
+            ("psycopg2", "psycopg2.extensions", "connection", _suspend_psycopg2),
+        ):
+            if driver in _tracked_drivers and sys.modules[driver].__version__.startswith(_KNOWN_VERSIONS[driver]):
+                for connection in find_library_objects(module_name, class_name):
+                    suspend(connection, owners.get(id(connection), Owner()))
     for connection, session in list(_sessions.items()):
         if session.setup_sql is None and not connection.closed:
             burst_barriers.socket_sites[connection.fileno()] = session.location
 
 
 def list_suspended_ports() -> list[int]:
-    """Return the server's port of each suspended connection."""
-    return [session.port for session in list(_sessions.values()) if session.setup_sql is not None]
-
-
-def resume_sessions() -> None:
-    """Reconnect in a copy. The function may tolerate a failure, so each later use retries and gets the error."""
-    failed_ports: set[int] = set()  # each further attempt might take a whole connect_timeout
-    for connection, session in list(_sessions.items()):
-        try:
-            if session.port not in failed_ports:
-                session.resume()
-        except connection.OperationalError:
-            failed_ports.add(session.port)
+    """Return the server's port of each connection that suspend_sessions has closed, and that a copy may reopen."""
+    return _closed_ports
 
 
 TRACKERS: dict[str, Callable[[ModuleType], None]] = {"psycopg": _track_psycopg, "psycopg2.extensions": _track_psycopg2}

@@ -16,7 +16,6 @@ import burst_barriers
 import burst_fork
 import burst_snapshot
 from burst_client import INVOCATION_NEXT, RESTORE_NEXT, Client, connect
-from burst_postgres import resume_sessions
 
 _POLL_PREFIXES = tuple(request.partition(b"HTTP/")[0] for request in (INVOCATION_NEXT, RESTORE_NEXT))
 
@@ -30,7 +29,7 @@ def _send_first_poll(connection: socket.socket, request: bytes) -> None:
     with connect() as own_connection:
         client = Client(own_connection)
         fork_hooks = burst_fork.begin_fork()
-        restore_steps = [*burst_snapshot.prepare_snapshot(client), resume_sessions, *fork_hooks]
+        restore_steps = [*burst_snapshot.prepare_snapshot(client), *fork_hooks]
     connection.sendall(request)
     poller = select.poll()
     poller.register(connection, select.POLLIN)

@@ -17,7 +17,6 @@ import burst_fork
 import burst_snapshot
 import snapshot_restore_py
 from burst_client import RESTORE_NEXT, Client, connect, format_post
-from burst_postgres import resume_sessions
 
 _LISTENING_POLL = b"GET /2018-06-01/runtime/server/listening HTTP/1.1\r\n\r\n"
 _SIGNAL = signal.SIGRTMAX - 3
@@ -34,7 +33,7 @@ def _take_snapshot(connection: socket.socket) -> None:
     for hook, args, kwargs in snapshot_restore_py.get_before_snapshot()[::-1]:
         hook(*args, **kwargs)
     fork_hooks = burst_fork.begin_fork()
-    restore_steps = [*burst_snapshot.prepare_snapshot(client), resume_sessions, *fork_hooks]
+    restore_steps = [*burst_snapshot.prepare_snapshot(client), *fork_hooks]
     gc.freeze()  # a collection would copy the whole heap into each sandbox
     client.send(RESTORE_NEXT)
     client.receive_reply()

@@ -33,14 +33,14 @@ const socketLocations = new Map();
 const fetchRequests = new WeakMap(); // the last one of each socket
 // Agents and database clients are event emitters. Their fields identify them, also in a bundle.
 const emitters = [];
-// The server's port of each connection that a copy reopens.
+// The server's port of each connection that a copy may reopen.
 const reopenedPorts = [];
 
 function trackConnections() {
   const recordRequest = ({ socket, request }) => fetchRequests.set(socket, request);
   subscribe("undici:client:sendHeaders", recordRequest);
   observeCalls(Socket.prototype, "connect", (socket) => socketLocations.set(socket, describeCallSite()));
-  observeCalls(Socket.prototype, "_writeGeneric", (socket, [isVector, data]) => recordWrite(socket, isVector ? data.map(({ chunk }) => chunk) : [data]));
+  observeCalls(Socket.prototype, "_writeGeneric", (socket, [isVector, data]) => recordWrite(socket, isVector ? data.map(({ chunk }) => chunk) : [data], listEmitters));
   observeCalls(EventEmitter, "init", (emitter) => emitters.push(new WeakRef(emitter)));
   undoSteps.push(() => {
     unsubscribe("undici:client:sendHeaders", recordRequest);
@@ -87,7 +87,7 @@ async function runPendingCallbacks() {
   }
 }
 
-const listSessions = () => (listOpenSockets().length > 0 ? listEmitters().flatMap((client) => describeSession(client) ?? []) : []);
+const listSessions = () => (listOpenSockets().length > 0 ? listEmitters().flatMap((client, _index, all) => describeSession(client, all) ?? []) : []);
 
 /** Returns how long the work in progress may be without traffic, or 0 if there is none. */
 function getTimeoutMs(sessions) {
@@ -126,7 +126,7 @@ async function closeIdleConnections() {
     closeIdleHTTPSockets();
     const idleSessions = sessions.filter(({ suspend }) => suspend !== undefined);
     reopenedPorts.push(...idleSessions.flatMap(({ socket }) => socket.remotePort ?? []));
-    return idleSessions.map(({ suspend }) => suspend());
+    return idleSessions.flatMap(({ suspend }) => suspend() ?? []);
   });
   await runPendingCallbacks();
   return reconnects.length > 0 ? [() => Promise.all(reconnects.map((reconnect) => reconnect()))] : [];
