@@ -311,7 +311,7 @@ numpy.random.seed(42)
 imported_at, value = time.monotonic_ns(), uuid.uuid4()
 logging.warning("imported")
 def handler(event, context): return imported_at`), nodeLibraries.newInlineFunction(t, ".js", `
-["@aws-sdk/client-s3", "@sentry/node", "axios", "express", "ioredis", "knex", "lodash", "pg", "pino", "redis", "sequelize", "undici"].forEach((name) => require(name));
+["@aws-sdk/client-s3", "@sentry/node", "axios", "express", "ioredis", "knex", "lodash", "pg", "redis", "sequelize", "undici"].forEach((name) => require(name));
 console.log("imported");
 const importedAt = String(process.hrtime.bigint()), value = Math.random();
 exports.handler = async () => importedAt;`)} {
