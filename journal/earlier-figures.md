@@ -125,3 +125,46 @@ For ordinary traffic, `b710dcf` ran against the first release, `5f5ce0b`: six cl
 
 Every median is lower than `5f5ce0b`'s, and origin reads were 1.0x. Where p99 start is higher, 2 to 3% of first tries got 503, probably because storing ahead saturated the stores' disk.
 Storing a version ahead costs each host its bytes once, and 15 ms of CPU for each MB. Extrapolated to 100 deploys of 110 MB a day, that is 11 GB and 0.2% of two cores.
+
+## Later runs on 100 hosts
+
+`851b96fb` on 100 two-core machines with one host of 253 slots each, and 8-core machines for 3 stores, 2 gateways with a scheduler each, and the generator. Each run has 20,000 starts in 10 s and a host crash. These are all its runs.
+
+```sh
+burst bench burst --kill-command 'curl -X POST -H "Authorization: Bearer $BURST_TOKEN" $BURST_NODE_URL/faults/crash; true'
+```
+
+| Profile | Lookups | `315b97f` | Searches (`--search`) | Goal |
+| --- | --- | --- | --- | --- |
+| `burst` | 29 / 60; 88 / 345; 40 / 69 | 62 / 92; 68 / 107; 62 / 92 | 330 / 19,413; 393 / 21,300 | 50 / 100 |
+| `silent` | 41 / 82 | | | 75 / 200 |
+| `fresh` | 72 / 538; 88 / 358; 119 / 689 | | 226 / 4,429; 599 / 17,575; 81 / 521 | 50 / 150 |
+| `cold` | 197 / 1,511; 297 / 3,060; 401 / 3,048; 287 / 3,769 | 393 / 1,286; 158 / 1,964; 695 / 4,689 | 3,241 / 39,407; 1,659 / 35,309; 3,733 / 31,007 | 150 / 700, or 1,500 |
+| `fresh`, with the faster storing ahead of `051fe79b` | 82 / 204 | | | |
+| `cold`, with that and the earlier fills of `5114824c` | 136 / 1,088; 133 / 1,798 | | | |
+| `cold` at `26a2a33b`, with 3 generators on one machine | | | 4,115 / 28,337; 1,927 / 32,162; 1,753 / 28,493 | |
+| `ebdd70f1`, alternating with that | | | 2,165 / 34,455; 4,498 / 47,049; 855 / 28,542 | |
+
+The median start of those cold searches was 152 to 228 ms, against the release's 80 to 98, and 88 to 95% were accepted at first try. The two rows before them ran on prototypes of their commits. Only `silent` met its latency goals, in its one run. **Every start above 300 ms breaks promise 5.** Searches at this rate need most of a host's two cores, so a backlog drains slowly.
+At `851b96fb`, between 94 and 100% were accepted at first try, and 14 of the 21 runs had decisions of 50 to 132 ms, which **breaks promise 1**; `315b97f` had them too. Nothing was lost, origin reads were at most 1.00x, and reruns began within 480 ms.
+A function of 2 GB took 10.6 s to fill, against its link time of 4.8 s. On 24 hosts, a later change of placement, `7d3bc7b5`, cut the worst p99 overhead of `burst --search` from 23 to 14 s.
+
+## Later surges on one machine
+
+These ran alternately on an idle 32-core machine. `burst` and `cold` had `--hosts 12 --starts 2400 --host-cores 2 --control-cores 6 --ignore-timing`. Every invocation was accepted at its first try, and origin reads were at most 0.99x.
+
+| | `burst`: `ebb07d6` | `315b97f` | `cold`: `ebb07d6` | `315b97f` |
+| --- | --- | --- | --- | --- |
+| Start p99, ms | 16 (18) | 14 (46) | 41 (51) | 45 (47) |
+| Overhead p99, ms | 35 (47) | 56 (78) | 186 (230) | 197 (204) |
+| CPU in nodes for each start, ms | 38 (38) | 40 (42) | 37 (39) | 39 (39) |
+
+**Searches** read 1,000 to 10,000 scattered records of about 300 MB. With `--search` and the same flags:
+
+| Profile | Commit | Runs | Goal |
+| --- | --- | --- | --- |
+| `cold` | `1245c953` | 582 / 5,816; 473 / 4,989; 312 / 3,804 | 150 / 1,500, missed: **breaks promise 5** |
+| `burst --running 24` | `68dca132` | 92 / 3,987; 64 / 2,193; 34 / 1,547 | 50 / 100, missed |
+| `fresh`, with half of the hosts, half the duration and no crash | `a75fbab4` | 13 / 69; 14 / 76; 13 / 70. After another load, on another machine: 35 / 428; 26 / 348; 19 / 209 | 50 / 150, missed there |
+
+The machine's memory had been written once before. As the first run on untouched memory, `cold` gave 4,265 / 19,055. Storing a MB costs 7 to 10 ms of CPU; the goal is 5. [The journal](cold-searches.md) has the profiles.
