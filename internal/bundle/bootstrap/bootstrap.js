@@ -11,6 +11,7 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const { getHeapCodeStatistics, setFlagsFromString } = require("node:v8");
 const { MODE, readClockUnobserved, setClockObservation } = require("./barriers.js");
 const { Client, connect, formatPost, INVOCATION_NEXT, PRIME_NEXT, RESTORE_NEXT } = require("./client.js");
+const { shiftTimeOrigin } = require("./clocks.js");
 const { closeIdleConnections, runPendingCallbacks, waitForIO } = require("./connections.js");
 const { runDry } = require("./dry-run.js");
 const { createPlatformError, describeError, HAS_NODE_24_RULES } = require("./errors.js");
@@ -29,7 +30,6 @@ const hooks = require("./snapshot-restore.js");
 
 const { gc, setImmediate } = globalThis; // the function may replace them
 
-const { now } = Date;
 const { cpuUsage } = process;
 
 // The wait after a result keeps the event loop busy, so its limit is in CPU time, which a loaded host does not use up.
@@ -220,8 +220,7 @@ function stopAtBarrier(barrier) {
   if (client.postJSON("/init/barrier", barrier) === STATUS_STOP) {
     setFlagsFromString("--lazy"); // each copy compiles the remaining modules, so it should compile only what runs
     waitForRestore(true);
-    // The monotonic clock of an early copy excludes the snapshot's age.
-    Reflect.defineProperty(performance, "timeOrigin", { value: now() - performance.now(), configurable: true });
+    shiftTimeOrigin();
   }
 }
 

@@ -13,6 +13,7 @@ import burst_draws
 import burst_fork
 import burst_numpy
 import burst_postgres
+import burst_process_id
 import snapshot_restore_py
 from burst_client import Client
 from burst_patches import remove_patches, track_imports
@@ -26,6 +27,7 @@ def start_tracking() -> None:
     """Observe initialization from the first call on. It must precede the function's imports."""
     burst_draws.track_entropy()
     burst_fork.track_fork_hooks()
+    burst_process_id.track_reads()
     track_imports(
         {**burst_draws.TRACKERS, **burst_numpy.TRACKERS, **burst_connections.TRACKERS, **burst_postgres.TRACKERS}
     )
@@ -37,12 +39,13 @@ def prepare_snapshot(client: Client) -> list[Callable[[], object]]:
         gc.collect()
         burst_postgres.suspend_sessions()
         burst_connections.close_idle_connections()
+    process_id_updates = burst_process_id.list_updates()
     restore_steps = [*burst_fork.pause_event_loops(), burst_barriers.end_tracking()]
     if len(sys._current_frames()) == 1:
         remove_patches()
     else:
         restore_steps.insert(0, remove_patches)  # until then, the wrappers block the other threads
-    restore_steps[:0] = burst_fork.list_thread_pool_updates() + prepare_reseeders(client)
+    restore_steps[:0] = process_id_updates + burst_fork.list_thread_pool_updates() + prepare_reseeders(client)
     barriers = list(burst_barriers.passed_barriers.values())
     if len(barriers) > _MAX_BARRIER_COUNT:
         description = f"over {_MAX_BARRIER_COUNT} call sites that draw random values"

@@ -8,12 +8,16 @@ const vm = require("node:vm");
 const workerThreads = require("node:worker_threads");
 
 const { classifyDraws } = require("./barriers.js");
+const { continueUsage, hasShiftedOrigin } = require("./clocks.js");
 
 // Node.js draws this many values for crypto.randomInt and crypto.randomUUID at a time.
 const RANDOM_INT_CACHE_SIZE = 1024;
 const UUID_CACHE_SIZE = 128;
 const UNCACHED = { disableEntropyCache: true };
 const RESTORE_COUNT_KEY = "burst.restoreCount";
+const PRELOAD_PATH = `${__dirname}/preload.js`;
+
+const hasPreloaded = PRELOAD_PATH in require.cache; // a wrapper may have removed it from NODE_OPTIONS
 
 const { randomFillSync, randomInt, randomUUID, randomUUIDv7 } = crypto;
 // All threads share the count. Each generator compares it with the count at its last seeding.
@@ -57,14 +61,19 @@ const { random } = Math;
 const { createContext, Script } = vm;
 const { runInContext } = Script.prototype;
 const preparedContexts = new WeakSet();
-const INSTALL_RANDOM = "(draw) => { Math.random = function random() { return draw(); }; }";
+const READ_CONTEXT = "({ math: Math, createRandom: (draw) => function random() { return draw(); } })";
 
-/** Leaves a context whose object supplies its own Math unchanged. */
+/** Leaves a context whose object supplies a Math of another realm unchanged. */
 function prepareContext(context) {
   if (vm.isContext(context) && !preparedContexts.has(context)) {
-    preparedContexts.add(context);
-    if (context.Math === undefined) {
-      runInContext.call(new Script(INSTALL_RANDOM), context)(random);
+    try {
+      const parts = runInContext.call(new Script(READ_CONTEXT), context);
+      if (Object.getPrototypeOf(parts.math) === Object.getPrototypeOf(parts)) {
+        parts.math.random = parts.createRandom(random);
+      }
+      preparedContexts.add(context);
+    } catch {
+      // The object hides Math or refuses to read it, as it would for the function's code.
     }
   }
   return context;
@@ -102,18 +111,25 @@ URL.createObjectURL = renewCacheBeforeCalls(URL.createObjectURL, UUID_CACHE_SIZE
 
 const isInitializing = () => Atomics.load(restoreCount, 1) === PHASE_INITIALIZING;
 
-// A worker that starts before the snapshot loads this file too.
+/** Returns options with which a worker runs the preload first. Without execArgv, it inherits the options of its parent. */
+function addPreload(options) {
+  const hasOwnEnvironment = typeof options?.env === "object" && options.env !== null;
+  if (!options?.execArgv && hasOwnEnvironment) { // Its NODE_OPTIONS replaces the parent's.
+    const nodeOptions = String(options.env.NODE_OPTIONS ?? "");
+    return nodeOptions.includes(PRELOAD_PATH) ? options : { ...options, env: { ...options.env, NODE_OPTIONS: `--require ${PRELOAD_PATH} ${nodeOptions}`.trim() } };
+  }
+  return !options?.execArgv && hasPreloaded ? options : { ...options, execArgv: ["--require", PRELOAD_PATH, ...(options?.execArgv ?? [])] };
+}
+
+// A worker that starts before the snapshot, or in an early copy, loads this file too.
 workerThreads.setEnvironmentData(RESTORE_COUNT_KEY, restoreCount);
 workerThreads.Worker = new Proxy(workerThreads.Worker, {
   construct(Worker, [path, options], newTarget) {
     observer.onWorker?.();
-    if (!isInitializing()) {
-      return Reflect.construct(Worker, [path, options], newTarget);
-    }
-    const execArgv = ["--require", `${__dirname}/preload.js`, ...(options?.execArgv ?? [])];
-    return Reflect.construct(Worker, [path, { ...options, execArgv }], newTarget);
+    return Reflect.construct(Worker, [path, isInitializing() || hasShiftedOrigin() ? addPreload(options) : options], newTarget);
   },
 });
+continueUsage(waitUntilRestored);
 syncBuiltinESMExports();
 
 /** Makes the generators of every thread draw a new seed at their next use. OpenSSL must have been reseeded. */

@@ -5,6 +5,7 @@
 const { readlinkSync } = require("node:fs");
 
 const { earlyRun, setClockObservation, takeBarriers } = require("./barriers.js");
+const { saveUsage } = require("./clocks.js");
 const { describeSockets, reopenedPorts, trackConnections } = require("./connections.js");
 const { trackDraws } = require("./draws.js");
 const { endInitialization, expireSeeds } = require("./generators.js");
@@ -55,6 +56,7 @@ function prepareSnapshot(client) {
     get: () => (processId ??= Number(readlinkSync("/proc/self"))),
     set: (value) => (processId = value),
   });
+  saveUsage();
 }
 
 /** Reseeds OpenSSL and the pools now, and the generators at their next use. */

@@ -1,0 +1,117 @@
+package corpus
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/host/barrier"
+)
+
+func TestProcessIDGuardsAcceptACopyAndStillRefuseAFork(t *testing.T) {
+	t.Parallel()
+	f := python.newInlineFunction(t, ".py", `
+import multiprocessing, os, guarded, renewing
+client, process = guarded.Client(), multiprocessing.Process(target=int)
+def handler(event, context):
+    client.use()
+    process.start()
+    process.join()
+    if (child := os.fork()) == 0:
+        try: client.use()
+        except RuntimeError: os._exit(7)
+        os._exit(0)
+    return [client.pid == int(os.readlink("/proc/self")), renewing.has_changed(), process.exitcode, os.WEXITSTATUS(os.waitpid(child, 0)[1])]`)
+	f = f.withFile("guarded.py", `
+from os import getpid
+class Client:
+    def __init__(self): self.pid = getpid()
+    def use(self):
+        if self.pid != getpid():
+            message = "not fork-safe"
+            raise RuntimeError(message)`).withFile("renewing.py", `
+import os
+pid = os.getpid()
+def has_changed():
+    if pid != os.getpid():
+        if not pid: raise RuntimeError
+        return True`)
+	deployed := f.deployAs(barrier.Full)
+	for range 2 {
+		assert.JSONEq(t, "[true, true, 0, 7]", deployed.restore().call("0"))
+	}
+}
+
+func TestNodeUsageCountersGoOnInACopy(t *testing.T) {
+	t.Parallel()
+	const readers = `
+const { cpuUsage, resourceUsage } = process;
+while (cpuUsage().user < 300_000);
+const [cpu, resources] = [cpuUsage(), resourceUsage()];
+const hasGrown = () => [cpuUsage().user >= cpu.user, cpuUsage(cpu).user >= 0, resourceUsage().userCPUTime >= resources.userCPUTime, resourceUsage().minorPageFault >= resources.minorPageFault];`
+	f := node.newInlineFunction(t, ".mjs", `
+import { once } from "node:events";
+import { Worker } from "node:worker_threads";`+readers+`
+const worker = new Worker("/var/task/worker.cjs");
+await once(worker, "message");
+export const handler = async () => (worker.postMessage(0), [...hasGrown(), ...(await once(worker, "message"))[0]].map(Number).join(""));`)
+	f = f.withFile("worker.cjs", readers+`
+const { parentPort } = require("node:worker_threads");
+parentPort.on("message", () => parentPort.postMessage(hasGrown())).postMessage("ready");`)
+	assert.JSONEq(t, `"11111111"`, f.deployAs(barrier.Full).restore().call("0"))
+}
+
+func TestContextsOfNodeHaveTheirOwnDraws(t *testing.T) {
+	t.Parallel()
+	// Node.js before 20.18 lacks the constant, and then gets an ordinary context.
+	requireDifferentAnswers(t, node.newInlineFunction(t, ".js", `
+const assert = require("node:assert"), vm = require("node:vm");
+exports.handler = async () => {
+  const strict = new Proxy({ a: 1 }, { get(target, name) { if (name in target || typeof name !== "string") return target[name]; throw new Error(name); } });
+  assert.equal(vm.runInContext("1 + 1", vm.createContext(strict)), 2);
+  assert.equal(vm.runInNewContext("Math.random()", { Math: { random: () => 2 } }), 2);
+  return vm.runInContext("Math.random()", vm.createContext(vm.constants?.DONT_CONTEXTIFY));
+};`).deployAs(barrier.Full))
+}
+
+func TestWorkersOfInitializationInheritOptionsAndAreRenewed(t *testing.T) {
+	t.Parallel()
+	nodePath, err := exec.LookPath("node")
+	require.NoError(t, err)
+	const source = `
+const { once } = require("node:events"), { Worker, SHARE_ENV } = require("node:worker_threads");
+const workers = [undefined, { env: {} }, { env: SHARE_ENV }, { execArgv: [] }].map((options) => new Worker(__dirname + "/worker.js", options));
+const askWorkers = () => Promise.all(workers.map(async (worker) => (worker.postMessage(0), (await once(worker, "message"))[0])));
+const base = "http://" + process.env.AWS_LAMBDA_RUNTIME_API + "/2018-06-01/runtime/invocation/";
+(async () => {
+  await Promise.all(workers.map((worker) => once(worker, "message")));
+  if (!process.env.AWS_LAMBDA_RUNTIME_API) return process.stdout.write(JSON.stringify(await askWorkers()), () => process.exit());
+  for (;;) {
+    const event = await fetch(base + "next");
+    await event.text();
+    await fetch(base + event.headers.get("lambda-runtime-aws-request-id") + "/response", { method: "POST", body: JSON.stringify(await askWorkers()) });
+  }
+})();`
+	f := nodeScripts.newFunction(t, "").withFile("bootstrap", "#!/bin/sh\nexec node --require ./setup.js main.js").withFile("main.js", source).
+		withFile("setup.js", "globalThis.isSetUp = true;").withFile("worker.js", `
+const { parentPort } = require("node:worker_threads");
+parentPort.on("message", () => parentPort.postMessage({ isSetUp: globalThis.isSetUp === true, draw: Math.random() })).postMessage("ready");`)
+	type answer struct {
+		IsSetUp bool
+		Draw    float64
+	}
+	fresh := exec.CommandContext(t.Context(), nodePath, "--require", "./setup.js", "main.js")
+	fresh.Dir, fresh.Stderr = f.directory+"/root/var/task", os.Stderr
+	output, err := fresh.Output()
+	require.NoError(t, err)
+	expected, restore := decodeJSON[[]answer](t, string(output)), f.takeSnapshot()
+	require.True(t, expected[0].IsSetUp)
+	first, second := decodeJSON[[]answer](t, restore().call("0")), decodeJSON[[]answer](t, restore().call("0"))
+	for index := range expected {
+		assert.Equal(t, expected[index].IsSetUp, first[index].IsSetUp, "worker %d", index)
+		assert.NotEqual(t, first[index].Draw, second[index].Draw, "worker %d", index)
+	}
+}
