@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -113,5 +114,25 @@ parentPort.on("message", () => parentPort.postMessage({ isSetUp: globalThis.isSe
 	for index := range expected {
 		assert.Equal(t, expected[index].IsSetUp, first[index].IsSetUp, "worker %d", index)
 		assert.NotEqual(t, first[index].Draw, second[index].Draw, "worker %d", index)
+	}
+}
+
+// The module has the path and the arithmetic of pino's isoTimeNano.
+func TestTimesFromTheMonotonicClockAreCurrentInAnEarlyCopy(t *testing.T) {
+	t.Parallel()
+	f := node.newInlineFunction(t, ".js", `
+const getTime = require("pino/lib/time.js"), id = require("node:crypto").randomUUID();
+const { once } = require("node:events"), { Worker } = require("node:worker_threads");
+const source = "require('worker_threads').parentPort.postMessage(performance.timeOrigin + performance.now())";
+const askWorker = async (options) => (await once(new Worker(source, { eval: true, ...options }), "message"))[0];
+exports.handler = async () => [getTime(), performance.timeOrigin + performance.now(), await askWorker(), await askWorker({ env: {} })];`)
+	f = f.withFile("node_modules/pino/lib/time.js", `
+const [wallMs, startNs] = [Date.now(), process.hrtime.bigint()];
+module.exports = () => wallMs + Number(process.hrtime.bigint() - startNs) / 1e6;`)
+	deployed := f.deployAs(barrier.Early)
+	time.Sleep(time.Second) // the snapshot's age
+	earliestMs := float64(time.Now().UnixMilli() - 5)
+	for index, timeMs := range decodeJSON[[]float64](t, deployed.restore().call("0")) {
+		assert.Greater(t, timeMs, earliestMs, "clock %d", index)
 	}
 }

@@ -52,7 +52,7 @@ const PER_REQUEST_DRAWS = [
 /** These fill a pool that only they can read, for the IDs of requests. pools.js renews it. */
 const PRIVATE_POOLS = ["next/dist/compiled/next-server/"];
 
-/** These read the clock or the process ID while they load, and put neither in a request or a seed. */
-const HARMLESS_CLOCK_IMPORTS = ["lodash/", "pino/"];
+/** These read the clock or the process ID while they load, and put neither in a request or a seed, nor compute a later time from it. */
+const HARMLESS_CLOCK_IMPORTS = ["lodash/", "pino/pino.js"];
 
 module.exports = { DRAW_HELPERS, DRAWING_NAME, HARMLESS_CLOCK_IMPORTS, HARMLESS_DRAWS, PER_REQUEST_DRAWS, PRIVATE_POOLS };
