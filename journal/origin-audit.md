@@ -70,3 +70,9 @@ Asking S3 for the object's SHA-256, which is the chunk's name, would need no rea
 
 A second reader ran that against SeaweedFS through a counting proxy, with a version of 27 MB. Its deploy, two hosts and the verification read 49 MB. Each restart of all three stores then read 1.0 MB of chunks, about 5 MB of listings, and nothing else.
 I take those 54 chunks for the manifests. With the three files of verifications overwritten by random bytes, the stores read the objects once more. An object that was overwritten with as many random bytes while all stores were down was repaired after their start.
+
+## S3's own checksum finds no rot
+
+Asking S3 for an object's SHA-256 was proposed above as a check without a read. By [Amazon's manual](https://docs.amazonaws.cn/en_us/AmazonS3/latest/userguide/checking-object-integrity.html), S3 computes that value at the upload and stores it with the object,
+so it stays the same under rot, as the ETag does. Only a job of S3 Batch Operations computes it again from the stored bytes, and that is no part of the object API that other servers implement. I ran neither.
+Any check of the stored bytes reads them, and a periodic one passes every bound on a version's reads, so the limit stays.

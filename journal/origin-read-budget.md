@@ -117,4 +117,33 @@ Two known issues passed 3x: caches smaller than the current versions, and about 
 | Pin the previous version too | It moves the case to rollbacks among three versions, doubles the smallest useful cache, and does nothing for a cache that is too small. |
 | **State the bound for each load** | What it protects against is a burst that multiplies reads, and that holds at every load. |
 
-So it is a limit of promise 4, and `TestOriginBoundHoldsForEachLoadWhenNoCacheCanKeepTheVersions` and `TestOriginBoundHoldsForEachRollback` check each load.
+So it was made a limit of promise 4, and `TestOriginBoundHoldsForEachLoadWhenNoCacheCanKeepTheVersions` and `TestOriginBoundHoldsForEachRollback` check each load.
+
+## A version that has used half of its bound is protected
+
+Two things still let a version's reads grow without end although the caches had room: each rollback on hosts whose disks are full of other functions' ordinary copies, and each restart of the stores in a fleet that [skips searches](bounded-peers.md).
+Both precautions are too expensive for all versions, and the stores already share and save each version's count.
+
+| Option | Verdict |
+| --- | --- |
+| Home hosts store every previous version | Not built. It doubles what moves when a fleet grows, ahead of the sale's own version, and misses rollbacks among three. |
+| The catalog marks a version that became current twice | Not built. It needs a stored field, and also keeps versions that cost no read. |
+| Stores save the holders of each chunk | Not built. It adds a file, and redirects a grown fleet to a few old hosts. |
+| Never skip a search | That was the collapse on 2,000 hosts. |
+| **Take both precautions from 1.5x on** | Built. One more complete read before they apply leaves a version at 2.5x. |
+
+The catalog names such versions to the schedulers when their function changes, and the two home hosts store them after all home copies and before the other copies. A restarted store redirects the reader of such a version to itself,
+after which a host of any release searches in full. A catalog of the previous release sends no size, and neither precaution applies then.
+
+**Restarts.** 17 hosts in one process, of which one has the version, and the others skip searches: five restarts of the stores read 4.6x before, and 1.7 to 1.8x in three runs after (`TestOriginBoundHoldsOverRestartsOfTheStores`, which now makes four).
+
+**Rollbacks.** Separate processes: four hosts with 440 MB each, and two versions of 116 MB that share 26. Eight functions with 32 MB of their own are redeployed before each rollback. The reads of the two versions, one run each:
+
+| Rollbacks | 2 | 4 | 6 | 7 | 8 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0.80; 0.85 | 1.01; 1.21 | 1.28; 1.47 | 1.56; 1.47 | 1.56; 1.78 |
+| After | 0.80; 0.84 | 1.02; 1.19 | 1.30; 1.53 | 1.64; 1.53 | 1.64; 1.53 |
+
+In a second run after the change, they stayed at 1.73 and 1.55 from the seventh rollback to the twelfth. No run of the old build was continued to 3x.
+
+**What remains has no fix.** If the caches cannot hold two versions at once, each change between them needs chunks that no host has, and the only other answer is to refuse its starts. Caches of the documented minimum are such a case.

@@ -27,3 +27,15 @@ Only storing ahead waits for it. Faults, working sets, and fills for running ver
 Every run had stored the same 8.2 GB at its end. The first pair lost much CPU time to other tenants (617 and 171 core-seconds, against 39 to 100 in the others). The one run below 99.9% is in that pair, and its failures were not traced.
 
 **Cost.** Chunks that a short-lived host would have deleted before the kernel's write-back now reach the disk. Separate machines were not measured.
+
+## It does not always keep 99.9%
+
+The same load at 10111750, on a 32-core AMD EPYC virtual machine that ran nothing else. The three versions had 327 MB each and little in common, so the cluster stored 18.5 GB, against 8.2 above.
+
+| Run | First try, % | 503s; 429s, of 6,000 | p99; longest call, ms |
+| --- | --- | --- | --- |
+| 1 | 99.73 | 14; 2 | 38; 71 |
+| 2 | 100 | 0; 0 | 22; 43 |
+| 3 | **97.40** | 111; 45 | 50; 317 |
+
+The 503s were late decisions, and the 429s a leader that did not answer. The machine waited at most 3 s for its host's CPUs in any run, so the disk is my guess. **They were not traced**: no log or time of a failure was kept.

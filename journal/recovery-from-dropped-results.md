@@ -17,3 +17,12 @@ and then copies the shard. An empty store that has copied the damaged one does b
 **The rest is mostly the verifier's own work**, though it includes the wait for the status, which was not timed apart. Each injection makes 3,200 invocations, drops the results of all such invocations so far,
 and read them back one at a time: 38,400 after the twelfth. It now reads eight at once. That gained less than expected on three saturated cores: seven faults took 437 s at 2db37661 against 486 s,
 in one run each and under different background load. That run, with 75,500 invocations, also broke no rule but that of 50 ms.
+
+## A default run
+
+`burst verify --seed 897607161` at 73d9dd83, on five cores of a busy Intel Xeon virtual machine, which other tests shared for much of the time: 87 faults (three skipped), 727,689 invocations and 104 deploys in 2,548 s.
+**It failed**, because 3,249 decisions among 2.4 million requests took over 50 ms. The default load needs six cores. Every other rule held, recovery within two minutes and the other timed ones included, and origin reads were 1.00x.
+
+Its `store:drop-results-and-wipe` came after 330,000 invocations, and had an outage of 18 s. [A transfer of leadership](bugs/leader-moved-during-a-comparison.md) had stopped the shard that I traced for 14 s of that fault, which is fixed.
+That shard's state was fetched about nine times, at a pace that falls to 24 MB/s on a busy store. Thirty injections under the default load would therefore probably pass the verifier's two minutes by the state's size alone.
+Installing the state that a comparison has fetched would save two of the nine. Neither that, thirty injections, a second default run, nor one on an idle machine has been tried.

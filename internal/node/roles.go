@@ -45,8 +45,10 @@ func (n *node) addRoles() error {
 
 func (n *node) addStore() error {
 	n.router.ServeDetours()
+	var originService *origin.Service
 	catalogService, err := catalog.New(catalog.Config{
 		Endpoint: n.endpoint, Router: n.router, CellSize: n.config.CellSize, AbsentHostRetention: n.config.AbsentHostRetention, Logger: n.logger, Metrics: n.metrics,
+		IsReread: func(version *wire.Version) bool { return originService.IsReread(version) },
 	})
 	if err != nil {
 		return err
@@ -71,7 +73,6 @@ func (n *node) addStore() error {
 	if err != nil {
 		return err
 	}
-	var originService *origin.Service
 	replicationNode, err = replication.New(replication.Config{
 		Endpoint: n.endpoint, DataDirectory: n.config.DataDirectory, Zone: n.config.Zone, Stores: n.stores, ShardCount: n.config.ShardCount,
 		FailureTimeout: n.config.FailureTimeout, TrustDisk: n.config.TrustDisk, Logger: n.logger, Metrics: n.metrics, Abort: abortProcess,

@@ -86,7 +86,7 @@ func (ChunkStatus) EnumDescriptor() ([]byte, []int) {
 type StoredVersions struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	// Each has only its function, manifest and working sets.
+	// Each has only its function, manifest, working sets and stored bytes.
 	Versions      []*Version `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

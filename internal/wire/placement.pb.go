@@ -234,8 +234,10 @@ type FunctionState struct {
 	History *DemandHistory `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	// The canary, the versions of aliases and the newest staged one. Hosts store them as they do the current version.
 	OtherVersions []*Version `protobuf:"bytes,80,rep,name=other_versions,json=otherVersions,proto3" json:"other_versions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Replaced versions that the origin has sent more than once. The function's home hosts store them, for a further rollback.
+	RereadVersions []*Version `protobuf:"bytes,81,rep,name=reread_versions,json=rereadVersions,proto3" json:"reread_versions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FunctionState) Reset() {
@@ -292,6 +294,13 @@ func (x *FunctionState) GetHistory() *DemandHistory {
 func (x *FunctionState) GetOtherVersions() []*Version {
 	if x != nil {
 		return x.OtherVersions
+	}
+	return nil
+}
+
+func (x *FunctionState) GetRereadVersions() []*Version {
+	if x != nil {
+		return x.RereadVersions
 	}
 	return nil
 }
@@ -1248,12 +1257,13 @@ const file_placement_proto_rawDesc = "" +
 	"\tfunctions\x18\x01 \x03(\v2&.burst.v1.DemandRecords.FunctionsEntryR\tfunctions\x1aU\n" +
 	"\x0eFunctionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.burst.v1.DemandHistoryR\x05value:\x028\x01\"\xbd\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.burst.v1.DemandHistoryR\x05value:\x028\x01\"\xf9\x01\n" +
 	"\rFunctionState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x121\n" +
 	"\ahistory\x18\x03 \x01(\v2\x17.burst.v1.DemandHistoryR\ahistory\x128\n" +
-	"\x0eother_versions\x18P \x03(\v2\x11.burst.v1.VersionR\rotherVersions\"h\n" +
+	"\x0eother_versions\x18P \x03(\v2\x11.burst.v1.VersionR\rotherVersions\x12:\n" +
+	"\x0freread_versions\x18Q \x03(\v2\x11.burst.v1.VersionR\x0erereadVersions\"h\n" +
 	"\x0eFunctionUpdate\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\x125\n" +
@@ -1405,27 +1415,28 @@ var file_placement_proto_depIdxs = []int32{
 	17, // 1: burst.v1.FunctionState.version:type_name -> burst.v1.Version
 	2,  // 2: burst.v1.FunctionState.history:type_name -> burst.v1.DemandHistory
 	17, // 3: burst.v1.FunctionState.other_versions:type_name -> burst.v1.Version
-	4,  // 4: burst.v1.FunctionUpdate.functions:type_name -> burst.v1.FunctionState
-	16, // 5: burst.v1.DemandReport.demands:type_name -> burst.v1.DemandReport.DemandsEntry
-	8,  // 6: burst.v1.HostLoad.start_queues:type_name -> burst.v1.StartQueue
-	0,  // 7: burst.v1.VersionReport.state:type_name -> burst.v1.VersionState
-	9,  // 8: burst.v1.VersionReport.usage:type_name -> burst.v1.VersionUsage
-	17, // 9: burst.v1.PlanEntry.version:type_name -> burst.v1.Version
-	1,  // 10: burst.v1.PlanEntry.level:type_name -> burst.v1.PlanLevel
-	11, // 11: burst.v1.PlanUpdate.entries:type_name -> burst.v1.PlanEntry
-	17, // 12: burst.v1.Prefetch.version:type_name -> burst.v1.Version
-	2,  // 13: burst.v1.DemandRecords.FunctionsEntry.value:type_name -> burst.v1.DemandHistory
-	18, // 14: burst.v1.Functions.WatchFunctions:input_type -> burst.v1.Empty
-	3,  // 15: burst.v1.Functions.RecordDemand:input_type -> burst.v1.DemandRecords
-	6,  // 16: burst.v1.DemandExchange.ReportDemand:input_type -> burst.v1.DemandReport
-	5,  // 17: burst.v1.Functions.WatchFunctions:output_type -> burst.v1.FunctionUpdate
-	18, // 18: burst.v1.Functions.RecordDemand:output_type -> burst.v1.Empty
-	18, // 19: burst.v1.DemandExchange.ReportDemand:output_type -> burst.v1.Empty
-	17, // [17:20] is the sub-list for method output_type
-	14, // [14:17] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 4: burst.v1.FunctionState.reread_versions:type_name -> burst.v1.Version
+	4,  // 5: burst.v1.FunctionUpdate.functions:type_name -> burst.v1.FunctionState
+	16, // 6: burst.v1.DemandReport.demands:type_name -> burst.v1.DemandReport.DemandsEntry
+	8,  // 7: burst.v1.HostLoad.start_queues:type_name -> burst.v1.StartQueue
+	0,  // 8: burst.v1.VersionReport.state:type_name -> burst.v1.VersionState
+	9,  // 9: burst.v1.VersionReport.usage:type_name -> burst.v1.VersionUsage
+	17, // 10: burst.v1.PlanEntry.version:type_name -> burst.v1.Version
+	1,  // 11: burst.v1.PlanEntry.level:type_name -> burst.v1.PlanLevel
+	11, // 12: burst.v1.PlanUpdate.entries:type_name -> burst.v1.PlanEntry
+	17, // 13: burst.v1.Prefetch.version:type_name -> burst.v1.Version
+	2,  // 14: burst.v1.DemandRecords.FunctionsEntry.value:type_name -> burst.v1.DemandHistory
+	18, // 15: burst.v1.Functions.WatchFunctions:input_type -> burst.v1.Empty
+	3,  // 16: burst.v1.Functions.RecordDemand:input_type -> burst.v1.DemandRecords
+	6,  // 17: burst.v1.DemandExchange.ReportDemand:input_type -> burst.v1.DemandReport
+	5,  // 18: burst.v1.Functions.WatchFunctions:output_type -> burst.v1.FunctionUpdate
+	18, // 19: burst.v1.Functions.RecordDemand:output_type -> burst.v1.Empty
+	18, // 20: burst.v1.DemandExchange.ReportDemand:output_type -> burst.v1.Empty
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }

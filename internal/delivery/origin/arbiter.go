@@ -38,13 +38,14 @@ const (
 // for silent, and every store would then grant a first read of every chunk.
 type arbiter struct {
 	config Config
+	counts *readCounts
 	probes singleflight.Group
 
 	mu     sync.Mutex
 	budget *budget
 	owners map[string]*ownerState // by name
-	// olderVersions holds the versions that existed when this store started, or when the list of stores last changed.
-	olderVersions map[chunk.Hash]bool
+	// olderVersions holds the stored bytes of the versions that existed when this store started, or when the list of stores last changed.
+	olderVersions map[chunk.Hash]uint64
 }
 
 type ownerState struct {
@@ -52,8 +53,8 @@ type ownerState struct {
 	isPinging              bool
 }
 
-func newArbiter(config Config) *arbiter {
-	return &arbiter{config: config, budget: newBudget(), owners: map[string]*ownerState{}}
+func newArbiter(config Config, counts *readCounts) *arbiter {
+	return &arbiter{config: config, counts: counts, budget: newBudget(), owners: map[string]*ownerState{}}
 }
 
 // decide returns the verdict on a claim, the holders of a redirect, and a function that undoes a grant.
@@ -109,15 +110,17 @@ func probeConnection(ctx context.Context, endpoint *transport.Endpoint, address 
 func (a *arbiter) decideLocally(c claim) (verdict, []string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	c.isVersionOlder = a.olderVersions[c.version]
+	if storedBytes, isOlder := a.olderVersions[c.version]; isOlder {
+		c.isVersionOlder, c.isVersionReread = true, a.counts.isReread(c.version, storedBytes)
+	}
 	return a.budget.decide(time.Now(), c)
 }
 
 func (a *arbiter) setOlderVersions(versions []*wire.Version) {
-	older := map[chunk.Hash]bool{}
+	older := map[chunk.Hash]uint64{}
 	for _, version := range versions {
 		if hash, err := chunk.HashFromBytes(version.Manifest); err == nil {
-			older[hash] = true
+			older[hash] = version.StoredBytes
 		}
 	}
 	a.mu.Lock()

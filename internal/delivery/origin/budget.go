@@ -58,6 +58,8 @@ type claim struct {
 	report        *wire.ReaderReport
 	// isVersionOlder means that the version was deployed before this budget took over its chunks.
 	isVersionOlder bool
+	// isVersionReread is the result of readCounts.isReread for such a version.
+	isVersionReread bool
 }
 
 func newBudget() *budget {
@@ -92,6 +94,10 @@ func (b *budget) decide(now time.Time, c claim) (verdict, []string) {
 	// An earlier budget may have sent the chunk.
 	if decision == grantFirstRead && c.isVersionOlder && !c.report.GetSearched() {
 		decision = searchHolders
+		// A host may skip a search before a first read, but not one that follows a redirect.
+		if c.isVersionReread && !slices.Contains(c.report.GetLostHolders(), c.reader) {
+			return redirectToHolders, []string{c.reader}
+		}
 	}
 	// An overtaken request may also carry a report, but not one that lists its own reader.
 	if isRepeat && decision > grantFirstRead && !c.report.Searched && !slices.Contains(c.report.LostHolders, c.reader) {

@@ -133,6 +133,18 @@ func (c *readCounts) add(version chunk.Hash, byteCount int) {
 	sendSignal(c.added)
 }
 
+// isReread reports whether the origin has sent a version 1.5 times. After one more complete read it is still within the bound of 3,
+// and the fleet then pays for avoiding any further one. A storedBytes of zero is unknown. See journal/origin-read-budget.md.
+func (c *readCounts) isReread(version chunk.Hash, storedBytes uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var totalBytes uint64
+	for _, byteCount := range c.byteCounts[version] {
+		totalBytes += byteCount
+	}
+	return storedBytes > 0 && 2*totalBytes >= 3*storedBytes
+}
+
 func (c *readCounts) merge(counts []*wire.ReadCount) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -126,9 +126,9 @@ func New(config Config) (*Service, error) {
 	if err := checkLocation(config); err != nil {
 		return nil, fmt.Errorf("open origin: %w", err)
 	}
-	s := &Service{config: config, metrics: newMetrics(config.Metrics), arbiter: newArbiter(config), relay: holderRelay{endpoint: config.Endpoint}}
+	s := &Service{config: config, metrics: newMetrics(config.Metrics), relay: holderRelay{endpoint: config.Endpoint}}
 	s.counts = loadReadCounts(filepath.Join(config.DataDirectory, "origin-read-counts"), config)
-	s.auditor = newAuditor(s)
+	s.arbiter, s.auditor = newArbiter(config, s.counts), newAuditor(s)
 	handler := newServer(s)
 	var err error
 	if config.URL == "" {
@@ -155,6 +155,12 @@ func (s *Service) Run(ctx context.Context) error {
 	running.Go(func() { s.auditor.run(ctx) })
 	running.Go(func() { s.collectPeriodically(ctx) })
 	return s.backend.run(ctx)
+}
+
+// IsReread reports whether the origin has sent so much of version that the fleet should keep it while it is retained.
+func (s *Service) IsReread(version *wire.Version) bool {
+	hash, err := chunk.HashFromBytes(version.Manifest)
+	return err == nil && s.counts.isReread(hash, version.StoredBytes)
 }
 
 // HandleRequests implements exchange.Server.Handle. It defers the decision until the reply can be sent, so that a reader which dies in the

@@ -78,10 +78,10 @@ type function struct {
 	// version is nil unless the function is deployed. next is a version whose deploy began at nextAt.
 	version, next *wire.Version
 	nextAt        time.Time
-	// otherVersions are stored wherever version is.
-	otherVersions []*wire.Version
-	history       *wire.DemandHistory
-	costs         costs
+	// otherVersions are stored wherever version is, and rereadVersions with its home copies.
+	otherVersions, rereadVersions []*wire.Version
+	history                       *wire.DemandHistory
+	costs                         costs
 	functionDemand
 	// hasHomeCopies is false for a version with NoPreseed that has not run. storageWeight is the peak demand, or minSurgeDemand.
 	hasHomeCopies bool
@@ -157,7 +157,7 @@ func (p *Planner) UpdateFunctions(update *wire.FunctionUpdate) {
 		f := p.getFunction(state.Name)
 		isListed[f] = true
 		// Each new leader of the catalog sends every function again.
-		if known := (&wire.FunctionState{Name: f.name, Version: f.version, History: f.history, OtherVersions: f.otherVersions}); f.version == nil || !proto.Equal(known, state) {
+		if known := (&wire.FunctionState{Name: f.name, Version: f.version, History: f.history, OtherVersions: f.otherVersions, RereadVersions: f.rereadVersions}); f.version == nil || !proto.Equal(known, state) {
 			p.updateFunction(f, state)
 		}
 	}
@@ -173,8 +173,8 @@ func (p *Planner) UpdateFunctions(update *wire.FunctionUpdate) {
 }
 
 func (p *Planner) updateFunction(f *function, state *wire.FunctionState) {
-	previous, previousOthers := f.version, f.otherVersions
-	f.version, f.history, f.otherVersions = state.GetVersion(), state.GetHistory(), state.GetOtherVersions()
+	previous, previousOthers := f.version, slices.Concat(f.otherVersions, f.rereadVersions)
+	f.version, f.history, f.otherVersions, f.rereadVersions = state.GetVersion(), state.GetHistory(), state.GetOtherVersions(), state.GetRereadVersions()
 	f.hasHomeCopies = !f.version.GetConfig().GetNoPreseed() || f.history.GetRunVersionKey() == KeyOf(f.version.Manifest)
 	f.storageWeight = max(minSurgeDemand, float64(f.history.GetPeakDemand()))
 	delete(p.byKey, KeyOf(previous.GetManifest()))

@@ -153,7 +153,7 @@ func (c *Cell) Prewarm(request *wire.PrewarmCellRequest, done func(sandboxCount 
 	v := c.GetVersion(request.Version)
 	f := v.function
 	if f.version.GetGeneration() < request.Version.Generation || f.version == nil { // The catalog's update is on its way.
-		c.planner.updateFunction(f, &wire.FunctionState{Version: request.Version, History: f.history, OtherVersions: f.otherVersions})
+		c.planner.updateFunction(f, &wire.FunctionState{Version: request.Version, History: f.history, OtherVersions: f.otherVersions, RereadVersions: f.rereadVersions})
 	}
 	if c.sets[f] == nil {
 		c.sets[f] = &replicaSet{cell: c, function: f}

@@ -22,6 +22,8 @@ const (
 	homeCopyCount = 2
 	// Home copies have the priorities from 1 to homeCopyCount, and the others less.
 	residentPriority = homeCopyCount + 1
+	// rereadPriority puts a replaced version after all home copies, and before the other copies, whose priorities are below 0.5.
+	rereadPriority = 0.75
 	// minSurgeDemand is the weight of every function whose home copies can serve its peak, so ordinary traffic moves no copy.
 	minSurgeDemand = 16
 	// maxStoredCount bounds the scheduler's memory for a host with a large disk.
@@ -307,7 +309,7 @@ func (h *Host) planStorage(now time.Time) (work int) {
 func (h *Host) sendPlanEntries(f *function) {
 	h.sendPlanEntry(f, f.version)
 	h.sendPlanEntry(f, f.next)
-	for _, other := range f.otherVersions {
+	for _, other := range slices.Concat(f.otherVersions, f.rereadVersions) {
 		h.sendPlanEntry(f, other)
 	}
 }
@@ -323,8 +325,10 @@ func (h *Host) sendPlanEntry(f *function, descriptor *wire.Version) {
 	switch {
 	case r != nil && (isCurrent && !r.isPaused || !isCurrent && f.next != nil && key == KeyOf(f.next.Manifest)):
 		level, priority = wire.PlanLevel_PLAN_LEVEL_RESIDENT, residentPriority
-	case h.stored[f] > 0 && (isCurrent || h.canHold(descriptor) && slices.ContainsFunc(f.otherVersions, func(other *wire.Version) bool { return KeyOf(other.Manifest) == key })):
+	case h.stored[f] > 0 && (isCurrent || h.canHold(descriptor) && containsVersion(f.otherVersions, key)):
 		level, priority = wire.PlanLevel_PLAN_LEVEL_STORED, h.stored[f]
+	case h.stored[f] >= 1 && h.canHold(descriptor) && containsVersion(f.rereadVersions, key):
+		level, priority = wire.PlanLevel_PLAN_LEVEL_STORED, rereadPriority
 	}
 	otherHomeAddress := ""
 	if level == wire.PlanLevel_PLAN_LEVEL_STORED {
@@ -344,6 +348,10 @@ func (h *Host) sendPlanEntry(f *function, descriptor *wire.Version) {
 		h.isNextKnown = false
 		h.Commander.Send(&wire.HostCommands{Plan: []*wire.PlanEntry{entry}})
 	}
+}
+
+func containsVersion(versions []*wire.Version, key VersionKey) bool {
+	return slices.ContainsFunc(versions, func(version *wire.Version) bool { return KeyOf(version.Manifest) == key })
 }
 
 // findSourceAddress returns the host from which h is to fetch a version of f, or "" if its chunks are to come through their

@@ -24,6 +24,9 @@ func (s server) WatchFunctions(_ *wire.Empty, stream wire.Functions_WatchFunctio
 	for isFirst := true; err == nil; isFirst = false {
 		changed := s.state.functionsChanged.getChannel()
 		update := &wire.FunctionUpdate{IsComplete: isFirst, Functions: s.state.listChangedFunctions(sent)}
+		for _, changed := range update.Functions {
+			changed.RereadVersions = listRereadVersions(sent[changed.Name], s.config.IsReread)
+		}
 		if l.termCtx.Err() != nil { // the state may have been discarded since
 			return router.NotLeaderError(router.CatalogGroup)
 		}
@@ -57,6 +60,16 @@ func (s *state) listChangedFunctions(known map[string]*wire.CatalogFunction) (ch
 		}
 	}
 	return changed
+}
+
+// listRereadVersions returns wire.FunctionState.RereadVersions. Both arguments may be nil.
+func listRereadVersions(function *wire.CatalogFunction, isReread func(*wire.Version) bool) (versions []*wire.Version) {
+	for index, version := range function.GetVersions() {
+		if index > 0 && isReread != nil && isReread(version) {
+			versions = append(versions, version)
+		}
+	}
+	return versions
 }
 
 func (s server) RecordDemand(ctx context.Context, records *wire.DemandRecords) (*wire.Empty, error) {

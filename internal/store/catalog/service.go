@@ -48,8 +48,10 @@ type Config struct {
 	LeaseDuration time.Duration
 	// AbsentHostRetention is how long a host that is down stays listed. The default is one hour.
 	AbsentHostRetention time.Duration
-	Logger              *slog.Logger
-	Metrics             prometheus.Registerer
+	// IsReread, if set, selects FunctionState.RereadVersions.
+	IsReread func(*wire.Version) bool
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
 }
 
 // Service answers while this store leads the catalog group.

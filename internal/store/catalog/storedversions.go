@@ -34,7 +34,7 @@ func (s server) ListStoredVersions(ctx context.Context, known *wire.StoredVersio
 	}
 	for _, name := range slices.Sorted(maps.Keys(functions)) {
 		for _, version := range slices.Concat(functions[name].Versions, functions[name].RetiredVersions) {
-			stored.Versions = append(stored.Versions, &wire.Version{Function: name, Manifest: version.Manifest, WorkingSets: version.WorkingSets})
+			stored.Versions = append(stored.Versions, &wire.Version{Function: name, Manifest: version.Manifest, WorkingSets: version.WorkingSets, StoredBytes: version.StoredBytes})
 		}
 	}
 	encoded, err := proto.Marshal(stored)
