@@ -53,3 +53,10 @@ and `TestSandboxesOfAHostHaveACommonLimitBelowTheMachinesMemory`. Two earlier te
 
 **Limits.** If both functions are new to a host, or both exceed their estimates, each has half of the memory, and the one that uses more loses a run. Hosts that share a machine can each grow into the same
 available memory between two samples. `--cgroups=false` has no common limit, and cgroup v2 was not run.
+
+`burst bench burst --hosts 12 --starts 2400 --host-cores 2 --control-cores 6 --state-mb 48 --lead-in 4s` shows no cost, in alternating runs on an idle AMD EPYC machine. The later build has other changes too.
+
+| | `73d9dd83` | `16494224` |
+| --- | --- | --- |
+| p99 start, ms | 30; 26; 11 | 11; 12; 11 |
+| Hosts' CPU time for each start, ms | 16.1; 12.9; 13.5 | 12.8; 13.7; 14.1 |
