@@ -192,6 +192,8 @@ type LedgerRecord struct {
 	// Both are set only for an invocation that was accepted into the backlog, the second from its promotion on.
 	BacklogPosition *BacklogPosition `protobuf:"bytes,62,opt,name=backlog_position,json=backlogPosition,proto3" json:"backlog_position,omitempty"`
 	PromotionUnixNs int64            `protobuf:"varint,63,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
+	// The number of times that the record has returned to the backlog. Since cluster version 8.
+	DemotionCount uint32 `protobuf:"varint,70,opt,name=demotion_count,json=demotionCount,proto3" json:"demotion_count,omitempty"`
 	// The suspension has used an attempt, which the move that ends it may return. Since cluster version 6.
 	IsAttemptRefundable bool `protobuf:"varint,69,opt,name=is_attempt_refundable,json=isAttemptRefundable,proto3" json:"is_attempt_refundable,omitempty"`
 	// As in SubmitRequest. Since cluster version 6.
@@ -419,6 +421,13 @@ func (x *LedgerRecord) GetBacklogPosition() *BacklogPosition {
 func (x *LedgerRecord) GetPromotionUnixNs() int64 {
 	if x != nil {
 		return x.PromotionUnixNs
+	}
+	return 0
+}
+
+func (x *LedgerRecord) GetDemotionCount() uint32 {
+	if x != nil {
+		return x.DemotionCount
 	}
 	return 0
 }
@@ -660,6 +669,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_CancelBacklog_
 	//	*LedgerCommand_RaiseFence
 	//	*LedgerCommand_MarkFunctionsSynced_
+	//	*LedgerCommand_Demote_
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -844,6 +854,15 @@ func (x *LedgerCommand) GetMarkFunctionsSynced() *LedgerCommand_MarkFunctionsSyn
 	return nil
 }
 
+func (x *LedgerCommand) GetDemote() *LedgerCommand_Demote {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Demote_); ok {
+			return x.Demote
+		}
+	}
+	return nil
+}
+
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -911,6 +930,10 @@ type LedgerCommand_MarkFunctionsSynced_ struct {
 	MarkFunctionsSynced *LedgerCommand_MarkFunctionsSynced `protobuf:"bytes,61,opt,name=mark_functions_synced,json=markFunctionsSynced,proto3,oneof"`
 }
 
+type LedgerCommand_Demote_ struct {
+	Demote *LedgerCommand_Demote `protobuf:"bytes,33,opt,name=demote,proto3,oneof"`
+}
+
 func (*LedgerCommand_Accept_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Move_) isLedgerCommand_Kind() {}
@@ -940,6 +963,8 @@ func (*LedgerCommand_CancelBacklog_) isLedgerCommand_Kind() {}
 func (*LedgerCommand_RaiseFence) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_MarkFunctionsSynced_) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Demote_) isLedgerCommand_Kind() {}
 
 type LedgerMetadata_Bucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1714,6 +1739,51 @@ func (x *LedgerCommand_Promote) GetNowUnixNs() int64 {
 	return 0
 }
 
+// Demote returns an event to its position in the backlog after a host has rejected the named assignment of its first attempt.
+type LedgerCommand_Demote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerCommand_Demote) Reset() {
+	*x = LedgerCommand_Demote{}
+	mi := &file_ledger_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCommand_Demote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCommand_Demote) ProtoMessage() {}
+
+func (x *LedgerCommand_Demote) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCommand_Demote.ProtoReflect.Descriptor instead.
+func (*LedgerCommand_Demote) Descriptor() ([]byte, []int) {
+	return file_ledger_state_proto_rawDescGZIP(), []int{5, 9}
+}
+
+func (x *LedgerCommand_Demote) GetRun() *RunID {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
 // CancelBacklog starts a new epoch of a function's backlog, unless this change or a later one has. Up to cluster version 7.
 type LedgerCommand_CancelBacklog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1726,7 +1796,7 @@ type LedgerCommand_CancelBacklog struct {
 
 func (x *LedgerCommand_CancelBacklog) Reset() {
 	*x = LedgerCommand_CancelBacklog{}
-	mi := &file_ledger_state_proto_msgTypes[16]
+	mi := &file_ledger_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1808,7 @@ func (x *LedgerCommand_CancelBacklog) String() string {
 func (*LedgerCommand_CancelBacklog) ProtoMessage() {}
 
 func (x *LedgerCommand_CancelBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_state_proto_msgTypes[16]
+	mi := &file_ledger_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1821,7 @@ func (x *LedgerCommand_CancelBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_CancelBacklog.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_CancelBacklog) Descriptor() ([]byte, []int) {
-	return file_ledger_state_proto_rawDescGZIP(), []int{5, 9}
+	return file_ledger_state_proto_rawDescGZIP(), []int{5, 10}
 }
 
 func (x *LedgerCommand_CancelBacklog) GetFunction() string {
@@ -1786,7 +1856,7 @@ type LedgerCommand_MarkFunctionsSynced struct {
 
 func (x *LedgerCommand_MarkFunctionsSynced) Reset() {
 	*x = LedgerCommand_MarkFunctionsSynced{}
-	mi := &file_ledger_state_proto_msgTypes[17]
+	mi := &file_ledger_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1868,7 @@ func (x *LedgerCommand_MarkFunctionsSynced) String() string {
 func (*LedgerCommand_MarkFunctionsSynced) ProtoMessage() {}
 
 func (x *LedgerCommand_MarkFunctionsSynced) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_state_proto_msgTypes[17]
+	mi := &file_ledger_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1881,7 @@ func (x *LedgerCommand_MarkFunctionsSynced) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use LedgerCommand_MarkFunctionsSynced.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_MarkFunctionsSynced) Descriptor() ([]byte, []int) {
-	return file_ledger_state_proto_rawDescGZIP(), []int{5, 10}
+	return file_ledger_state_proto_rawDescGZIP(), []int{5, 11}
 }
 
 func (x *LedgerCommand_MarkFunctionsSynced) GetLossTerm() uint64 {
@@ -1831,7 +1901,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\x9b\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xc2\n" +
 	"\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
@@ -1867,7 +1937,8 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x05state\x18< \x01(\x0e2\x15.burst.v1.RecordStateR\x05state\x12:\n" +
 	"\rawaited_calls\x18= \x03(\v2\x15.burst.v1.AwaitedCallR\fawaitedCalls\x12D\n" +
 	"\x10backlog_position\x18> \x01(\v2\x19.burst.v1.BacklogPositionR\x0fbacklogPosition\x12*\n" +
-	"\x11promotion_unix_ns\x18? \x01(\x03R\x0fpromotionUnixNs\x122\n" +
+	"\x11promotion_unix_ns\x18? \x01(\x03R\x0fpromotionUnixNs\x12%\n" +
+	"\x0edemotion_count\x18F \x01(\rR\rdemotionCount\x122\n" +
 	"\x15is_attempt_refundable\x18E \x01(\bR\x13isAttemptRefundable\x12\x1c\n" +
 	"\tqualifier\x18P \x01(\tR\tqualifier\x12?\n" +
 	"\revent_payload\x18Z \x01(\v2\x1a.burst.v1.PayloadReferenceR\feventPayload\x125\n" +
@@ -1893,7 +1964,7 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x0fmax_root_period\x18\x05 \x01(\x03R\rmaxRootPeriod\"g\n" +
 	"\x13LedgerPermitAccount\x123\n" +
 	"\bholdings\x18\x01 \x03(\v2\x17.burst.v1.PermitHoldingR\bholdings\x12\x1b\n" +
-	"\tloss_term\x18\x02 \x01(\x04R\blossTerm\"\xae\x17\n" +
+	"\tloss_term\x18\x02 \x01(\x04R\blossTerm\"\x95\x18\n" +
 	"\rLedgerCommand\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
@@ -1911,7 +1982,8 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x0ecancel_backlog\x18  \x01(\v2%.burst.v1.LedgerCommand.CancelBacklogH\x00R\rcancelBacklog\x122\n" +
 	"\vraise_fence\x18< \x01(\v2\x0f.burst.v1.FenceH\x00R\n" +
 	"raiseFence\x12a\n" +
-	"\x15mark_functions_synced\x18= \x01(\v2+.burst.v1.LedgerCommand.MarkFunctionsSyncedH\x00R\x13markFunctionsSynced\x1a\xd7\x01\n" +
+	"\x15mark_functions_synced\x18= \x01(\v2+.burst.v1.LedgerCommand.MarkFunctionsSyncedH\x00R\x13markFunctionsSynced\x128\n" +
+	"\x06demote\x18! \x01(\v2\x1e.burst.v1.LedgerCommand.DemoteH\x00R\x06demote\x1a\xd7\x01\n" +
 	"\x06Accept\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.burst.v1.LedgerRecordR\x06record\x12\x14\n" +
 	"\x05event\x18\x02 \x01(\fR\x05event\x12'\n" +
@@ -1968,7 +2040,9 @@ const file_ledger_state_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x04slot\x18\x02 \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x12'\n" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x12\x1e\n" +
-	"\vnow_unix_ns\x18\x04 \x01(\x03R\tnowUnixNs\x1ah\n" +
+	"\vnow_unix_ns\x18\x04 \x01(\x03R\tnowUnixNs\x1a+\n" +
+	"\x06Demote\x12!\n" +
+	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x1ah\n" +
 	"\rCancelBacklog\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1b\n" +
 	"\tchange_id\x18\x02 \x01(\x04R\bchangeId\x12\x1e\n" +
@@ -1997,7 +2071,7 @@ func file_ledger_state_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_ledger_state_proto_goTypes = []any{
 	(RecordState)(0),                          // 0: burst.v1.RecordState
 	(*LedgerSlot)(nil),                        // 1: burst.v1.LedgerSlot
@@ -2016,71 +2090,74 @@ var file_ledger_state_proto_goTypes = []any{
 	(*LedgerCommand_AdvanceTime)(nil),         // 14: burst.v1.LedgerCommand.AdvanceTime
 	(*LedgerCommand_Enqueue)(nil),             // 15: burst.v1.LedgerCommand.Enqueue
 	(*LedgerCommand_Promote)(nil),             // 16: burst.v1.LedgerCommand.Promote
-	(*LedgerCommand_CancelBacklog)(nil),       // 17: burst.v1.LedgerCommand.CancelBacklog
-	(*LedgerCommand_MarkFunctionsSynced)(nil), // 18: burst.v1.LedgerCommand.MarkFunctionsSynced
-	(*Version)(nil),                           // 19: burst.v1.Version
-	(*CallContext)(nil),                       // 20: burst.v1.CallContext
-	(*AwaitedCall)(nil),                       // 21: burst.v1.AwaitedCall
-	(*BacklogPosition)(nil),                   // 22: burst.v1.BacklogPosition
-	(*PayloadReference)(nil),                  // 23: burst.v1.PayloadReference
-	(CallerKind)(0),                           // 24: burst.v1.CallerKind
-	(*InvocationState)(nil),                   // 25: burst.v1.InvocationState
-	(*PermitHolding)(nil),                     // 26: burst.v1.PermitHolding
-	(*SetFunctionRequest)(nil),                // 27: burst.v1.SetFunctionRequest
-	(*MarkReplayedRequest)(nil),               // 28: burst.v1.MarkReplayedRequest
-	(*AppendJournalRequest)(nil),              // 29: burst.v1.AppendJournalRequest
-	(*Fence)(nil),                             // 30: burst.v1.Fence
-	(*RunID)(nil),                             // 31: burst.v1.RunID
-	(*Result)(nil),                            // 32: burst.v1.Result
-	(*AcquirePermitsRequest)(nil),             // 33: burst.v1.AcquirePermitsRequest
+	(*LedgerCommand_Demote)(nil),              // 17: burst.v1.LedgerCommand.Demote
+	(*LedgerCommand_CancelBacklog)(nil),       // 18: burst.v1.LedgerCommand.CancelBacklog
+	(*LedgerCommand_MarkFunctionsSynced)(nil), // 19: burst.v1.LedgerCommand.MarkFunctionsSynced
+	(*Version)(nil),                           // 20: burst.v1.Version
+	(*CallContext)(nil),                       // 21: burst.v1.CallContext
+	(*AwaitedCall)(nil),                       // 22: burst.v1.AwaitedCall
+	(*BacklogPosition)(nil),                   // 23: burst.v1.BacklogPosition
+	(*PayloadReference)(nil),                  // 24: burst.v1.PayloadReference
+	(CallerKind)(0),                           // 25: burst.v1.CallerKind
+	(*InvocationState)(nil),                   // 26: burst.v1.InvocationState
+	(*PermitHolding)(nil),                     // 27: burst.v1.PermitHolding
+	(*SetFunctionRequest)(nil),                // 28: burst.v1.SetFunctionRequest
+	(*MarkReplayedRequest)(nil),               // 29: burst.v1.MarkReplayedRequest
+	(*AppendJournalRequest)(nil),              // 30: burst.v1.AppendJournalRequest
+	(*Fence)(nil),                             // 31: burst.v1.Fence
+	(*RunID)(nil),                             // 32: burst.v1.RunID
+	(*Result)(nil),                            // 33: burst.v1.Result
+	(*AcquirePermitsRequest)(nil),             // 34: burst.v1.AcquirePermitsRequest
 }
 var file_ledger_state_proto_depIdxs = []int32{
-	19, // 0: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	20, // 0: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
 	1,  // 1: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	20, // 2: burst.v1.LedgerRecord.call_context:type_name -> burst.v1.CallContext
+	21, // 2: burst.v1.LedgerRecord.call_context:type_name -> burst.v1.CallContext
 	0,  // 3: burst.v1.LedgerRecord.state:type_name -> burst.v1.RecordState
-	21, // 4: burst.v1.LedgerRecord.awaited_calls:type_name -> burst.v1.AwaitedCall
-	22, // 5: burst.v1.LedgerRecord.backlog_position:type_name -> burst.v1.BacklogPosition
-	23, // 6: burst.v1.LedgerRecord.event_payload:type_name -> burst.v1.PayloadReference
-	24, // 7: burst.v1.LedgerRecord.caller_kind:type_name -> burst.v1.CallerKind
-	25, // 8: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	22, // 4: burst.v1.LedgerRecord.awaited_calls:type_name -> burst.v1.AwaitedCall
+	23, // 5: burst.v1.LedgerRecord.backlog_position:type_name -> burst.v1.BacklogPosition
+	24, // 6: burst.v1.LedgerRecord.event_payload:type_name -> burst.v1.PayloadReference
+	25, // 7: burst.v1.LedgerRecord.caller_kind:type_name -> burst.v1.CallerKind
+	26, // 8: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
 	7,  // 9: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	26, // 10: burst.v1.LedgerPermitAccount.holdings:type_name -> burst.v1.PermitHolding
+	27, // 10: burst.v1.LedgerPermitAccount.holdings:type_name -> burst.v1.PermitHolding
 	8,  // 11: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
 	9,  // 12: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
 	10, // 13: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	27, // 14: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	28, // 14: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
 	13, // 15: burst.v1.LedgerCommand.grant_permits:type_name -> burst.v1.LedgerCommand.GrantPermits
 	14, // 16: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
 	12, // 17: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
 	11, // 18: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
-	28, // 19: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
-	29, // 20: burst.v1.LedgerCommand.append_journal:type_name -> burst.v1.AppendJournalRequest
+	29, // 19: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
+	30, // 20: burst.v1.LedgerCommand.append_journal:type_name -> burst.v1.AppendJournalRequest
 	15, // 21: burst.v1.LedgerCommand.enqueue:type_name -> burst.v1.LedgerCommand.Enqueue
 	16, // 22: burst.v1.LedgerCommand.promote:type_name -> burst.v1.LedgerCommand.Promote
-	17, // 23: burst.v1.LedgerCommand.cancel_backlog:type_name -> burst.v1.LedgerCommand.CancelBacklog
-	30, // 24: burst.v1.LedgerCommand.raise_fence:type_name -> burst.v1.Fence
-	18, // 25: burst.v1.LedgerCommand.mark_functions_synced:type_name -> burst.v1.LedgerCommand.MarkFunctionsSynced
-	2,  // 26: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	24, // 27: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	31, // 28: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	1,  // 29: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	21, // 30: burst.v1.LedgerCommand.Move.awaited_calls:type_name -> burst.v1.AwaitedCall
-	31, // 31: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	32, // 32: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	23, // 33: burst.v1.LedgerCommand.Complete.body_payload:type_name -> burst.v1.PayloadReference
-	31, // 34: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
-	33, // 35: burst.v1.LedgerCommand.GrantPermits.request:type_name -> burst.v1.AcquirePermitsRequest
-	26, // 36: burst.v1.LedgerCommand.GrantPermits.recalled:type_name -> burst.v1.PermitHolding
-	2,  // 37: burst.v1.LedgerCommand.Enqueue.record:type_name -> burst.v1.LedgerRecord
-	24, // 38: burst.v1.LedgerCommand.Enqueue.caller_kind:type_name -> burst.v1.CallerKind
-	31, // 39: burst.v1.LedgerCommand.Promote.run:type_name -> burst.v1.RunID
-	1,  // 40: burst.v1.LedgerCommand.Promote.slot:type_name -> burst.v1.LedgerSlot
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	18, // 23: burst.v1.LedgerCommand.cancel_backlog:type_name -> burst.v1.LedgerCommand.CancelBacklog
+	31, // 24: burst.v1.LedgerCommand.raise_fence:type_name -> burst.v1.Fence
+	19, // 25: burst.v1.LedgerCommand.mark_functions_synced:type_name -> burst.v1.LedgerCommand.MarkFunctionsSynced
+	17, // 26: burst.v1.LedgerCommand.demote:type_name -> burst.v1.LedgerCommand.Demote
+	2,  // 27: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	25, // 28: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	32, // 29: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	1,  // 30: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	22, // 31: burst.v1.LedgerCommand.Move.awaited_calls:type_name -> burst.v1.AwaitedCall
+	32, // 32: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	33, // 33: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	24, // 34: burst.v1.LedgerCommand.Complete.body_payload:type_name -> burst.v1.PayloadReference
+	32, // 35: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
+	34, // 36: burst.v1.LedgerCommand.GrantPermits.request:type_name -> burst.v1.AcquirePermitsRequest
+	27, // 37: burst.v1.LedgerCommand.GrantPermits.recalled:type_name -> burst.v1.PermitHolding
+	2,  // 38: burst.v1.LedgerCommand.Enqueue.record:type_name -> burst.v1.LedgerRecord
+	25, // 39: burst.v1.LedgerCommand.Enqueue.caller_kind:type_name -> burst.v1.CallerKind
+	32, // 40: burst.v1.LedgerCommand.Promote.run:type_name -> burst.v1.RunID
+	1,  // 41: burst.v1.LedgerCommand.Promote.slot:type_name -> burst.v1.LedgerSlot
+	32, // 42: burst.v1.LedgerCommand.Demote.run:type_name -> burst.v1.RunID
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_ledger_state_proto_init() }
@@ -2111,6 +2188,7 @@ func file_ledger_state_proto_init() {
 		(*LedgerCommand_CancelBacklog_)(nil),
 		(*LedgerCommand_RaiseFence)(nil),
 		(*LedgerCommand_MarkFunctionsSynced_)(nil),
+		(*LedgerCommand_Demote_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2118,7 +2196,7 @@ func file_ledger_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_state_proto_rawDesc), len(file_ledger_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

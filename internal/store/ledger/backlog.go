@@ -14,7 +14,7 @@ import (
 )
 
 // The backlog holds the queued invocations, in a table that takes no memory. Its records have no version. One leaves
-// by Promote, which makes it an ordinary record, or by a Complete of assignment zero.
+// by Promote, which makes it an ordinary record, or by a Complete. Demote takes one back.
 //
 // A function's backlog is divided into partitions by class and epoch, and each is indexed by due time. Starting
 // a new epoch cancels any number of records in one command: they can no longer be promoted, and the leader saves their errors.
@@ -246,12 +246,16 @@ func (l *Ledger) applyEnqueue(state kv.ReadWriter, enqueue *wire.LedgerCommand_E
 	}
 	record.State, record.EventBytes = wire.RecordState_RECORD_STATE_IN_BACKLOG, uint32(eventBytes)
 	position.Epoch, position.DueUnixNs = l.backlogs[key.Function].GetEpoch(), max(0, position.DueUnixNs)
-	state.Set(encodeBacklogKey(backlogEvents, key), enqueue.Event)
 	keepEventPayload(state, record)
-	state.Set(encodeBacklogKey(backlogRecords, key), encodeMessage(record))
+	l.saveInBacklog(state, record, enqueue.Event)
+	return Outcome{Record: record}
+}
+
+func (l *Ledger) saveInBacklog(state kv.ReadWriter, record *wire.LedgerRecord, event []byte) {
+	state.Set(encodeBacklogKey(backlogEvents, GetRecordKey(record)), event)
+	state.Set(encodeBacklogKey(backlogRecords, GetRecordKey(record)), encodeMessage(record))
 	state.Set(encodeIndexKey(LocateRecord(record)), binary.BigEndian.AppendUint64(nil, uint64(record.ArrivalUnixNs)))
 	l.countBacklogRecord(state, record, 1)
-	return Outcome{Record: record}
 }
 
 // applyPromote leaves the record in the backlog if it is cancelled, paused or without a version for its caller, or if the leader took no permit for the present cap.
@@ -265,7 +269,10 @@ func (l *Ledger) applyPromote(state kv.ReadWriter, promote *wire.LedgerCommand_P
 	if version == nil || record.BacklogPosition.Epoch != l.backlogs[key.Function].Epoch || l.IsPaused(key.Function) || !l.isWithinCap(key.Function, promote.MaxConcurrency) {
 		return current
 	}
-	record.Version, record.Assignment, record.Attempt = version, 1, 1
+	if record.DemotionCount == 0 {
+		record.Assignment = 0
+	}
+	record.Version, record.Assignment, record.Attempt = version, record.Assignment+1, 1
 	record.State, record.Slot, record.PromotionUnixNs = wire.RecordState_RECORD_STATE_ASSIGNED, promote.Slot, promote.NowUnixNs
 	event, _ := state.Get(encodeBacklogKey(backlogEvents, key)) // Every record has one.
 	state.Set(encodeInvocationKey(tableEvents, key), event)
@@ -275,6 +282,23 @@ func (l *Ledger) applyPromote(state kv.ReadWriter, promote *wire.LedgerCommand_P
 		event = nil
 	}
 	return Outcome{Record: record, Event: event}
+}
+
+// applyDemote keeps the record's epoch, so a cancellation of the backlog since its promotion covers it. Its assignment goes on
+// counting, so that no late command names a later one.
+func (l *Ledger) applyDemote(state kv.ReadWriter, demote *wire.LedgerCommand_Demote) Outcome {
+	key := GetRunKey(demote.Run)
+	current := l.findInvocation(state, key)
+	if current.Record.GetSlot() == nil || current.Record.BacklogPosition == nil || current.Record.Assignment != demote.Run.Assignment {
+		return current
+	}
+	record := proto.CloneOf(current.Record)
+	record.Version, record.Assignment, record.Attempt, record.DemotionCount = nil, record.Assignment+1, 0, record.DemotionCount+1
+	record.State, record.Slot, record.PromotionUnixNs = wire.RecordState_RECORD_STATE_IN_BACKLOG, nil, 0
+	event, _ := ReadEvent(state, key) // Every record has one.
+	l.saveInBacklog(state, record, event)
+	l.deleteRecord(state, key)
+	return Outcome{Record: record}
 }
 
 // deleteFromBacklog must follow the write of the record or the result, so that a concurrent reader finds one of them.

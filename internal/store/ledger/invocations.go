@@ -179,13 +179,17 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, version uint32, complete *wi
 	if IsInBacklog(record) {
 		l.deleteFromBacklog(state, record)
 	}
+	releaseEventPayload(state, record)
+	l.deleteRecord(state, key)
+	return Outcome{Result: result, IsNewResult: true}
+}
+
+func (l *Ledger) deleteRecord(state kv.ReadWriter, key Key) {
 	state.Delete(encodeInvocationKey(tableRecords, key))
 	state.Delete(encodeInvocationKey(tableEvents, key))
-	releaseEventPayload(state, record)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.records, key)
-	return Outcome{Result: result, IsNewResult: true}
 }
 
 func (l *Ledger) saveRecord(state kv.ReadWriter, key Key, record *wire.LedgerRecord) {

@@ -150,6 +150,8 @@ func (l *Ledger) applyCommand(state kv.ReadWriter, command *wire.LedgerCommand) 
 		return l.applyEnqueue(state, kind.Enqueue)
 	case *wire.LedgerCommand_Promote_:
 		return l.applyPromote(state, kind.Promote)
+	case *wire.LedgerCommand_Demote_:
+		return l.applyDemote(state, kind.Demote)
 	case *wire.LedgerCommand_CancelBacklog_:
 		return l.applyCancelBacklog(state, kind.CancelBacklog)
 	case *wire.LedgerCommand_GrantPermits_:

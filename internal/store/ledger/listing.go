@@ -39,6 +39,11 @@ func (w *bucketWriter) addToListing(record *wire.LedgerRecord, complete *wire.Le
 // With OnlyFailed it also passes over the failures before request.SinceUnixNs, because an early arrival may have failed late.
 func (l *Ledger) ListInvocations(state kv.Reader, request *wire.ListInvocationsRequest) ([]*wire.InvocationSummary, error) {
 	// The records are read first, so an invocation that finishes meanwhile is found twice, and never missed.
+	// The same holds for one that leaves the backlog or returns to it.
+	beforeBacklog, err := listUnfinished(state, request)
+	if err != nil {
+		return nil, err
+	}
 	queued := l.listBacklogSummaries(state, request)
 	unfinished, err := listUnfinished(state, request)
 	if err != nil {
@@ -56,7 +61,7 @@ func (l *Ledger) ListInvocations(state kv.Reader, request *wire.ListInvocationsR
 			}
 		}
 	}
-	summaries = slices.Concat(summaries, unfinished, queued)
+	summaries = slices.Concat(summaries, unfinished, queued, beforeBacklog)
 	slices.SortStableFunc(summaries, wire.CompareSummaries)
 	summaries = slices.CompactFunc(summaries, func(a, b *wire.InvocationSummary) bool { return wire.CompareSummaries(a, b) == 0 })
 	return summaries[:min(len(summaries), int(request.Limit))], nil

@@ -33,7 +33,7 @@ type runState struct {
 	// unless the calls were answered at once. A caller could otherwise lose all of them in races for the room in a full queue.
 	isFirstPoll bool
 	// isRejectedEvent is set from a host's rejection of a queued event that has not run until its next assignment.
-	// It then competes for a slot as it did in the backlog, and not as accepted work.
+	// At cluster version 7 it then competes for a slot as it did in the backlog, and not as accepted work.
 	isRejectedEvent bool
 	// avoidEpoch is the host that last failed the invocation.
 	avoidEpoch uint64
@@ -64,6 +64,8 @@ func (c *Coordinator) startAssignment(inv *invocation, record *wire.LedgerRecord
 		return
 	}
 	switch inv.event = nil; {
+	case ledger.IsInBacklog(record):
+		c.finishDemotion(inv)
 	case record.State == wire.RecordState_RECORD_STATE_UNPLACED:
 		c.leaveAssignment(inv)
 	case record.State == wire.RecordState_RECORD_STATE_SUSPENDED:
@@ -119,7 +121,11 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 		case wire.ReleaseStatus_RELEASE_STATUS_REJECTED:
 			c.metrics.rejectedReleases.Inc()
 			inv.run.isRejectedEvent = record.BacklogPosition.GetClass() == backlogEvent && record.Attempt == 1
-			c.leaveAssignment(inv)
+			if inv.run.isRejectedEvent && c.env.GetClusterVersion() >= clusterversion.V8 {
+				c.demoteEvent(inv)
+			} else {
+				c.leaveAssignment(inv)
+			}
 		default:
 			c.env.StartTimer(computeBackoff(failureCount, maxReleaseDelay), func() {
 				if inv.isInState(stateRunning, record) {

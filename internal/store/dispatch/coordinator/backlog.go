@@ -81,9 +81,9 @@ func (c *Coordinator) unloadIfIdle(inv *invocation) {
 }
 
 // isUnfinished reads the ledger, which may be ahead of the callbacks. A promotion saves the record before it leaves the backlog.
-func (c *Coordinator) isUnfinished(record *wire.LedgerRecord) bool {
-	key := ledger.GetRecordKey(record)
-	return ledger.IsInBacklog(record) && c.env.FindBacklogRecord(key) != nil || c.config.Ledger.HasRecord(key)
+// In stateDemoting neither may be readable.
+func (c *Coordinator) isUnfinished(inv *invocation) bool {
+	return inv.record != nil && (ledger.IsInBacklog(inv.record) && c.env.FindBacklogRecord(inv.key) != nil || c.config.Ledger.HasRecord(inv.key))
 }
 
 // getBacklogPosition returns nil for a request that is not for the queue.

@@ -113,6 +113,14 @@ func (c *checker) checkBacklogCommit(command *wire.LedgerCommand, outcome ledger
 		}
 		past.record, past.isWaiting, c.promotions = record, false, append(c.promotions, due)
 		c.countPermit(past, getCappedFunction(record))
+	case command.GetDemote() != nil && ledger.IsInBacklog(record):
+		past := c.getHistory(ledger.GetRecordKey(record))
+		if len(past.runs) > 0 || past.isWaiting {
+			w.failf("%v was demoted from %v after %d runs", record, past.current, len(past.runs))
+		}
+		past.demotionTimes[string(past.record.Version.Manifest)] = w.now
+		past.record, past.current, past.isWaiting = record, record, true
+		c.unfinishedCounts[past.counted]--
 	case outcome.IsNewResult && len(outcome.Result.State.Manifest) == 0:
 		past := c.getHistory(ledger.GetRunKey(command.GetComplete().Run))
 		if past.result != nil || len(past.runs) > 0 || !ledger.IsInBacklog(past.record) {

@@ -108,17 +108,22 @@ func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 	c.metrics.attachments.Inc()
 	// A deposed leader must not report as unfinished what its successor has completed.
 	c.env.ConfirmLeader(func() {
-		if caller.isConfirmed = true; !c.isUnfinished(record) {
-			// The result has committed, and the callback of its proposal answers the caller.
-			return
-		}
-		state := ledger.DescribeRecord(record)
-		state.HostAddress = record.Slot.GetAddress()
-		caller.replyState(state)
-		if caller.isDone {
+		caller.isConfirmed = true
+		c.replyUnfinished(inv, caller)
+	})
+}
+
+// replyUnfinished does nothing if the result has committed, because the callback of its proposal answers the caller.
+func (c *Coordinator) replyUnfinished(inv *invocation, caller *Caller) {
+	if c.isUnfinished(inv) {
+		state := ledger.DescribeRecord(inv.record)
+		state.HostAddress = inv.record.Slot.GetAddress()
+		if caller.replyState(state); caller.isDone {
 			c.Detach(caller)
 		}
-	})
+	} else if inv.state == stateDemoting {
+		c.env.StartTimer(minRetryDelay, func() { c.replyUnfinished(inv, caller) })
+	}
 }
 
 // announceAcceptance answers the callers that waited for the decision. The commit has confirmed the

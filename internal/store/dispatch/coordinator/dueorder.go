@@ -125,11 +125,11 @@ func (c *Coordinator) findBlockerID(function string, dueUnixNs int64) (id string
 // trackUnfinished follows a change of the state of inv.
 func (c *Coordinator) trackUnfinished(inv *invocation) {
 	record := inv.record
-	if record.GetBacklogPosition().GetClass() != backlogEvent || ledger.IsInBacklog(record) {
+	if record.GetBacklogPosition().GetClass() != backlogEvent {
 		return
 	}
 	order := c.getDueOrder(inv.key.Function, backlogEvent)
-	if inv.state != stateRemoved && record.RetryCount == 0 {
+	if inv.state != stateRemoved && record.RetryCount == 0 && !ledger.IsInBacklog(record) {
 		order.unfinished[inv] = record.BacklogPosition.DueUnixNs
 	} else if _, isTracked := order.unfinished[inv]; isTracked {
 		if delete(order.unfinished, inv); c.isSerial(order.function) {

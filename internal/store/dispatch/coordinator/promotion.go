@@ -198,7 +198,7 @@ func (c *Coordinator) startItem(p *partition, item ledger.BacklogItem, nowUnixNs
 	case !mustEnd && c.reserveSelection(p, item.DueUnixNs, nowUnixNs):
 		c.setState(inv, stateSelected)
 		inv.partition, p.selected = p, append(p.selected, inv)
-		c.requestSelectedPermit(inv)
+		c.startSelected(inv)
 	default:
 		return false
 	}
@@ -245,6 +245,13 @@ func (c *Coordinator) requestSelectedPermit(inv *invocation) {
 	c.joinQueue(inv, rank)
 }
 
+// resumeSelected ends a delay, unless inv has gone on since it was selected with record.
+func (c *Coordinator) resumeSelected(inv *invocation, record *wire.LedgerRecord) {
+	if inv.isInState(stateSelected, record) && inv.rank == nil && !inv.hasPermit && inv.placement == nil {
+		c.requestSelectedPermit(inv)
+	}
+}
+
 // selectVersion returns nil if no version serves the qualifier and the caller of record any more.
 func (c *Coordinator) selectVersion(record *wire.LedgerRecord) *wire.Version {
 	if record.IsAnonymous { // A record of cluster version 7 has no CallerKind.
@@ -275,18 +282,18 @@ func (c *Coordinator) placeSelected(inv *invocation, maxConcurrency uint32) {
 	record, p, startTime := inv.record, inv.partition, c.env.Now()
 	retry := func() {
 		c.leaveQueue(inv) // A call may need the permit more.
-		c.schedulePoll(c.getSlotPolls(p.Class), p.Function, minPlacementInterval-c.env.Now().Sub(startTime), func() {
-			if inv.isInState(stateSelected, record) && inv.rank == nil && !inv.hasPermit && inv.placement == nil {
-				c.requestSelectedPermit(inv)
-			}
-		})
+		c.schedulePoll(c.getSlotPolls(p.Class), p.Function, minPlacementInterval-c.env.Now().Sub(startTime), func() { c.resumeSelected(inv, record) })
 	}
 	version := c.selectVersion(record)
 	if version == nil {
 		retry()
 		return
 	}
-	c.startPlacement(inv, &wire.PlaceRequest{Version: version, BacklogPosition: record.BacklogPosition}, func(call *placement) {
+	request := &wire.PlaceRequest{Version: version, BacklogPosition: record.BacklogPosition}
+	if inv.run.avoidEpoch != 0 { // The avoided host may be the only one with room, so it is avoided once.
+		request.AvoidEpochs, inv.run.avoidEpoch = []uint64{inv.run.avoidEpoch}, 0
+	}
+	c.startPlacement(inv, request, func(call *placement) {
 		now := c.env.GetClusterTime().UnixNano()
 		if call.getSlot() == nil || c.mustEnd(p, record, now) {
 			c.cancelReservation(call)

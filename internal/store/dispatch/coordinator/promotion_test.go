@@ -156,19 +156,22 @@ func TestRecordEndsIfItsCancellationPrecedesItsPromotionInTheLog(t *testing.T) {
 
 func TestEventWhoseReleaseIsRejectedLeavesRoomForArrivals(t *testing.T) {
 	t.Parallel()
-	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 2}, 0, time.Millisecond)
-	w.fillCap(time.Second)
-	w.fillCap(time.Minute)
-	w.queueShare, w.faults.stalePlacement = 1, 1
-	event := w.checker.histories[w.submitRoot(testFunction).key]
-	require.Len(t, w.checker.promotions, 1)
-	w.faults.stalePlacement, w.keptSlotCount = 0, 1
-	w.advanceTime(10 * time.Second)
-	require.Empty(t, event.runs)
-	w.queueShare = 0
-	require.Equal(t, statusCounts{statusCompleted: 1}, w.submitAndDecide(1, smallEvent))
-	w.advanceTime(time.Minute)
-	require.Len(t, event.runs, 1)
+	for _, clusterVersion := range []uint32{clusterversion.V7, clusterversion.V8} {
+		w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 2}, 0, time.Millisecond)
+		w.clusterVersion = clusterVersion
+		w.fillCap(time.Second)
+		w.fillCap(time.Minute)
+		w.queueShare, w.faults.stalePlacement = 1, 1
+		event := w.checker.histories[w.submitRoot(testFunction).key]
+		require.NotEmpty(t, w.checker.promotions)
+		w.faults.stalePlacement, w.keptSlotCount = 0, 1
+		w.advanceTime(10 * time.Second)
+		require.Empty(t, event.runs)
+		w.queueShare = 0
+		require.Equal(t, statusCounts{statusCompleted: 1}, w.submitAndDecide(1, smallEvent))
+		w.advanceTime(time.Minute)
+		require.Len(t, event.runs, 1)
+	}
 }
 
 func listFunctionNames(count int) (names []string) {

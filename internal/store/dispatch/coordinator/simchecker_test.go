@@ -31,6 +31,7 @@ type simRequest struct {
 	replies []*wire.InvocationState
 	// These describe the committed state when the request was sent.
 	wasAccepted, wasCompleted bool
+	sendTime                  time.Duration
 	// isIDNew is set for the first submit of an ID, and isLookupOnly by an overloaded gateway.
 	isIDNew, isLookupOnly bool
 	deployedGeneration    uint64
@@ -71,6 +72,8 @@ type history struct {
 	isCancelled bool
 	// isAcknowledged is set once a client has been told of the acceptance.
 	isAcknowledged bool
+	// demotionTimes holds, by manifest, when the invocation last gave up that version.
+	demotionTimes map[string]time.Duration
 }
 
 // checker tests the promises at every commit, start and reply.
@@ -105,7 +108,7 @@ func newChecker(w *world) *checker {
 
 func (c *checker) getHistory(key ledger.Key) *history {
 	if c.histories[key] == nil {
-		c.histories[key] = &history{}
+		c.histories[key] = &history{demotionTimes: map[string]time.Duration{}}
 	}
 	return c.histories[key]
 }
@@ -132,6 +135,7 @@ func (w *world) newRequest(key ledger.Key, event []byte) *simRequest {
 		name:               fmt.Sprint("request ", len(w.checker.requests)),
 		key:                key,
 		event:              event,
+		sendTime:           w.now,
 		wasAccepted:        past.record != nil,
 		wasCompleted:       past.result != nil,
 		deployedGeneration: w.checker.deployedGenerations[key.Function],
@@ -189,7 +193,8 @@ func (c *checker) checkReply(request *simRequest, state *wire.InvocationState) {
 	switch state.Status {
 	case statusAccepted:
 		isValid = past.record != nil && isMatch && !request.wasCompleted && len(request.replies) == 0 &&
-			(bytes.Equal(state.Manifest, past.record.Version.GetManifest()) || state.Manifest == nil && past.record.BacklogPosition != nil)
+			(bytes.Equal(state.Manifest, past.record.Version.GetManifest()) || state.Manifest == nil && past.record.BacklogPosition != nil ||
+				past.demotionTimes[string(state.Manifest)] > request.sendTime)
 	case statusCompleted:
 		isValid = past.result != nil && isMatch && proto.Equal(state, past.result.State)
 	case statusEventMismatch:

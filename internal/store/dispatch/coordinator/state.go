@@ -13,6 +13,7 @@ import (
 //	running ==> delayed --> queued                  an asynchronous retry
 //	running ==> suspended --> queued                a failed or blocked run with unanswered calls
 //	admitting ==> inBacklog <--> selected --> promoting ==> running
+//	running --> demoting ==> inBacklog              an event that its first host has rejected
 //
 // A result, or the refusal of an admission, leads to removed.
 type invocationState int
@@ -35,6 +36,8 @@ const (
 	stateInBacklog
 	stateSelected
 	statePromoting
+	// stateDemoting commits the return to the backlog, and holds its permit until then.
+	stateDemoting
 )
 
 // queueCounter names a count of functionQueue.
@@ -58,7 +61,7 @@ func (inv *invocation) selectCounter() queueCounter {
 }
 
 func (s invocationState) needsPermit() bool {
-	return s == stateStarting || s == stateMoving || s == stateRunning || s == statePromoting
+	return s == stateStarting || s == stateMoving || s == stateRunning || s == statePromoting || s == stateDemoting
 }
 
 // isInState tells a callback whether the state and the record for which it was started still hold.

@@ -32,7 +32,7 @@ func (c *Coordinator) CheckCall(request *wire.CheckCallRequest, reply func(*wire
 		switch inv := c.findInvocation(getCallKey(call)); {
 		case inv != nil:
 			// An invocation stays in the table from the commit of its result until that proposal's callback.
-			status.IsPending = !call.IsAsync && (inv.record == nil || c.isUnfinished(inv.record))
+			status.IsPending = !call.IsAsync && (inv.record == nil || inv.state == stateDemoting || c.isUnfinished(inv))
 			if status.IsPending && inv.state == stateSuspended {
 				status.AwaitedCalls, status.AwaitedCallDepth = inv.record.AwaitedCalls, inv.record.CallDepth+1
 			}
