@@ -67,6 +67,10 @@ func (c *Coordinator) cancelInvocation(inv *invocation, includesRunning bool, do
 
 // SetFunction commits an entry of the function table, follows the cancellations that it includes, and then calls done.
 func (c *Coordinator) SetFunction(entry *wire.SetFunctionRequest, done func()) {
+	c.prepareScheduleChange(entry, func(entry *wire.SetFunctionRequest) { c.proposeFunction(entry, done) })
+}
+
+func (c *Coordinator) proposeFunction(entry *wire.SetFunctionRequest, done func()) {
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: entry}}, func(outcome ledger.Outcome) {
 		for _, cancelled := range outcome.CancelledRecords {
 			if cancelled.Record.Slot != nil {

@@ -83,13 +83,26 @@ func TestArrivalByAnUnconfirmedClockIsNoDueTime(t *testing.T) {
 func TestUnconfirmedClockEnqueuesNoDueTime(t *testing.T) {
 	w, _, environment := newWorldWithWrongClock(t)
 	version := buildVersion(testFunction, 2, 0)
-	version.Config.Schedule = "* * * * *"
+	version.Config.Schedule, environment.isConfirmed = "* * * * *", true
 	w.deployVersion(version)
+	w.advanceTime(decisionLimit)
+	environment.isConfirmed = false
 	w.advanceTime(150 * time.Second)
 	require.Empty(t, w.checker.histories)
 
 	environment.isConfirmed = true
 	w.advanceTime(time.Second)
+	require.Len(t, w.checker.histories, 2)
+}
+
+func TestNewScheduleBeginsByAConfirmedClock(t *testing.T) {
+	w, c, environment := newWorldWithWrongClock(t)
+	version := buildVersion(testFunction, 2, 0)
+	version.Config.Schedule = "* * * * *"
+	c.SetFunction(&wire.SetFunctionRequest{Version: version, ReceivedUnixNs: environment.GetClusterTime().UnixNano()}, func() {})
+	w.advanceTime(time.Second)
+	environment.isConfirmed = true
+	w.advanceTime(150 * time.Second)
 	require.Len(t, w.checker.histories, 2)
 }
 

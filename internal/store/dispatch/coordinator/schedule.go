@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -48,6 +50,31 @@ func (c *Coordinator) startSchedule(function string) {
 	}
 }
 
+// prepareScheduleChange calls propose once entry may commit. A new schedule moves the shard's cursor to the entry's time of receipt,
+// so that must be by a confirmed clock, and the due times of the old one must be enqueued up to it.
+func (c *Coordinator) prepareScheduleChange(entry *wire.SetFunctionRequest, propose func(*wire.SetFunctionRequest)) {
+	function, expression := entry.Version.GetFunction(), entry.Version.GetConfig().GetSchedule()
+	switch {
+	case entry.Deleted || expression == "" || expression == c.config.Ledger.GetVersion(function).GetConfig().GetSchedule():
+		propose(entry)
+	case !c.env.HasClusterTime():
+		c.env.StartTimer(backlogPollInterval, func() { c.prepareScheduleChange(entry, propose) })
+	default:
+		stamped := proto.CloneOf(entry)
+		stamped.ReceivedUnixNs = c.env.GetClusterTime().UnixNano()
+		c.awaitDueTimes(function, stamped.ReceivedUnixNs, func() { propose(stamped) })
+	}
+}
+
+// awaitDueTimes calls done once this shard has enqueued its due times of function up to unixNs.
+func (c *Coordinator) awaitDueTimes(function string, unixNs int64, done func()) {
+	if c.getEarliestScheduledDue(dueOrderKey{function, backlogEvent}) > unixNs {
+		done()
+	} else {
+		c.env.StartTimer(backlogPollInterval, func() { c.awaitDueTimes(function, unixNs, done) })
+	}
+}
+
 func (c *Coordinator) continueSchedule(walk *scheduleWalk) {
 	if c.schedules[walk.function] != walk {
 		return
@@ -72,7 +99,7 @@ func (c *Coordinator) continueSchedule(walk *scheduleWalk) {
 		due := walk.schedule.FindNext(walk.cursor)
 		key := ledger.Key{Function: walk.function, InvocationID: api.FormatScheduledID(due)}
 		if due.IsZero() {
-			walk.cursor, walk.nextDueUnixNs = walk.cursor.AddDate(1, 0, 0), walk.cursor.UnixNano()
+			walk.cursor, walk.nextDueUnixNs = walk.cursor.AddDate(1, 0, 0), noDueTime
 		} else if walk.nextDueUnixNs = due.UnixNano(); !c.env.IsOwnKey(key) {
 			walk.cursor = due
 		} else if delay = due.Sub(c.env.GetClusterTime()); delay > 0 {
