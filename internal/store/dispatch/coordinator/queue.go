@@ -74,7 +74,7 @@ func (c *Coordinator) computeRank(record *wire.LedgerRecord) *wire.QueueRank {
 }
 
 func (c *Coordinator) isRecursive(function string) bool {
-	return slices.Contains(c.config.Ledger.ListCallees(function), function)
+	return c.config.Ledger.IsRecursive(function)
 }
 
 // countPrecedingWaiters returns the index at which an invocation with rank would join the waiters.
