@@ -667,7 +667,7 @@ components:
               id: {$ref: "#/components/schemas/InvocationID"}
               version: {$ref: "#/components/schemas/VersionID"}
     Cancelled:
-      description: The number of invocations that were cancelled. A repeat gives the same number until the function's next cancellation, and then 0.
+      description: The number of invocations that were cancelled. A repeat gives the same number unless over 16 cancellations of the function have followed.
       content:
         application/json:
           schema: {type: object, properties: {cancelled: {type: integer}}}

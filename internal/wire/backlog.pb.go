@@ -150,8 +150,10 @@ type BacklogAccount struct {
 	// change of the function from first_cancellation_sequence on. Cluster version 8.
 	CancelledCount            int64  `protobuf:"varint,6,opt,name=cancelled_count,json=cancelledCount,proto3" json:"cancelled_count,omitempty"`
 	FirstCancellationSequence uint64 `protobuf:"varint,7,opt,name=first_cancellation_sequence,json=firstCancellationSequence,proto3" json:"first_cancellation_sequence,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The last few whose count is not zero, oldest first. Cluster version 8.
+	EarlierCancellations []*BacklogAccount_EarlierCancellation `protobuf:"bytes,8,rep,name=earlier_cancellations,json=earlierCancellations,proto3" json:"earlier_cancellations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *BacklogAccount) Reset() {
@@ -231,6 +233,13 @@ func (x *BacklogAccount) GetFirstCancellationSequence() uint64 {
 		return x.FirstCancellationSequence
 	}
 	return 0
+}
+
+func (x *BacklogAccount) GetEarlierCancellations() []*BacklogAccount_EarlierCancellation {
+	if x != nil {
+		return x.EarlierCancellations
+	}
+	return nil
 }
 
 // BacklogStatus describes a function's queue in one shard.
@@ -795,6 +804,67 @@ func (x *BacklogAccount_Partition) GetByteCount() int64 {
 	return 0
 }
 
+// EarlierCancellation has the same for the sequences from first_sequence up to, but without, end_sequence.
+type BacklogAccount_EarlierCancellation struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FirstSequence  uint64                 `protobuf:"varint,1,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	EndSequence    uint64                 `protobuf:"varint,2,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	CancelledCount int64                  `protobuf:"varint,3,opt,name=cancelled_count,json=cancelledCount,proto3" json:"cancelled_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *BacklogAccount_EarlierCancellation) Reset() {
+	*x = BacklogAccount_EarlierCancellation{}
+	mi := &file_backlog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BacklogAccount_EarlierCancellation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BacklogAccount_EarlierCancellation) ProtoMessage() {}
+
+func (x *BacklogAccount_EarlierCancellation) ProtoReflect() protoreflect.Message {
+	mi := &file_backlog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BacklogAccount_EarlierCancellation.ProtoReflect.Descriptor instead.
+func (*BacklogAccount_EarlierCancellation) Descriptor() ([]byte, []int) {
+	return file_backlog_proto_rawDescGZIP(), []int{1, 1}
+}
+
+func (x *BacklogAccount_EarlierCancellation) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *BacklogAccount_EarlierCancellation) GetEndSequence() uint64 {
+	if x != nil {
+		return x.EndSequence
+	}
+	return 0
+}
+
+func (x *BacklogAccount_EarlierCancellation) GetCancelledCount() int64 {
+	if x != nil {
+		return x.CancelledCount
+	}
+	return 0
+}
+
 var File_backlog_proto protoreflect.FileDescriptor
 
 const file_backlog_proto_rawDesc = "" +
@@ -803,7 +873,7 @@ const file_backlog_proto_rawDesc = "" +
 	"\x0fBacklogPosition\x12,\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x16.burst.v1.BacklogClassR\x05class\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
-	"\vdue_unix_ns\x18\x03 \x01(\x03R\tdueUnixNs\"\x86\x04\n" +
+	"\vdue_unix_ns\x18\x03 \x01(\x03R\tdueUnixNs\"\xf4\x05\n" +
 	"\x0eBacklogAccount\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12B\n" +
 	"\n" +
@@ -813,13 +883,18 @@ const file_backlog_proto_rawDesc = "" +
 	"\x16cancellation_change_id\x18\x04 \x01(\x04R\x14cancellationChangeId\x120\n" +
 	"\x14cancellation_unix_ns\x18\x05 \x01(\x03R\x12cancellationUnixNs\x12'\n" +
 	"\x0fcancelled_count\x18\x06 \x01(\x03R\x0ecancelledCount\x12>\n" +
-	"\x1bfirst_cancellation_sequence\x18\a \x01(\x04R\x19firstCancellationSequence\x1a\x91\x01\n" +
+	"\x1bfirst_cancellation_sequence\x18\a \x01(\x04R\x19firstCancellationSequence\x12a\n" +
+	"\x15earlier_cancellations\x18\b \x03(\v2,.burst.v1.BacklogAccount.EarlierCancellationR\x14earlierCancellations\x1a\x91\x01\n" +
 	"\tPartition\x12,\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x16.burst.v1.BacklogClassR\x05class\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\frecord_count\x18\x03 \x01(\x03R\vrecordCount\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"\x82\x01\n" +
+	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x1a\x88\x01\n" +
+	"\x13EarlierCancellation\x12%\n" +
+	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12!\n" +
+	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\x12'\n" +
+	"\x0fcancelled_count\x18\x03 \x01(\x03R\x0ecancelledCount\"\x82\x01\n" +
 	"\rBacklogStatus\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x03R\vrecordCount\x12\x1d\n" +
 	"\n" +
@@ -871,35 +946,37 @@ func file_backlog_proto_rawDescGZIP() []byte {
 }
 
 var file_backlog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_backlog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_backlog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_backlog_proto_goTypes = []any{
-	(BacklogClass)(0),                // 0: burst.v1.BacklogClass
-	(*BacklogPosition)(nil),          // 1: burst.v1.BacklogPosition
-	(*BacklogAccount)(nil),           // 2: burst.v1.BacklogAccount
-	(*BacklogStatus)(nil),            // 3: burst.v1.BacklogStatus
-	(*CancelRequest)(nil),            // 4: burst.v1.CancelRequest
-	(*CancelResponse)(nil),           // 5: burst.v1.CancelResponse
-	(*BacklogProgressRequest)(nil),   // 6: burst.v1.BacklogProgressRequest
-	(*BacklogProgress)(nil),          // 7: burst.v1.BacklogProgress
-	(*Watermark)(nil),                // 8: burst.v1.Watermark
-	(*WatermarkRequest)(nil),         // 9: burst.v1.WatermarkRequest
-	(*WatermarkResponse)(nil),        // 10: burst.v1.WatermarkResponse
-	(*BacklogAccount_Partition)(nil), // 11: burst.v1.BacklogAccount.Partition
+	(BacklogClass)(0),                          // 0: burst.v1.BacklogClass
+	(*BacklogPosition)(nil),                    // 1: burst.v1.BacklogPosition
+	(*BacklogAccount)(nil),                     // 2: burst.v1.BacklogAccount
+	(*BacklogStatus)(nil),                      // 3: burst.v1.BacklogStatus
+	(*CancelRequest)(nil),                      // 4: burst.v1.CancelRequest
+	(*CancelResponse)(nil),                     // 5: burst.v1.CancelResponse
+	(*BacklogProgressRequest)(nil),             // 6: burst.v1.BacklogProgressRequest
+	(*BacklogProgress)(nil),                    // 7: burst.v1.BacklogProgress
+	(*Watermark)(nil),                          // 8: burst.v1.Watermark
+	(*WatermarkRequest)(nil),                   // 9: burst.v1.WatermarkRequest
+	(*WatermarkResponse)(nil),                  // 10: burst.v1.WatermarkResponse
+	(*BacklogAccount_Partition)(nil),           // 11: burst.v1.BacklogAccount.Partition
+	(*BacklogAccount_EarlierCancellation)(nil), // 12: burst.v1.BacklogAccount.EarlierCancellation
 }
 var file_backlog_proto_depIdxs = []int32{
 	0,  // 0: burst.v1.BacklogPosition.class:type_name -> burst.v1.BacklogClass
 	11, // 1: burst.v1.BacklogAccount.partitions:type_name -> burst.v1.BacklogAccount.Partition
-	0,  // 2: burst.v1.BacklogProgressRequest.class:type_name -> burst.v1.BacklogClass
-	0,  // 3: burst.v1.Watermark.class:type_name -> burst.v1.BacklogClass
-	8,  // 4: burst.v1.WatermarkRequest.awaited:type_name -> burst.v1.Watermark
-	8,  // 5: burst.v1.WatermarkRequest.reports:type_name -> burst.v1.Watermark
-	8,  // 6: burst.v1.WatermarkResponse.reports:type_name -> burst.v1.Watermark
-	0,  // 7: burst.v1.BacklogAccount.Partition.class:type_name -> burst.v1.BacklogClass
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 2: burst.v1.BacklogAccount.earlier_cancellations:type_name -> burst.v1.BacklogAccount.EarlierCancellation
+	0,  // 3: burst.v1.BacklogProgressRequest.class:type_name -> burst.v1.BacklogClass
+	0,  // 4: burst.v1.Watermark.class:type_name -> burst.v1.BacklogClass
+	8,  // 5: burst.v1.WatermarkRequest.awaited:type_name -> burst.v1.Watermark
+	8,  // 6: burst.v1.WatermarkRequest.reports:type_name -> burst.v1.Watermark
+	8,  // 7: burst.v1.WatermarkResponse.reports:type_name -> burst.v1.Watermark
+	0,  // 8: burst.v1.BacklogAccount.Partition.class:type_name -> burst.v1.BacklogClass
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_backlog_proto_init() }
@@ -913,7 +990,7 @@ func file_backlog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backlog_proto_rawDesc), len(file_backlog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

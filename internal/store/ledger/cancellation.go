@@ -13,6 +13,9 @@ import (
 // A cancellation takes effect at one position of the log: that of the first entry of its function that includes it. The
 // backlog gets a new epoch there, and the other records that it covers get their results, so nothing is left for a leader to repeat.
 
+// maxEarlierCancellationCount is small, because every command of a backlog rewrites its account. It may change only with the cluster version.
+const maxEarlierCancellationCount = 16
+
 // CancelledRecord is a record as it was when a cancellation saved its result.
 type CancelledRecord struct {
 	Record *wire.LedgerRecord
@@ -74,6 +77,12 @@ func (l *Ledger) applyCancellations(state kv.ReadWriter, commandVersion uint32, 
 	}
 	if includesWaiting {
 		l.updateBacklogAccount(state, function, func(account *wire.BacklogAccount) {
+			if account.CancelledCount > 0 {
+				kept := account.EarlierCancellations[max(0, len(account.EarlierCancellations)+1-maxEarlierCancellationCount):]
+				account.EarlierCancellations = slices.Concat(kept, []*wire.BacklogAccount_EarlierCancellation{
+					{FirstSequence: account.FirstCancellationSequence, EndSequence: knownSequence + 1, CancelledCount: account.CancelledCount},
+				})
+			}
 			account.FirstCancellationSequence, account.CancelledCount = knownSequence+1, backlogCount+int64(len(cancelled))
 		})
 	}
@@ -81,10 +90,16 @@ func (l *Ledger) applyCancellations(state kv.ReadWriter, commandVersion uint32, 
 }
 
 // CountCancelled returns the number of invocations that the catalog's change with the given sequence has cancelled here,
-// or zero once a later cancellation has followed it.
+// or zero once maxEarlierCancellationCount later ones have displaced it.
 func (l *Ledger) CountCancelled(function string, sequence uint64) int64 {
-	if account := l.GetBacklogAccount(function); account.GetFirstCancellationSequence() <= sequence {
+	account := l.GetBacklogAccount(function)
+	if account.GetFirstCancellationSequence() <= sequence {
 		return account.GetCancelledCount()
+	}
+	for _, earlier := range account.EarlierCancellations {
+		if earlier.FirstSequence <= sequence && sequence < earlier.EndSequence {
+			return earlier.CancelledCount
+		}
 	}
 	return 0
 }
