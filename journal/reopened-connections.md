@@ -1,5 +1,7 @@
 # A connection is reopened, checked by its pool, or a barrier
 
+For PostgreSQL, [replaced-connections](replaced-connections.md) has replaced the reconnect before the hooks.
+
 ## Problem
 
 A suspended connection looked open, and reconnected at the first call of a wrapped method. An independent tester (a model) found six ways around those

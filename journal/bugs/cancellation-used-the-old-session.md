@@ -4,4 +4,4 @@ Found by an independent tester (a model). psycopg2's `cancel` and `pg_cancel_bac
 
 **Fix.** Every copy reconnects before its handler, and `cancel` uses the new session's key. See [reopened-connections](../reopened-connections.md).
 
-**Test.** `TestConnectionIsOpenBeforeTheHandlerRuns`.
+**Test.** `TestConnectionIsOpenBeforeTheHandlerUsesIt`.

@@ -4,4 +4,4 @@ Found by an independent tester (a model). That command began the reconnect, so a
 
 **Fix.** Every copy reconnects before its handler. See [reopened-connections](../reopened-connections.md).
 
-**Test.** `TestConnectionIsOpenBeforeTheHandlerRuns`.
+**Test.** `TestConnectionIsOpenBeforeTheHandlerUsesIt`.

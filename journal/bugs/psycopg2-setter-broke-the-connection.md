@@ -4,4 +4,4 @@ Found by an independent tester (a model). The setter sent `SET` on the closed so
 
 **Fix.** Every copy reconnects before its handler. See [reopened-connections](../reopened-connections.md).
 
-**Test.** `TestConnectionIsOpenBeforeTheHandlerRuns`.
+**Test.** `TestConnectionIsOpenBeforeTheHandlerUsesIt`.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/host/barrier"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 // Each source reads the password in the callback that its library documents for rotations.
@@ -133,6 +135,22 @@ const query = () => (client.status === "ready" ? client.echo("ok") : "ok");`,
 	for _, selected := range deployments {
 		requireWorkingClient(t, selected)
 	}
+}
+
+func TestCopyOpensNoRedisConnectionThatItsHandlerDoesNotUse(t *testing.T) {
+	t.Parallel()
+	started := startServers(t)
+	_, port, _ := strings.Cut(started.addresses[1], ":")
+	getNextClientID := func() (id int) {
+		output, err := exec.Command("redis-cli", "-p", port, "-a", "secret", "client", "id").Output()
+		require.NoError(t, err)
+		return decodeJSON[int](t, string(output))
+	}
+	selected := started.newNodeFunction(t, `const value = await new (require("ioredis"))(REDIS).echo("ok"), query = () => value;`).deployAs(barrier.Full)
+	firstID := getNextClientID()
+	requireWorkingClient(t, selected)
+	connectionCount := getNextClientID() - firstID - 1
+	knownfailure.Expect(t, "a copy waits for a silent Redis server", func(t require.TestingT) { require.Zero(t, connectionCount) })
 }
 
 func TestConnectionWithoutAKnownEquivalentIsABarrier(t *testing.T) {
