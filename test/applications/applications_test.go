@@ -107,6 +107,9 @@ func TestApplicationsAnswerAsFreshProcesses(t *testing.T) {
 			}
 			require.NoError(t, os.WriteFile(deployment.Path+"/ca.pem", servers.certificatePEM, 0o644))
 			expected := decodeAnswer(t, packagers[path.Dir(name)](t, path.Base(name), &deployment))
+			if *useImages {
+				convertToImage(t, &deployment)
+			}
 
 			version, err := cluster.Deploy(newContext(t), deployment)
 			require.NoError(t, err)
