@@ -56,13 +56,13 @@ func ParsePayloadKey(key []byte) (_ Payload, isPayload bool) {
 	}
 }
 
-// ScanPayloads visits every payload that state keeps. It reads one other record of each bucket.
-func ScanPayloads(state Reader, visit func(Payload)) {
+// ScanPayloads visits every payload that state keeps, with its key. It reads one other record of each bucket.
+func ScanPayloads(state Reader, visit func(key []byte, payload Payload)) {
 	scanPrefix := func(prefix []byte) {
 		start := append(prefix[:len(prefix):len(prefix)], PayloadMarker)
 		state.Scan(start, append(Payload{[2]uint64{^uint64(0), ^uint64(0)}, ^uint32(0)}.Append(start), 0), func(key, _ []byte) bool {
 			if payload, isPayload := ParsePayloadKey(key); isPayload {
-				visit(payload)
+				visit(key, payload)
 			}
 			return true
 		})

@@ -1906,8 +1906,10 @@ type ReplicaReport struct {
 	LacksSpace bool `protobuf:"varint,20,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
 	// The stores that the applied configuration has sealed out of the voters, unless a later one is in the log.
 	DemotedStoreIds []uint64 `protobuf:"fixed64,30,rep,packed,name=demoted_store_ids,json=demotedStoreIds,proto3" json:"demoted_store_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Unset until the store has measured it, and from a store of cluster version 7.
+	StateSize     *StateSize `protobuf:"bytes,40,opt,name=state_size,json=stateSize,proto3" json:"state_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -2031,6 +2033,75 @@ func (x *ReplicaReport) GetDemotedStoreIds() []uint64 {
 	return nil
 }
 
+func (x *ReplicaReport) GetStateSize() *StateSize {
+	if x != nil {
+		return x.StateSize
+	}
+	return nil
+}
+
+// StateSize is the estimated disk space of a replica's state.
+type StateSize struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	TableBytes   int64                  `protobuf:"varint,1,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
+	PayloadBytes int64                  `protobuf:"varint,2,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	// The part of payload_bytes that each bucket keeps, by its ID.
+	BucketPayloadBytes map[uint64]int64 `protobuf:"bytes,3,rep,name=bucket_payload_bytes,json=bucketPayloadBytes,proto3" json:"bucket_payload_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *StateSize) Reset() {
+	*x = StateSize{}
+	mi := &file_replication_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateSize) ProtoMessage() {}
+
+func (x *StateSize) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateSize.ProtoReflect.Descriptor instead.
+func (*StateSize) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *StateSize) GetTableBytes() int64 {
+	if x != nil {
+		return x.TableBytes
+	}
+	return 0
+}
+
+func (x *StateSize) GetPayloadBytes() int64 {
+	if x != nil {
+		return x.PayloadBytes
+	}
+	return 0
+}
+
+func (x *StateSize) GetBucketPayloadBytes() map[uint64]int64 {
+	if x != nil {
+		return x.BucketPayloadBytes
+	}
+	return nil
+}
+
 type GroupMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -2048,7 +2119,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2131,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2144,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{24}
+	return file_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -2143,7 +2214,7 @@ type RecoveryPoll struct {
 
 func (x *RecoveryPoll) Reset() {
 	*x = RecoveryPoll{}
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2226,7 @@ func (x *RecoveryPoll) String() string {
 func (*RecoveryPoll) ProtoMessage() {}
 
 func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2239,7 @@ func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPoll.ProtoReflect.Descriptor instead.
 func (*RecoveryPoll) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{25}
+	return file_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoveryPoll) GetNonce() uint64 {
@@ -2256,7 +2327,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2339,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2352,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{26}
+	return file_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotPart) GetHeader() *SnapshotHeader {
@@ -2325,7 +2396,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2408,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2421,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{27}
+	return file_replication_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -2392,7 +2463,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_replication_proto_msgTypes[28]
+	mi := &file_replication_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2475,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[28]
+	mi := &file_replication_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2488,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{28}
+	return file_replication_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -2456,7 +2527,7 @@ type ExportGroupRequest struct {
 
 func (x *ExportGroupRequest) Reset() {
 	*x = ExportGroupRequest{}
-	mi := &file_replication_proto_msgTypes[29]
+	mi := &file_replication_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2539,7 @@ func (x *ExportGroupRequest) String() string {
 func (*ExportGroupRequest) ProtoMessage() {}
 
 func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[29]
+	mi := &file_replication_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2552,7 @@ func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportGroupRequest.ProtoReflect.Descriptor instead.
 func (*ExportGroupRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{29}
+	return file_replication_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportGroupRequest) GetGroup() uint32 {
@@ -2523,7 +2594,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_replication_proto_msgTypes[30]
+	mi := &file_replication_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2606,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[30]
+	mi := &file_replication_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2619,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{30}
+	return file_replication_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -2583,7 +2654,7 @@ type StoreClusterStatus struct {
 
 func (x *StoreClusterStatus) Reset() {
 	*x = StoreClusterStatus{}
-	mi := &file_replication_proto_msgTypes[31]
+	mi := &file_replication_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2666,7 @@ func (x *StoreClusterStatus) String() string {
 func (*StoreClusterStatus) ProtoMessage() {}
 
 func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[31]
+	mi := &file_replication_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2679,7 @@ func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreClusterStatus.ProtoReflect.Descriptor instead.
 func (*StoreClusterStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{31}
+	return file_replication_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoreClusterStatus) GetStores() []*StoreStatus {
@@ -2673,7 +2744,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_replication_proto_msgTypes[32]
+	mi := &file_replication_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2756,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[32]
+	mi := &file_replication_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2769,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{32}
+	return file_replication_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoreStatus) GetEntry() *StoreEntry {
@@ -2777,7 +2848,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_replication_proto_msgTypes[33]
+	mi := &file_replication_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2860,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[33]
+	mi := &file_replication_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2873,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{33}
+	return file_replication_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -3026,7 +3097,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x16has_unverified_records\x18\x1e \x01(\bR\x14hasUnverifiedRecords\x1aE\n" +
 	"\x17ResultRetentionsNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe9\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9d\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -3042,7 +3113,17 @@ const file_replication_proto_rawDesc = "" +
 	"\x0eis_quorum_lost\x18\v \x01(\bR\fisQuorumLost\x12\x1f\n" +
 	"\vlacks_space\x18\x14 \x01(\bR\n" +
 	"lacksSpace\x12*\n" +
-	"\x11demoted_store_ids\x18\x1e \x03(\x06R\x0fdemotedStoreIds\"\xe0\x01\n" +
+	"\x11demoted_store_ids\x18\x1e \x03(\x06R\x0fdemotedStoreIds\x122\n" +
+	"\n" +
+	"state_size\x18( \x01(\v2\x13.burst.v1.StateSizeR\tstateSize\"\xf7\x01\n" +
+	"\tStateSize\x12\x1f\n" +
+	"\vtable_bytes\x18\x01 \x01(\x03R\n" +
+	"tableBytes\x12#\n" +
+	"\rpayload_bytes\x18\x02 \x01(\x03R\fpayloadBytes\x12]\n" +
+	"\x14bucket_payload_bytes\x18\x03 \x03(\v2+.burst.v1.StateSize.BucketPayloadBytesEntryR\x12bucketPayloadBytes\x1aE\n" +
+	"\x17BucketPayloadBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe0\x01\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x1a\n" +
@@ -3149,7 +3230,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_replication_proto_goTypes = []any{
 	(StoreState)(0),                 // 0: burst.v1.StoreState
 	(*WatchLeadersRequest)(nil),     // 1: burst.v1.WatchLeadersRequest
@@ -3176,101 +3257,105 @@ var file_replication_proto_goTypes = []any{
 	(*GroupHeartbeat)(nil),          // 22: burst.v1.GroupHeartbeat
 	(*StoreReport)(nil),             // 23: burst.v1.StoreReport
 	(*ReplicaReport)(nil),           // 24: burst.v1.ReplicaReport
-	(*GroupMessage)(nil),            // 25: burst.v1.GroupMessage
-	(*RecoveryPoll)(nil),            // 26: burst.v1.RecoveryPoll
-	(*SnapshotPart)(nil),            // 27: burst.v1.SnapshotPart
-	(*SnapshotHeader)(nil),          // 28: burst.v1.SnapshotHeader
-	(*BackupHeader)(nil),            // 29: burst.v1.BackupHeader
-	(*ExportGroupRequest)(nil),      // 30: burst.v1.ExportGroupRequest
-	(*RemoveStoreRequest)(nil),      // 31: burst.v1.RemoveStoreRequest
-	(*StoreClusterStatus)(nil),      // 32: burst.v1.StoreClusterStatus
-	(*StoreStatus)(nil),             // 33: burst.v1.StoreStatus
-	(*GroupStatus)(nil),             // 34: burst.v1.GroupStatus
-	nil,                             // 35: burst.v1.LeaderAnnouncement.TermsEntry
-	nil,                             // 36: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	nil,                             // 37: burst.v1.StoreDirectory.PlacementsEntry
-	nil,                             // 38: burst.v1.StoreDirectory.RemovalsEntry
-	nil,                             // 39: burst.v1.StoreDirectory.RejoinVersionsEntry
-	nil,                             // 40: burst.v1.StoreDirectory.FoundingsEntry
-	nil,                             // 41: burst.v1.FinalizeUpgradeRequest.MemberVersionsEntry
-	nil,                             // 42: burst.v1.StateChecksum.BucketsEntry
-	nil,                             // 43: burst.v1.ShutdownRecord.WitnessesEntry
-	nil,                             // 44: burst.v1.StoreReport.ResultRetentionsNsEntry
-	(*Store)(nil),                   // 45: burst.v1.Store
-	(*StoreSpace)(nil),              // 46: burst.v1.StoreSpace
-	(*Empty)(nil),                   // 47: burst.v1.Empty
+	(*StateSize)(nil),               // 25: burst.v1.StateSize
+	(*GroupMessage)(nil),            // 26: burst.v1.GroupMessage
+	(*RecoveryPoll)(nil),            // 27: burst.v1.RecoveryPoll
+	(*SnapshotPart)(nil),            // 28: burst.v1.SnapshotPart
+	(*SnapshotHeader)(nil),          // 29: burst.v1.SnapshotHeader
+	(*BackupHeader)(nil),            // 30: burst.v1.BackupHeader
+	(*ExportGroupRequest)(nil),      // 31: burst.v1.ExportGroupRequest
+	(*RemoveStoreRequest)(nil),      // 32: burst.v1.RemoveStoreRequest
+	(*StoreClusterStatus)(nil),      // 33: burst.v1.StoreClusterStatus
+	(*StoreStatus)(nil),             // 34: burst.v1.StoreStatus
+	(*GroupStatus)(nil),             // 35: burst.v1.GroupStatus
+	nil,                             // 36: burst.v1.LeaderAnnouncement.TermsEntry
+	nil,                             // 37: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	nil,                             // 38: burst.v1.StoreDirectory.PlacementsEntry
+	nil,                             // 39: burst.v1.StoreDirectory.RemovalsEntry
+	nil,                             // 40: burst.v1.StoreDirectory.RejoinVersionsEntry
+	nil,                             // 41: burst.v1.StoreDirectory.FoundingsEntry
+	nil,                             // 42: burst.v1.FinalizeUpgradeRequest.MemberVersionsEntry
+	nil,                             // 43: burst.v1.StateChecksum.BucketsEntry
+	nil,                             // 44: burst.v1.ShutdownRecord.WitnessesEntry
+	nil,                             // 45: burst.v1.StoreReport.ResultRetentionsNsEntry
+	nil,                             // 46: burst.v1.StateSize.BucketPayloadBytesEntry
+	(*Store)(nil),                   // 47: burst.v1.Store
+	(*StoreSpace)(nil),              // 48: burst.v1.StoreSpace
+	(*Empty)(nil),                   // 49: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	45, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
-	35, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
-	36, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	45, // 3: burst.v1.LeaderAnnouncement.removed_stores:type_name -> burst.v1.Store
+	47, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	36, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
+	37, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	47, // 3: burst.v1.LeaderAnnouncement.removed_stores:type_name -> burst.v1.Store
 	10, // 4: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
 	11, // 5: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
-	37, // 6: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
-	38, // 7: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
-	39, // 8: burst.v1.StoreDirectory.rejoin_versions:type_name -> burst.v1.StoreDirectory.RejoinVersionsEntry
-	40, // 9: burst.v1.StoreDirectory.foundings:type_name -> burst.v1.StoreDirectory.FoundingsEntry
-	41, // 10: burst.v1.FinalizeUpgradeRequest.member_versions:type_name -> burst.v1.FinalizeUpgradeRequest.MemberVersionsEntry
+	38, // 6: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
+	39, // 7: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
+	40, // 8: burst.v1.StoreDirectory.rejoin_versions:type_name -> burst.v1.StoreDirectory.RejoinVersionsEntry
+	41, // 9: burst.v1.StoreDirectory.foundings:type_name -> burst.v1.StoreDirectory.FoundingsEntry
+	42, // 10: burst.v1.FinalizeUpgradeRequest.member_versions:type_name -> burst.v1.FinalizeUpgradeRequest.MemberVersionsEntry
 	0,  // 11: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
 	13, // 12: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
 	16, // 13: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
 	15, // 14: burst.v1.AppliedState.term_starts:type_name -> burst.v1.LogPosition
-	42, // 15: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
+	43, // 15: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
 	19, // 16: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
 	3,  // 17: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
-	25, // 18: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	26, // 18: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
 	21, // 19: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
-	45, // 20: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	47, // 20: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
 	3,  // 21: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
-	43, // 22: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
+	44, // 22: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
 	23, // 23: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
 	22, // 24: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
 	24, // 25: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	46, // 26: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
-	46, // 27: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
-	45, // 28: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
-	44, // 29: burst.v1.StoreReport.result_retentions_ns:type_name -> burst.v1.StoreReport.ResultRetentionsNsEntry
+	48, // 26: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
+	48, // 27: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
+	47, // 28: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
+	45, // 29: burst.v1.StoreReport.result_retentions_ns:type_name -> burst.v1.StoreReport.ResultRetentionsNsEntry
 	17, // 30: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
-	26, // 31: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	26, // 32: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	13, // 33: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	13, // 34: burst.v1.RecoveryPoll.pending_replicas:type_name -> burst.v1.ReplicaSet
-	15, // 35: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
-	28, // 36: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	14, // 37: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	19, // 38: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
-	33, // 39: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	34, // 40: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	11, // 41: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	12, // 42: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	9,  // 43: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	6,  // 44: burst.v1.StoreDirectory.FoundingsEntry.value:type_name -> burst.v1.GroupFounding
-	1,  // 45: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	47, // 46: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	47, // 47: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	47, // 48: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	31, // 49: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	8,  // 50: burst.v1.StoreAdmin.AcceptLoss:input_type -> burst.v1.AcceptLossRequest
-	7,  // 51: burst.v1.StoreAdmin.AcceptQuorumLoss:input_type -> burst.v1.GroupList
-	45, // 52: burst.v1.StoreAdmin.GiveUpStore:input_type -> burst.v1.Store
-	4,  // 53: burst.v1.StoreAdmin.FinalizeUpgrade:input_type -> burst.v1.FinalizeUpgradeRequest
-	30, // 54: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 55: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	47, // 56: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	3,  // 57: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	32, // 58: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	47, // 59: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	47, // 60: burst.v1.StoreAdmin.AcceptLoss:output_type -> burst.v1.Empty
-	7,  // 61: burst.v1.StoreAdmin.AcceptQuorumLoss:output_type -> burst.v1.GroupList
-	47, // 62: burst.v1.StoreAdmin.GiveUpStore:output_type -> burst.v1.Empty
-	5,  // 63: burst.v1.StoreAdmin.FinalizeUpgrade:output_type -> burst.v1.FinalizeUpgradeResponse
-	27, // 64: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	55, // [55:65] is the sub-list for method output_type
-	45, // [45:55] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	25, // 31: burst.v1.ReplicaReport.state_size:type_name -> burst.v1.StateSize
+	46, // 32: burst.v1.StateSize.bucket_payload_bytes:type_name -> burst.v1.StateSize.BucketPayloadBytesEntry
+	27, // 33: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	27, // 34: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	13, // 35: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	13, // 36: burst.v1.RecoveryPoll.pending_replicas:type_name -> burst.v1.ReplicaSet
+	15, // 37: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
+	29, // 38: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	14, // 39: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	19, // 40: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
+	34, // 41: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	35, // 42: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	11, // 43: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	12, // 44: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	9,  // 45: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	6,  // 46: burst.v1.StoreDirectory.FoundingsEntry.value:type_name -> burst.v1.GroupFounding
+	1,  // 47: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	49, // 48: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	49, // 49: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	49, // 50: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	32, // 51: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	8,  // 52: burst.v1.StoreAdmin.AcceptLoss:input_type -> burst.v1.AcceptLossRequest
+	7,  // 53: burst.v1.StoreAdmin.AcceptQuorumLoss:input_type -> burst.v1.GroupList
+	47, // 54: burst.v1.StoreAdmin.GiveUpStore:input_type -> burst.v1.Store
+	4,  // 55: burst.v1.StoreAdmin.FinalizeUpgrade:input_type -> burst.v1.FinalizeUpgradeRequest
+	31, // 56: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 57: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	49, // 58: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	3,  // 59: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	33, // 60: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	49, // 61: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	49, // 62: burst.v1.StoreAdmin.AcceptLoss:output_type -> burst.v1.Empty
+	7,  // 63: burst.v1.StoreAdmin.AcceptQuorumLoss:output_type -> burst.v1.GroupList
+	49, // 64: burst.v1.StoreAdmin.GiveUpStore:output_type -> burst.v1.Empty
+	5,  // 65: burst.v1.StoreAdmin.FinalizeUpgrade:output_type -> burst.v1.FinalizeUpgradeResponse
+	28, // 66: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	57, // [57:67] is the sub-list for method output_type
+	47, // [47:57] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -3280,14 +3365,14 @@ func file_replication_proto_init() {
 	}
 	file_common_proto_init()
 	file_ledger_proto_init()
-	file_replication_proto_msgTypes[29].OneofWrappers = []any{}
+	file_replication_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -57,7 +57,7 @@ func TestStateKeepsExactlyThePayloadsThatCanBeRead(t *testing.T) {
 				}
 			}
 			var kept []kv.Payload
-			kv.ScanPayloads(state, func(named kv.Payload) { kept = append(kept, named) })
+			kv.ScanPayloads(state, func(_ []byte, named kv.Payload) { kept = append(kept, named) })
 			require.ElementsMatch(t, slices.Collect(maps.Keys(readable)), kept)
 			_, queuedBytes := shard.MeasureBacklog("mail", wire.BacklogClass_BACKLOG_CLASS_UNSPECIFIED)
 			require.LessOrEqual(t, queuedCount, 2, "the quota counts payloads")

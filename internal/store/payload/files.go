@@ -214,6 +214,12 @@ func (s *Store) Verify(payload kv.Payload) error {
 	return s.readFile(payload, 0, CountParts(payload), func([]byte) error { return nil })
 }
 
+// HasFile reports whether the payload has a file of its full size, which may be damaged.
+func (s *Store) HasFile(payload kv.Payload) bool {
+	info, err := s.fileSystem.Stat(s.getPath(payload))
+	return err == nil && info.Size() >= int64(payload.ByteCount)
+}
+
 // List returns the payloads that have a file, which may be incomplete.
 func (s *Store) List() (payloads []kv.Payload, _ error) {
 	names, err := s.fileSystem.List(s.path)

@@ -215,9 +215,10 @@ func (r *replica) hasAllVotes() bool {
 
 func (r *replica) startComparison(rival *peer) {
 	e, c, term, source := r.engine, &r.comparison, r.getTerm(), rival.describe()
+	sourceSize := findReplicaReport(rival.report, r.groupID).GetStateSize()
 	c.isRunning = true
 	e.spawn(func() {
-		isContained, err := e.isContainedAt(r.applier, source)
+		isContained, err := e.isContainedAt(r.applier, source, sourceSize)
 		e.postEvent(func() {
 			r.processReady()
 			c.isRunning, c.nextTicks[rival.id] = false, e.tickCount+repollIntervalTicks
@@ -245,12 +246,12 @@ func (r *replica) startComparison(rival *peer) {
 // The two states are at different indexes, this one at the lower. A record that the other lacks may have been
 // changed in between, so it counts only if no command has changed it, and its bucket is still here, once this replica has
 // reached the other's index. Its value then proves nothing, because that may have changed back.
-func (e *engine) isContainedAt(a *applier, source *wire.Store) (bool, error) {
+func (e *engine) isContainedAt(a *applier, source *wire.Store, sourceSize *wire.StateSize) (bool, error) {
 	stopTracking := a.trackChanges()
 	defer stopTracking()
 	view, earlier := a.openSavedState()
 	defer view.Close()
-	other, err := e.fetchState(a.groupID, source, earlier.Index)
+	other, err := e.fetchState(a.groupID, source, sourceSize, earlier.Index)
 	if err != nil {
 		return false, err
 	}

@@ -285,6 +285,7 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 				HasVoterData:      r.hasVoterData(),
 				IsQuorumLost:      r.awaitsAcceptedLoss(),
 				LacksSpace:        r.lacksSpace,
+				StateSize:         r.payloads.stateSize.Load(),
 				Checksums:         r.listChecksums(),
 				AwaitedStoreIds:   r.listAwaitedStores(),
 				DemotedStoreIds:   r.listDemotedStores(),

@@ -186,3 +186,11 @@ func (g *Group) LoseRecord(key []byte) error {
 	g.replica.applier.save()
 	return g.replica.applier.db.Delete(slices.Concat(g.records.stored.prefix, key), pebble.Sync)
 }
+
+// CountPayloadBytes returns the size of the payloads that the last collection has found in a group's state.
+func (n *Node) CountPayloadBytes(groupID uint32) int64 {
+	if e := n.engine.Load(); e != nil {
+		return e.replicas[groupID].payloads.stateSize.Load().GetPayloadBytes()
+	}
+	return 0
+}

@@ -82,12 +82,16 @@ func (r *replica) collectPayloads(scanTime *time.Duration) error {
 	// The log covers what is not saved yet, and a save here would add to those for which the groups take turns.
 	view, state := e.db.NewSnapshot(), &wire.AppliedState{}
 	readMessage(view, makeGroupKey(kindApplied, r.groupID), state)
-	startTime, isKept, stateBytes := time.Now(), map[kv.Payload]bool{}, int64(0)
-	kv.ScanPayloads(newRecordReader(view, r.groupID, state), func(named kv.Payload) {
-		isKept[named], stateBytes = true, stateBytes+int64(named.ByteCount)
+	size := &wire.StateSize{TableBytes: e.estimateTableBytes(r.groupID), BucketPayloadBytes: map[uint64]int64{}}
+	startTime, isKept := time.Now(), map[kv.Payload]bool{}
+	kv.ScanPayloads(newRecordReader(view, r.groupID, state), func(key []byte, named kv.Payload) {
+		isKept[named], size.PayloadBytes = true, size.PayloadBytes+int64(named.ByteCount)
+		if bucketID, isBucketed := findBucket(key); isBucketed {
+			size.BucketPayloadBytes[bucketID] += int64(named.ByteCount)
+		}
 	})
 	mustSucceed(view.Close())
-	r.payloads.stateBytes.Store(stateBytes)
+	r.payloads.stateSize.Store(size)
 	stored, err := files.List()
 	if *scanTime += time.Since(startTime); err != nil {
 		return err

@@ -69,8 +69,8 @@ func (d *database) getPayloadStore(groupID uint32) *payload.Store {
 type replicaPayloads struct {
 	files      *payload.Store
 	fetchSlots *semaphore.Weighted
-	// stateBytes is the size of the state's payloads at the last collection.
-	stateBytes atomic.Int64
+	// stateSize is that of the state at the last collection, or nil. It is immutable.
+	stateSize atomic.Pointer[wire.StateSize]
 
 	// The fields below belong to the event loop. held is nil unless an append waits for a payload.
 	held *heldAppends

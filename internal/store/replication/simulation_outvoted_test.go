@@ -74,7 +74,7 @@ func TestComparisonIgnoresOnlyRecordsThatChangeDuringIt(t *testing.T) {
 		compare := func(before, after func()) bool {
 			e.network = exportHooks{s.world, before, after}
 			defer func() { e.network = s.world }()
-			isContained, err := e.isContainedAt(e.replicas[1].applier, rival.describe())
+			isContained, err := e.isContainedAt(e.replicas[1].applier, rival.describe(), nil)
 			require.NoError(s.t, err)
 			return isContained
 		}

@@ -85,16 +85,23 @@ func splitPart(part *wire.SnapshotPart) (pieces []*wire.SnapshotPart) {
 	return append(pieces, part)
 }
 
+// cutRecord returns the first record of data and what follows it, unless data ends before that record does.
+func cutRecord(data []byte) (key, value, rest []byte, isWhole bool) {
+	key, keySize := protowire.ConsumeBytes(data)
+	value, valueSize := protowire.ConsumeBytes(data[max(keySize, 0):])
+	if keySize < 0 || valueSize < 0 {
+		return nil, nil, data, false
+	}
+	return key, value, data[keySize+valueSize:], true
+}
+
 // cutWholeRecords returns the records that data starts with, and the start of one that continues in the next part.
 func cutWholeRecords(data []byte) (records, rest []byte) {
-	for rest = data; ; {
-		_, keySize := protowire.ConsumeBytes(rest)
-		_, valueSize := protowire.ConsumeBytes(rest[max(keySize, 0):])
-		if keySize < 0 || valueSize < 0 {
-			return data[:len(data)-len(rest)], rest
-		}
-		rest = rest[keySize+valueSize:]
+	rest = data
+	for isWhole := true; isWhole; {
+		_, _, rest, isWhole = cutRecord(rest)
 	}
+	return data[:len(data)-len(rest)], rest
 }
 
 // sendPart paces a part of an exported state by the link and by the commit latency.
@@ -110,8 +117,8 @@ func (e *engine) sendPart(ctx context.Context, part *wire.SnapshotPart, send fun
 
 // fetchState stores a peer's state of a group, unless that is before minIndex. It has a new generation beside the current
 // one, so a state of any size needs little memory. The caller installs it or calls deleteState. Its records become durable
-// with the next synced write.
-func (e *engine) fetchState(groupID uint32, source *wire.Store, minIndex uint64) (*wire.AppliedState, error) {
+// with the next synced write. sourceSize is the size that the peer has reported, or nil.
+func (e *engine) fetchState(groupID uint32, source *wire.Store, sourceSize *wire.StateSize, minIndex uint64) (*wire.AppliedState, error) {
 	if err := e.fetchSlots.Acquire(e.ctx, 1); err != nil {
 		return nil, err
 	}
@@ -120,7 +127,7 @@ func (e *engine) fetchState(groupID uint32, source *wire.Store, minIndex uint64)
 	defer cancel()
 	timeout := time.AfterFunc(snapshotPartTimeout, cancel)
 	defer timeout.Stop()
-	admission := e.newStateAdmission(groupID)
+	admission := e.newStateAdmission(groupID, sourceSize)
 	defer admission.release()
 	request := &wire.ExportGroupRequest{Group: groupID, Hello: e.makeHello(source.Name), MaxBytes: new(admission.getMaxBytes()), AcceptsSplitRecords: true}
 	receive, err := e.network.openExport(ctx, e, source.Address, request)
@@ -145,7 +152,7 @@ func (e *engine) fetchState(groupID uint32, source *wire.Store, minIndex uint64)
 	for unimported := []byte(nil); err == nil && !part.IsLast; {
 		timeout.Reset(snapshotPartTimeout)
 		if part, err = receive(); err == nil {
-			err = cmp.Or(admission.admitPart(int64(len(part.Records))), e.bulk.waitForTurn(ctx, len(part.Records)))
+			err = e.bulk.waitForTurn(ctx, len(part.Records))
 		}
 		if err == nil {
 			records := part.Records
@@ -155,7 +162,9 @@ func (e *engine) fetchState(groupID uint32, source *wire.Store, minIndex uint64)
 			if !part.IsLast {
 				records, unimported = cutWholeRecords(records)
 			}
-			err = importPart(e.db, header, records)
+			if err = admission.admitPart(records); err == nil {
+				err = importPart(e.db, header, records)
+			}
 		}
 	}
 	if err != nil {
@@ -176,9 +185,8 @@ func importPart(db *database, header *wire.SnapshotHeader, records []byte) error
 	prefix, sum := makeRecordPrefix(header.Group, header.State.Generation), decodeChecksum(header.State.Checksum)
 	segments, keyCopyPrefix := indexSegments{}, replaceKind(prefix, kindKeyCopy)
 	for len(records) > 0 {
-		key, keySize := protowire.ConsumeBytes(records)
-		value, valueSize := protowire.ConsumeBytes(records[max(keySize, 0):])
-		if keySize < 0 || valueSize < 0 {
+		key, value, rest, isWhole := cutRecord(records)
+		if !isWhole {
 			return fmt.Errorf("decode snapshot record: %w", io.ErrUnexpectedEOF)
 		}
 		value, err := db.importValue(header.Group, key, value)
@@ -192,7 +200,7 @@ func importPart(db *database, header *wire.SnapshotHeader, records []byte) error
 		if bucketID, isBucketed := findBucket(key); isBucketed {
 			segments.add(bucketID, key, recordHash, true)
 		}
-		records = records[keySize+valueSize:]
+		records = rest
 	}
 	segments.write(batch, prefix)
 	writeKeyCopySum(batch, prefix, &sum)
@@ -202,13 +210,13 @@ func importPart(db *database, header *wire.SnapshotHeader, records []byte) error
 
 // startSnapshotFetch fetches the state of the leader that has sent message, unless a fetch is running or has just failed.
 func (r *replica) startSnapshotFetch(leader *peer, message *raftpb.Message) {
-	e, source := r.engine, leader.describe()
+	e, source, sourceSize := r.engine, leader.describe(), findReplicaReport(leader.report, r.groupID).GetStateSize()
 	if e.tickCount < r.nextFetchTick || message.GetTerm() < r.getTerm() || r.lostCommit != nil && message.GetTerm() <= r.lostCommit.term {
 		return
 	}
 	r.nextFetchTick = math.MaxInt
 	e.spawn(func() {
-		state, err := e.fetchState(r.groupID, source, message.GetSnapshot().GetMetadata().GetIndex())
+		state, err := e.fetchState(r.groupID, source, sourceSize, message.GetSnapshot().GetMetadata().GetIndex())
 		lacksRecords := err == nil && r.applier.lacksBucketRecords(state)
 		e.postEvent(func() {
 			r.nextFetchTick = e.tickCount + reportIntervalTicks

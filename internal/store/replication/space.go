@@ -198,6 +198,10 @@ func describeSpace(name string, report *wire.StoreReport) []string {
 	if !report.GetHasDeclinedWrites() && !slices.ContainsFunc(report.GetReplicas(), (*wire.ReplicaReport).GetLacksSpace) {
 		return nil
 	}
-	return []string{fmt.Sprintf("the disk of store %s has %s free and needs a reserve of %s, so its replicas fall behind and the other stores go on without it. Add space, or replace the store",
-		name, humanize.IBytes(uint64(report.DiskSpace.GetFreeBytes())), humanize.IBytes(uint64(report.DiskSpace.GetReserveBytes())))}
+	need := "a reserve of " + humanize.IBytes(uint64(report.DiskSpace.GetReserveBytes()))
+	if !isBelowReserve(report.DiskSpace, 0) {
+		need += " beside the current copy of a shard, which does not fit"
+	}
+	return []string{fmt.Sprintf("the disk of store %s has %s free and needs %s, so its replicas fall behind and the other stores go on without it. Add space, or replace the store",
+		name, humanize.IBytes(uint64(report.DiskSpace.GetFreeBytes())), need)}
 }

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -25,7 +26,11 @@ var errNoSpace = status.Error(codes.ResourceExhausted, "the receiving store has 
 
 // estimateStateBytes returns the size of a group's state in the tables, with its payloads.
 func (e *engine) estimateStateBytes(groupID uint32) int64 {
-	totalBytes, generation := e.replicas[groupID].payloads.stateBytes.Load(), e.replicas[groupID].applier.state.Load().Generation
+	return e.estimateTableBytes(groupID) + e.replicas[groupID].payloads.stateSize.Load().GetPayloadBytes()
+}
+
+func (e *engine) estimateTableBytes(groupID uint32) (totalBytes int64) {
+	generation := e.replicas[groupID].applier.state.Load().Generation
 	for _, kind := range []byte{kindRecord, kindKeyCopy} {
 		prefix := makeGenerationPrefix(kind, groupID, generation)
 		byteCount, err := e.db.EstimateDiskUsage(prefix, makePrefixEnd(prefix))
@@ -35,10 +40,23 @@ func (e *engine) estimateStateBytes(groupID uint32) int64 {
 	return totalBytes
 }
 
+func countStateBytes(size *wire.StateSize) int64 { return size.GetTableBytes() + size.GetPayloadBytes() }
+
+// countSharedBytes estimates the payloads that two states of a group both keep. A bucket grows until it is deleted, so the
+// larger of its two versions contains the other. Payloads outside the buckets come and go, and do not count.
+func countSharedBytes(a, b *wire.StateSize) (sharedBytes int64) {
+	for bucketID, byteCount := range a.GetBucketPayloadBytes() {
+		sharedBytes += min(byteCount, b.GetBucketPayloadBytes()[bucketID])
+	}
+	return sharedBytes
+}
+
 // stateAdmission accounts for one transfer. The goroutine that fetches calls its methods.
 type stateAdmission struct {
 	engine  *engine
 	groupID uint32
+	// sharedBytes is the size of the state's payloads whose files this store has. The other sizes exclude it.
+	sharedBytes int64
 	// smallerBytes is the size up to which the state is smaller than the replica's own.
 	smallerBytes int64
 	// reservedBytes, the part of the estimate that has not arrived, and receivedBytes belong to the event loop.
@@ -47,9 +65,10 @@ type stateAdmission struct {
 	isSmall bool
 }
 
-func (e *engine) newStateAdmission(groupID uint32) *stateAdmission {
-	ownBytes := e.estimateStateBytes(groupID)
-	return &stateAdmission{engine: e, groupID: groupID, smallerBytes: ownBytes - ownBytes/minShrinkDivisor}
+// newStateAdmission takes the size that the sender has reported, or nil.
+func (e *engine) newStateAdmission(groupID uint32, senderSize *wire.StateSize) *stateAdmission {
+	ownBytes, sharedBytes := e.estimateStateBytes(groupID), countSharedBytes(e.replicas[groupID].payloads.stateSize.Load(), senderSize)
+	return &stateAdmission{engine: e, groupID: groupID, sharedBytes: sharedBytes, smallerBytes: ownBytes - ownBytes/minShrinkDivisor - sharedBytes}
 }
 
 // callWithDisk runs function on the event loop, if the disk has a size.
@@ -73,7 +92,7 @@ func (a *stateAdmission) countMaxBytes(d *diskSpace, space *wire.StoreSpace) int
 func (a *stateAdmission) getMaxBytes() int64 {
 	limits := make(chan int64, 2)
 	_ = a.callWithDisk(func(d *diskSpace, space *wire.StoreSpace) error { // The transfer fails too.
-		limits <- a.countMaxBytes(d, space)
+		limits <- a.sharedBytes + a.countMaxBytes(d, space)
 		return nil
 	})
 	limits <- math.MaxInt64
@@ -81,7 +100,8 @@ func (a *stateAdmission) getMaxBytes() int64 {
 }
 
 // reserve takes the room for the sender's estimate. The caller calls release afterwards.
-func (a *stateAdmission) reserve(byteCount int64) error {
+func (a *stateAdmission) reserve(stateBytes int64) error {
+	byteCount := max(0, stateBytes-a.sharedBytes)
 	return a.callWithDisk(func(d *diskSpace, space *wire.StoreSpace) error {
 		if byteCount > a.countMaxBytes(d, space) {
 			return errNoSpace
@@ -92,8 +112,20 @@ func (a *stateAdmission) reserve(byteCount int64) error {
 	})
 }
 
+// countNewBytes returns the size of whole records without the payloads that have a file here, which their import does not write.
+func (a *stateAdmission) countNewBytes(records []byte) int64 {
+	byteCount := len(records)
+	for key, value, rest, isWhole := cutRecord(records); isWhole; key, value, rest, isWhole = cutRecord(rest) {
+		if named, isPayload := kv.ParsePayloadKey(key); isPayload && a.engine.replicas[a.groupID].payloads.files.HasFile(named) {
+			byteCount -= len(value)
+		}
+	}
+	return int64(byteCount)
+}
+
 // admitPart ends a transfer that exceeds its estimate by more than fits. An estimate lacks what is in the sender's memtables.
-func (a *stateAdmission) admitPart(byteCount int64) error {
+func (a *stateAdmission) admitPart(records []byte) error {
+	byteCount := a.countNewBytes(records)
 	return a.callWithDisk(func(d *diskSpace, space *wire.StoreSpace) error {
 		reservedBytes := min(byteCount, a.reservedBytes)
 		a.reservedBytes, d.reservedBytes = a.reservedBytes-reservedBytes, d.reservedBytes-reservedBytes
