@@ -72,7 +72,7 @@ func fillDatabase(ctx context.Context, config Config, name string, input io.Read
 		return err
 	}
 	defer decompressor.Close()
-	directory, states, err := importBackup(db, bufio.NewReader(decompressor), name, config.Stores, amendmentHash)
+	directory, states, err := importBackup(ctx, db, bufio.NewReader(decompressor), name, config.Stores, amendmentHash)
 	if err != nil {
 		return fmt.Errorf("restore store %q: read backup: %w", name, err)
 	}
@@ -120,7 +120,7 @@ func hasStore(config Config) (exists bool, err error) {
 
 // importBackup reads a whole backup, and returns the first directory of stores. It stores the records, and returns the state, of the shards that this
 // places on the store with the given name, and of the catalog, which every restore amends to list the tokens and URLs.
-func importBackup(db *database, input protodelim.Reader, name string, stores []*wire.Store, amendmentHash uint64) (*wire.StoreDirectory, map[uint32]*wire.AppliedState, error) {
+func importBackup(ctx context.Context, db *database, input protodelim.Reader, name string, stores []*wire.Store, amendmentHash uint64) (*wire.StoreDirectory, map[uint32]*wire.AppliedState, error) {
 	decoder := protodelim.UnmarshalOptions{MaxSize: transport.MaxMessageSize}
 	header := &wire.BackupHeader{}
 	if err := decoder.UnmarshalFrom(input, header); err != nil {
@@ -135,6 +135,7 @@ func importBackup(db *database, input protodelim.Reader, name string, stores []*
 	}
 	states := map[uint32]*wire.AppliedState{}
 	var current *wire.SnapshotHeader
+	var startedIDs []uint32
 	for {
 		part := &wire.SnapshotPart{}
 		if err := decoder.UnmarshalFrom(input, part); errors.Is(err, io.EOF) {
@@ -148,6 +149,17 @@ func importBackup(db *database, input protodelim.Reader, name string, stores []*
 		if part.Header.GetState() != nil {
 			current = part.Header
 			current.State.Generation = rand.Uint64()
+			// A repeated header starts a new attempt, which repeats every group from that one on.
+			if index := slices.Index(startedIDs, current.Group); index >= 0 {
+				for _, groupID := range startedIDs[index:] {
+					delete(states, groupID)
+					if err := purgeImportedGroup(ctx, db, groupID); err != nil {
+						return nil, nil, fmt.Errorf("delete an earlier copy of group %d: %w", groupID, err)
+					}
+				}
+				startedIDs = startedIDs[:index]
+			}
+			startedIDs = append(startedIDs, current.Group)
 		} else if current == nil {
 			return nil, nil, errors.New("records precede their group's header")
 		}
@@ -168,4 +180,16 @@ func importBackup(db *database, input protodelim.Reader, name string, stores []*
 	}
 	maps.DeleteFunc(states, func(groupID uint32, _ *wire.AppliedState) bool { return !isImported(groupID) })
 	return directory, states, nil
+}
+
+// purgeImportedGroup deletes all records and payloads of a group, and frees their disk space.
+func purgeImportedGroup(ctx context.Context, db *database, groupID uint32) error {
+	db.write(pebble.NoSync, func(batch *pebble.Batch) { deleteRecords(batch, makeGroupKey(kindRecord, groupID)) })
+	for _, kind := range generationKinds {
+		prefix := makeGroupKey(kind, groupID)
+		if err := db.Compact(ctx, prefix, makePrefixEnd(prefix), false); err != nil {
+			return err
+		}
+	}
+	return db.removePayloadStore(groupID)
 }

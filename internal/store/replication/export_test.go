@@ -194,3 +194,13 @@ func (n *Node) CountPayloadBytes(groupID uint32) int64 {
 	}
 	return 0
 }
+
+// CountTableBytes returns the size of the tables on a stopped store's disk, once its memtables are flushed.
+func CountTableBytes(disk vfs.FS) (uint64, error) {
+	db, err := openDatabase(context.Background(), makeOfflineConfig(disk))
+	if err != nil {
+		return 0, err
+	}
+	err = db.Flush()
+	return db.Metrics().Table.Local.LiveSize, errors.Join(err, db.close())
+}

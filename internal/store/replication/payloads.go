@@ -59,10 +59,19 @@ func countPayloadBytes(entries ...*raftpb.Entry) (byteCount int) {
 func (d *database) getPayloadStore(groupID uint32) *payload.Store {
 	store, exists := d.payloadStores.Load(groupID)
 	if !exists {
-		path := d.fileSystem.PathJoin(d.path, payloadDirectoryName, strconv.Itoa(int(groupID)))
-		store, _ = d.payloadStores.LoadOrStore(groupID, payload.NewCountingStore(d.fileSystem, path, &d.payloadWrites))
+		store, _ = d.payloadStores.LoadOrStore(groupID, payload.NewCountingStore(d.fileSystem, d.getPayloadPath(groupID), &d.payloadWrites))
 	}
 	return store.(*payload.Store)
+}
+
+func (d *database) getPayloadPath(groupID uint32) string {
+	return d.fileSystem.PathJoin(d.path, payloadDirectoryName, strconv.Itoa(int(groupID)))
+}
+
+// removePayloadStore deletes the files of a group. No earlier result of getPayloadStore may be in use.
+func (d *database) removePayloadStore(groupID uint32) error {
+	d.payloadStores.Delete(groupID)
+	return d.fileSystem.RemoveAll(d.getPayloadPath(groupID))
 }
 
 // replicaPayloads is a replica's state for its payloads.
