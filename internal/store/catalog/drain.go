@@ -78,11 +78,33 @@ func (l *leader) commitStoreDrain(ctx context.Context, request *wire.SetDraining
 			drain.ActiveStores = append(drain.ActiveStores, store.Entry.Name)
 		}
 	}
+	// The drain of a store that is down can be what gives a group a leader again.
+	isNeeded := isDown && slices.ContainsFunc(cluster.Groups, func(group *wire.GroupStatus) bool { return group.Leader == "" })
+	if request.Draining && slices.Contains(drain.ActiveStores, request.Name) && !isNeeded {
+		if command.Refusal, err = l.checkDrainRoom(request.Name); err != nil {
+			return 0, false, err
+		}
+	}
 	if err := l.setChangeID(ctx, command); err != nil {
 		return 0, false, err
 	}
 	_, err = l.propose(ctx, command)
 	return command.ChangeId, isDown, err
+}
+
+// checkDrainRoom returns the refusal of a new drain whose replicas do not fit on the other stores, or nil.
+func (l *leader) checkDrainRoom(name string) (*wire.Refusal, error) {
+	l.state.mu.RLock()
+	leavingNames := slices.Collect(maps.Keys(l.state.storeRemovals.rows))
+	l.state.mu.RUnlock()
+	if slices.Contains(leavingNames, name) {
+		return nil, nil
+	}
+	shortage, err := l.group.DescribeDrainShortage(append(leavingNames, name))
+	if shortage == "" {
+		return nil, err
+	}
+	return newRefusal(codes.FailedPrecondition, "store %s cannot be drained, because %s; add a store first", name, shortage), nil
 }
 
 func (s *state) drainStore(store kv.ReadWriter, changeID uint64, drain *wire.CatalogCommand_DrainStore, version uint32) outcome {

@@ -122,7 +122,8 @@ func (s *adminService) ExportGroup(request *wire.ExportGroupRequest, stream wire
 		if request.MaxBytes != nil && byteCount > *request.MaxBytes {
 			return errNoSpace
 		}
-		return e.exportState(request.Group, func(part *wire.SnapshotPart) error {
+		// A backup has no sender, and the ID of the empty name is that of no replica.
+		return r.exportToStore(getStoreID(request.Hello.GetSender().GetName()), func(part *wire.SnapshotPart) error {
 			if part.Header != nil && request.MaxBytes != nil {
 				part.Header.ByteCount = byteCount
 			}

@@ -236,6 +236,21 @@ func (e *engine) listLivePeerIDs() []uint64 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(e.peers)), func(id uint64) bool { return !e.peers[id].isLive() })
 }
 
+// listHearingStores returns the active stores that are healthy, and those of them that find p live.
+func (e *engine) listHearingStores(p *peer) (liveIDs, hearingIDs []uint64) {
+	liveIDs = slices.DeleteFunc(listActiveIDs(e.directory), func(id uint64) bool { return !e.isHealthy(id) })
+	return liveIDs, slices.DeleteFunc(slices.Clone(liveIDs), func(id uint64) bool { return !slices.Contains(e.getReport(id).GetLiveStoreIds(), p.id) })
+}
+
+// isTakeoverDue reports whether the others should take over the replicas of a store, if they have room.
+func (e *engine) isTakeoverDue(p *peer) bool {
+	if p.isLive() || p.getSilentTicks() < int(e.config.DeadStoreTimeout/tickInterval) {
+		return false
+	}
+	liveIDs, hearingIDs := e.listHearingStores(p)
+	return canHoldGroups(e.directory, liveIDs) && 2*len(hearingIDs) < len(liveIDs)
+}
+
 // reviewSilentStore returns the entry that retires a silent store, or nil if that is not due. A timeout only moves
 // replicas, and only if most stores find the store silent. Removal ends the wait for its answers, so it needs an
 // operator who has given the store up, or groups that no longer include it.
@@ -245,15 +260,14 @@ func (e *engine) reviewSilentStore(p *peer) *wire.StoreEntry {
 		return nil
 	}
 	next := &wire.StoreEntry{Name: entry.Name, Address: entry.Address, Zone: entry.Zone}
-	liveIDs := slices.DeleteFunc(listActiveIDs(e.directory), func(id uint64) bool { return !e.isHealthy(id) })
-	hearingIDs := slices.DeleteFunc(slices.Clone(liveIDs), func(id uint64) bool { return !slices.Contains(e.getReport(id).GetLiveStoreIds(), p.id) })
+	_, hearingIDs := e.listHearingStores(p)
 	switch {
 	case !isActive(entry):
 		if isLost := entry.IsLost && len(hearingIDs) == 0; p.getSilentTicks() < stableTicks || !isLost && !e.isFullyReplicated() {
 			return nil
 		}
 		next.State = wire.StoreState_STORE_STATE_REMOVED
-	case p.getSilentTicks() >= int(e.config.DeadStoreTimeout/tickInterval) && canHoldGroups(e.directory, liveIDs) && 2*len(hearingIDs) < len(liveIDs):
+	case e.isTakeoverDue(p) && e.describeMoveShortage(p.name) == "":
 		next.State = wire.StoreState_STORE_STATE_DEAD
 	default:
 		return nil

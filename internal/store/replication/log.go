@@ -156,10 +156,10 @@ func (l *stableLog) evict(maxIndex uint64, keptBytes int) {
 	}
 }
 
-// findCompactionIndex returns the lowest base index that leaves at most keptBytes in the log.
-func (l *stableLog) findCompactionIndex(keptBytes int) uint64 {
+// findCompactionIndex returns the lowest base index that leaves at most keptBytes in the log, but none above maxIndex, unless the base is.
+func (l *stableLog) findCompactionIndex(keptBytes int, maxIndex uint64) uint64 {
 	offset := 0
-	for remaining := l.byteCount; remaining > keptBytes; remaining -= l.slots[offset].size {
+	for remaining := l.byteCount; remaining > keptBytes && l.baseIndex+uint64(offset) < maxIndex; remaining -= l.slots[offset].size {
 		offset++
 	}
 	return l.baseIndex + uint64(offset)

@@ -21,7 +21,7 @@ func (e *engine) listProblems() (problems []string) {
 				problems = append(problems, problem)
 			}
 		}
-		problems = slices.Concat(problems, e.describeEvacuation(entry), describeSpace(entry.Name, report), describeLostPayloads(entry.Name, report), e.describeUnreachableStores(entry.Name, report))
+		problems = slices.Concat(problems, e.describeEvacuation(entry), e.describeHeldTakeover(entry), describeSpace(entry.Name, report), describeLostPayloads(entry.Name, report), e.describeUnreachableStores(entry.Name, report))
 		if report.GetHasDamagedDatabase() {
 			problems = append(problems, fmt.Sprintf("%s keeps its damaged database in %s, because the stores with intact disks may lack some of its records. "+
 				"Start any store that is down; if several were damaged, or the database precedes a restore, move the directory off the disk and restart %[1]s", entry.Name, damagedDatabaseName))

@@ -51,6 +51,8 @@ type replica struct {
 	// receivedSnapshot is set while its MsgSnap is being stepped, and cleared if Raft accepts it.
 	receivedSnapshot *wire.AppliedState
 	nextFetchTick    int
+	// exportedIndexes holds, by store, the index of the state that it has last fetched from this leader, until it has caught up.
+	exportedIndexes map[uint64]uint64
 	// lacksSpace is set from a declined write until the disk has room again or a state is installed.
 	lacksSpace bool
 	// emptyAppends holds, by receiver, a MsgApp without entries until the next tick. Most only announce
@@ -75,14 +77,15 @@ type replica struct {
 
 func newReplica(e *engine, groupID uint32, machine StateMachine) *replica {
 	r := &replica{
-		stableLog:    loadStableLog(e.db, groupID),
-		engine:       e,
-		applier:      newApplier(e.db, groupID, machine),
-		logger:       e.config.Logger.With("group", groupID),
-		hardState:    &raftpb.HardState{},
-		comparison:   newComparison(),
-		initialFloor: readInitialFloor(e.db, groupID),
-		emptyAppends: map[uint64]*raftpb.Message{},
+		stableLog:       loadStableLog(e.db, groupID),
+		engine:          e,
+		applier:         newApplier(e.db, groupID, machine),
+		logger:          e.config.Logger.With("group", groupID),
+		hardState:       &raftpb.HardState{},
+		comparison:      newComparison(),
+		initialFloor:    readInitialFloor(e.db, groupID),
+		emptyAppends:    map[uint64]*raftpb.Message{},
+		exportedIndexes: map[uint64]uint64{},
 	}
 	r.payloads.initialize(e.db, groupID)
 	readMessage(e.db, makeGroupKey(kindHardState, groupID), r.hardState)

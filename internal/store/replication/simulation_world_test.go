@@ -272,7 +272,7 @@ func (w *world) openExport(_ context.Context, e *engine, address string, request
 		return nil, err
 	}
 	var parts []*wire.SnapshotPart
-	err = source.exportState(request.Group, func(part *wire.SnapshotPart) error { parts = append(parts, part); return nil })
+	err = source.replicas[request.Group].exportToStore(e.storeID, func(part *wire.SnapshotPart) error { parts = append(parts, part); return nil })
 	return func() (part *wire.SnapshotPart, _ error) {
 		part, parts = parts[0], parts[1:]
 		return part, nil

@@ -40,7 +40,9 @@ func (e *engine) estimateTableBytes(groupID uint32) (totalBytes int64) {
 	return totalBytes
 }
 
-func countStateBytes(size *wire.StateSize) int64 { return size.GetTableBytes() + size.GetPayloadBytes() }
+func countStateBytes(size *wire.StateSize) int64 {
+	return size.GetTableBytes() + size.GetPayloadBytes()
+}
 
 // countSharedBytes estimates the payloads that two states of a group both keep. A bucket grows until it is deleted, so the
 // larger of its two versions contains the other. Payloads outside the buckets come and go, and do not count.

@@ -1,0 +1,93 @@
+package replication
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const simulatedShardBytes = 160 << 30
+
+// setSpace gives each running store availableBytes above its reserve and margin, and each shard simulatedShardBytes of payloads.
+func (s *simulation) setSpace(availableBytes int64) {
+	for _, member := range s.members {
+		if e := member.engine; e != nil {
+			e.disk.measured = &wire.StoreSpace{FreeBytes: availableBytes + 2<<30, ReserveBytes: 1 << 30, MarginBytes: 1 << 30}
+			for groupID := range uint32(simulatedShardCount) {
+				e.replicas[groupID+1].payloads.stateSize.Store(&wire.StateSize{PayloadBytes: simulatedShardBytes})
+			}
+		}
+	}
+	s.run(4 * reportIntervalTicks)
+}
+
+// findStoreWithAllShards returns a member whose two replicas must go to different stores, if there are four.
+func (s *simulation) findStoreWithAllShards() (found, other *simulatedStore) {
+	index := slices.IndexFunc(s.members, func(member *simulatedStore) bool {
+		return len(listFilledShards(member.engine.report)) == simulatedShardCount
+	})
+	return s.members[index], s.members[(index+1)%len(s.members)]
+}
+
+func TestTakeoverWaitsUntilTheOtherStoresHaveRoom(t *testing.T) {
+	runSeeds(t, 2, func(s *simulation, _ uint64) {
+		s.startSettled(4)
+		s.run(2 * stableTicks)
+		lost, other := s.findStoreWithAllShards()
+		isActiveStore := func() bool { return isActive(findEntry(other.engine.directory, getStoreID(lost.endpoint.Name()))) }
+		s.setSpace(simulatedShardBytes + 10<<30)
+		s.stop(lost, false)
+		s.run(simulatedDeadTicks + stableTicks)
+		require.True(s.t, isActiveStore())
+		require.Contains(s.t, strings.Join(other.engine.listProblems(), "\n"), "lack room for its replicas, on their disks or in their --result-quota (10 GiB on store-")
+
+		s.setSpace(simulatedShardBytes + 20<<30)
+		s.runUntil("the others have taken over", func() bool { return !isActiveStore() && other.engine.isFullyReplicated() })
+	})
+}
+
+// The two remaining stores are at the limit of admission, and their replacement has an equal disk.
+func TestReplacementMayBecomeAsFullAsTheOtherStores(t *testing.T) {
+	runSeeds(t, 2, func(s *simulation, _ uint64) {
+		s.startSettled(replicaCount)
+		s.setSpace(0)
+		s.stop(s.members[0], false)
+		s.run(simulatedDeadTicks)
+		s.setMembers(append(s.members, s.stores[replicaCount]))
+		added := s.stores[replicaCount]
+		s.start(added)
+		s.runUntil("the store has started", func() bool { return added.engine != nil })
+		added.engine.disk.measured = &wire.StoreSpace{FreeBytes: simulatedShardCount*simulatedShardBytes + 2<<30, ReserveBytes: 1 << 30, MarginBytes: 1 << 30}
+		s.runUntil("the others have taken over", added.engine.isFullyReplicated)
+	})
+}
+
+func TestMoveIsForecastForDiskAndQuota(t *testing.T) {
+	const storeID, gib = 7, 1 << 30
+	placements := map[uint32]*wire.GroupPlacement{1: {StoreIds: []uint64{storeID}}, 2: {StoreIds: []uint64{storeID}}, 3: {}}
+	size := &wire.StateSize{TableBytes: 80 * gib}
+	sizes := shardSizes{byGroup: map[uint32]*wire.StateSize{1: size, 2: size, 3: size}, meanResultBytes: 80 * gib}
+	makeDisk := func(freeBytes int64) *wire.StoreSpace {
+		return &wire.StoreSpace{FreeBytes: freeBytes, ReserveBytes: 5 * gib, MarginBytes: gib}
+	}
+	oneShard := []*wire.ReplicaReport{{Group: 1}, {Group: 2, IsEmpty: true}}
+	for name, test := range map[string]struct {
+		report   *wire.StoreReport
+		expected moveForecast
+	}{
+		// The second shard raises the reserve to 9 GiB, and a function's share needs 10 GiB.
+		"fits":             {&wire.StoreReport{Replicas: oneShard, DiskSpace: makeDisk(100 * gib)}, moveForecast{}},
+		"refuses":          {&wire.StoreReport{Replicas: oneShard, DiskSpace: makeDisk(90 * gib)}, moveForecast{10 * gib, false}},
+		"below reserve":    {&wire.StoreReport{Replicas: oneShard, DiskSpace: makeDisk(88 * gib)}, moveForecast{12 * gib, true}},
+		"exchanges shards": {&wire.StoreReport{Replicas: []*wire.ReplicaReport{{Group: 1}, {Group: 3}}, DiskSpace: makeDisk(0)}, moveForecast{}},
+		"within quota":     {&wire.StoreReport{Replicas: oneShard, Space: &wire.StoreSpace{ResultBytes: 80 * gib, QuotaBytes: 170 * gib}}, moveForecast{}},
+		"beyond quota":     {&wire.StoreReport{Replicas: oneShard, Space: &wire.StoreSpace{ResultBytes: 80 * gib, QuotaBytes: 100 * gib}}, moveForecast{70 * gib, true}},
+		"down":             {nil, moveForecast{}},
+	} {
+		require.Equal(t, test.expected, forecastMove(storeID, test.report, placements, sizes), name)
+	}
+}
