@@ -15,6 +15,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
+	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -27,7 +28,7 @@ const (
 	spacePollInterval = 100 * time.Millisecond
 
 	// A function may hold shareFactor times the space that is still available, so one alone leaves 1/17.
-	shareFactor = 16
+	shareFactor = replication.FunctionShareFactor
 	// Anonymous callers choose the size of their events. Those of one function that are unfinished may take
 	// 1/anonymousShareDivisor of the available space, so that they cannot use it up by failing together.
 	anonymousShareDivisor = 2
