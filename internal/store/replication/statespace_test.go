@@ -19,7 +19,7 @@ type tightDisk struct {
 }
 
 func (d tightDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	usage := vfs.DiskUsage{TotalBytes: 16 << 20, AvailBytes: 16 << 20}
+	usage := vfs.DiskUsage{TotalBytes: 16 << 20}
 	if d.store.Node != nil && d.store.Node.GetDiskSpace() != nil {
 		usage.AvailBytes = uint64(d.store.Node.GetDiskSpace().ReserveBytes + 2<<20)
 	}
@@ -56,7 +56,12 @@ func TestStoreBehindTheLogNeedsRoomOnlyForThePayloadsThatItLacks(t *testing.T) {
 		require.Eventually(t, func() bool {
 			return min(c.Store(1).Node.CountPayloadBytes(1), c.Store(2).Node.CountPayloadBytes(1)) >= int64(len(kept))<<20
 		}, testTimeout, 10*time.Millisecond)
+		// A store that has not measured its disk accepts any state.
+		c.network.setLoss(1, 0, 1)
+		c.network.setLoss(2, 0, 1)
 		c.Restart(0)
+		require.Eventually(t, func() bool { return c.Store(0).Node.GetDiskSpace().GetFreeBytes() > 0 }, testTimeout, 10*time.Millisecond)
+		c.network.heal()
 	}
 	addPayloads()
 	c.waitForPayloads(kept, nil)
