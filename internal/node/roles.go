@@ -47,7 +47,8 @@ func (n *node) addStore() error {
 	n.router.ServeDetours()
 	var originService *origin.Service
 	catalogService, err := catalog.New(catalog.Config{
-		Endpoint: n.endpoint, Router: n.router, CellSize: n.config.CellSize, AbsentHostRetention: n.config.AbsentHostRetention, Logger: n.logger, Metrics: n.metrics,
+		Endpoint: n.endpoint, Router: n.router, Clock: n.clock, CellSize: n.config.CellSize, AbsentHostRetention: n.config.AbsentHostRetention,
+		Logger: n.logger, Metrics: n.metrics,
 		IsReread: func(version *wire.Version) bool { return originService.IsReread(version) },
 	})
 	if err != nil {

@@ -56,7 +56,10 @@ func (s *state) forgetAbsentHosts(store kv.ReadWriter, beforeUnixMs int64) outco
 }
 
 func (l *leader) forgetAbsentHosts(ctx context.Context) {
-	beforeUnixMs := time.Now().Add(-l.config.AbsentHostRetention).UnixMilli()
+	if !l.config.Clock.IsConfirmed() {
+		return
+	}
+	beforeUnixMs := l.config.Clock.Now().Add(-l.config.AbsentHostRetention).UnixMilli()
 	l.state.mu.RLock()
 	names := l.state.listAbsentHostsLocked(beforeUnixMs)
 	l.state.mu.RUnlock()

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/fence"
 	"github.com/burst-runtime/burst/internal/fence/fencetest"
 	"github.com/burst-runtime/burst/internal/kv"
@@ -103,18 +104,24 @@ type fixture struct {
 	endpoint *transport.Endpoint
 	router   *router.Router
 	members  *membership.Watcher
+	// clock is that of every store.
+	clock *clock.Clock
 }
 
 func startFixture(t *testing.T, leaseDuration time.Duration, options ...func(*replicationtest.Store)) *fixture {
+	return startFixtureWithClock(t, nil, leaseDuration, options...)
+}
+
+func startFixtureWithClock(t *testing.T, clusterClock *clock.Clock, leaseDuration time.Duration, options ...func(*replicationtest.Store)) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, ledger: &fakeLedger{fence: fence.NewShard(new(fencetest.Storage))}}
+	f := &fixture{t: t, clock: clusterClock, ledger: &fakeLedger{fence: fence.NewShard(new(fencetest.Storage))}}
 	f.Cluster = replicationtest.StartCluster(t, replicationtest.Config{
 		ShardCount: shardCount,
 		NewStore: func(store *replicationtest.Store) func(uint32) replication.StateMachine {
 			for _, option := range options {
 				option(store)
 			}
-			service, err := New(Config{Endpoint: store.Endpoint, Router: store.Router, CellSize: 2, LeaseDuration: leaseDuration})
+			service, err := New(Config{Endpoint: store.Endpoint, Router: store.Router, Clock: f.clock, CellSize: 2, LeaseDuration: leaseDuration})
 			require.NoError(t, err)
 			wire.RegisterLedgerServer(store.Endpoint, f.ledger)
 			wire.RegisterFencesServer(store.Endpoint, fence.Server{GetShard: f.ledger.getFence})

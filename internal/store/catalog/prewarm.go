@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/kv"
@@ -27,13 +28,16 @@ func (s server) Prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wir
 	if err != nil {
 		return nil, err
 	}
+	if request.AtUnixMs != 0 && !s.config.Clock.IsConfirmed() {
+		return nil, status.Error(codes.Unavailable, "prewarm at a time: the stores have not yet agreed on the time since their start")
+	}
 	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_StartPrewarm{StartPrewarm: request}}
-	if request.Concurrency == 0 || !isPrewarmDue(request) {
+	if request.Concurrency == 0 || !s.isPrewarmDue(request) {
 		command.Operation = &wire.CatalogCommand_SchedulePrewarm{SchedulePrewarm: request}
 	}
 	if hold := time.Duration(request.HoldMs) * time.Millisecond; hold > maxPrewarmHold {
 		command.Refusal = newRefusal(codes.InvalidArgument, "prewarm: hold is %s, but the limit is %s", hold, maxPrewarmHold)
-	} else if at := time.UnixMilli(request.AtUnixMs); request.AtUnixMs != 0 && time.Since(at) > prewarmLeadTime {
+	} else if at := time.UnixMilli(request.AtUnixMs); request.AtUnixMs != 0 && s.config.Clock.Now().Sub(at) > prewarmLeadTime {
 		command.Refusal = newRefusal(codes.InvalidArgument, "at is %s, which is in the past", at.UTC().Format(time.RFC3339))
 	}
 	result, err := s.commitChange(ctx, command)
@@ -47,8 +51,8 @@ func (s server) Prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wir
 	return l.prewarm(ctx, request)
 }
 
-func isPrewarmDue(request *wire.PrewarmRequest) bool {
-	return time.Until(time.UnixMilli(request.AtUnixMs)) <= prewarmLeadTime
+func (s *Service) isPrewarmDue(request *wire.PrewarmRequest) bool {
+	return time.UnixMilli(request.AtUnixMs).Sub(s.config.Clock.Now()) <= prewarmLeadTime
 }
 
 func (s *state) schedulePrewarm(store kv.ReadWriter, request *wire.PrewarmRequest) outcome {
@@ -88,7 +92,7 @@ func (l *leader) runDuePrewarms(ctx context.Context) {
 	l.state.mu.RLock()
 	defer l.state.mu.RUnlock()
 	for _, request := range l.state.prewarms.rows {
-		if !isPrewarmDue(request) {
+		if !l.config.Clock.IsConfirmed() || !l.isPrewarmDue(request) {
 			continue
 		}
 		runs.Go(func() {
@@ -120,7 +124,7 @@ func (l *leader) prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wi
 		return slotCount
 	}
 	view := membership.NewView(l.state.listMembers())
-	holdMs := request.HoldMs + uint32(max(0, time.Until(time.UnixMilli(request.AtUnixMs)).Milliseconds()))
+	holdMs := request.HoldMs + uint32(max(0, time.UnixMilli(request.AtUnixMs).Sub(l.config.Clock.Now()).Milliseconds()))
 	remainingCount, remainingSlots := uint64(request.Concurrency), countSlots(view.Hosts())
 	limit := uint64(version.GetConfig().GetMaxConcurrency())
 	var sandboxCounts map[string]uint64

@@ -10,6 +10,9 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
+// unknownIntentAge stands for the age of an intent while the clock is unconfirmed. It keeps every chunk from being collected.
+const unknownIntentAge = 365 * 24 * time.Hour
+
 func isBackupIntent(intent *wire.CatalogIntent) bool { return intent.Function == wire.BackupIntentName }
 
 // ListRoots also removes the expired intents and the retired versions that it leaves out.
@@ -60,12 +63,16 @@ func (s server) ListRoots(ctx context.Context, _ *wire.Empty) (*wire.Roots, erro
 // expireIntents deletes the intents past their lifetime, and returns the age of the oldest open
 // upload. An expired intent still counts this once, because its commit may have overtaken the deletion.
 func (l *leader) expireIntents(ctx context.Context, intents map[uint64]*wire.CatalogIntent) (oldestAgeMs int64, err error) {
+	isConfirmed := l.config.Clock.IsConfirmed()
 	for id, intent := range intents {
-		age := time.Since(time.UnixMilli(intent.CreatedUnixMs))
+		age := unknownIntentAge
+		if isConfirmed {
+			age = l.config.Clock.Now().Sub(time.UnixMilli(intent.CreatedUnixMs))
+		}
 		if intent.CommittedVersion == nil && !isBackupIntent(intent) {
 			oldestAgeMs = max(oldestAgeMs, age.Milliseconds(), 1)
 		}
-		if age > intentLifetime {
+		if isConfirmed && age > intentLifetime {
 			command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_DeleteIntent{DeleteIntent: &wire.DeployIntent{Id: id}}}
 			if _, err := l.propose(ctx, command); err != nil {
 				return 0, err

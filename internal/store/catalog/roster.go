@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -56,7 +55,7 @@ func (s server) GetRoster(_ context.Context, request *wire.RosterRequest) (*wire
 	}
 	s.state.mu.RLock()
 	defer s.state.mu.RUnlock()
-	report.Revision, report.PrewarmSlots = s.state.counters.Revision, s.state.listPrewarmSlotsLocked(time.Now())
+	report.Revision, report.PrewarmSlots = s.state.counters.Revision, s.state.listPrewarmSlotsLocked(s.config.Clock.Now())
 	isLive := s.state.listLiveNamesLocked()
 	for name, node := range s.state.nodes.rows {
 		if !isLive[name] && !hasLeft(node) {

@@ -42,6 +42,8 @@ const (
 type Config struct {
 	Endpoint *transport.Endpoint
 	Router   *router.Router
+	// Clock gives the times that are stored, and those that are compared with them. Nil is the wall clock.
+	Clock *clock.Clock
 	// CellSize is the number of hosts without a cell label that share a cell. The default is 64.
 	CellSize int
 	// LeaseDuration must be the same on every store. The default is 2.5 s.
@@ -176,7 +178,7 @@ func (s *Service) getConfirmedLeader(ctx context.Context) (*leader, error) {
 
 // propose commits a command and returns what Apply made of it.
 func (l *leader) propose(ctx context.Context, command *wire.CatalogCommand) (outcome, error) {
-	command.UnixMs = time.Now().UnixMilli()
+	command.UnixMs = l.config.Clock.Now().UnixMilli()
 	command.Version = l.config.Endpoint.GetClusterVersion()
 	encoded, err := proto.Marshal(command)
 	if err != nil {
