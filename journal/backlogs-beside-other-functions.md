@@ -10,7 +10,13 @@ first at a cap of 1, and then after an update of all to 2. Three runs:
 | 1 | 1,000; 28,000 | 2,500, 2,499, 2,500 | 35, 51, 65 | 1.2, 1.4, 1.4 |
 | 2 | 2,000; 24,000 | 2,500, 2,500, 2,500 | 48, 67, 47 | 2.8, 2.7, 2.8 |
 
-It does. The stores' CPU time is high for 100 events and 100 calls a second, and was not profiled. The cancellation of a million events has not been run.
+It does. The stores' CPU time is high for 100 events and 100 calls a second, and was not profiled.
+
+## The cancellation of a million events
+
+Two runs at about f7bde7c8, on five cores of a busy Intel Xeon virtual machine whose disk others shared, a few seconds after the last submit. Another function was called 100 times a second.
+In the first, **2,323 of 3,000** first tries succeeded in the 30 s after `burst cancel --queued`, and no time before it was measured. In the second, 1,490 of 1,500 did in the 15 s before it, and 1,432 of 1,500 in the 15 s after.
+So 99.9% is not shown. The first run's failures were late decisions and leaders that did not answer. They were not traced, and an idle machine has not been tried.
 
 ## Recursive Events are not paced (open)
 
