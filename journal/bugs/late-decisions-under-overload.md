@@ -25,7 +25,17 @@ I first blamed the hosts' restores on the shared cores. With `--host-cores 3` th
 | Unchanged | 542, 327, 301 | |
 | The maximum lowered to the floor | 34, 73, 29 | Dropped. Some stay late, one stall of a store then causes refusals at normal load (`TestOneStallRefusesNothing`), and the model's goodput falls from over 190,000 to 137,000. |
 
-A gateway learns that it is overloaded only from late decisions, so a limit that refuses nothing at normal load admits some too many at a step. Holding the limit at its floor
-only while the processors are saturated was not tried.
+A gateway learns that it is overloaded only from late decisions, so a limit that refuses nothing at normal load admits some too many at a step.
+
+Two later attempts acted only while the processors are saturated. The last column has three alternating runs of 3 s at 2,100 a second, with the whole cluster and its generator on three shared cores.
+
+| Attempt | Longest decision in the model, ms | Late decisions, of 6,300 |
+| --- | --- | --- |
+| Unchanged | 580 | 774, 107, 61 |
+| Hold the limit at its floor | 178 | 15, 38, 485 |
+| At each late decision, lower it to twice the decisions of an interval | 81 | 52, 183, 104 |
+
+Both were dropped. Neither reaches 50 ms, both refuse requests after one stall at normal load, and those runs cannot tell them from the noise. In the model the gateway would have to refuse 22 ms into the step, when
+no decision has been late yet, and a store that slows down for a moment looks the same.
 
 `TestStepIntoAnOverloadQueuesNoRequestBeyondItsDeadline` is the expected failure, in a model on a simulated clock. [The changes for machines that pause](../slow-machines.md#costs) left the counts as they were.
