@@ -105,9 +105,10 @@ func TestUnreferencedConnectionKeepsNoCopyRunning(t *testing.T) {
 	runSources(t, map[string]string{
 		"pg.Pool": `const pool = new (require("pg").Pool)({ connectionString: process.env.POSTGRES, allowExitOnIdle: true, idleTimeoutMillis: 0 });
 const use = () => pool.query("select 1"), ready = Promise.all([use(), use()]);`,
-		"pg.Client":  `const client = new (require("pg").Client)(process.env.POSTGRES), use = () => client.query("select 1"), ready = client.connect().then(() => client.unref());`,
-		"ioredis":    `const client = new (require("ioredis"))(process.env.REDIS), use = () => client.ping(), ready = use().then(() => client.stream.unref());`,
-		"node-redis": `const client = require("redis").createClient({ url: process.env.REDIS }), use = () => client.ping(), ready = client.connect().then(() => client.unref());`,
+		"pg.Client": `const client = new (require("pg").Client)(process.env.POSTGRES), use = () => client.query("select 1"), ready = client.connect().then(() => client.unref());`,
+		"ioredis":   `const client = new (require("ioredis"))(process.env.REDIS), use = () => client.ping(), ready = use().then(() => client.stream.unref());`,
+		"node-redis": `const client = require("redis").createClient({ url: process.env.REDIS, socket: { connectTimeout: 120_000 } });
+const use = () => client.ping(), ready = client.connect().then(() => client.unref());`,
 	}, func(t *testing.T, source string) {
 		f := started.connect(nodeLibraries.newInlineFunction(t, ".js", source+`
 exports.handler = (_event, _context, callback) => {
@@ -180,9 +181,10 @@ let answer; const query = () => globalThis.isLoaded ? (answer ??= client.query("
 		"session_authorization": connectClient + `await client.query("set session_authorization = corpus");
 const query = async () => (await client.query("select 'ok' as value where session_user = 'corpus'")).rows[0].value;`,
 		"process ID": connectClient + `const query = async () => (await client.query("select 'ok' as value where pg_backend_pid() = $1", [client.processID])).rows[0].value;`,
-		"setting in a pool": `const pool = new (require("pg").Pool)({ connectionString: POSTGRES }); await pool.query("set search_path = ok");
+		// By default these pools close a connection after 10 s without use, which leaves a slow machine's snapshot no barrier.
+		"setting in a pool": `const pool = new (require("pg").Pool)({ connectionString: POSTGRES, idleTimeoutMillis: 0 }); await pool.query("set search_path = ok");
 const query = async () => (await pool.query("show search_path")).rows[0].search_path;`,
-		"setting in Sequelize": `const database = new (require("sequelize"))(POSTGRES); await database.query("SET TIME ZONE 'Asia/Tokyo';");
+		"setting in Sequelize": `const database = new (require("sequelize"))(POSTGRES, { pool: { idle: 3_600_000 } }); await database.query("SET TIME ZONE 'Asia/Tokyo';");
 const query = async () => (await database.query("select 'ok' as value where current_setting('TimeZone') = 'Asia/Tokyo'"))[0][0].value;`,
 	}, func(t *testing.T, source string) {
 		requireWorkingClient(t, started.newNodeFunction(t, source).deployAs(barrier.Early))
