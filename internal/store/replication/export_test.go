@@ -204,3 +204,9 @@ func CountTableBytes(disk vfs.FS) (uint64, error) {
 	err = db.Flush()
 	return db.Metrics().Table.Local.LiveSize, errors.Join(err, db.close())
 }
+
+// OpenExportedState opens a view of a group's state as an export does, and returns the function that closes it.
+func (n *Node) OpenExportedState(groupID uint32) (closeView func()) {
+	view, _, release := n.engine.Load().replicas[groupID].openExportedState()
+	return func() { mustSucceed(view.Close()); release() }
+}

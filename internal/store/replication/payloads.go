@@ -106,6 +106,15 @@ func (l *stableLog) notePayloads(entries ...*raftpb.Entry) {
 	}
 }
 
+// markNewPayloads follows the entries that are about to be written. They are not applied, so no open view keeps their payloads.
+func (r *replica) markNewPayloads(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if named, _ := cutPayload(entry.Data); named.ByteCount > 0 {
+			r.payloads.files.MarkNew(named)
+		}
+	}
+}
+
 // forgetPayloads follows a compaction that has been written, or nothing if compactedIndex is zero.
 func (l *stableLog) forgetPayloads(compactedIndex uint64) {
 	if compactedIndex != 0 {

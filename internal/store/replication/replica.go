@@ -269,6 +269,7 @@ func (r *replica) queueAppend(message *raftpb.Message, mustSync bool) {
 	}
 	if count := len(message.Entries); count > 0 {
 		r.notePayloads(message.Entries...)
+		r.markNewPayloads(message.Entries)
 		last := position{message.Entries[count-1].GetTerm(), message.Entries[count-1].GetIndex()}
 		write.truncatesSuffix, r.last = last.index < r.last.index, last
 	}
