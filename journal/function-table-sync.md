@@ -22,4 +22,4 @@ The mark needs cluster version 8. Before `burst finalize`, a shard that has ever
 
 **Wrong guess.** `ListFoundingCommands` and the founder's asynchronous fetch were deleted at first. [An upgrade from version 7 needs them](bugs/shard-founded-during-an-upgrade-had-no-functions.md); they can go when `Oldest` is 8.
 
-**Not covered.** Permit accounts and the fence [came later](bugs/accepted-loss-exceeded-caps.md). If a lagging survivor has missed a deletion and a new deploy of the same name, and the catalog has removed the deleted row in between, it keeps the old queue.
+**Not covered.** Permit accounts and the fence [came later](bugs/accepted-loss-exceeded-caps.md). So did [a deletion that the catalog has forgotten](bugs/accepted-loss-revived-a-deleted-queue.md).

@@ -119,8 +119,10 @@ type Cancellations struct {
 	// The IDs of those two changes, whose earlier tries may have reached a shard at cluster version 7.
 	WaitingChangeId uint64 `protobuf:"varint,4,opt,name=waiting_change_id,json=waitingChangeId,proto3" json:"waiting_change_id,omitempty"`
 	RunningChangeId uint64 `protobuf:"varint,5,opt,name=running_change_id,json=runningChangeId,proto3" json:"running_change_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The deploy that has created the function. An earlier entry that is no deletion has missed one, which the catalog may have forgotten.
+	CreationSequence uint64 `protobuf:"varint,6,opt,name=creation_sequence,json=creationSequence,proto3" json:"creation_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Cancellations) Reset() {
@@ -184,6 +186,13 @@ func (x *Cancellations) GetWaitingChangeId() uint64 {
 func (x *Cancellations) GetRunningChangeId() uint64 {
 	if x != nil {
 		return x.RunningChangeId
+	}
+	return 0
+}
+
+func (x *Cancellations) GetCreationSequence() uint64 {
+	if x != nil {
+		return x.CreationSequence
 	}
 	return 0
 }
@@ -417,13 +426,14 @@ const file_routing_proto_rawDesc = "" +
 	"\rcancellations\x18\x06 \x01(\v2\x17.burst.v1.CancellationsR\rcancellations\x1a:\n" +
 	"\fAliasesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xea\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x97\x02\n" +
 	"\rCancellations\x12+\n" +
 	"\x11deletion_sequence\x18\x01 \x01(\x04R\x10deletionSequence\x12)\n" +
 	"\x10waiting_sequence\x18\x02 \x01(\x04R\x0fwaitingSequence\x12)\n" +
 	"\x10running_sequence\x18\x03 \x01(\x04R\x0frunningSequence\x12*\n" +
 	"\x11waiting_change_id\x18\x04 \x01(\x04R\x0fwaitingChangeId\x12*\n" +
-	"\x11running_change_id\x18\x05 \x01(\x04R\x0frunningChangeId\"G\n" +
+	"\x11running_change_id\x18\x05 \x01(\x04R\x0frunningChangeId\x12+\n" +
+	"\x11creation_sequence\x18\x06 \x01(\x04R\x10creationSequence\"G\n" +
 	"\x06Canary\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12!\n" +
 	"\fbasis_points\x18\x02 \x01(\rR\vbasisPoints\"\x81\x02\n" +

@@ -77,3 +77,13 @@ func recordDeletion(function *wire.CatalogFunction, commandVersion uint32) {
 		function.Cancellations.DeletionSequence = function.Sequence
 	}
 }
+
+// recordCreation follows a function's first deploy. It stands for an earlier deletion of that name, whose row may be gone.
+func (s *state) recordCreation(store kv.ReadWriter, name string, commandVersion uint32) {
+	if commandVersion >= clusterversion.V8 {
+		function := s.functions.copyRow(name)
+		function.Cancellations = cmp.Or(function.Cancellations, &wire.Cancellations{})
+		function.Cancellations.CreationSequence = function.Sequence
+		s.saveFunction(store, name, function)
+	}
+}

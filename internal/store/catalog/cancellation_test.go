@@ -57,7 +57,12 @@ func (m *cancellationModel) commitChange(command *wire.CatalogCommand, lastCover
 }
 
 func (m *cancellationModel) Deploy(t *rapid.T) {
-	require.NoError(t, m.catalog.commitIntent(m.catalog.openIntent(m.catalog.issueID()).intentID, rapid.Byte().Draw(t, "version")).err)
+	require.NoError(t, m.commitDeploy(rapid.Byte().Draw(t, "version")))
+}
+
+func (m *cancellationModel) commitDeploy(manifest byte) error {
+	request := &wire.CommitDeployRequest{IntentId: m.catalog.openIntent(m.catalog.issueID()).intentID, Version: &wire.Version{Function: functionName, Manifest: newManifest(manifest)}}
+	return m.catalog.apply(&wire.CatalogCommand{Version: clusterversion.Latest, Operation: &wire.CatalogCommand_CommitDeploy{CommitDeploy: request}}).err
 }
 
 func (m *cancellationModel) Delete(*rapid.T) {
@@ -90,6 +95,11 @@ func (m *cancellationModel) Propagate(*rapid.T) {
 		m.isCancelled[index] = m.isCancelled[index] || kind <= m.lastCoveredKind
 	}
 	m.lastCoveredKind = -1
+	m.markPropagated(function)
+}
+
+// markPropagated lets the catalog forget a deleted function.
+func (m *cancellationModel) markPropagated(function *wire.CatalogFunction) {
 	m.catalog.apply(&wire.CatalogCommand{Operation: &wire.CatalogCommand_MarkPropagated_{
 		MarkPropagated: &wire.CatalogCommand_MarkPropagated{Function: functionName, Sequence: function.Sequence},
 	}})
@@ -146,6 +156,34 @@ func TestEachCancellationAndDeletionTakesEffectOnceInAShard(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		t.Repeat(rapid.StateMachineActions(&cancellationModel{catalog: newMachine(), shard: ledger.New(), store: ledgertest.State{}, lastCoveredKind: -1}))
 	})
+}
+
+// The shard continues from a replica that has missed both changes, after an accepted loss.
+func TestDeployAfterAForgottenDeletionCancelsTheEarlierQueue(t *testing.T) {
+	m := &cancellationModel{catalog: newMachine(), shard: ledger.New(), store: ledgertest.State{}, lastCoveredKind: -1}
+	deploy := func(manifest byte) {
+		require.NoError(t, m.commitDeploy(manifest))
+		m.Propagate(nil)
+	}
+	enqueue := func(id string) {
+		record := &wire.LedgerRecord{Function: functionName, InvocationId: id, BacklogPosition: &wire.BacklogPosition{Class: wire.BacklogClass_BACKLOG_CLASS_EVENT}}
+		require.NotNil(t, m.applyToShard(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Enqueue_{Enqueue: &wire.LedgerCommand_Enqueue{Record: record, QuotaBytes: 1 << 30}}}).Record)
+	}
+	requireQueued := func(expected int64) {
+		actual, _ := m.shard.MeasureBacklog(functionName, wire.BacklogClass_BACKLOG_CLASS_UNSPECIFIED)
+		require.Equal(t, expected, actual)
+	}
+	deploy(1)
+	enqueue("before")
+	m.Delete(nil)
+	m.markPropagated(m.catalog.getFunction(functionName))
+	require.Nil(t, m.catalog.getFunction(functionName))
+	requireQueued(1)
+	deploy(2)
+	requireQueued(0)
+	enqueue("after")
+	deploy(3)
+	requireQueued(1)
 }
 
 func TestDeletionOfClusterVersion7WritesNoCancellation(t *testing.T) {

@@ -53,7 +53,7 @@ func newEndedIntentError(id uint64) error {
 	return status.Errorf(codes.FailedPrecondition, "intent %d was aborted or is older than %s, so its chunks may be collected; start again", id, intentLifetime)
 }
 
-func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequest, unixMs int64) outcome {
+func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequest, unixMs int64, commandVersion uint32) outcome {
 	version := request.Version
 	intent := s.intents.rows[request.IntentId]
 	switch {
@@ -82,7 +82,11 @@ func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequ
 			return s.stageVersion(store, intent.ChangeId, version)
 		}
 		return s.applyWithLabels(store, version.Function, request.Labels, func() outcome {
-			return s.makeCurrent(store, intent.ChangeId, version, request.BaseGeneration != 0 && bytes.Equal(current.Manifest, version.Manifest))
+			result := s.makeCurrent(store, intent.ChangeId, version, request.BaseGeneration != 0 && bytes.Equal(current.Manifest, version.Manifest))
+			if result.err == nil && current == nil {
+				s.recordCreation(store, version.Function, commandVersion)
+			}
+			return result
 		})
 	})
 	if result.err == nil {

@@ -175,7 +175,7 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 	case *wire.CatalogCommand_BeginDeploy:
 		return s.beginDeploy(store, operation.BeginDeploy, id, command.UnixMs)
 	case *wire.CatalogCommand_CommitDeploy:
-		return s.commitDeploy(store, operation.CommitDeploy, command.UnixMs)
+		return s.commitDeploy(store, operation.CommitDeploy, command.UnixMs, command.Version)
 	case *wire.CatalogCommand_DeleteIntent:
 		s.intents.delete(store, operation.DeleteIntent.Id)
 		return outcome{}

@@ -42,7 +42,8 @@ func mayHaveRun(record *wire.LedgerRecord) bool { return record.Slot != nil || r
 func (l *Ledger) applyCancellations(state kv.ReadWriter, commandVersion uint32, entry *wire.SetFunctionRequest) []CancelledRecord {
 	function, cancellations := entry.Version.GetFunction(), entry.Routing.GetCancellations()
 	knownSequence := l.functions[function].GetRouting().GetSequence()
-	isDeletion := cancellations.GetDeletionSequence() > knownSequence
+	known := l.getStoredVersion(function)
+	isDeletion := cancellations.GetDeletionSequence() > knownSequence || known != nil && cancellations.GetCreationSequence() > known.Generation
 	includesWaiting := cancellations.GetWaitingSequence() > knownSequence
 	includesRunning := cancellations.GetRunningSequence() > knownSequence
 	if !entry.Deleted && !isDeletion && !includesWaiting {
