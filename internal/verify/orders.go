@@ -3,11 +3,13 @@ package verify
 import (
 	"context"
 	_ "embed"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/burst-runtime/burst/api"
@@ -27,6 +29,8 @@ var ordersSource []byte
 
 func (s *runState) getShopFunction() string { return "verify-" + s.runName + "-shop" }
 
+func (s *runState) getStepFunction() string { return "verify-" + s.runName + "-step" }
+
 // writeOrdersPackage returns a temporary directory, which the caller removes.
 func writeOrdersPackage() (directory string, err error) {
 	if directory, err = os.MkdirTemp("", "burst-shop-"); err != nil {
@@ -45,7 +49,7 @@ func (s *runState) deployShop(ctx context.Context, witnessAddress string) error 
 		return err
 	}
 	defer os.RemoveAll(directory)
-	step := client.Deployment{Function: "verify-" + s.runName + "-step", Path: directory}
+	step := client.Deployment{Function: s.getStepFunction(), Path: directory}
 	step.Runtime, step.TimeoutMs = api.RuntimePython, uint32(functionTimeout.Milliseconds())
 	step.Env = map[string]string{"WITNESS_ADDRESS": witnessAddress, "STEP_FUNCTION": step.Function}
 	shop := step
@@ -67,6 +71,9 @@ func (s *runState) placeOrders(ctx, loadCtx context.Context, buyerIndex int) (or
 			Scenario: history.Scenarios[(buyerIndex+len(orders))%len(history.Scenarios)],
 		}
 		s.completeOrder(ctx, order, buyerIndex+len(orders))
+		if order.Scenario == history.ScenarioEvent {
+			s.waitForMail(ctx, order)
+		}
 		orders = append(orders, order)
 	}
 	return orders
@@ -92,4 +99,19 @@ func (s *runState) completeOrder(ctx context.Context, order *history.Order, rout
 			send, request.Wait = s.pool.Get, requestWait
 		}
 	}
+}
+
+// waitForMail returns once the Event of a confirmed order has a result. The checker reports one that the witness has not seen end.
+func (s *runState) waitForMail(ctx context.Context, order *history.Order) {
+	var answers struct{ Mail string }
+	if order.FunctionError != "" || json.Unmarshal([]byte(order.Body), &answers) != nil {
+		return
+	}
+	_ = repeatUntilAcknowledged(ctx, "read the mail", func(ctx context.Context) error {
+		invocation, err := s.cluster.Get(ctx, s.getStepFunction(), strings.TrimPrefix(answers.Mail, "mail:"), requestWait)
+		if err == nil && !invocation.Completed {
+			return errors.New("the mail is unfinished")
+		}
+		return err
+	})
 }

@@ -41,12 +41,15 @@ def report_label(_: dict[str, Any], context: Any) -> int:
     return int(os.environ["LABEL"])
 
 
-def call_step(order_id: str, step: str, timeout: Optional[float] = None, **fields: Any) -> str:
+def call_step(order_id: str, step: str, timeout: Optional[float] = None, is_event: bool = False, **fields: Any) -> str:
     url = f"{os.environ['AWS_ENDPOINT_URL_LAMBDA']}/2015-03-31/functions/{os.environ['STEP_FUNCTION']}/invocations"
     payload = json.dumps({"order": order_id, "step": step, **fields}).encode()
     # A host takes back an unread answer only for known clients, and botocore reads with the same library.
     headers = {"amz-sdk-invocation-id": str(uuid.uuid4()), "User-Agent": "burst-verify Botocore/1"}
+    headers["X-Amz-Invocation-Type"] = "Event" if is_event else "RequestResponse"
     with urllib.request.urlopen(urllib.request.Request(url, payload, headers), timeout=timeout) as response:
+        if is_event:
+            return f"{step}:{response.headers['X-Amzn-Requestid']}"
         if response.headers["X-Amz-Function-Error"]:
             raise StepError(response.read().decode())
         return str(json.load(response))
@@ -88,5 +91,6 @@ def place_order(event: dict[str, str], context: Any) -> dict[str, str]:
             call_step(order_id, "release")
             raise StepError(f"released the seat after {error!r}") from error
     time.sleep(random.uniform(0, 0.5))
-    answers["mail"] = call_step(order_id, "mail", answers=answers, may_fail=scenario in ("retry", "timestamp"))
+    may_fail = scenario in ("retry", "timestamp")
+    answers["mail"] = call_step(order_id, "mail", is_event=scenario == "event", answers=answers, may_fail=may_fail)
     return answers

@@ -11,7 +11,7 @@ import (
 	"github.com/burst-runtime/burst/client"
 )
 
-// The ways in which changeProxy treats an administrative request. In each, the client sees a lost
+// The ways in which changeProxy treats an administrative request. Except in modeCopy, the client sees a lost
 // connection and the gateway does not.
 const (
 	// modeDelay holds the first try. The client's next try passes.
@@ -20,6 +20,8 @@ const (
 	modeAbandon = "abandon"
 	// modeRepeat delivers the first try, drops its response, and holds a copy.
 	modeRepeat = "repeat"
+	// modeCopy passes the first try, and holds a copy.
+	modeCopy = "copy"
 	// modeStall delivers the first try except for the last stalledBytes of its body.
 	modeStall = "stall"
 
@@ -63,6 +65,11 @@ func (p *changeProxy) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	if p.deliver == nil {
 		p.holdRequest(request.Clone(p.ctx), body)
+	}
+	if p.mode == modeCopy {
+		request = request.Clone(request.Context())
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		return p.next.RoundTrip(request)
 	}
 	return nil, errConnectionDropped
 }

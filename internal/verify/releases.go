@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"strconv"
 	"time"
@@ -22,8 +23,8 @@ const (
 	roundInterval = time.Second
 )
 
-// releaseOperator repeats one round on a function with two versions: pause, fill the queue, cancel a part of it, change the
-// routing, resume, and read the results. It repeats each request until that is acknowledged.
+// releaseOperator repeats one round on a function with two versions: pause, fill the queue, cancel a part of it, repeat that
+// cancellation, change the routing, resume, and read the results. It repeats each request until that is acknowledged.
 type releaseOperator struct {
 	*runState
 	function string
@@ -79,6 +80,10 @@ func (o *releaseOperator) runRound(ctx context.Context, round []*history.QueuedI
 	}
 	repeat("pause", func(ctx context.Context) error { return o.cluster.SetPaused(ctx, o.function, true) })
 	cancelledQueueLength := o.random.IntN(queuedPerRound / 2)
+	proxyCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	proxy := newChangeProxy(proxyCtx)
+	defer proxy.CloseIdleConnections()
 	for index, queued := range round {
 		request := client.Request{Function: o.function, ID: queued.ID, Event: []byte("{}"), IsQueued: true, Delay: time.Duration(o.random.Int64N(int64(maxQueueDelay)))}
 		if index%2 == 1 {
@@ -93,13 +98,14 @@ func (o *releaseOperator) runRound(ctx context.Context, round []*history.QueuedI
 			return err
 		})
 		if index+1 == cancelledQueueLength {
-			repeat("cancel the queue", func(ctx context.Context) error {
-				_, err := o.cluster.CancelQueue(ctx, o.function, api.CancelRequest{})
-				return err
-			})
+			repeat("cancel the queue", func(ctx context.Context) error { return o.cancelQueue(ctx, proxy) })
 		} else if index >= cancelledQueueLength && queued.IsCancelled {
 			repeat("cancel "+queued.ID, func(ctx context.Context) error { return o.cluster.Cancel(ctx, o.function, queued.ID) })
 		}
+	}
+	if proxy.deliver != nil {
+		defer time.AfterFunc(operatorRequestTimeout, cancel).Stop()
+		_, _ = proxy.deliver() // Whatever its outcome, it must spare the later invocations.
 	}
 
 	otherLabel, aliased, percent := 1-o.currentLabel, o.versions[o.random.IntN(2)], []float64{0, 50, 100}[o.random.IntN(3)]
@@ -125,6 +131,22 @@ func (o *releaseOperator) runRound(ctx context.Context, round []*history.QueuedI
 		queued.EarliestStart, queued.RoutedVersions = max(queued.EarliestStart, resumeCall), [][]string{routed, {aliased}}[index%2]
 		repeat("read "+queued.ID, func(ctx context.Context) error { return o.readResult(ctx, queued) })
 	}
+	return err
+}
+
+// cancelQueue leaves a copy of its request in proxy, except in an upgrade, whose earlier release would cancel the queue again.
+func (o *releaseOperator) cancelQueue(ctx context.Context, proxy *changeProxy) error {
+	if proxy.deliver = nil; o.options.UpgradeBinary == "" {
+		proxy.mode = modeCopy
+	}
+	config := o.options.ClientConfig
+	config.HTTPClient = &http.Client{Transport: proxy}
+	sender, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer sender.Close()
+	_, err = sender.CancelQueue(ctx, o.function, api.CancelRequest{})
 	return err
 }
 

@@ -21,6 +21,8 @@ const (
 	ScenarioTimeout Scenario = "timeout"
 	// ScenarioRepeat closes its request at such a timer, and repeats the charge as a new request until it has an answer.
 	ScenarioRepeat Scenario = "repeat"
+	// ScenarioEvent sends the mail as an Event. Its answer is the Event's ID.
+	ScenarioEvent Scenario = "event"
 	// ScenarioRetry fails if the mail fails, which half of its runs do.
 	ScenarioRetry Scenario = "retry"
 	// ScenarioTimestamp is ScenarioRetry with the time in the charge's payload.
@@ -28,11 +30,11 @@ const (
 )
 
 // Scenarios lists every scenario.
-var Scenarios = []Scenario{ScenarioCompensate, ScenarioParallel, ScenarioTimeout, ScenarioRetry, ScenarioTimestamp, ScenarioSequential, ScenarioRepeat}
+var Scenarios = []Scenario{ScenarioCompensate, ScenarioParallel, ScenarioTimeout, ScenarioRetry, ScenarioTimestamp, ScenarioSequential, ScenarioRepeat, ScenarioEvent}
 
 // CanFail reports whether an order may end in the handler's own error.
 func (s Scenario) CanFail() bool {
-	return s != ScenarioSequential && s != ScenarioParallel && s != ScenarioRepeat
+	return s != ScenarioSequential && s != ScenarioParallel && s != ScenarioRepeat && s != ScenarioEvent
 }
 
 // canDiverge reports whether two runs that get the same answers may make different calls.
