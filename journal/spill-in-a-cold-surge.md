@@ -49,3 +49,7 @@ The first two runs on those machines, of "before" and of A, had not finished whe
 | Refusing instead | The searches and one fill for each host need about 1,600 s of CPU time, by estimate, and the fleet has about 1,800 in the 10 s. A refused request's retries count in its start. |
 
 `TestColdSearchesStartWithinThePromise` shows the miss in simulation. The model meets the promise for cold lookups on shared machines, with 230 to 287 ms, so it cannot show theirs.
+
+## After the changes to admission and memory
+
+On one machine, a small sale seemed to lose first tries between 73d9dd83 and later commits, but its stores share the hosts' cores. Does it on separate machines?
