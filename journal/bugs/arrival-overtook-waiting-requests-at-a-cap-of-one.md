@@ -16,3 +16,6 @@ of requests, and a second implementation of the order.
 
 **Cost.** A request of such a function takes one more commit and a round of watermarks also when nothing waits, and its 202 has no
 `Burst-Version`. While any shard has no leader, all of its requests wait. Stores of the previous release still admit directly.
+
+**A regression.** The tester of this fix (a model) found that an idle function refused every request while delayed events filled its `--queue-quota`.
+A shard now takes one waiting request of such a function whatever the quota, which is the one that it would have admitted directly. `TestIdleSerialFunctionServesRequestsBesideAFullQueueOfEvents` shows it.

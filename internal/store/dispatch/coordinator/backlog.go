@@ -105,8 +105,12 @@ func (c *Coordinator) mustWaitInBacklog(inv *invocation) bool {
 	if inv.admission.backlogPosition != nil || !c.mayWaitInBacklog(inv) {
 		return inv.admission.backlogPosition != nil
 	}
-	waitingCount, _ := c.config.Ledger.MeasureBacklog(inv.key.Function, backlogRequest)
-	return waitingCount > 0 || c.isSerial(inv.key.Function)
+	return c.hasWaitingRequest(inv.key.Function) || c.isSerial(inv.key.Function)
+}
+
+func (c *Coordinator) hasWaitingRequest(function string) bool {
+	waitingCount, _ := c.config.Ledger.MeasureBacklog(function, backlogRequest)
+	return waitingCount > 0
 }
 
 // isLackOfCapacity is false for a cause that a record in the backlog would make worse.
@@ -129,9 +133,10 @@ func (c *Coordinator) exceedsQuota(function string, factor int64) bool {
 	return byteCount/factor > c.getQuotaBytes(c.config.Ledger.GetVersion(function)) && !c.isRecursive(function)
 }
 
-// getEnqueueQuotaBytes sets no limit for a handler's Event, which exceedsQuota admits whatever its own size.
+// getEnqueueQuotaBytes sets no limit for a handler's Event, which exceedsQuota admits whatever its own size. Nor does it for
+// the first waiting request of a serial function, which may be in the backlog only for its order.
 func (c *Coordinator) getEnqueueQuotaBytes(inv *invocation) int64 {
-	if inv.isNested {
+	if inv.isNested || inv.admission.backlogPosition.Class == backlogRequest && c.isSerial(inv.key.Function) && !c.hasWaitingRequest(inv.key.Function) {
 		return math.MaxInt64
 	}
 	return c.getQuotaBytes(inv.admission.version)
@@ -196,7 +201,11 @@ func (c *Coordinator) proposeEnqueue(inv *invocation, schedule string, done func
 func (c *Coordinator) ObserveFunction(function string) {
 	c.startSchedule(function)
 	for _, partition := range c.config.Ledger.ListPartitions(function) {
-		c.servePartition(c.getPartition(partition))
+		p := c.getPartition(partition)
+		if p.deferredEndings != nil {
+			p.deferredEndings.hasFunctionChanged = true
+		}
+		c.servePartition(p)
 	}
 	if order := c.dueOrders[dueOrderKey{function, backlogEvent}]; order != nil { // The function may no longer be serial, or have a schedule.
 		c.reportWatermarks(order)

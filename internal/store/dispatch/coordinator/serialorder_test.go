@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 func TestDueTimesOfAnOutageStartInOrder(t *testing.T) {
@@ -63,5 +65,22 @@ func TestSerialFunctionStartsRequestsInOrderOfAcceptance(t *testing.T) {
 			completionTimes = append(completionTimes, past.completionTime)
 		}
 		require.True(t, slices.IsSorted(completionTimes), "seed %d: %v", seed, completionTimes)
+	}
+}
+
+func TestIdleSerialFunctionServesRequestsBesideAFullQueueOfEvents(t *testing.T) {
+	t.Parallel()
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 4}, 1, time.Millisecond)
+	w.updateFunction(func(config *wire.FunctionConfig) {
+		config.MaxConcurrency, config.QueueTimeoutMs, config.QueueQuotaBytes = 1, 60_000, 2000
+	})
+	w.queueShare, w.maxDelay = 1, 50*time.Minute
+	require.Positive(t, w.submitAndDecide(20, smallEvent)[statusRefused])
+	w.queueShare = 0
+	require.Equal(t, statusCounts{statusCompleted: 1}, w.submitAndDecide(1, smallEvent))
+
+	w.drawRunTime = func() time.Duration { return time.Second }
+	for _, expected := range []wire.InvocationStatus{statusAccepted, statusAccepted, statusRefused} {
+		require.Equal(t, statusCounts{expected: 1}, w.submitAndDecide(1, smallEvent))
 	}
 }
