@@ -19,3 +19,7 @@ of requests, and a second implementation of the order.
 
 **A regression.** The tester of this fix (a model) found that an idle function refused every request while delayed events filled its `--queue-quota`.
 A shard now takes one waiting request of such a function whatever the quota, which is the one that it would have admitted directly. `TestIdleSerialFunctionServesRequestsBesideAFullQueueOfEvents` shows it.
+
+**A second one.** An upload that took longer than `--queue-timeout` saved that error on an idle function, because the gateway stamps the arrival before it reads the body.
+Such a function's requests are now due when the store admits them (`TestSlowUploadDoesNotCountAgainstTheQueueTimeoutOfASerialFunction`).
+A timeout below the time of a commit and a round of watermarks still ends every request. A direct admission after the watermarks would avoid that too, and is the design to try next.

@@ -145,7 +145,12 @@ func (c *Coordinator) getEnqueueQuotaBytes(inv *invocation) int64 {
 // admitToBacklog continues an admission without a permit and a slot.
 func (c *Coordinator) admitToBacklog(inv *invocation) {
 	state := inv.admission
-	state.backlogPosition = cmp.Or(state.backlogPosition, &wire.BacklogPosition{Class: backlogRequest, DueUnixNs: state.draft.ArrivalUnixNs})
+	if state.backlogPosition == nil {
+		state.backlogPosition = &wire.BacklogPosition{Class: backlogRequest, DueUnixNs: state.draft.ArrivalUnixNs}
+		if c.isSerial(inv.key.Function) && c.env.HasClusterTime() { // It may have capacity, so its upload and routing must not use up its timeout.
+			state.backlogPosition.DueUnixNs = max(state.draft.ArrivalUnixNs, c.env.GetClusterTime().UnixNano())
+		}
+	}
 	if state.stopTimer == nil {
 		state.stopTimer = func() bool { return false }
 	}

@@ -138,3 +138,21 @@ func (r *timerRecorder) StartTimer(delay time.Duration, expire func()) func() bo
 	r.delay, r.expire = delay, expire
 	return func() bool { return false }
 }
+
+func TestRetryOfAFailureUnderAnUnconfirmedClockKeepsItsDelay(t *testing.T) {
+	const retryDelay = 10 * time.Second
+	for _, replacesLeader := range []bool{false, true} {
+		w, _, environment := newWorldWithWrongClock(t)
+		w.updateFunction(func(config *wire.FunctionConfig) { config.AsyncRetryDelayMs = uint32(retryDelay.Milliseconds()) })
+		w.asyncShare, w.failingFunction = 1, testFunction
+		past := w.checker.getHistory(w.submitEvents(1, smallEvent)[0].key)
+		w.advanceTime(time.Second)
+		if environment.isConfirmed = true; replacesLeader {
+			w.shards[0].replaceLeader(0)
+		}
+		w.advanceTime(retryDelay - 2*time.Second)
+		require.Len(t, past.runs, 1)
+		w.advanceTime(3 * time.Second)
+		require.Len(t, past.runs, 2)
+	}
+}

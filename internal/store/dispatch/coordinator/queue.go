@@ -142,7 +142,9 @@ func (c *Coordinator) enqueueWhenDue(inv *invocation) {
 	record := inv.record
 	c.setState(inv, stateDelayed)
 	isDueTimeKnown, delay := record.RetryUnixNs == 0 || c.env.HasClusterTime(), backlogPollInterval
-	if isDueTimeKnown { // The limit bounds the effect of an earlier leader's wrong clock.
+	if record.RetryUnixNs == unknownRetryUnixNs {
+		isDueTimeKnown, delay = true, computeRetryDelay(c.getRetryConfig(record), record.RetryCount-1)
+	} else if isDueTimeKnown { // The limit bounds the effect of an earlier leader's wrong clock.
 		delay = min(max(time.Unix(0, record.RetryUnixNs).Sub(c.env.GetClusterTime()), 0), api.MaxAsyncRetryDelay)
 	}
 	c.env.StartTimer(delay, func() {

@@ -17,6 +17,9 @@ import (
 //   - Once it is due, it competes for a slot as a queued event does, so a failing function cannot fill the fleet.
 //   - A retry uses up none of the attempts that failures of the platform are allowed.
 
+// unknownRetryUnixNs is the due time of a retry whose leader had no cluster time. Each leader waits for its whole delay.
+const unknownRetryUnixNs = 1
+
 // buildRetry returns nil if the report's result is to be saved. The settings are the function's current ones, so that an
 // operator can end the retries of accepted invocations. After its deletion they are the record's own.
 func (c *Coordinator) buildRetry(record *wire.LedgerRecord, report *wire.CompleteRequest) *wire.LedgerCommand {
@@ -24,14 +27,25 @@ func (c *Coordinator) buildRetry(record *wire.LedgerRecord, report *wire.Complet
 	if !record.IsAsync || result.GetFunctionError() == "" || report.IsFinal {
 		return nil
 	}
-	config := cmp.Or(c.config.Ledger.GetVersion(record.Function), record.Version).GetConfig()
+	config := c.getRetryConfig(record)
 	if config == nil || record.RetryCount >= *cmp.Or(config.AsyncRetries, new(uint32(api.DefaultAsyncRetries))) {
 		return nil
 	}
-	firstDelay := cmp.Or(time.Duration(config.AsyncRetryDelayMs)*time.Millisecond, api.DefaultAsyncRetryDelay)
-	due := c.env.GetClusterTime().Add(min(firstDelay<<record.RetryCount, api.MaxAsyncRetryDelay))
-	move := &wire.LedgerCommand_Move{Run: c.buildRunID(record), Rerun: true, RetryUnixNs: due.UnixNano(), StartedUnixNs: result.StartedUnixNs, CallIds: record.CallIds}
+	dueUnixNs := int64(unknownRetryUnixNs)
+	if c.env.HasClusterTime() {
+		dueUnixNs = c.env.GetClusterTime().Add(computeRetryDelay(config, record.RetryCount)).UnixNano()
+	}
+	move := &wire.LedgerCommand_Move{Run: c.buildRunID(record), Rerun: true, RetryUnixNs: dueUnixNs, StartedUnixNs: result.StartedUnixNs, CallIds: record.CallIds}
 	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Move_{Move: move}}
+}
+
+func (c *Coordinator) getRetryConfig(record *wire.LedgerRecord) *wire.FunctionConfig {
+	return cmp.Or(c.config.Ledger.GetVersion(record.Function), record.Version).GetConfig()
+}
+
+func computeRetryDelay(config *wire.FunctionConfig, earlierRetryCount uint32) time.Duration {
+	firstDelay := cmp.Or(time.Duration(config.GetAsyncRetryDelayMs())*time.Millisecond, api.DefaultAsyncRetryDelay)
+	return min(firstDelay<<earlierRetryCount, api.MaxAsyncRetryDelay)
 }
 
 // isWaitingRetry reports whether record waits for the first slot of a retry, or for another one after a pause.

@@ -91,3 +91,4 @@ func TestFinalFailureIsNotRetried(t *testing.T) {
 type fixedTimeEnvironment struct{ Environment }
 
 func (fixedTimeEnvironment) GetClusterTime() time.Time { return time.Unix(0, 0) }
+func (fixedTimeEnvironment) HasClusterTime() bool      { return true }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -83,4 +84,17 @@ func TestIdleSerialFunctionServesRequestsBesideAFullQueueOfEvents(t *testing.T) 
 	for _, expected := range []wire.InvocationStatus{statusAccepted, statusAccepted, statusRefused} {
 		require.Equal(t, statusCounts{expected: 1}, w.submitAndDecide(1, smallEvent))
 	}
+}
+
+func TestSlowUploadDoesNotCountAgainstTheQueueTimeoutOfASerialFunction(t *testing.T) {
+	t.Parallel()
+	w := newQuietWorld(t, worldConfig{shardCount: 3, hostCount: 1, slotCount: 4}, 1, time.Millisecond)
+	w.updateFunction(func(config *wire.FunctionConfig) { config.MaxConcurrency, config.QueueTimeoutMs = 1, 2000 })
+	request, arrivalTime := w.newRequest(ledger.Key{Function: testFunction, InvocationID: "slow"}, smallEvent), w.now
+	w.advanceTime(3 * time.Second)
+	w.findShard(request.key).getCurrentLeader().coordinator.Submit(&wire.SubmitRequest{
+		Function: testFunction, InvocationId: request.key.InvocationID, Event: smallEvent, ClientContext: request.name, ArrivalUnixNs: int64(arrivalTime),
+	}, &Caller{Key: request.key, EventHash: smallEvent, Reply: func(*wire.InvocationState) {}})
+	w.advanceTime(time.Second)
+	require.Equal(t, map[string]int{"": 1}, w.countErrors([]*simRequest{request}))
 }
