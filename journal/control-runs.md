@@ -1,5 +1,7 @@
 # Control runs
 
+Status: undone, apart from rules 1 and 2. The whole design is in commit fded3147d, and [its test on a real cluster](#why-it-was-undone) found four regressions.
+
 **Problem.** [Repeating the wait](repeating-the-wait.md) is right only if the rerun's earlier steps take the same time, and every rerun is cold. An independent tester (a model) made slower reruns [release paid seats](bugs/slower-rerun-meets-a-timer.md),
 and the rule that held their writes made [handlers without a timer diverge](bugs/rerun-without-a-timer-diverged.md). Each fix had moved the error between those two.
 
@@ -13,7 +15,7 @@ and the rule that held their writes made [handlers without a timer diverge](bugs
 
 So only an error is safe for the first two, and only the third forbids one. That third can be told apart by an experiment, which no earlier rule made.
 
-## Design
+## The design that was built
 
 1. **A write has a cause.** The first within 50 ms of a reply or an answer follows that input. Any other may follow a timer, also if only its connection did. The earlier window of 250 ms, for any number of writes, was too wide to rely on.
 2. **An answer has a safe age:** its recorded age, less the time by which the rerun's steps were slower. No new timer can expire before it. If all missing writes had followed inputs, the answer comes then.
@@ -29,7 +31,8 @@ Wrong results include those whose answer came between the timer and its first ou
 | Rule | Drawn: wrong | Diverged | Without a timer | Cold: wrong | Diverged | Without a timer |
 | --- | --- | --- | --- | --- | --- | --- |
 | The previous rules | 13 | 337 | 18 | 1,560 | 1,877 | 83 |
-| **Chosen** | **11** | **214** | **0** | **739** | **1,746** | **0** |
+| **Built** | **11** | **214** | **0** | **739** | **1,746** | **0** |
+| What is kept | 13 | 332 | 19 | 1,476 | not counted | not counted |
 | Rules 1 to 4, and every write that follows an input passes | 14 | 249 | 0 | 699 | 2,039 | 0 |
 
 The rows below each change the last one.
@@ -59,13 +62,28 @@ Not built: stopping the sandbox's clock, which Linux allows only at the start of
 - Holding writes that follow an input too was as safe in the model, but a cold TLS handshake would take a control run for each message.
 - The restart of rule 5 removed the last two wrong results of the drawn set that were not unseen. It makes them rarer, not impossible.
 
-## Costs
+## Why it was undone
 
-A held output takes two more runs, each of which resends the earlier network requests. A run that diverges after a control run takes twice its time and 10 s more.
-An answer that took 0.1 s has about 20 bytes more. A run that writes after 0.1 s without an input, just before or after it makes a call, pays a commit for the first write after the answer, and in the second case for that write. None of this was timed.
+An independent tester (a model) used real SDKs and TLS for half an hour. The previous rules had no wrong result in any of these.
+
+| Handler | What happened | Why the model had missed it |
+| --- | --- | --- |
+| It polls over HTTPS, and then races a payment. The rerun's first poll succeeds. | The last poll was recorded as an early write, so the host itself made the timer expire. The release began with the missing ClientHello, and passed: 8 of 8 paid seats. | Every run had the same number of steps. |
+| The same without TLS, or with a heartbeat in place of the timer | A paid order diverged. | The same |
+| Both the ticket and the release begin with `BEGIN` | The control run made `BEGIN` too, and the release then followed its reply. | Its branches had no common first write. |
+| Heartbeats go to the database | The release passed as one of them. | It was a known price, and the model's heartbeats never met a timer. |
+
+The common error is that the new rules withheld more answers, and also let more writes pass meanwhile. A control run shows that one write is independent of the answer, and says nothing about the next.
+Requiring the same age in both runs would repair the third case only. The previous extension is strict, and its errors are at least explicit.
+
+**What is kept** withholds no answer for longer, and passes nothing new during an extension. A rerun that is behind gets its recorded answer sooner if inputs explain every write beside the call, whether or not it has repeated them, because a handshake can pass for a release.
+The 250 ms of the other rules are unchanged. An answer's entry has about 20 bytes more if a write was beside its call. It is wrong if a timer's first write came within 50 ms of a branch's last reply, and the answer came within the rerun's lag after that.
+
+`TestRerunThatPollsLessGetsItsAnswerAtOnce` and `TestExtensionPassesNoReleaseThatResemblesOtherWrites` fail with the undone rules.
 
 ## What remains
 
-Of the cold set's 739 wrong results, 515 have an answer between the timer and its first output. That output looks like one that acts on the answer, and only the strictest rule above avoids most of them. The others have a write that coincides with a reply,
-a release with another write's destination or length, or a run that was lost before its call reached the host. `TestDrawnHandlersWithAColdSDKNeverConfirmAReleasedSeat` is an expected failure for them.
-A timeout that closes its request has none of these ambiguities.
+[Early timers](bugs/timer-expires-as-its-call-is-sent.md), [slower reruns that lack an unexplained write](bugs/slower-rerun-meets-a-timer.md) and [divergence without a timer](bugs/rerun-without-a-timer-diverged.md) are open.
+A third of the cold set's wrong results have an answer between the timer and its first output, which only the strictest rule above avoids. A timeout that closes its request has none of these ambiguities.
+
+Not tried: telling a sleep from a slow SDK by the sandbox's CPU time, which would confine the early writes to the case that needs them.

@@ -1,7 +1,5 @@
 # Repeating the wait
 
-[Control runs](control-runs.md) have since replaced the rule for slower runs, and the divergence after any unrecorded output. The figures and limits below are from before that.
-
 **Problem.** [The previous probe](replay-without-causing-timeouts.md) tried to classify each write beside an open call, as concurrent work or as the reaction to a timer, by how late it came and by what had preceded it. Every reading found
 a handler that it misjudged, and two stayed open. Its model had only chosen handlers. One that draws them from parts (timer, earlier step, two branches, release, mail, cold client) gave 1,232 wrong results in 40,000 invocations.
 
@@ -75,4 +73,4 @@ The wrong one, which makes `-seeds 2000` fail, was not traced again; the only on
 - A handler without a timer can now diverge. It takes queries that are faster or slower than the first run's, and a write beside the call that the first run had not made. The drawn handlers have these far more often than real ones: a query takes 0 or 1.5 s at random.
 - Before `burst finalize`, entries have no steps or fingerprints and stay sparse, so a concurrent write can hide a timer as in the last release.
 - A timer that expires before its SDK has sent the call, or within 0.1 s after that, is unseen as before. With `Promise.race` for 1 s and six busy processes on two cores, 1 of 30 cold first runs did that, and its rerun confirmed the order.
-- [A rerun that computes for longer](bugs/slower-rerun-meets-a-timer.md) can still run into a timer.
+- [A rerun that computes for longer](bugs/slower-rerun-meets-a-timer.md) could still run into a timer. [A later attempt](control-runs.md) has shortened its wait, and its other rules were undone.

@@ -223,7 +223,7 @@ type JournalEntry struct {
 	WaitMs uint32 `protobuf:"varint,11,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// For an output: the time since the start of its run.
 	ElapsedMs uint32 `protobuf:"varint,12,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	// For a call beside an unanswered one, for a write beside its own, and for the answer to a slow one: how the run had spent its
+	// For a call beside an unanswered one, for a write beside its own, and for the answer to the latter: how the run had spent its
 	// time before that call (journal.stepTimes). Since cluster version 8.
 	StepMs        []uint32 `protobuf:"varint,13,rep,packed,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -506,12 +506,12 @@ type JournalWrite struct {
 	// zero for a connection attempt, and before cluster version 8.
 	Fingerprint      uint32 `protobuf:"varint,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	FingerprintCount uint32 `protobuf:"varint,5,opt,name=fingerprint_count,json=fingerprintCount,proto3" json:"fingerprint_count,omitempty"`
-	// It is the sandbox's first write just after a reply or an answer. Since cluster version 8.
+	// The sandbox had just received something from the network. Since cluster version 8.
 	FollowsInput bool `protobuf:"varint,6,opt,name=follows_input,json=followsInput,proto3" json:"follows_input,omitempty"`
-	// A hash of the destination alone. It is set together with fingerprint.
-	DestinationHash uint32 `protobuf:"fixed32,7,opt,name=destination_hash,json=destinationHash,proto3" json:"destination_hash,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// It is the first write at once after a reply or an answer, so no timer has caused it. Since cluster version 8.
+	IsExplained   bool `protobuf:"varint,7,opt,name=is_explained,json=isExplained,proto3" json:"is_explained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JournalWrite) Reset() {
@@ -586,11 +586,11 @@ func (x *JournalWrite) GetFollowsInput() bool {
 	return false
 }
 
-func (x *JournalWrite) GetDestinationHash() uint32 {
+func (x *JournalWrite) GetIsExplained() bool {
 	if x != nil {
-		return x.DestinationHash
+		return x.IsExplained
 	}
-	return 0
+	return false
 }
 
 type JournalAnswer struct {
@@ -848,7 +848,7 @@ const file_journal_proto_rawDesc = "" +
 	"\ffirst_try_id\x18\x04 \x01(\tR\n" +
 	"firstTryId\x12\x1b\n" +
 	"\ttry_index\x18\x05 \x01(\rR\btryIndex\x12)\n" +
-	"\x10records_closures\x18\x06 \x01(\bR\x0frecordsClosures\"\x97\x02\n" +
+	"\x10records_closures\x18\x06 \x01(\bR\x0frecordsClosures\"\x8f\x02\n" +
 	"\fJournalWrite\x12&\n" +
 	"\x0fhas_call_failed\x18\x01 \x01(\bR\rhasCallFailed\x12\x1e\n" +
 	"\vcall_age_ms\x18\x02 \x01(\rR\tcallAgeMs\x12 \n" +
@@ -856,8 +856,8 @@ const file_journal_proto_rawDesc = "" +
 	"isCallOpen\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\rR\vfingerprint\x12+\n" +
 	"\x11fingerprint_count\x18\x05 \x01(\rR\x10fingerprintCount\x12#\n" +
-	"\rfollows_input\x18\x06 \x01(\bR\ffollowsInput\x12)\n" +
-	"\x10destination_hash\x18\a \x01(\aR\x0fdestinationHash\"\xcd\x01\n" +
+	"\rfollows_input\x18\x06 \x01(\bR\ffollowsInput\x12!\n" +
+	"\fis_explained\x18\a \x01(\bR\visExplained\"\xcd\x01\n" +
 	"\rJournalAnswer\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12%\n" +

@@ -1,9 +1,9 @@
-# Reruns of handlers without a timer diverged
+# Reruns of handlers without a timer can diverge
 
-**Found by** the model of drawn handlers, as a cost of [repeating the wait](../repeating-the-wait.md): 18 of 10,024 invocations. With progress reports of varying length and a cold SDK, it was 209 of 2,000.
+**Open. Found by** the model of drawn handlers, as a cost of [repeating the wait](../repeating-the-wait.md): 18 of 10,024 invocations. With progress reports of varying length and a cold SDK, it was 209 of 2,000.
 
-**Cause.** While an answer waited longer than in the recorded run, any unrecorded write made the run diverge, a cold handshake too.
+**Cause.** While an answer waits longer than in the recorded run, any unrecorded write makes the run diverge, a cold handshake too.
 
-**Fix.** [A control run](../control-runs.md) shows that such a write does not depend on the answer. A write also passes if it follows a reply, or continues a series of writes to its destination. Both counts are now zero.
+**What was tried.** [A control run](../control-runs.md) let such a write pass if a run with an immediate answer made it too, and both counts were zero. It also let releases pass, and was undone. The error is the lesser bug.
 
-**Tests.** `TestDrawnHandlersNeverConfirmAReleasedSeat`, `TestSlowerRerunPassesProgressReportsOfOtherLengths` and `TestControlRunDecidesWhetherAHeldWriteMayLeave`.
+**Test.** `TestSlowerRerunPassesProgressReportsOfOtherLengths`, an expected failure.

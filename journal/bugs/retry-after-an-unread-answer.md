@@ -34,7 +34,7 @@ No number of parts removes that. If the part that completes the head fits into t
 
 **The present design** asks the kernel. Linux multicasts a report on each TCP socket that it destroys, with the bytes received and the bytes unread, so the host knows where the client has stopped. A read times out only on an empty socket,
 which is at the end of one of the host's writes, whatever arrives afterwards. Every write but the last has 256 KiB, so a reader of the status stops inside one. The answer is taken back if the position is the end of a write other than the last, or zero.
-That replaces the first part, the polling and the threshold, and covers a timeout anywhere in the body, also while the host waits for a store.
+That replaces the first part and the polling, and covers a timeout anywhere in the body, also while the host waits for a store.
 
 | Option | Verdict |
 | --- | --- |
@@ -46,7 +46,7 @@ That replaces the first part, the polling and the threshold, and covers a timeou
 With the tester's script on two shared cores, the previous code had 113 timeouts in a body and this one none, because 20 kB now leave in one write. Neither ran a step twice, in 6,525 and 7,525 steps, so that run does not show the remainder. The tests below do not depend on a pause.
 
 **Cost and limits.** An answer of over 4 KiB to botocore, or any to an SDK other than the three known ones, holds a netlink socket until its connection's next request or end. It no longer waits for a poll. A long answer is copied once more.
-A client that stops by itself exactly at the end of a write, which takes reading at least 256 KiB of a longer answer, has its next identical call joined. Without `tcp_diag`, such a reset costs 2 s and counts as a read.
+A client that stops by itself exactly at the end of a write, [after which the host stalls for 0.1 s](prefix-reader-lost-a-call.md), has its next identical call joined. Without `tcp_diag`, such a reset costs 2 s and counts as a read.
 The SDKs of Java and .NET were imitated by their headers and their reset, and not run.
 
 **Tests.** `TestAnswerIsUnreadIfItsClientTimesOutInTheBody`, `TestAnswerIsUnreadIfItArrivesBetweenATimeoutAndTheClose`, `TestAnswerCountsIfItsClientHasReadAllOrStoppedByItself`, `TestRetryAfterAnUnreadAnswerJoinsItsCall`,

@@ -1,6 +1,6 @@
 # A slower rerun can run into a timer that the first run has met
 
-**Status.** Fixed, apart from [what no host can tell](../control-runs.md#what-remains).
+**Status.** Fixed if replies have caused all writes beside the call. Open otherwise.
 
 **Found by** a model of drawn handlers, while [the probe was redesigned](../repeating-the-wait.md).
 
@@ -14,7 +14,8 @@ after a slower query, which is far more common than the bug.
 
 The restarted run passed its writes, however slow it was, and local time was not compared. On a real cluster, a payment that had won a race of 1 s at 0.75 or 0.85 s, just after a query, was released in 5 of 22 orders on two shared cores.
 
-**Fix.** An answer's entry has the steps before its call, local ones included. If each missing write had followed a reply, no timer has caused it, and the rerun gets the answer that much sooner. Otherwise an unrecorded write needs [a control run](../control-runs.md).
-The simulation has 0 wrong results in 2,000, and the tester's script released 0 of 23 paid orders.
+**Fix.** An answer's entry has the steps before its call, local ones included. If every write beside the call had come at once after a reply, no timer has caused it, and the rerun gets the answer sooner by its lag. The simulation then has 0 wrong results in 2,000, and the script released 0 of 22 paid orders.
 
-**Tests.** `TestProbeAfterASlowerComputationCausesNoRelease`, `TestProbeAfterASlowerQueryCausesNoRelease`, `TestSlowerRerunThatLacksAWriteWithoutAnInputCausesNoRelease` and `TestSlowerQueryMakesNoHandlerWithoutATimerDiverge`.
+**Open.** After a write that followed a sleep, such as a warm sandbox's metrics, the rerun still waits, and can release the seat: 383 of 2,000 in a handler made for it. [Holding its writes](../control-runs.md) was built and undone.
+
+**Tests.** `TestProbeAfterASlowerComputationCausesNoRelease`, `TestProbeAfterASlowerQueryCausesNoRelease` and `TestReleaseAfterAGreetingOfItsServerIsReplayed`. `TestSlowerRerunThatLacksAWriteWithoutAnInputCausesNoRelease` is an expected failure.

@@ -1,12 +1,12 @@
-# A timer that expired as its call was sent went unrecorded
+# A timer that expires as its call is sent goes unrecorded
 
-**Found by** an independent tester (a model): on starved cores, 1 of 30 cold first runs released its seat, and its rerun confirmed the order.
+**Open. Found by** an independent tester (a model): on starved cores, 1 of 30 cold first runs released its seat, and its rerun confirmed the order.
 
-**Cause.** A write counted as a timer's only once its call had been in the host for 0.1 s. A cold SDK can take the whole timer to send the call, so the release came within that time, or before the call.
+**Cause.** A write counts as a timer's only once its call has been in the host for 0.1 s. A cold SDK can take the whole timer to send the call, so the release comes within that time, or before the call.
 
-**Fix.** The 0.1 s now count from the last reply or answer, before which no timer on the call can have begun. Such a write before the call is recorded with the call, in the same commit. A rerun also withholds an answer while it lacks an earlier call of another function.
-With a cold SDK, these rules take the simulated confirmations of a visible release from 829 to 168 in 40,000.
+This probably also explains [the slower-query script's wrong orders](slower-query-hid-a-faster-one.md) on overloaded cores: in most first runs there, the release preceded the payment's start.
 
-**What remains.** A host that is lost between the write and the call has recorded nothing. Only a commit before every write would change that.
+**What was tried.** The 0.1 s counted from the last reply or answer, and such a write before the call was recorded with the call. The simulated confirmations of a visible release fell from 829 to 168 in 40,000, and that script had none in 42 orders with three clusters on two cores.
+But the last poll of a loop looks the same, and [reruns that polled less released paid seats](../control-runs.md#why-it-was-undone), with no overload at all. The rule was undone.
 
-**Test.** `TestTimerThatExpiresAsItsCallIsSentIsReplayed`, whose four cases had 51 to 110 wrong results in 200.
+**Test.** `TestTimerThatExpiresAsItsCallIsSentIsReplayed`, an expected failure.

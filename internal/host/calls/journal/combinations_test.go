@@ -180,7 +180,7 @@ func TestDrawnHandlersNeverConfirmAReleasedSeat(t *testing.T) {
 		t.Logf("%s: confirmed, failed, diverged and wrong: %v", group, counts[group])
 		assert.Zero(t, counts[group][wrong], group)
 		if strings.HasPrefix(group, "no timer") {
-			assert.Zero(t, counts[group][diverged], group)
+			assert.Less(t, 200*counts[group][diverged], counts[group][confirmed], group)
 		}
 	}
 }

@@ -11,9 +11,6 @@ func (j *Journal) HasDiverged() bool { return len(j.unrepeated) > 0 }
 // GetReplayTimeout returns the reading of the run's clock at which a run with a waiting output is ended, because it is taken never
 // to make the next recorded one. It is zero if no such output can end the wait. See journal/wait-of-a-diverged-run.md.
 func (j *Journal) GetReplayTimeout() time.Duration {
-	if j.isControlled() && !j.mustEnd {
-		return 2*j.control.heldAt + replayMargin
-	}
 	awaited := j.unrepeated
 	for _, call := range j.unsettled {
 		if len(awaited) == 0 && call.mayHaveReacted() {

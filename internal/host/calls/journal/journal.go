@@ -30,7 +30,7 @@ const (
 	maxBodyBytes = 1 << 20
 	// maxClosureCount bounds the closures of a call that are told apart.
 	maxClosureCount = 32
-	// minTimeout is the shortest timer of a handler that the rules allow for.
+	// minTimeout is the age of an open call below which a write counts as concurrent work, and not as the reaction to a timer.
 	minTimeout = 100 * time.Millisecond
 	// withholdingMargin is added to the time that the recorded run took for a missing output.
 	withholdingMargin = time.Second
@@ -86,9 +86,11 @@ type Call struct {
 	outputCountAtEnd int
 	probeState
 
-	// These describe the writes that any run has recorded while the call was open. coveredReactionAge leaves out those that follow an input.
-	coveredAge, coveredReactionAge time.Duration
-	fingerprints                   []uint32
+	// coveredAge and fingerprints describe the writes that any run has recorded while the call was open.
+	coveredAge   time.Duration
+	fingerprints []uint32
+	// mayHaveMetTimer is set if no input explains one of those.
+	mayHaveMetTimer bool
 }
 
 func (c *Call) isOpen() bool { return !c.isAnswered && c.requestCount > 0 }
@@ -152,14 +154,12 @@ type Journal struct {
 	// skipsEarlyCalls is set once an extension for a call at less than minTimeout has ended in a restart.
 	skipsEarlyCalls       bool
 	mustEnd, needsRestart bool
-	// control is set in a control run, and nextControl in the run before it.
-	control, nextControl *controlRun
 }
 
 // New returns the state of a run that follows entries.
 func New(entries []*wire.JournalEntry) *Journal {
 	j := &Journal{calls: map[callKey]*Call{}, callsByIndex: map[uint32]*Call{}, lastCalls: map[string]*wire.JournalCall{}, writeCounts: map[uint32]writeTally{}}
-	j.unexplainedConnections = map[string]time.Duration{}
+	j.unexplainedConnections = map[string]bool{}
 	for index, entry := range entries {
 		j.addEntry(entry)
 		j.bodyBytes += len(entry.GetAnswer().GetBody()) + len(entry.GetFailure().GetBody())
@@ -259,7 +259,7 @@ func (j *Journal) BeginCall(draft *wire.JournalCall, history *History, now time.
 	} else if call = j.FindCall(draft.RequestHash, draft.Occurrence); call == nil {
 		if len(j.calls) >= MaxCallCount {
 			return nil, ErrFull
-		} else if !j.admitNewCall(getCallID(draft)) {
+		} else if !j.admitNewCall() {
 			return nil, nil
 		} else if j.HasDiverged() && !j.isCacheFill(draft) {
 			j.scheduleWriteHold(draft, now)
@@ -269,13 +269,12 @@ func (j *Journal) BeginCall(draft *wire.JournalCall, history *History, now time.
 		draft.RecordsClosures = j.MayRecordV8
 		j.addOutput(&wire.JournalEntry{Kind: &wire.JournalEntry_Call{Call: draft}}, j.steps, now)
 		call = j.FindCall(draft.RequestHash, draft.Occurrence)
-		j.recordEarlyWrite(call)
 	} else if call.startedAt.IsZero() && !j.admitRecordedCall() {
 		return nil, nil
 	}
 	if call.startedAt.IsZero() {
 		call.startedAt, call.startSteps, j.unsettled = now, j.steps, append(j.unsettled, call)
-		j.stepIndex, j.earlyWrite = localStep, nil
+		j.stepIndex = localStep
 		j.markRepeated(call.index)
 		j.detectReordering(call)
 		j.outputCount, j.lastCall = j.outputCount+1, call
@@ -367,9 +366,8 @@ func (j *Journal) RecordAnswer(call *Call, answer *wire.JournalAnswer, now time.
 			answer.Body, answer.IsBodyOmitted = nil, true
 		}
 		call.Answer, j.bodyBytes = answer, j.bodyBytes+len(answer.Body)
-		age := now.Sub(call.startedAt)
-		entry := &wire.JournalEntry{Kind: &wire.JournalEntry_Answer{Answer: answer}, CallIndex: uint32(call.index), WaitMs: toMilliseconds(age)}
-		if j.MayRecordV8 && (call.coveredAge > 0 || age >= minTimeout) {
+		entry := &wire.JournalEntry{Kind: &wire.JournalEntry_Answer{Answer: answer}, CallIndex: uint32(call.index), WaitMs: toMilliseconds(now.Sub(call.startedAt))}
+		if j.MayRecordV8 && call.coveredAge > 0 {
 			entry.StepMs = call.startSteps.encode()
 		}
 		j.pendingEntries = append(j.pendingEntries, entry)

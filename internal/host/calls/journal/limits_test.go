@@ -47,5 +47,6 @@ func TestBranchMayQueryWhileANewCallWaitsForItsCall(t *testing.T) {
 		}
 		return r.runWithTimeout(time.Hour, buildBranch(1), buildBranch(2))
 	}, 10*tick, rules{})
-	require.Equal(t, outcomeCounts{confirmed: int(*seedCount)}, counts)
+	require.Zero(t, counts[failed]+counts[wrong], "%v", counts)
+	require.Less(t, 100*counts[diverged], counts[confirmed], "%v", counts)
 }

@@ -6,26 +6,30 @@ import (
 	"time"
 )
 
-// An earlier run may have made an output beside an open call because a timer had expired. No host can be sure of that, so a probe
-// withholds the call's answer for as long as that run had waited, and the handler's own timers then decide as they did. Outputs
-// pass meanwhile, because the recorded run has survived the same wait.
+// An earlier run may have made an output beside an open call because a timer had expired. No host can tell that from concurrent
+// work, so it does not try. A probe withholds the call's answer for as long as that run had waited, and the handler's own timers
+// then decide as they did. Outputs pass meanwhile, because the recorded run has survived the same wait.
 //
-// That holds only if the steps before the call have taken the same time (timeline.go). A run that is ahead must wait longer, and first
-// restarts with paced answers. One that is behind can meet a timer that had never expired. It gets a recorded answer before that
-// if inputs have caused all outputs that it has yet to repeat (causes.go). Both otherwise wait in an extension:
+// That does not repeat a timer over several steps if this run is ahead (timeline.go). If such a run has not made the outputs, it
+// restarts with paced answers. If it is still ahead, the probe is extended. An extension can outlast a timer that had never
+// expired, so only recorded outputs leave the host during it:
 //
-//   - An output leaves the host only if it is recorded, or follows an input, or a control run has made it too (control.go).
-//   - A run that closes the call after all timers that can have caused the missing outputs restarts without the extension.
+//   - A run that closes the call after all such timers restarts without the extension.
 //   - So does one that stays silent, if an earlier run has acted on the answer.
-//   - In any other case the replay cannot tell, and the run diverges.
+//   - After any other output the replay cannot tell, and the run diverges.
+//
+// A run that is behind can meet a timer that had never expired. It gets a recorded answer before that if inputs explain all writes beside
+// the call (causes.go). Otherwise it restarts once after an unrecorded output at the end of its probe, and may then be faster.
 //
 // See journal/repeating-the-wait.md and journal/control-runs.md.
 
 const (
 	// timerJitter is how much later than in the recorded run a timer may expire.
 	timerJitter = 50 * time.Millisecond
-	// maxIgnoredSkew is the lead or lag up to which a probe needs no extension.
-	maxIgnoredSkew = 100 * time.Millisecond
+	// maxIgnoredLead is the lead up to which a probe just waits that much longer.
+	maxIgnoredLead = 100 * time.Millisecond
+	// maxIgnoredLag covers the handshakes of a cold sandbox.
+	maxIgnoredLag = 250 * time.Millisecond
 )
 
 // Forever is the delay of an answer in a run that must end.
@@ -35,12 +39,10 @@ const Forever time.Duration = math.MaxInt64
 type probeLimits struct {
 	// skipsExtension is set once no timer over several steps can have caused the missing outputs.
 	skipsExtension bool
-	// independentOutputs holds the outputs that a control run has made too.
-	independentOutputs []outputID
+	// ignoresLag is set once a run that was behind has restarted. Handlers without any timer make unrecorded outputs too.
+	ignoresLag bool
 	// hasTightTimeout is set once the handler has closed the call during a probe. Its answer then waits for no margin, and is not paced.
 	hasTightTimeout bool
-	// trustsInputs is set once an unrecorded write that follows an input has restarted the run, because a timer may have coincided with that input.
-	trustsInputs bool
 }
 
 // probeState describes a call in this run.
@@ -53,6 +55,8 @@ type probeState struct {
 	isExtended, hasHeldOutput bool
 	// hasRepeatedOutput is set by a recorded output during the extension. A timer may have caused it, so no restart may skip that.
 	hasRepeatedOutput bool
+	// isBehind is set once a slower run may have reached a timer that the recorded run had met.
+	isBehind bool
 }
 
 // probe describes the outputs that earlier runs have made beside a call, in ages of that call.
@@ -65,9 +69,6 @@ type probe struct {
 	requiredAge, callLead time.Duration
 	// hasOnlyEarlyCalls is set if those are calls at less than minTimeout, or calls of an earlier release.
 	hasOnlyEarlyCalls bool
-	// mayMissReaction is set if one of them follows no input. missingAge is that of the last one.
-	mayMissReaction bool
-	missingAge      time.Duration
 }
 
 // wasGivenUp reports whether an earlier run may have closed call for good, and this run has not gone beyond that closure.
@@ -108,8 +109,6 @@ func (j *Journal) getProbe(call *Call) probe {
 	p := probe{}
 	addMissing := func(index int, age time.Duration) {
 		lead, callLead := j.measureLead(call, index, age)
-		p.missingAge = max(p.missingAge, age)
-		p.mayMissReaction = p.mayMissReaction || !j.entries[index].GetWrite().GetFollowsInput()
 		p.missing, p.recordedAge = append(p.missing, index), max(p.recordedAge, age)
 		p.requiredAge, p.callLead = max(p.requiredAge, age+lead), max(p.callLead, callLead)
 		p.hasOnlyEarlyCalls = (p.hasOnlyEarlyCalls || len(p.missing) == 1) && j.entries[index].GetCall() != nil && (age < minTimeout || len(j.entries[index].StepMs) == 0)
@@ -127,12 +126,6 @@ func (j *Journal) getProbe(call *Call) probe {
 	// The wait for a recorded answer is no longer than it was, because a timer may have been about to expire.
 	if call.answerAge >= p.recordedAge {
 		p.endAge = min(p.endAge, call.answerAge)
-	}
-	// A timer can make its call before a cold SDK has sent this one.
-	if j.HasDiverged() && j.unrepeated[0] < call.index && j.overtakenCount == 0 {
-		if earlier := j.entries[j.unrepeated[0]].GetCall(); earlier != nil && earlier.Function != call.Function {
-			addMissing(j.unrepeated[0], 0)
-		}
 	}
 	// A pool of workers that takes its tasks in another order needs each answer before its next call.
 	if index, isFound := j.findAwaitedOutput(call); isFound && j.overtakenCount == 0 && !call.wasGivenUp() {
@@ -153,6 +146,17 @@ func (c *Call) addMargin(age time.Duration) time.Duration {
 	return getCoveredAge(age) + timerJitter
 }
 
+// getSafeAge returns the age of call from which slower queries can make a timer over several steps expire, although an earlier
+// run has got the answer in time.
+func (j *Journal) getSafeAge(call *Call, p probe) time.Duration {
+	if len(call.openWrites) > 0 && call.hasRecordedAnswer() && !call.ignoresLag {
+		if lag := j.measureLag(call, call.openWrites[len(call.openWrites)-1].index); lag > maxIgnoredLag {
+			return max(minTimeout, p.recordedAge-lag)
+		}
+	}
+	return Forever
+}
+
 // getProbeDelay returns how long the probe of call goes on. It begins and ends its extension.
 func (j *Journal) getProbeDelay(call *Call, age time.Duration) time.Duration {
 	p := j.getProbe(call)
@@ -163,24 +167,31 @@ func (j *Journal) getProbeDelay(call *Call, age time.Duration) time.Duration {
 		}
 		return delay
 	}
-	endAge, lead, safeAge := p.endAge, max(0, p.requiredAge-p.recordedAge), j.getSafeAge(call)
-	isBehind := safeAge < endAge && call.answerAge-safeAge > maxIgnoredSkew && !p.hasOnlyEarlyCalls
-	switch {
-	case len(p.missing) == 0 || call.skipsExtension || p.hasOnlyEarlyCalls && j.skipsEarlyCalls || safeAge < endAge && !p.mayMissReaction:
+	if deadline := j.getAnswerDeadline(call); deadline < p.endAge && !call.mayHaveMetTimer && !slices.ContainsFunc(p.missing, func(index int) bool {
+		return !j.entries[index].GetWrite().GetIsCallOpen()
+	}) {
 		call.isExtended = false
-		return min(endAge, safeAge) - age
-	case isBehind && age < safeAge:
+		return deadline - age
+	}
+	if safeAge := j.getSafeAge(call, p); age < safeAge && safeAge < p.endAge {
 		return safeAge - age
-	case !isBehind && !call.isExtended && (lead <= maxIgnoredSkew || age >= endAge+lead): // The callee itself may have taken that long.
-		if call.answerAge >= endAge { // Nothing is held, so the wait must not exceed the recorded one.
-			return min(endAge+lead, call.answerAge) - age
-		}
+	} else if safeAge <= age && age < p.endAge {
+		call.isBehind = true
+	}
+	endAge, lead := p.endAge, max(0, p.requiredAge-p.recordedAge)
+	switch {
+	case len(p.missing) == 0 || call.skipsExtension || p.hasOnlyEarlyCalls && j.skipsEarlyCalls:
+		call.isExtended = false
+		return endAge - age
+	case !call.isExtended && lead <= maxIgnoredLead && call.answerAge >= endAge: // Nothing is held, so the wait must not exceed the recorded one.
+		return min(endAge+lead, call.answerAge) - age
+	case !call.isExtended && (lead <= maxIgnoredLead || age >= endAge+lead): // The callee itself may have taken that long.
 		return endAge + lead - age
-	case !isBehind && age < endAge:
+	case age < endAge:
 		return endAge - age
 	case !call.isExtended && p.callLead > timerJitter && j.enablePacing():
 		j.mustEnd, j.needsRestart = true, true
-	case call.hasRepeatedOutput || !call.hasRecordedAnswer() || !isBehind && lead <= maxReactionTime: // A late reaction contradicts nothing, or is unlikely.
+	case call.hasRepeatedOutput || !call.hasRecordedAnswer() || lead <= maxReactionTime: // A late reaction contradicts nothing, or is unlikely.
 		call.isExtended = true
 		return endAge + lead - age
 	case age >= endAge+lead+withholdingMargin: // The reaction to a timer that has just expired may be yet to come.
@@ -197,7 +208,7 @@ func (j *Journal) getProbeDelay(call *Call, age time.Duration) time.Duration {
 func (j *Journal) WithholdAnswer(call *Call, now time.Time) time.Duration {
 	var delay time.Duration
 	age := now.Sub(call.startedAt)
-	if !call.isAnswered && !j.mustEnd && !j.isControlled() {
+	if !call.isAnswered && !j.mustEnd {
 		if delay = max(0, j.getProbeDelay(call, age)); !call.hasTightTimeout {
 			delay = max(delay, j.getPacingDelay(call, now))
 		}
@@ -224,7 +235,7 @@ func (j *Journal) restartIfExplained() {
 		}
 		p := j.getProbe(call)
 		// If the restarted run omits a call it diverges, but nothing would show an omitted write.
-		isRuledOut := len(p.missing) == 0 || p.hasOnlyEarlyCalls || call.skipsExtension || !call.hasHeldOutput && (call.timeoutAge >= p.requiredAge || p.missingAge < minTimeout)
+		isRuledOut := len(p.missing) == 0 || p.hasOnlyEarlyCalls || call.skipsExtension || !call.hasHeldOutput && call.timeoutAge >= p.requiredAge
 		wouldRecur := call.timeoutAge > 0 && call.hasTightTimeout
 		if j.mustEnd || !isRuledOut || wouldRecur || call.hasRepeatedOutput && !p.hasOnlyEarlyCalls {
 			return
@@ -252,61 +263,34 @@ func (j *Journal) endProbedRun() {
 }
 
 // admitOutput returns false if the handler may be reacting to a probe. It calls isExplained for each call that allows only recorded outputs.
-func (j *Journal) admitOutput(output outputID, isExplained func(*Call) bool) bool {
-	var held []*Call
+func (j *Journal) admitOutput(isExplained func(*Call) bool) bool {
 	for _, call := range j.unsettled {
 		if !call.isOpen() || call.hasHeldOutput || j.mustEnd {
 			continue
-		} else if call.isExtended && len(j.getProbe(call).missing) > 0 && !slices.Contains(call.independentOutputs, output) {
+		} else if call.isExtended && len(j.getProbe(call).missing) > 0 {
 			call.hasHeldOutput = !isExplained(call)
 			call.hasRepeatedOutput = call.hasRepeatedOutput || !call.hasHeldOutput
-			if call.hasHeldOutput && output != noOutput && len(call.independentOutputs) < maxIndependentCount {
-				held = append(held, call)
-			}
+		} else if call.isBehind && !isExplained(call) {
+			j.mustEnd, j.needsRestart, call.ignoresLag = true, true, true
 		}
 	}
-	if j.restartIfExplained(); held != nil && !j.mustEnd {
-		j.requestControlRun(output, held)
-	}
+	j.restartIfExplained()
 	return !j.mustEnd && !slices.ContainsFunc(j.unsettled, (*Call).mayHaveReacted)
 }
 
 // isRecordedWrite reports whether an earlier run has made a write like write beside call, and for the same kind of cause.
 func (c *Call) isRecordedWrite(write Write) bool {
 	return slices.ContainsFunc(slices.Concat(c.openWrites, c.unrepeatedWrites), func(recorded recordedWrite) bool {
-		return recorded.Fingerprint == 0 || recorded.Fingerprint == write.getFingerprint() && recorded.FollowsInput == write.followsInput
+		return recorded.Fingerprint == 0 || recorded.Fingerprint == write.getFingerprint() && recorded.FollowsInput == write.followsInput()
 	})
-}
-
-// mayRepeatInOtherLength reports whether write can stand for missing ones that have followed no input, such as progress reports that
-// end with the call. The extension of a run that is ahead can outlast any timer, so it takes a series of them.
-func (j *Journal) mayRepeatInOtherLength(call *Call, write Write) bool {
-	p, count := j.getProbe(call), 0
-	for _, index := range p.missing {
-		if recorded := j.entries[index].GetWrite(); recorded != nil && !recorded.FollowsInput && recorded.DestinationHash == write.hashDestination() {
-			count++
-		}
-	}
-	return count > 1 || count == 1 && p.requiredAge-p.recordedAge <= maxIgnoredSkew
 }
 
 // AdmitWrite returns false while write must wait. MustEnd may then be true.
 func (j *Journal) AdmitWrite(write Write, now time.Time) bool {
 	mayReactToNewCall := j.mayReactToNewCall(write, now)
-	write = j.findCause(write, now)
-	j.advanceSteps(now)
-	if j.isBeyondProbedRun(write) && j.holdInControlRun(outputID(write.getFingerprint())) {
-		return false
-	} else if j.isControlled() {
-		return !j.mustEnd
-	}
-	for _, call := range j.unsettled {
-		if write.ByteCount > 0 && write.followsInput && call.isOpen() && call.isExtended && call.hasRecordedAnswer() && !call.trustsInputs && !j.mustEnd && !call.isRecordedWrite(write) {
-			j.mustEnd, j.needsRestart, call.trustsInputs = true, true, true
-		}
-	}
-	isHarmless := (write.ByteCount == 0 || write.followsInput) && !slices.ContainsFunc(j.unsettled, (*Call).mayHaveReacted)
-	if isHarmless || j.admitOutput(outputID(write.getFingerprint()), func(call *Call) bool { return call.isRecordedWrite(write) || j.mayRepeatInOtherLength(call, write) }) {
+	write = j.countAnswerAsInput(write, now)
+	isHarmless := write.ByteCount == 0 && !slices.ContainsFunc(j.unsettled, (*Call).mayHaveReacted)
+	if isHarmless || j.admitOutput(func(call *Call) bool { return call.isRecordedWrite(write) }) {
 		j.mustEnd = j.mustEnd || mayReactToNewCall
 		return !j.mustEnd
 	}
@@ -321,9 +305,7 @@ func (j *Journal) AdmitWrite(write Write, now time.Time) bool {
 	return false
 }
 
-func (j *Journal) admitNewCall(output outputID) bool {
-	return !j.holdInControlRun(output) && j.admitOutput(output, func(*Call) bool { return false })
-}
+func (j *Journal) admitNewCall() bool { return j.admitOutput(func(*Call) bool { return false }) }
 
 // admitRecordedCall keeps a call from ending a probe on which the handler may have timed out. An earlier release has not
 // recorded closures, so one of its calls may be closed just as it was then.
@@ -331,15 +313,12 @@ func (j *Journal) admitRecordedCall() bool {
 	mustWait := slices.ContainsFunc(j.unsettled, func(call *Call) bool {
 		return (call.recordsClosures || call.hasHeldOutput) && call.mayHaveReacted()
 	})
-	return j.admitOutput(noOutput, func(*Call) bool { return true }) || !mustWait && !j.mustEnd
+	return j.admitOutput(func(*Call) bool { return true }) || !mustWait && !j.mustEnd
 }
 
 // EndRun notes that the handler has ended, possibly because of a probe.
 func (j *Journal) EndRun() {
-	if j.isControlled() {
-		j.mustEnd, j.unrepeated = true, []int{j.control.omittedIndex}
-		return
-	} else if !j.admitNewCall(noOutput) {
+	if !j.admitNewCall() {
 		j.endProbedRun()
 		return
 	}
@@ -355,10 +334,10 @@ func (j *Journal) MustEnd() bool { return j.mustEnd }
 // NeedsRestart reports whether the result of the run must be discarded.
 func (j *Journal) NeedsRestart() bool { return j.needsRestart }
 
-// Restart returns the state of the run that replaces this one. Each restart enables pacing, changes a call's probeLimits, or begins a control run.
+// Restart returns the state of the run that replaces this one. Each restart enables pacing, or sets one of a call's probeLimits.
 func (j *Journal) Restart() *Journal {
 	next := New(j.ListEntries())
-	next.pacedTime, next.skipsEarlyCalls, next.control = j.pacedTime, j.skipsEarlyCalls, j.nextControl
+	next.pacedTime, next.skipsEarlyCalls = j.pacedTime, j.skipsEarlyCalls
 	for index, call := range j.callsByIndex {
 		next.callsByIndex[index].probeLimits = call.probeLimits
 	}

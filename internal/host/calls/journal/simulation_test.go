@@ -252,9 +252,6 @@ func (r *run) write(text string) {
 		return
 	}
 	write := Write{ByteCount: len(text), SinceInput: r.now.Sub(r.inputAt)}
-	if text == "metrics" {
-		write.Destination = text
-	}
 	if r.isInputLast && write.SinceInput == 0 {
 		write.SinceInput--
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 // A timer that has begun before a call expires at a higher age of that call if the steps in between are faster than they were.
-// This file measures by how much a run is ahead of a recorded one or behind it, and slows its answers down to the recorded ones.
+// This file measures by how much a run is ahead of a recorded one, and slows its answers down to the recorded ones.
 
 // The indexes of stepTimes are stored state.
 const (
@@ -26,12 +26,6 @@ const (
 type stepTimes [firstSinceWrite + writeStepCount]time.Duration
 
 func (w Write) getStepIndex() int { return firstWriteStep + int(w.getFingerprint()%writeStepCount) }
-
-// addColdTime takes the time before a call for which its timer may have been running.
-func (s stepTimes) addColdTime(duration time.Duration) stepTimes {
-	s[coldStep] = max(s[coldStep], duration)
-	return s
-}
 
 func (s stepTimes) encode() []uint32 {
 	encoded := make([]uint32, len(s))
@@ -102,19 +96,28 @@ func (j *Journal) measureLead(call *Call, index int, age time.Duration) (lead, c
 	return lead, callLead
 }
 
-// getSafeAge returns the age of call before which no timer expires that had not expired at its recorded answer. That is the answer's
-// age, less the time by which the earlier steps may have been slower. It is Forever without such an answer.
-func (j *Journal) getSafeAge(call *Call) time.Duration {
+// measureLag returns how much longer than the run that has recorded the write at index this one has waited for the network before call.
+func (j *Journal) measureLag(call *Call, index int) (lag time.Duration) {
+	recorded := j.entries[index].StepMs
+	for step := firstWriteStep; step < min(len(recorded), firstSinceWrite); step++ {
+		lag += call.startSteps[step] - toDuration(recorded[step])
+	}
+	return lag
+}
+
+// getAnswerDeadline returns the age of call before which no timer expires that had not expired at its recorded answer. That is the
+// answer's age, less the time by which the earlier steps may have been slower. It is Forever without such an answer.
+func (j *Journal) getAnswerDeadline(call *Call) time.Duration {
 	if !call.hasRecordedAnswer() || len(j.entries[call.answerIndex].StepMs) != len(call.startSteps) {
 		return Forever
 	}
-	safeAge := call.answerAge
+	deadline := call.answerAge
 	for step, recordedMs := range j.entries[call.answerIndex].StepMs[:firstSinceWrite] {
 		if step != coldStep {
-			safeAge -= max(0, call.startSteps[step]-toDuration(recordedMs))
+			deadline -= max(0, call.startSteps[step]-toDuration(recordedMs))
 		}
 	}
-	return safeAge
+	return deadline
 }
 
 // enablePacing reports whether that has changed anything.

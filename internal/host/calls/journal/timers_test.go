@@ -230,3 +230,38 @@ func TestProbeAfterASlowerQueryCausesNoRelease(t *testing.T) {
 	counts := countOutcomesAfterDelay(func(r *run, delay time.Duration) { r.query("select seat", delay) })
 	require.Zero(t, counts[wrong]+counts[diverged], "%v", counts)
 }
+
+// The first run's last poll follows a sleep and just precedes the payment, like a release whose cold SDK has yet to send its call.
+func TestRerunThatPollsLessGetsItsAnswerAtOnce(t *testing.T) {
+	counts := countOutcomes(timedCheckout{func(r *run) bool {
+		if r.query("poll", 0); r.runCount == 1 {
+			r.sleep(2 * time.Second)
+			r.query("poll", 0)
+		}
+		return true
+	}, nil, payWithOpenTimeout, "300ms", byEgress, byEgress}.handle, timedKillTime, rules{})
+	require.Equal(t, outcomeCounts{confirmed: int(*seedCount)}, counts)
+}
+
+// A faster rerun lacks the writes of a timer that has begun before its slow query, so its extension outlasts the payment's timer.
+func TestExtensionPassesNoReleaseThatResemblesOtherWrites(t *testing.T) {
+	for name, interval := range map[string]time.Duration{"one warning": 34 * tick, "heartbeats": 5 * tick} {
+		counts := countOutcomes(func(r *run) bool {
+			r.failingOperation = ""
+			isDone := false
+			r.startThread(r, func() {
+				for r.sleep(interval); !isDone; r.sleep(interval) {
+					r.write("still waiting")
+				}
+			})
+			r.query("select seat", time.Duration(2-min(r.runCount, 2))*30*tick)
+			isPaid := payWithOpenTimeout(r, "payment charge "+r.order+" takes=700ms")
+			isDone = true
+			r.query("begin", 0)
+			r.sendRequest(map[bool]string{true: "mailer mail " + r.order, false: "returns release seat-12"}[isPaid])
+			r.sleep(time.Second)
+			return isPaid
+		}, timedKillTime, rules{})
+		require.Zero(t, counts[wrong], "%s: %v", name, counts)
+	}
+}

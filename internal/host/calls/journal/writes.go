@@ -17,7 +17,7 @@ const minCoverage, coverageDivisor = 50 * time.Millisecond, 16
 // cluster version 8, a write needs an entry only once the call's age has grown by outputAgeFactor.
 const maxFingerprintCount, maxOpenWriteCount, outputAgeFactor = 32, 8192, 3
 
-// maxReactionTime is how long after its cause, which is an input, an answer or a timer, a handler can still act.
+// maxReactionTime is how soon after its cause, which is an input, an answer or a timer, a handler is taken to act.
 const maxReactionTime = 250 * time.Millisecond
 
 // Write describes a network write without its bytes, which TLS changes in every run.
@@ -27,19 +27,23 @@ type Write struct {
 	ByteCount int
 	// SinceInput is the time since the sandbox has last received anything from the network.
 	SinceInput time.Duration
-	// followsInput is set by findCause if an input, and not a timer, has caused the write.
-	followsInput bool
+	// isExplained is the result of noteCause.
+	isExplained bool
 }
 
-// hashDestination is stored state.
-func (w Write) hashDestination() uint32 { return crc32.ChecksumIEEE([]byte(w.Destination)) }
+func (w Write) followsInput() bool { return w.SinceInput < maxReactionTime }
+
+func (j *Journal) countAnswerAsInput(write Write, now time.Time) Write {
+	write.SinceInput = min(write.SinceInput, now.Sub(j.lastAnswerAt))
+	return write
+}
 
 // getFingerprint is stored state. Its 16 bits bound Journal.writeCounts.
 func (w Write) getFingerprint() uint32 {
 	if w.ByteCount == 0 {
 		return 0
 	}
-	return 1 + uint32(uint16(w.hashDestination()+uint32(w.ByteCount)))
+	return 1 + uint32(uint16(crc32.ChecksumIEEE([]byte(w.Destination))+uint32(w.ByteCount)))
 }
 
 type recordedWrite struct {
@@ -67,9 +71,7 @@ func getCoveredAge(age time.Duration) time.Duration {
 
 func (j *Journal) coverWrite(call *Call, write *wire.JournalWrite) {
 	call.coveredAge = max(call.coveredAge, getCoveredAge(toDuration(write.CallAgeMs)))
-	if !write.FollowsInput {
-		call.coveredReactionAge = max(call.coveredReactionAge, getCoveredAge(toDuration(write.CallAgeMs)))
-	}
+	call.mayHaveMetTimer = call.mayHaveMetTimer || !write.IsExplained
 	if j.openWriteCount++; len(call.fingerprints) < maxFingerprintCount && !slices.Contains(call.fingerprints, write.Fingerprint) {
 		call.fingerprints = append(call.fingerprints, write.Fingerprint)
 	}
@@ -77,17 +79,13 @@ func (j *Journal) coverWrite(call *Call, write *wire.JournalWrite) {
 
 // needsEntry reports whether write is an output of call, which is open.
 func (j *Journal) needsEntry(call *Call, write Write, age time.Duration) bool {
-	if write.ByteCount == 0 || age < minTimeout && (!j.MayRecordV8 || !write.followsSilence()) {
+	if write.ByteCount == 0 || age < minTimeout {
 		return false
 	} else if !j.MayRecordV8 || j.openWriteCount >= maxOpenWriteCount {
 		return age >= outputAgeFactor*(call.coveredAge-minCoverage)
 	}
-	coveredAge := call.coveredReactionAge
-	if write.followsInput {
-		coveredAge = call.coveredAge
-	}
 	// A recorded answer has decided the race, and the waits of its reruns must not add up.
-	return age > coveredAge && !call.hasRecordedAnswer() ||
+	return (age > call.coveredAge || !write.isExplained && !call.mayHaveMetTimer) && !call.hasRecordedAnswer() ||
 		len(call.fingerprints) < maxFingerprintCount && !slices.Contains(call.fingerprints, write.getFingerprint())
 }
 
@@ -104,7 +102,7 @@ func (j *Journal) interruptsRequest(write Write, now time.Time) bool {
 
 // isRepeatedReply reports whether write is the recorded one, and an input and not a timer has caused both.
 func isRepeatedReply(recorded *wire.JournalWrite, write Write) bool {
-	return recorded.GetFollowsInput() && write.followsInput && recorded.Fingerprint == write.getFingerprint()
+	return recorded.GetFollowsInput() && write.followsInput() && recorded.Fingerprint == write.getFingerprint()
 }
 
 // writeTally describes a run's writes with one fingerprint.
@@ -113,14 +111,14 @@ type writeTally struct {
 	lastAt time.Time
 }
 
-// hasMadeWrite reports whether this run has made a write like the recorded one. Only a reply to an input, or an early write, can have moved
-// before call. Otherwise such a write is a further one of a cold sandbox. Without a fingerprint, only the ages can be compared.
+// hasMadeWrite reports whether this run has made a write like the recorded one. Only a reply to an input can have moved before
+// call. Otherwise such a write is a further one of a cold sandbox. Without a fingerprint, only the ages can be compared.
 func (j *Journal) hasMadeWrite(call *Call, write *wire.JournalWrite) bool {
 	if write.Fingerprint == 0 {
 		return 2*call.lastWriteAge >= toDuration(write.CallAgeMs)
 	}
 	tally := j.writeCounts[write.Fingerprint]
-	return tally.count >= write.FingerprintCount && (write.FollowsInput || toDuration(write.CallAgeMs) < minTimeout || !tally.lastAt.Before(call.startedAt))
+	return tally.count >= write.FingerprintCount && (write.FollowsInput || !tally.lastAt.Before(call.startedAt))
 }
 
 func (j *Journal) markWritesRepeated(call *Call, isRepeated func(recordedWrite) bool) (isAnyRepeated bool) {
@@ -137,7 +135,8 @@ func (j *Journal) markWritesRepeated(call *Call, isRepeated func(recordedWrite) 
 
 // BeginWrite must follow AdmitWrite. The write may leave once MayWrite is true and the first entryCount entries have committed.
 func (j *Journal) BeginWrite(write Write, now time.Time) (entryCount int) {
-	write = j.findCause(write, now)
+	write.isExplained = j.noteCause(write, now)
+	write = j.countAnswerAsInput(write, now)
 	if j.endsWithWrite = true; !j.holdsWritesAt.IsZero() && !now.Before(j.holdsWritesAt) {
 		j.HoldWrites()
 	}
@@ -146,9 +145,6 @@ func (j *Journal) BeginWrite(write Write, now time.Time) (entryCount int) {
 		j.beginWriteStep(write)
 	}
 	j.writeCounts[write.getFingerprint()] = writeTally{j.writeCounts[write.getFingerprint()].count + 1, now}
-	if j.noteCause(write, now); j.isControlled() {
-		return j.writeEntryCount
-	}
 	for _, call := range j.unsettled {
 		age := now.Sub(call.startedAt)
 		if call.isOpen() {
@@ -176,21 +172,12 @@ func (j *Journal) BeginWrite(write Write, now time.Time) (entryCount int) {
 
 func (j *Journal) recordWrite(call *Call, write Write, now time.Time) {
 	recorded := &wire.JournalWrite{HasCallFailed: call.isAnswered, CallAgeMs: toMilliseconds(now.Sub(call.startedAt)), IsCallOpen: call.isOpen()}
-	j.describeWrite(recorded, write)
-	steps := call.startSteps
-	if age := now.Sub(call.startedAt); age < minTimeout {
-		steps = steps.addColdTime(write.SinceInput - age)
-	}
-	j.addOutput(&wire.JournalEntry{Kind: &wire.JournalEntry_Write{Write: recorded}, CallIndex: uint32(call.index)}, steps, now)
-	j.writeEntryCount = len(j.entries)
-}
-
-// describeWrite sets the fields of cluster version 8.
-func (j *Journal) describeWrite(recorded *wire.JournalWrite, write Write) {
 	if j.MayRecordV8 && write.ByteCount > 0 {
 		recorded.Fingerprint, recorded.FingerprintCount = write.getFingerprint(), j.writeCounts[write.getFingerprint()].count
-		recorded.FollowsInput, recorded.DestinationHash = write.followsInput, write.hashDestination()
+		recorded.FollowsInput, recorded.IsExplained = write.followsInput(), write.isExplained
 	}
+	j.addOutput(&wire.JournalEntry{Kind: &wire.JournalEntry_Write{Write: recorded}, CallIndex: uint32(call.index)}, call.startSteps, now)
+	j.writeEntryCount = len(j.entries)
 }
 
 // repeatWrite matches a write after the failure or a closure of call by its position.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,6 +15,8 @@ import (
 const (
 	// minWriteBytes exceeds the buffer of a client that wants only the head of an answer, which is 128 KiB in Python 3.14.
 	minWriteBytes = 256 << 10
+	// minTimeout is the shortest timeout of a read that the rules allow for.
+	minTimeout = 100 * time.Millisecond
 	// botocoreReadBytes is at most the size of botocore's first read.
 	botocoreReadBytes = 4096
 )
@@ -34,7 +37,8 @@ const (
 //
 // A read times out only on an empty socket. A client that has given up has thus read exactly the bytes of the host's first few
 // writes, or none, even if more have arrived before its close. One that has no use for the rest stops within a write, because each
-// but the last is longer than its buffer. The kernel reports that position (closereport.go), so no time is involved.
+// but the last is longer than its buffer. The kernel reports that position (closereport.go). A reader of a prefix can also stop at the end
+// of a write, so that counts only if the host has then stalled for long enough.
 // See journal/bugs/retry-after-an-unread-answer.md.
 type Answer struct {
 	conn    net.Conn
@@ -48,6 +52,10 @@ type Answer struct {
 	isFinal, isUnread bool
 	// boundaries holds the positions in the connection's stream at which the answer begins, and at which each write has ended.
 	boundaries []uint64
+	// stalls holds those of them that no write has followed within minTimeout. lastWriteAt precedes the last write.
+	stalls      []uint64
+	lastWriteAt time.Time
+	getTime     func() time.Time
 	// isComplete is set if the last of those is the end of the answer.
 	isComplete bool
 	// report is nil unless a reset can follow the use of the answer.
@@ -56,7 +64,7 @@ type Answer struct {
 
 // NewAnswer returns the receipt of the answer to the next request on conn, which the host has accepted. network may be nil.
 func NewAnswer(conn net.Conn, network Network) *Answer {
-	return &Answer{conn: conn, network: network}
+	return &Answer{conn: conn, network: network, getTime: time.Now}
 }
 
 type contextKey struct{}
@@ -122,10 +130,11 @@ func (a *Answer) send(data []byte, isLast bool) (err error) {
 		defer a.mu.Unlock()
 		for len(data) > 0 && (err == nil || errors.Is(err, unix.EINTR) || errors.Is(err, unix.EAGAIN)) {
 			var byteCount int
+			startedAt := a.getTime()
 			if byteCount, err = unix.SendmsgN(int(fd), data, nil, nil, unix.MSG_NOSIGNAL); errors.Is(err, unix.EAGAIN) {
 				return false
 			} else if err == nil {
-				data = data[byteCount:]
+				a.stalls, a.lastWriteAt, data = a.listStallsLocked(), startedAt, data[byteCount:]
 				a.boundaries, a.isComplete = append(a.boundaries, a.getEndLocked()+uint64(byteCount)), isLast && len(data) == 0
 			}
 		}
@@ -149,6 +158,14 @@ func (a *Answer) beginAnswer(conn *net.TCPConn, byteCount int) {
 	}
 	info := getTCPInfo(a.conn)
 	a.boundaries = []uint64{info.Bytes_sent - info.Bytes_retrans + uint64(info.Notsent_bytes)}
+}
+
+// listStallsLocked includes the beginning of the answer.
+func (a *Answer) listStallsLocked() []uint64 {
+	if a.lastWriteAt.IsZero() || a.getTime().Sub(a.lastWriteAt) >= minTimeout {
+		return append(slices.Clip(a.stalls), a.getEndLocked())
+	}
+	return a.stalls
 }
 
 func (a *Answer) getEndLocked() uint64 { return a.boundaries[len(a.boundaries)-1] }
@@ -200,7 +217,7 @@ func (a *Answer) isUnreadLocked() bool {
 // hasGivenUpAtLocked takes the position in the stream up to which a client has read before its close.
 func (a *Answer) hasGivenUpAtLocked(position uint64) bool {
 	hasReadAll := a.isComplete && position >= a.getEndLocked()
-	return !hasReadAll && (a.client == collectingClient || slices.Contains(a.boundaries, position))
+	return !hasReadAll && (a.client == collectingClient || slices.Contains(a.listStallsLocked(), position))
 }
 
 // Finish makes IsUnread final. It must precede the next request on the connection, and the connection's Close.

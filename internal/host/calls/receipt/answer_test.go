@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +27,8 @@ type exchange struct {
 	*Answer
 	t      *testing.T
 	client *net.TCPConn
+	// elapsedNs is the reading of the Answer's clock.
+	elapsedNs *atomic.Int64
 }
 
 // beginExchange takes the length of the earlier answers on the connection.
@@ -37,7 +40,8 @@ func beginExchange(t *testing.T, userAgent string, earlierBytes int) exchange {
 	require.NoError(t, err)
 	conn, err := listener.Accept()
 	require.NoError(t, err)
-	e := exchange{NewAnswer(conn, ownNetwork{}), t, client}
+	e := exchange{NewAnswer(conn, ownNetwork{}), t, client, new(atomic.Int64)}
+	e.getTime = func() time.Time { return time.Unix(1, e.elapsedNs.Load()) }
 	t.Cleanup(func() { e.Finish(); conn.Close(); client.Close() })
 	_, err = conn.Write(make([]byte, earlierBytes))
 	require.NoError(t, err)
@@ -100,7 +104,8 @@ func TestAnswerIsUnreadIfItsClientTimesOutInTheBody(t *testing.T) {
 			e := beginExchange(t, userAgent, 1000)
 			written := e.startWrite(minWriteBytes+1, false)
 			e.readBytes(minWriteBytes)
-			if <-written; resumesBeforeClose {
+			<-written
+			if e.elapsedNs.Add(int64(minTimeout)); resumesBeforeClose {
 				<-e.startWrite(100, true)
 				e.waitForInput()
 			}
@@ -125,5 +130,19 @@ func TestAnswerCountsIfItsClientHasReadAllOrStoppedByItself(t *testing.T) {
 				assert.False(t, e.IsUnread(), "%s, %d of %d bytes", userAgent, readCount, byteCount)
 			}
 		}
+	}
+}
+
+func TestAnswerCountsIfItsClientStopsAtTheEndOfAWriteThatNoStallFollows(t *testing.T) {
+	for _, resumesBeforeClose := range []bool{false, true} {
+		e := beginExchange(t, botocore, 0)
+		written := e.startWrite(minWriteBytes+1, false)
+		e.readBytes(minWriteBytes)
+		if <-written; resumesBeforeClose {
+			<-e.startWrite(100, true)
+			e.waitForInput()
+		}
+		e.closeClient()
+		assert.False(t, e.IsUnread(), "resumes before the close: %t", resumesBeforeClose)
 	}
 }
