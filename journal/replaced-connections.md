@@ -44,6 +44,11 @@ The login moves from the start into the handler's time. Medians of five sandboxe
 | `python/django_orm` | 44 | 9 | 50 | 31 |
 | `python/psycopg_connection_pool` | 56 | 10 | 67 | 34 |
 
+## Only Knex and Sequelize discard
+
+The next tester found that a discarded connection [loses what initialization has set on its object](bugs/discarded-connection-lost-its-adapters.md). `pg.Pool`, SQLAlchemy and `psycopg_pool` therefore keep theirs, as the function does, and one with a password callback is a barrier.
+The first row of the decision now holds only for the two libraries that hide their clients. The figures above precede that.
+
 ## What remains
 
 - A copy [waits for a silent Redis](bugs/copy-waits-for-a-silent-redis.md).

@@ -44,8 +44,8 @@ def query():
 		requireWorkingClient(t, started.newPythonFunction(t, source).deployAs(barrier.Full))
 	})
 	runSources(t, map[string]string{
-		"pg.Pool process ID": `const pool = new (require("pg").Pool)({ connectionString: POSTGRES });
-const query = () => pool.connect().then((client) => client.query("select 'ok' as value where pg_backend_pid() = $1", [client.processID]).then(({ rows }) => (client.release(), rows[0].value)));`,
+		"setting in a pool": `const pool = new (require("pg").Pool)({ connectionString: POSTGRES, idleTimeoutMillis: 0 }); await pool.query("set search_path = ok");
+const query = async () => (await pool.query("show search_path")).rows[0].search_path;`,
 		"ioredis status": `const client = new (require("ioredis"))(REDIS, { enableOfflineQueue: false }); await require("node:events").once(client, "ready");
 const query = async () => (await Promise.all([1, 2].map(() => client.status === "ready" && client.echo("ok"))))[1];`,
 		"overdue timers": `const redis = new (require("ioredis"))(REDIS, { enableOfflineQueue: false }), pg = require("pg"); await require("node:events").once(redis, "ready");

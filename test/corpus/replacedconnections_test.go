@@ -35,11 +35,11 @@ const options = { host: "127.0.0.1", port: Number(new globalThis.URL(POSTGRES).p
 		name, python, node string
 		mode               barrier.Mode
 	}{
-		{name: "SQLAlchemy", mode: barrier.Full, python: sqlalchemySource + `def query():
+		{name: "SQLAlchemy", mode: barrier.Early, python: sqlalchemySource + `def query():
     with engine.connect() as connection: return connection.scalar(sqlalchemy.text("select 'ok'"))`},
 		{name: "SQLAlchemy checked out", mode: barrier.Early, python: sqlalchemySource + `connection = engine.connect()
 def query(): return connection.scalar(sqlalchemy.text("select 'ok'"))`},
-		{name: "psycopg_pool", mode: barrier.Full, python: `import psycopg_pool; pool = psycopg_pool.ConnectionPool(POSTGRES, kwargs=lambda: {"password": get_password()}, open=True)
+		{name: "psycopg_pool", mode: barrier.Early, python: `import psycopg_pool; pool = psycopg_pool.ConnectionPool(POSTGRES, kwargs=lambda: {"password": get_password()}, open=True)
 def query():
     with pool.connection() as first, pool.connection() as second: return first.execute("select 'o'").fetchone()[0] + second.execute("select 'k'").fetchone()[0]`},
 		{name: "Django", mode: barrier.Early, python: `import django.conf; django.conf.settings.configure()
@@ -49,7 +49,7 @@ class Wrapper(base.DatabaseWrapper):
 connection = Wrapper(django.db.connections.configure_settings({"default": {"NAME": "postgres", "USER": "app", "HOST": "127.0.0.1", "PORT": PORT}})["default"])
 def query():
     with connection.cursor() as cursor: cursor.execute("select 'ok'"); return cursor.fetchone()[0]`},
-		{name: "pg.Pool", mode: barrier.Full, node: `const pool = new pg.Pool({ ...options, min: 1 }), query = async () => (await pool.query(SQL)).rows[0].value;`},
+		{name: "pg.Pool", mode: barrier.Early, node: `const pool = new pg.Pool({ ...options, min: 1 }), query = async () => (await pool.query(SQL)).rows[0].value;`},
 		{name: "pg.Client", mode: barrier.Early, node: `const client = new pg.Client(options); await client.connect();
 const query = async () => (await client.query(SQL)).rows[0].value;`},
 		{name: "Knex", mode: barrier.Full, node: `const knex = require("knex")({ client: "pg", connection: options });
@@ -182,11 +182,41 @@ let answer; const query = () => globalThis.isLoaded ? (answer ??= client.query("
 const query = async () => (await client.query("select 'ok' as value where session_user = 'corpus'")).rows[0].value;`,
 		"process ID": connectClient + `const query = async () => (await client.query("select 'ok' as value where pg_backend_pid() = $1", [client.processID])).rows[0].value;`,
 		// By default these pools close a connection after 10 s without use, which leaves a slow machine's snapshot no barrier.
-		"setting in a pool": `const pool = new (require("pg").Pool)({ connectionString: POSTGRES, idleTimeoutMillis: 0 }); await pool.query("set search_path = ok");
-const query = async () => (await pool.query("show search_path")).rows[0].search_path;`,
+		"pg.Pool process ID": `const pool = new (require("pg").Pool)({ connectionString: POSTGRES, idleTimeoutMillis: 0 });
+const query = () => pool.connect().then((client) => client.query("select 'ok' as value where pg_backend_pid() = $1", [client.processID]).then(({ rows }) => (client.release(), rows[0].value)));`,
 		"setting in Sequelize": `const database = new (require("sequelize"))(POSTGRES, { pool: { idle: 3_600_000 } }); await database.query("SET TIME ZONE 'Asia/Tokyo';");
 const query = async () => (await database.query("select 'ok' as value where current_setting('TimeZone') = 'Asia/Tokyo'"))[0][0].value;`,
 	}, func(t *testing.T, source string) {
 		requireWorkingClient(t, started.newNodeFunction(t, source).deployAs(barrier.Early))
+	})
+}
+
+// Each source changes the pool's only connection object, which the server cannot show.
+func TestPooledConnectionKeepsItsAdapters(t *testing.T) {
+	t.Parallel()
+	started := startServers(t)
+	const adapterPrefix = `import psycopg.adapt
+class Loader(psycopg.adapt.Loader):
+    def load(self, data): return "ok"
+`
+	for name, source := range map[string]string{
+		"psycopg_pool": adapterPrefix + `import psycopg_pool; pool = psycopg_pool.ConnectionPool(POSTGRES, min_size=1, open=True)
+with pool.connection() as connection: connection.adapters.register_loader("point", Loader)
+def query():
+    pool.wait()
+    with pool.connection() as connection: return connection.execute("select point(1, 2)").fetchone()[0]`,
+		"SQLAlchemy": adapterPrefix + `import sqlalchemy; engine = sqlalchemy.create_engine(POSTGRES.replace(":", "+psycopg:", 1))
+with engine.connect() as connection: connection.connection.driver_connection.adapters.register_loader("point", Loader)
+def query():
+    with engine.connect() as connection: return connection.scalar(sqlalchemy.text("select point(1, 2)"))`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireWorkingClient(t, started.newPythonFunction(t, source).deployAs(barrier.Full))
+		})
+	}
+	t.Run("pg.Pool", func(t *testing.T) {
+		requireWorkingClient(t, started.newNodeFunction(t, `const pg = require("pg"), pool = new pg.Pool({ connectionString: POSTGRES, min: 1, max: 1 });
+const client = await pool.connect(); client.setTypeParser(pg.types.builtins.INT8, () => "ok"); client.release();
+const query = async () => (await pool.query("select 1::int8 as value")).rows[0].value;`).deployAs(barrier.Full))
 	})
 }

@@ -1,7 +1,7 @@
 """Closes the idle connections of psycopg and psycopg2, if a new one is known to be equivalent. Any other is a barrier.
 
-The server tells whether a session has state. A pool discards a connection without any, and opens another on demand.
-Otherwise the connection object stays, and its first use in a copy reconnects and restores the session's settings.
+The server tells whether a session has state. The connection object stays, with its adapters and options, and its
+first use in a copy reconnects and restores the session's settings.
 """
 
 from __future__ import annotations
@@ -21,12 +21,11 @@ from typing import Any
 
 import burst_barriers
 from burst_patches import find_library_objects, observe_attribute, observe_calls, set_type_attribute
-from burst_postgres_pools import Owner, find_owners
+from burst_postgres_pools import find_connections_with_callback
 
 # The values of PQstatus, PQtransactionStatus and PQresultStatus.
 _CONNECTION_OK, _IDLE, _IN_TRANSACTION, _TUPLES_OK = 0, 0, 2, 2
 _DEFAULT_PORT, _MAX_MESSAGE_BYTES = 5432, 256
-_NO_SETUP_SQL = b"select 1"
 # The wrappers see every statement of these versions.
 _KNOWN_VERSIONS = {"psycopg": ("3.1.", "3.2.", "3.3."), "psycopg2": ("2.9.",)}
 _PSYCOPG_STATEMENT_METHODS = ("_convert_query", "_start_copy_gen")
@@ -101,8 +100,8 @@ class _Session:
         libpq.PQclear(result)
         return row
 
-    def suspend(self, owner: Owner) -> bool:
-        """Close the socket without libpq's knowledge and return True, unless owner discards it or it is a barrier."""
+    def suspend(self) -> bool:
+        """Close the socket without libpq's knowledge and return True, unless it is a barrier."""
         libpq, handle = self._get_handle()
         status, rules = libpq.PQtransactionStatus(handle), _read_rules()
         # The drivers begin a transaction before any query. Until it writes or locks, it holds nothing.
@@ -118,12 +117,6 @@ class _Session:
                 return False
             setup_sql = b"begin; %b; commit; %b; select 1" % (setup_sql, row[0])
         port = int(libpq.PQport(handle) or _DEFAULT_PORT)
-        if owner.discard is not None and setup_sql == _NO_SETUP_SQL:
-            owner.discard()
-            _closed_ports.append(port)
-            return False
-        if owner.has_callback:  # PQreset would repeat the parameters of the deploy
-            return False
         near_end, far_end = socket.socketpair()
         with near_end, far_end:
             os.dup2(near_end.fileno(), libpq.PQsocket(handle), inheritable=False)
@@ -209,7 +202,7 @@ def _track_psycopg(psycopg: ModuleType) -> None:
     _tracked_drivers.add("psycopg")
 
 
-def _suspend_psycopg(connection: Any, owner: Owner) -> None:
+def _suspend_psycopg(connection: Any) -> None:
     """Every operation on the socket passes through wait, and some first through _check_connection_ok."""
     session, prepared, close = _get_session(connection), connection._prepared, connection.close
     methods = {name: getattr(connection, name) for name in _PSYCOPG_CONNECTION_METHODS}
@@ -227,7 +220,7 @@ def _suspend_psycopg(connection: Any, owner: Owner) -> None:
 
     if not connection.closed and not connection._num_transactions and connection.lock.acquire(blocking=False):
         try:
-            if session.suspend(owner):
+            if session.suspend():
                 prepared._names.clear()
                 connection.close = close_with_lock
                 for name, method in methods.items():
@@ -287,11 +280,11 @@ def _track_psycopg2(extensions: ModuleType) -> None:
     _tracked_drivers.add("psycopg2")
 
 
-def _suspend_psycopg2(connection: Any, owner: Owner) -> None:
+def _suspend_psycopg2(connection: Any) -> None:
     session = _get_session(connection)
     if not connection.closed and not connection.async_ and session.lock.acquire(blocking=False):
         try:
-            session.suspend(owner)
+            session.suspend()
         finally:
             session.lock.release()
 
@@ -299,14 +292,15 @@ def _suspend_psycopg2(connection: Any, owner: Owner) -> None:
 def suspend_sessions() -> None:
     """Close each idle connection that has an equivalent, and record the call sites of the others."""
     with contextlib.suppress(AttributeError):  # with an unknown version of a library, the connections stay open
-        owners = find_owners() if _tracked_drivers else {}
+        excluded_ids = find_connections_with_callback() if _tracked_drivers else set()
         for driver, module_name, class_name, suspend in (
             ("psycopg", "psycopg", "Connection", _suspend_psycopg),
             ("psycopg2", "psycopg2.extensions", "connection", _suspend_psycopg2),
         ):
             if driver in _tracked_drivers and sys.modules[driver].__version__.startswith(_KNOWN_VERSIONS[driver]):
                 for connection in find_library_objects(module_name, class_name):
-                    suspend(connection, owners.get(id(connection), Owner()))
+                    if id(connection) not in excluded_ids:  # PQreset would repeat the parameters of the deploy
+                        suspend(connection)
     for connection, session in list(_sessions.items()):
         if session.setup_sql is None and not connection.closed:
             burst_barriers.socket_sites[connection.fileno()] = session.location

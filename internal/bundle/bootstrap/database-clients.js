@@ -1,6 +1,6 @@
 // Closes the idle connections of pg, ioredis and node-redis, if a new one is known to be equivalent. Any other stays open, as a barrier.
 //
-// A pool discards its client of pg, and opens another on demand. A client that the function holds reconnects at its first query.
+// Knex and Sequelize, which hide their clients of pg, discard them. Any other keeps its type parsers, and reconnects at its first query.
 // Redis's clients show their status without a command, so they reconnect before a copy's hooks.
 "use strict";
 
@@ -169,12 +169,8 @@ function suspendPostgres(client, session) {
   };
 }
 
-/** Returns the function that takes client out of the pool of pg or Knex in which it is idle, if there is one. */
+/** Returns the function that takes client out of the pool of Knex in which it is idle, if there is one. */
 function findPoolRemoval(client, emitters) {
-  const pool = emitters.find((owner) => hasFields(owner, "_clients", "_idle", "_pendingQueue") && owner._idle.some((item) => item.client === client));
-  if (pool?._remove) {
-    return () => pool._remove(client);
-  }
   const isItem = (item) => item?.resource === client;
   const knexPool = emitters.find((owner) => hasFields(owner, "acquireRawConnection") && owner.pool?.free?.some(isItem))?.pool;
   return knexPool?._destroy && (() => ((knexPool.free = knexPool.free.filter((item) => !isItem(item))), knexPool._destroy(client)));
