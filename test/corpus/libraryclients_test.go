@@ -89,7 +89,8 @@ def handler(event, context): return [loaded, query()]`))
 }
 
 func formatNodeClient(source string) string {
-	return `const { POSTGRES, REDIS, URL } = process.env;
+	// A connection stays pending while the bootstrap computes after the import, on starved cores for longer than node-redis's 5 s.
+	return `const { POSTGRES, REDIS, URL } = process.env, REDIS_SOCKET = { connectTimeout: 120_000 };
 const ready = (async () => {
 ` + source + `
 return [await query(), query]; })();
@@ -160,7 +161,7 @@ const query = async () => (await database.transaction((transaction) => database.
 	"ioredis": `const client = new (require("ioredis"))(REDIS); await client.multi().set("key", "ok").exec();
 ["ready", "close", "end"].forEach((name) => client.on(name, () => process.exit(1)));
 const query = async () => client.status === "ready" && (await client.pipeline().get("key").exec())[0][1];`,
-	"node-redis": `const client = await require("redis").createClient({ url: REDIS }).connect(); await client.set("key", "ok");
+	"node-redis": `const client = await require("redis").createClient({ url: REDIS, socket: REDIS_SOCKET }).connect(); await client.set("key", "ok");
 ["ready", "end"].forEach((name) => client.on(name, () => process.exit(1)));
 const query = () => client.get("key");`,
 }
@@ -215,10 +216,10 @@ def query(): return client.get("selected").decode()`,
 	nodeSources := map[string]string{
 		"ioredis subscription": `const client = new (require("ioredis"))(REDIS), subscriber = client.duplicate(); await subscriber.subscribe("node");
 const query = async () => (await Promise.all([require("node:events").once(subscriber, "message"), client.publish("node", "ok")]))[0][1];`,
-		"node-redis SELECT without a handshake": `const client = await require("redis").createClient({ url: REDIS.slice(0, -2), RESP: 2, disableClientInfo: true }).connect();
+		"node-redis SELECT without a handshake": `const client = await require("redis").createClient({ url: REDIS.slice(0, -2), RESP: 2, disableClientInfo: true, socket: REDIS_SOCKET }).connect();
 await client.sendCommand(["SELECT", "4"]); await client.set("selected", "ok");
 const query = () => client.get("selected");`,
-		"node-redis SETNAME": `const client = await require("redis").createClient({ url: REDIS }).connect(); await client.clientSetName("ok");
+		"node-redis SETNAME": `const client = await require("redis").createClient({ url: REDIS, socket: REDIS_SOCKET }).connect(); await client.clientSetName("ok");
 const query = () => client.clientGetName();`,
 	}
 	for name, statements := range map[string][2]string{
