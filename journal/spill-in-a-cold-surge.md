@@ -53,3 +53,15 @@ The first two runs on those machines, of "before" and of A, had not finished whe
 ## After the changes to admission and memory
 
 On one machine, a small sale seemed to lose first tries between 73d9dd83 and later commits, but its stores share the hosts' cores. Does it on separate machines?
+
+**No loss is shown, and a small one is not excluded.** The same layout ran on other machines, alternating. The sale is `onsale --starts 4480 --running 22 --versions 24 --large-versions 3 --tail-rate 22 --deploy-at -0.2` on a new cluster, whose deploys ended about 30 s before the burst.
+
+| Load | Commit | Pairs | First try, % | Mean commit, ms | Steal of the median store; the worst gateway, % |
+| --- | --- | --- | --- | --- | --- |
+| `burst` | 73d9dd83 | 37 / 68; 41 / 85; 35 / 78 | 100; 99.65; 99.74 | 5.4; 4.9; 4.4 | 2, 10, 2; 16, 10, 10 |
+| | 332bcbf3 | 68 / 94; 50 / 74; 34 / 56 | 98.83; 99.30; 99.86 | 6.6; 8.4; 4.9 | 10, 16, 12; 21, 19, 14 |
+| The sale | 73d9dd83 | 57 / 212; 47 / 196; 54 / 202 | 99.96; 100; 100 | 7.6; 3.4; 3.6 | 20, 4, 3; 3, 5, 2 |
+| | 332bcbf3 | 58 / 211; no run; 48 / 196 | 99.98; 99.87 | 4.8; 4.1 | 8, 7; 2, 1 |
+
+The slower commits go with the stores' stolen time, whichever commit ran. The stores' CPU time for each start in `burst` was 2.24 to 2.35 ms before, and 2.25 to 2.50 afterwards, with the copies of keys.
+Before the missing run, my script ended the deploys after 58 s with one of 24 unfinished. The other five took 29 to 41 s. I did not trace that.
