@@ -15,6 +15,8 @@
 | Capped events do not wait at the scheduler | They would lose their turn among the functions to those without a cap. |
 | Preempt a placement of any age | Below the cap too, most arrivals cause a recall, and each would waste a restore. |
 
+A due retry keeps its permit until a scheduler has refused it once. My first version preempted it too, and the next tester saw by reading that arrivals could then starve it behind a slow scheduler, which the simulation confirmed.
+
 **Cost.** A preempted event may lose a restored sandbox, and asks again. Stores of ebdd70f1 ignore the recall's new field.
 
-**Test.** `TestArrivalTakesThePermitOfAnEventWithoutASlot`. The tester's case has 100 of 100.
+**Tests.** `TestArrivalTakesThePermitOfAnEventWithoutASlot` and `TestArrivalsLeaveADueRetryItsPermitWhileTheSchedulerIsSlow`. The tester's case has 100 of 100.

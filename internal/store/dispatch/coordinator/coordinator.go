@@ -158,6 +158,8 @@ type invocation struct {
 	// rank is set while the invocation is among the waiters of its function's queue, and hasPermit after that.
 	rank      *wire.QueueRank
 	hasPermit bool
+	// yieldsPermit is set if the last permit was taken with the rank of an event.
+	yieldsPermit bool
 	// placement is a scheduler call whose answer has not been used yet.
 	placement *placement
 	// isUnplaced is set from an arrival's acceptance without a slot until the first slot.

@@ -7,12 +7,12 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// An event or a retry takes a permit before it asks for a slot, and a scheduler may keep that request waiting. Both go behind
-// synchronous requests, so an arrival takes the permit of one that has had no answer for minProbeDelay.
+// An event takes a permit before it asks for a slot, and a scheduler may keep that request waiting. It goes behind
+// synchronous requests, as does a retry once it has been refused a slot. So an arrival takes the permit of one that has had no answer for minProbeDelay.
 
 // notePreemptible follows the start of inv's placement.
 func (c *Coordinator) notePreemptible(inv *invocation, request *wire.PlaceRequest) {
-	if !inv.hasPermit || request.BacklogPosition.GetClass() != backlogEvent || inv.state != stateSelected && inv.state != stateStarting || inv.run.isRejectedEvent {
+	if !inv.hasPermit || !inv.yieldsPermit || request.BacklogPosition.GetClass() != backlogEvent || inv.state != stateSelected && inv.state != stateStarting || inv.run.isRejectedEvent {
 		return
 	}
 	queue, call := c.getQueue(inv.key.Function), inv.placement

@@ -46,3 +46,11 @@ func TestArrivalTakesThePermitOfAnEventWithoutASlot(t *testing.T) {
 		}
 	}
 }
+
+func TestArrivalsLeaveADueRetryItsPermitWhileTheSchedulerIsSlow(t *testing.T) {
+	w := newQuietWorld(t, worldConfig{shardCount: 3, hostCount: 1, slotCount: 4}, 1, 20*time.Millisecond)
+	past := w.startFailingEvent()
+	w.schedulerDelay = 2 * minProbeDelay
+	w.floodUntil(func() bool { return w.now >= past.earliestStart+time.Second })
+	require.Greater(t, len(past.runs), 1)
+}

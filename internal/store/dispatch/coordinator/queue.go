@@ -117,6 +117,7 @@ func (c *Coordinator) serveQueue(queue *functionQueue) {
 	}
 	for len(queue.waiters) > 0 && (queue.usedCount < queue.usableCount || queue.maxConcurrency == 0) {
 		inv := queue.waiters[0]
+		inv.yieldsPermit = inv.rank.Class == classBacklogEvent
 		inv.rank, queue.waiters = nil, slices.Delete(queue.waiters, 0, 1)
 		if queue.maxConcurrency > 0 {
 			queue.takePermit(inv)
