@@ -191,3 +191,17 @@ handler(None, None)`).withServer(func(w http.ResponseWriter, request *http.Reque
 	})
 	require.JSONEq(t, "[401, 200, 200]", f.deployAs(barrier.Full).restore().call("0"))
 }
+
+func TestUnhashableHTTPConnectionKeepsAFullSnapshot(t *testing.T) {
+	t.Parallel()
+	f := python.newInlineFunction(t, ".py", `
+import http.client, os
+class Connection(http.client.HTTPConnection):
+    def __eq__(self, other): return self.host == other.host
+connection = Connection(os.environ["URL"].removeprefix("http://"))
+def handler(event, context):
+    connection.request("GET", "/")
+    return connection.getresponse().read().decode()
+handler(None, None)`).withServer(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("ok")) })
+	require.JSONEq(t, `"ok"`, f.deployAs(barrier.Full).restore().call("0"))
+}

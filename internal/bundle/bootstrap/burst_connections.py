@@ -19,12 +19,32 @@ from burst_patches import find_library_objects, observe_attribute, observe_calls
 _REDIS_COMMAND = re.compile(rb"\*\d+\r\n\$\d+\r\n(?:client\r\n\$\d+\r\n)?([\w-]+)\r\n", re.IGNORECASE)
 _REDIS_SESSION_COMMAND = re.compile(rb"auth|hello|no-\w+|readonly|reply|select|setname|[ps]?subscribe|tracking")
 
+
+class _IdentitySet:
+    """A weak set that also holds instances of a subclass with __eq__, which may be unhashable or equal each other."""
+
+    def __init__(self) -> None:
+        self._members: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+
+    def __bool__(self) -> bool:
+        return bool(self._members)
+
+    def __contains__(self, member: object) -> bool:
+        return id(member) in self._members
+
+    def add(self, member: object) -> None:
+        self._members[id(member)] = member
+
+    def discard(self, member: object) -> None:
+        self._members.pop(id(member), None)
+
+
 # The connections of redis-py that have session state, and those in a transaction.
-_stateful_connections: weakref.WeakSet[Any] = weakref.WeakSet()
-_transactions: weakref.WeakSet[Any] = weakref.WeakSet()
+_stateful_connections = _IdentitySet()
+_transactions = _IdentitySet()
 # The connections of http.client whose socket the function has accessed, and those that the deploy has closed.
-_exposed_http_connections: weakref.WeakSet[Any] = weakref.WeakSet()
-_closed_http_connections: weakref.WeakSet[Any] = weakref.WeakSet()
+_exposed_http_connections = _IdentitySet()
+_closed_http_connections = _IdentitySet()
 
 
 def _record_socket(connection: Any, *_args: object) -> None:
