@@ -17,6 +17,9 @@ const minPythonMinorVersion = 9
 // pythonPreload runs before sitecustomize, whatever PYTHONPATH is. A subprocess has another parent.
 const pythonPreload = "import os; os.getppid() > 1 or __import__('burst_preload')\n"
 
+// pythonServerPatches also runs in subprocesses, because a worker or the child of a launcher may be the one that serves.
+const pythonServerPatches = "import os; 'BURST_PORT' in os.environ and __import__('burst_uvicorn').track_protocols()\n"
+
 // pythonLayerPaths puts the layers before the runtime's own packages, as Lambda does. Its argument is python3.N.
 const pythonLayerPaths = "import sys; sys.path[:0] = ['/opt/python/lib/%s/site-packages', '/opt/python']\n"
 
@@ -79,7 +82,7 @@ func (b *rootBuilder) addPython(ctx context.Context, program string) error {
 }
 
 func (b *rootBuilder) addPythonBootstrap(directory, libraryName string, hasLayers bool) error {
-	startup := directory + "\n" + pythonPreload
+	startup := directory + "\n" + pythonPreload + pythonServerPatches
 	if hasLayers {
 		startup += fmt.Sprintf(pythonLayerPaths, path.Base(libraryName))
 	}

@@ -25,6 +25,6 @@ On separate processes, with a mock database that answers in 5 ms and ten request
 **Cost.** A background task delays the result by up to 250 ms, or 2 s with `--allow-invoke`, and holds its slot for up to 2 s. The median of the last two rows rose from 15 to 260 ms and from 95 to 359.
 
 **What remains.** Work beyond those 2 s or the function's timeout is frozen or lost. So is a promise, thread or goroutine that a route starts and does not await: to the host it equals a pool's
-timer or heartbeat, which never ends. Both are in the manual. Other ASGI servers, and workers that uvicorn spawns, are unchanged.
+timer or heartbeat, which never ends. Both are in the manual. Other ASGI servers are unchanged. A subprocess needed [a second fix](fastapi-lost-its-commit-in-a-subprocess.md).
 
 **Test.** `TestServerFrameworksRunUnchanged` fails without the fix, with h11 in a snapshot and with httptools in mode `exec`.

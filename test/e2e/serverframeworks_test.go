@@ -36,8 +36,8 @@ func TestServerFrameworksRunUnchanged(t *testing.T) {
 			c.requireServerCopies(t, deployment, api.SnapshotFull)
 		})
 	}
-	for mode, flags := range map[string]string{api.SnapshotFull: "--loop asyncio --http h11", api.SnapshotExec: "--loop uvloop --http httptools"} {
-		t.Run("FastAPI finishes a request after its response in mode "+mode, func(t *testing.T) {
+	for flags, mode := range map[string]string{"--loop asyncio --http h11": api.SnapshotFull, "--loop uvloop --http httptools": api.SnapshotExec, "--workers 2": api.SnapshotExec} {
+		t.Run("FastAPI finishes a request after its response with "+flags, func(t *testing.T) {
 			deployment := newServerDeployment("orders", writeFiles(t, map[string]string{"app.py": lateCommitSource}), api.RuntimePython, "-m uvicorn app:app --port 8080 "+flags)
 			deployment.Interpreter, deployment.Layers, deployment.URL = filepath.Join(prefix, "bin/python3"), []string{layer}, api.URLPublic
 			deployment.AllowInvoke = []string{"orders"} // A caller's result waits for the server's close, so it has the whole log.

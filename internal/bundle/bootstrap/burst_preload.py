@@ -57,10 +57,6 @@ def _watch_for_poll(name: str) -> None:
 
 if burst_barriers.is_tracking:
     burst_snapshot.start_tracking()
-if "BURST_PORT" in os.environ:
-    import burst_uvicorn
-
-    burst_uvicorn.track_protocols()
 if burst_barriers.is_tracking and "BURST_PORT" in os.environ:
     import burst_server
 

@@ -29,6 +29,7 @@ def _delay_close(module: ModuleType) -> None:
     module.RequestResponseCycle.run_asgi = run_asgi
 
 
+@functools.cache  # a server's Python can have several site directories, each of which calls this
 def track_protocols() -> None:
     """Change uvicorn's HTTP protocols when they are imported, which precedes a snapshot. The change outlasts it."""
     track_imports({f"uvicorn.protocols.http.{name}_impl": _delay_close for name in ("h11", "httptools")})
