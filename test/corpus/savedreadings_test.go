@@ -12,38 +12,75 @@ import (
 	"github.com/burst-runtime/burst/internal/host/barrier"
 )
 
-func TestProcessIDGuardsAcceptACopyAndStillRefuseAFork(t *testing.T) {
-	t.Parallel()
-	f := python.newInlineFunction(t, ".py", `
-import multiprocessing, os, guarded, renewing
-client, process = guarded.Client(), multiprocessing.Process(target=int)
-def handler(event, context):
-    client.use()
-    process.start()
-    process.join()
-    if (child := os.fork()) == 0:
-        try: client.use()
-        except RuntimeError: os._exit(7)
-        os._exit(0)
-    return [client.pid == int(os.readlink("/proc/self")), renewing.has_changed(), process.exitcode, os.WEXITSTATUS(os.waitpid(child, 0)[1])]`)
-	f = f.withFile("guarded.py", `
-from os import getpid
-class Client:
-    def __init__(self): self.pid = getpid()
-    def use(self):
-        if self.pid != getpid():
-            message = "not fork-safe"
-            raise RuntimeError(message)`).withFile("renewing.py", `
+// withGuardedPackage adds a package that treats forks as filelock does.
+func withGuardedPackage(f *function) *function {
+	return f.withFile("guarded/__init__.py", `
 import os
-pid = os.getpid()
-def has_changed():
-    if pid != os.getpid():
-        if not pid: raise RuntimeError
-        return True`)
-	deployed := f.deployAs(barrier.Full)
-	for range 2 {
-		assert.JSONEq(t, "[true, true, 0, 7]", deployed.restore().call("0"))
+class State:
+    def __init__(self): self.pid, self.is_forking = os.getpid(), False
+state = State()
+def begin_fork(): state.is_forking = True
+def reset_child():
+    if state.pid != os.getpid(): state.__init__()
+os.register_at_fork(before=begin_fork, after_in_child=reset_child)
+class Client:
+    def __init__(self): self._creator_pid = os.getpid()
+    def use(self):
+        if self._creator_pid != os.getpid() or state.is_forking:
+            message = "not fork-safe"
+            raise RuntimeError(message)
+        return True`).withFile("guarded/derived.py", `
+import os, guarded
+_GETPID = os.getpid
+class Client(guarded.Client):
+    def __init__(self):
+        process_id = _GETPID()
+        self._creator_pid = process_id`)
+}
+
+func TestImportOfALibraryWithProcessIDGuardsKeepsAFullSnapshot(t *testing.T) {
+	t.Parallel()
+	f := withGuardedPackage(python.newInlineFunction(t, ".py", `
+import logging, multiprocessing.heap, multiprocessing.pool, guarded.derived
+guarded.Client().use()
+record = logging.makeLogRecord({})
+def handler(event, context): return guarded.Client().use()`))
+	assert.JSONEq(t, "true", f.deployAs(barrier.Full).restore().call("0"))
+}
+
+func TestGuardedProcessIDIsABarrier(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ initialization, result string }{
+		"guard in the same file": {"import guarded; client = guarded.Client()", "client.use()"},
+		"guard in a base class":  {"import guarded.derived; client = guarded.derived.Client()", "client.use()"},
+		"multiprocessing":        {"import multiprocessing; process = multiprocessing.Process(target=int)", "not process.is_alive()"},
+		"global variable":        {"import os; pid = os.getpid()\ndef check():\n    assert pid == os.getpid()", "check() is None"},
+		"psutil":                 {"import psutil; process = psutil.Process()", "process.is_running()"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := withGuardedPackage(python.newInlineFunction(t, ".py", test.initialization+"\ndef handler(event, context): return "+test.result))
+			f = f.withFile("psutil.py", `
+import os
+def read_start_time(pid):
+    with open(f"/proc/{pid}/stat") as file: return file.read().rpartition(")")[2].split()[19]
+class Process:
+    def __init__(self):
+        self.pid = os.getpid()
+        self.start_time = read_start_time(self.pid)
+    def is_running(self): return self.start_time == read_start_time(self.pid)`)
+			assert.JSONEq(t, "true", f.deployAs(barrier.Early).restore().call("0"))
+		})
 	}
+}
+
+func TestWorkerAcceptsTheOptionsOfItsProcess(t *testing.T) {
+	t.Parallel()
+	f := node.newInlineFunction(t, ".js", `
+const { once } = require("node:events"), { Worker } = require("node:worker_threads");
+const source = "require('node:worker_threads').parentPort.postMessage(process.execArgv.includes('--no-addons'))";
+exports.handler = async () => (await once(new Worker(source, { eval: true, execArgv: [...process.execArgv, "--no-addons"] }), "message"))[0];`)
+	assert.JSONEq(t, "true", f.deployAs(barrier.Full).restore().call("0"))
 }
 
 func TestNodeUsageCountersGoOnInACopy(t *testing.T) {

@@ -39,13 +39,13 @@ def prepare_snapshot(client: Client) -> list[Callable[[], object]]:
         gc.collect()
         burst_postgres.suspend_sessions()
         burst_connections.close_idle_connections()
-    process_id_updates = burst_process_id.list_updates()
+    burst_process_id.report_guarded_ids()
     restore_steps = [*burst_fork.pause_event_loops(), burst_barriers.end_tracking()]
     if len(sys._current_frames()) == 1:
         remove_patches()
     else:
         restore_steps.insert(0, remove_patches)  # until then, the wrappers block the other threads
-    restore_steps[:0] = process_id_updates + burst_fork.list_thread_pool_updates() + prepare_reseeders(client)
+    restore_steps[:0] = burst_fork.list_thread_pool_updates() + prepare_reseeders(client)
     barriers = list(burst_barriers.passed_barriers.values())
     if len(barriers) > _MAX_BARRIER_COUNT:
         description = f"over {_MAX_BARRIER_COUNT} call sites that draw random values"

@@ -16,6 +16,8 @@ const UUID_CACHE_SIZE = 128;
 const UNCACHED = { disableEntropyCache: true };
 const RESTORE_COUNT_KEY = "burst.restoreCount";
 const PRELOAD_PATH = `${__dirname}/preload.js`;
+// The options of V8 that the platform gives the process. They apply to every thread, and a worker refuses them.
+const PLATFORM_OPTION = /^--(?:v8-pool-size|no-flush-bytecode|no-memory-reducer|no-lazy|expose-gc|max-(?:semi|old)-space-size)\b/;
 
 const hasPreloaded = PRELOAD_PATH in require.cache; // a wrapper may have removed it from NODE_OPTIONS
 
@@ -126,6 +128,9 @@ workerThreads.setEnvironmentData(RESTORE_COUNT_KEY, restoreCount);
 workerThreads.Worker = new Proxy(workerThreads.Worker, {
   construct(Worker, [path, options], newTarget) {
     observer.onWorker?.();
+    if (Array.isArray(options?.execArgv)) { // It may derive from process.execArgv.
+      options = { ...options, execArgv: options.execArgv.filter((option) => !PLATFORM_OPTION.test(option)) };
+    }
     return Reflect.construct(Worker, [path, isInitializing() || hasShiftedOrigin() ? addPreload(options) : options], newTarget);
   },
 });
