@@ -42,8 +42,9 @@ type latenessDetector struct {
 	cutOff *cutOffDetector
 	// readPeerCounts returns the late probes of each other gateway, or probeWindow for one that does not answer.
 	readPeerCounts func(context.Context) []int
-	lateCount      atomic.Int64
-	isOutranked    atomic.Bool
+	// lateTotal, unlike lateCount, never falls.
+	lateCount, lateTotal atomic.Int64
+	isOutranked          atomic.Bool
 }
 
 // lateProbes has the indexes of the late probes that still count, in order.
@@ -92,8 +93,15 @@ func (d *latenessDetector) run(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	probes.Go(func() { d.sendProbes(ctx) })
+	// Gateways forget a common delay at different times, so only a late probe after the others' recovery shows a difference.
+	hadTimelyMajority, earlierTotal := false, int64(0)
 	for clock.Sleep(ctx, comparisonInterval) {
-		d.isOutranked.Store(d.isLate() && d.hasTimelyMajority(ctx))
+		hasTimelyMajority := d.isLate() && d.hasTimelyMajority(ctx)
+		if !hadTimelyMajority {
+			earlierTotal = d.lateTotal.Load()
+		}
+		hadTimelyMajority = hasTimelyMajority
+		d.isOutranked.Store(hasTimelyMajority && d.lateTotal.Load() > earlierTotal)
 	}
 }
 
@@ -105,7 +113,10 @@ func (d *latenessDetector) sendProbes(ctx context.Context) {
 			pingCtx, cancel := context.WithDeadline(ctx, dueTime.Add(probeInterval))
 			_ = d.cutOff.ping(pingCtx, leaders[index%len(leaders)]) // Only its duration counts.
 			cancel()
-			history = history.recordProbe(index, time.Since(dueTime) > lateProbeDelay)
+			isLate := time.Since(dueTime) > lateProbeDelay
+			if history = history.recordProbe(index, isLate); isLate {
+				d.lateTotal.Add(1)
+			}
 		} else {
 			history = nil
 		}

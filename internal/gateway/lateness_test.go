@@ -129,3 +129,28 @@ func TestOnlyAMinorityOfMuchLaterGatewaysLeavesTheLoadBalancer(t *testing.T) {
 		require.Less(t, shares[0]+shares[1], 0.005, "all have a share of %v", lateShare)
 	}
 }
+
+// A store pauses for 6 s. The other gateway's late probes were denser, so it forgets them sooner.
+func TestGatewayStaysHealthyIfAPeerRecoversFirstFromACommonDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pingCount atomic.Int64
+		resumeTime := time.Now().Add(6 * time.Second)
+		cutOff := &cutOffDetector{listLeaders: func() []string { return []string{"a"} }, ping: func(ctx context.Context, _ string) error {
+			if pingCount.Add(1)%3 == 0 && time.Now().Before(resumeTime) {
+				clock.Sleep(ctx, time.Hour)
+			}
+			return ctx.Err()
+		}}
+		detector := &latenessDetector{cutOff: cutOff, readPeerCounts: func(context.Context) []int {
+			if time.Since(resumeTime) < minLateProbeCount*probeInterval {
+				return []int{30}
+			}
+			return []int{0}
+		}}
+		go detector.run(t.Context())
+		for range 150 {
+			time.Sleep(probeInterval + time.Millisecond)
+			require.NoError(t, detector.checkReady())
+		}
+	})
+}
