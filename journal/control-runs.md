@@ -1,6 +1,6 @@
 # Control runs
 
-Status: undone, apart from rules 1 and 2. The whole design is in commit fded3147d, and [its test on a real cluster](#why-it-was-undone) found four regressions.
+Status: undone. The whole design is in commit fded3147d, and [its test on a real cluster](#why-it-was-undone) found four regressions.
 
 **Problem.** [Repeating the wait](repeating-the-wait.md) is right only if the rerun's earlier steps take the same time, and every rerun is cold. An independent tester (a model) made slower reruns [release paid seats](bugs/slower-rerun-meets-a-timer.md),
 and the rule that held their writes made [handlers without a timer diverge](bugs/rerun-without-a-timer-diverged.md). Each fix had moved the error between those two.
@@ -32,7 +32,7 @@ Wrong results include those whose answer came between the timer and its first ou
 | --- | --- | --- | --- | --- | --- | --- |
 | The previous rules | 13 | 337 | 18 | 1,560 | 1,877 | 83 |
 | **Built** | **11** | **214** | **0** | **739** | **1,746** | **0** |
-| What is kept | 13 | 332 | 19 | 1,476 | not counted | not counted |
+| Only rules 1 and 2 (d15bfea1b) | 13 | 332 | 19 | 1,476 | not counted | not counted |
 | Rules 1 to 4, and every write that follows an input passes | 14 | 249 | 0 | 699 | 2,039 | 0 |
 
 The rows below each change the last one.
@@ -76,14 +76,15 @@ An independent tester (a model) used real SDKs and TLS for half an hour. The pre
 The common error is that the new rules withheld more answers, and also let more writes pass meanwhile. A control run shows that one write is independent of the answer, and says nothing about the next.
 Requiring the same age in both runs would repair the third case only. The previous extension is strict, and its errors are at least explicit.
 
-**What is kept** withholds no answer for longer, and passes nothing new during an extension. A rerun that is behind gets its recorded answer sooner if inputs explain every write beside the call, whether or not it has repeated them, because a handshake can pass for a release.
-The 250 ms of the other rules are unchanged. An answer's entry has about 20 bytes more if a write was beside its call. It is wrong if a timer's first write came within 50 ms of a branch's last reply, and the answer came within the rerun's lag after that.
+**Rules 1 and 2 alone** were kept at first, in commit d15bfea1b: a rerun that was behind got its recorded answer sooner if inputs explained every write beside the call. The model's slower reruns then released 0 of 2,000 seats in place of 566, and a real cluster's 0 of 22 in place of 5.
+A second independent tester (a model) broke that too. With `Promise.all([race(payment), query()])`, the handler acts on its expired timer once the query has returned, so the release follows a reply in every run. Slower reruns ticketed 6 of 6 released seats.
+A write that follows a reply can still depend on a timer, so the premise of rule 1 was false. That bug needs only a lag, and the older one also a timer with little time left, so these rules went too.
 
-`TestRerunThatPollsLessGetsItsAnswerAtOnce` and `TestExtensionPassesNoReleaseThatResemblesOtherWrites` fail with the undone rules.
+`TestSlowerRerunRepeatsAReleaseThatHasFollowedAReply`, `TestRerunThatPollsLessGetsItsAnswerAtOnce` and `TestExtensionPassesNoReleaseThatResemblesOtherWrites` fail with the undone rules.
 
 ## What remains
 
-[Early timers](bugs/timer-expires-as-its-call-is-sent.md), [slower reruns that lack an unexplained write](bugs/slower-rerun-meets-a-timer.md) and [divergence without a timer](bugs/rerun-without-a-timer-diverged.md) are open.
+[Early timers](bugs/timer-expires-as-its-call-is-sent.md), [slower reruns](bugs/slower-rerun-meets-a-timer.md) and [divergence without a timer](bugs/rerun-without-a-timer-diverged.md) are open.
 A third of the cold set's wrong results have an answer between the timer and its first output, which only the strictest rule above avoids. A timeout that closes its request has none of these ambiguities.
 
 Not tried: telling a sleep from a slow SDK by the sandbox's CPU time, which would confine the early writes to the case that needs them.

@@ -223,8 +223,8 @@ type JournalEntry struct {
 	WaitMs uint32 `protobuf:"varint,11,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// For an output: the time since the start of its run.
 	ElapsedMs uint32 `protobuf:"varint,12,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	// For a call beside an unanswered one, for a write beside its own, and for the answer to the latter: how the run had spent its
-	// time before that call (journal.stepTimes). Since cluster version 8.
+	// For a call beside an unanswered one, and for a write beside its own: how the run had spent its time before that call
+	// (journal.stepTimes). Since cluster version 8.
 	StepMs        []uint32 `protobuf:"varint,13,rep,packed,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -507,9 +507,7 @@ type JournalWrite struct {
 	Fingerprint      uint32 `protobuf:"varint,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	FingerprintCount uint32 `protobuf:"varint,5,opt,name=fingerprint_count,json=fingerprintCount,proto3" json:"fingerprint_count,omitempty"`
 	// The sandbox had just received something from the network. Since cluster version 8.
-	FollowsInput bool `protobuf:"varint,6,opt,name=follows_input,json=followsInput,proto3" json:"follows_input,omitempty"`
-	// It is the first write at once after a reply or an answer, so no timer has caused it. Since cluster version 8.
-	IsExplained   bool `protobuf:"varint,7,opt,name=is_explained,json=isExplained,proto3" json:"is_explained,omitempty"`
+	FollowsInput  bool `protobuf:"varint,6,opt,name=follows_input,json=followsInput,proto3" json:"follows_input,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,13 +580,6 @@ func (x *JournalWrite) GetFingerprintCount() uint32 {
 func (x *JournalWrite) GetFollowsInput() bool {
 	if x != nil {
 		return x.FollowsInput
-	}
-	return false
-}
-
-func (x *JournalWrite) GetIsExplained() bool {
-	if x != nil {
-		return x.IsExplained
 	}
 	return false
 }
@@ -848,7 +839,7 @@ const file_journal_proto_rawDesc = "" +
 	"\ffirst_try_id\x18\x04 \x01(\tR\n" +
 	"firstTryId\x12\x1b\n" +
 	"\ttry_index\x18\x05 \x01(\rR\btryIndex\x12)\n" +
-	"\x10records_closures\x18\x06 \x01(\bR\x0frecordsClosures\"\x8f\x02\n" +
+	"\x10records_closures\x18\x06 \x01(\bR\x0frecordsClosures\"\xec\x01\n" +
 	"\fJournalWrite\x12&\n" +
 	"\x0fhas_call_failed\x18\x01 \x01(\bR\rhasCallFailed\x12\x1e\n" +
 	"\vcall_age_ms\x18\x02 \x01(\rR\tcallAgeMs\x12 \n" +
@@ -856,8 +847,7 @@ const file_journal_proto_rawDesc = "" +
 	"isCallOpen\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\rR\vfingerprint\x12+\n" +
 	"\x11fingerprint_count\x18\x05 \x01(\rR\x10fingerprintCount\x12#\n" +
-	"\rfollows_input\x18\x06 \x01(\bR\ffollowsInput\x12!\n" +
-	"\fis_explained\x18\a \x01(\bR\visExplained\"\xcd\x01\n" +
+	"\rfollows_input\x18\x06 \x01(\bR\ffollowsInput\"\xcd\x01\n" +
 	"\rJournalAnswer\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12%\n" +

@@ -89,8 +89,6 @@ type Call struct {
 	// coveredAge and fingerprints describe the writes that any run has recorded while the call was open.
 	coveredAge   time.Duration
 	fingerprints []uint32
-	// mayHaveMetTimer is set if no input explains one of those.
-	mayHaveMetTimer bool
 }
 
 func (c *Call) isOpen() bool { return !c.isAnswered && c.requestCount > 0 }
@@ -140,8 +138,8 @@ type Journal struct {
 	// writeEntryCount is the number of entries up to the last write that this run has added.
 	writeEntryCount int
 	// writeCounts counts this run's writes by their fingerprint.
-	writeCounts map[uint32]writeTally
-	causes
+	writeCounts               map[uint32]writeTally
+	lastWriteAt, lastAnswerAt time.Time
 	// outputCount counts this run's calls and writes, and lastCall is its latest call.
 	outputCount int
 	lastCall    *Call
@@ -159,7 +157,6 @@ type Journal struct {
 // New returns the state of a run that follows entries.
 func New(entries []*wire.JournalEntry) *Journal {
 	j := &Journal{calls: map[callKey]*Call{}, callsByIndex: map[uint32]*Call{}, lastCalls: map[string]*wire.JournalCall{}, writeCounts: map[uint32]writeTally{}}
-	j.unexplainedConnections = map[string]bool{}
 	for index, entry := range entries {
 		j.addEntry(entry)
 		j.bodyBytes += len(entry.GetAnswer().GetBody()) + len(entry.GetFailure().GetBody())
@@ -358,19 +355,16 @@ func (j *Journal) RecordAnswer(call *Call, answer *wire.JournalAnswer, now time.
 	if index, isFound := j.findAwaitedOutput(call); isFound && call.wasGivenUp() {
 		j.overtakenCount = max(j.overtakenCount, index+1)
 	}
-	call.answeredAt, call.outputCountAtEnd, j.stepIndex = now, j.outputCount, localStep
-	j.lastAnswerAt, j.isAnswerLast = now, true
+	call.answeredAt, call.outputCountAtEnd, j.stepIndex, j.lastAnswerAt = now, j.outputCount, localStep, now
 	// A success whose body was omitted runs again once its result has expired, and can then fail.
 	if call.Answer == nil || call.Answer.FunctionError != answer.FunctionError {
 		if j.bodyBytes+len(answer.Body) > maxBodyBytes {
 			answer.Body, answer.IsBodyOmitted = nil, true
 		}
 		call.Answer, j.bodyBytes = answer, j.bodyBytes+len(answer.Body)
-		entry := &wire.JournalEntry{Kind: &wire.JournalEntry_Answer{Answer: answer}, CallIndex: uint32(call.index), WaitMs: toMilliseconds(now.Sub(call.startedAt))}
-		if j.MayRecordV8 && call.coveredAge > 0 {
-			entry.StepMs = call.startSteps.encode()
-		}
-		j.pendingEntries = append(j.pendingEntries, entry)
+		j.pendingEntries = append(j.pendingEntries, &wire.JournalEntry{
+			Kind: &wire.JournalEntry_Answer{Answer: answer}, CallIndex: uint32(call.index), WaitMs: toMilliseconds(now.Sub(call.startedAt)),
+		})
 		j.hasPendingRace = j.hasPendingRace || call.coveredAge > 0 && !call.HasFailed()
 	}
 	if call.isAnswered, call.hasWrittenAfterEnd = true, false; !call.HasFailed() {

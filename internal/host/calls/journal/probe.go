@@ -18,10 +18,9 @@ import (
 //   - So does one that stays silent, if an earlier run has acted on the answer.
 //   - After any other output the replay cannot tell, and the run diverges.
 //
-// A run that is behind can meet a timer that had never expired. It gets a recorded answer before that if inputs explain all writes beside
-// the call (causes.go). Otherwise it restarts once after an unrecorded output at the end of its probe, and may then be faster.
+// A run that is behind must not shorten the wait. After an unrecorded output at the end of its probe, it restarts once, and may then be faster.
 //
-// See journal/repeating-the-wait.md and journal/control-runs.md.
+// See journal/repeating-the-wait.md.
 
 const (
 	// timerJitter is how much later than in the recorded run a timer may expire.
@@ -166,12 +165,6 @@ func (j *Journal) getProbeDelay(call *Call, age time.Duration) time.Duration {
 			j.endProbedRun()
 		}
 		return delay
-	}
-	if deadline := j.getAnswerDeadline(call); deadline < p.endAge && !call.mayHaveMetTimer && !slices.ContainsFunc(p.missing, func(index int) bool {
-		return !j.entries[index].GetWrite().GetIsCallOpen()
-	}) {
-		call.isExtended = false
-		return deadline - age
 	}
 	if safeAge := j.getSafeAge(call, p); age < safeAge && safeAge < p.endAge {
 		return safeAge - age

@@ -105,21 +105,6 @@ func (j *Journal) measureLag(call *Call, index int) (lag time.Duration) {
 	return lag
 }
 
-// getAnswerDeadline returns the age of call before which no timer expires that had not expired at its recorded answer. That is the
-// answer's age, less the time by which the earlier steps may have been slower. It is Forever without such an answer.
-func (j *Journal) getAnswerDeadline(call *Call) time.Duration {
-	if !call.hasRecordedAnswer() || len(j.entries[call.answerIndex].StepMs) != len(call.startSteps) {
-		return Forever
-	}
-	deadline := call.answerAge
-	for step, recordedMs := range j.entries[call.answerIndex].StepMs[:firstSinceWrite] {
-		if step != coldStep {
-			deadline -= max(0, call.startSteps[step]-toDuration(recordedMs))
-		}
-	}
-	return deadline
-}
-
 // enablePacing reports whether that has changed anything.
 func (j *Journal) enablePacing() bool {
 	if j.pacedTime > 0 {

@@ -27,8 +27,6 @@ type Write struct {
 	ByteCount int
 	// SinceInput is the time since the sandbox has last received anything from the network.
 	SinceInput time.Duration
-	// isExplained is the result of noteCause.
-	isExplained bool
 }
 
 func (w Write) followsInput() bool { return w.SinceInput < maxReactionTime }
@@ -71,7 +69,6 @@ func getCoveredAge(age time.Duration) time.Duration {
 
 func (j *Journal) coverWrite(call *Call, write *wire.JournalWrite) {
 	call.coveredAge = max(call.coveredAge, getCoveredAge(toDuration(write.CallAgeMs)))
-	call.mayHaveMetTimer = call.mayHaveMetTimer || !write.IsExplained
 	if j.openWriteCount++; len(call.fingerprints) < maxFingerprintCount && !slices.Contains(call.fingerprints, write.Fingerprint) {
 		call.fingerprints = append(call.fingerprints, write.Fingerprint)
 	}
@@ -85,7 +82,7 @@ func (j *Journal) needsEntry(call *Call, write Write, age time.Duration) bool {
 		return age >= outputAgeFactor*(call.coveredAge-minCoverage)
 	}
 	// A recorded answer has decided the race, and the waits of its reruns must not add up.
-	return (age > call.coveredAge || !write.isExplained && !call.mayHaveMetTimer) && !call.hasRecordedAnswer() ||
+	return age > call.coveredAge && !call.hasRecordedAnswer() ||
 		len(call.fingerprints) < maxFingerprintCount && !slices.Contains(call.fingerprints, write.getFingerprint())
 }
 
@@ -135,13 +132,13 @@ func (j *Journal) markWritesRepeated(call *Call, isRepeated func(recordedWrite) 
 
 // BeginWrite must follow AdmitWrite. The write may leave once MayWrite is true and the first entryCount entries have committed.
 func (j *Journal) BeginWrite(write Write, now time.Time) (entryCount int) {
-	write.isExplained = j.noteCause(write, now)
 	write = j.countAnswerAsInput(write, now)
 	if j.endsWithWrite = true; !j.holdsWritesAt.IsZero() && !now.Before(j.holdsWritesAt) {
 		j.HoldWrites()
 	}
 	j.advanceSteps(now)
 	if j.outputCount++; write.ByteCount > 0 {
+		j.lastWriteAt = now
 		j.beginWriteStep(write)
 	}
 	j.writeCounts[write.getFingerprint()] = writeTally{j.writeCounts[write.getFingerprint()].count + 1, now}
@@ -174,7 +171,7 @@ func (j *Journal) recordWrite(call *Call, write Write, now time.Time) {
 	recorded := &wire.JournalWrite{HasCallFailed: call.isAnswered, CallAgeMs: toMilliseconds(now.Sub(call.startedAt)), IsCallOpen: call.isOpen()}
 	if j.MayRecordV8 && write.ByteCount > 0 {
 		recorded.Fingerprint, recorded.FingerprintCount = write.getFingerprint(), j.writeCounts[write.getFingerprint()].count
-		recorded.FollowsInput, recorded.IsExplained = write.followsInput(), write.isExplained
+		recorded.FollowsInput = write.followsInput()
 	}
 	j.addOutput(&wire.JournalEntry{Kind: &wire.JournalEntry_Write{Write: recorded}, CallIndex: uint32(call.index)}, call.startSteps, now)
 	j.writeEntryCount = len(j.entries)

@@ -52,7 +52,7 @@ type Answer struct {
 	isFinal, isUnread bool
 	// boundaries holds the positions in the connection's stream at which the answer begins, and at which each write has ended.
 	boundaries []uint64
-	// stalls holds those of them that no write has followed within minTimeout. lastWriteAt precedes the last write.
+	// stalls holds those of them that neither a write nor a FIN has followed within minTimeout. lastWriteAt precedes the last write.
 	stalls      []uint64
 	lastWriteAt time.Time
 	getTime     func() time.Time
@@ -129,6 +129,9 @@ func (a *Answer) send(data []byte, isLast bool) (err error) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		for len(data) > 0 && (err == nil || errors.Is(err, unix.EINTR) || errors.Is(err, unix.EAGAIN)) {
+			if hasFIN, _, _ := pollClosure(a.conn); hasFIN { // The reset that this write causes would hide it.
+				a.finishLocked(a.isUnreadLocked())
+			}
 			var byteCount int
 			startedAt := a.getTime()
 			if byteCount, err = unix.SendmsgN(int(fd), data, nil, nil, unix.MSG_NOSIGNAL); errors.Is(err, unix.EAGAIN) {
@@ -160,9 +163,13 @@ func (a *Answer) beginAnswer(conn *net.TCPConn, byteCount int) {
 	a.boundaries = []uint64{info.Bytes_sent - info.Bytes_retrans + uint64(info.Notsent_bytes)}
 }
 
-// listStallsLocked includes the beginning of the answer.
+// listStallsLocked includes the beginning of the answer. A stall ends at the client's FIN, which the kernel dates however late the host looks.
 func (a *Answer) listStallsLocked() []uint64 {
-	if a.lastWriteAt.IsZero() || a.getTime().Sub(a.lastWriteAt) >= minTimeout {
+	endedAt := a.getTime()
+	if hasFIN, _, _ := pollClosure(a.conn); hasFIN {
+		endedAt = endedAt.Add(-time.Duration(getTCPInfo(a.conn).Last_ack_recv) * time.Millisecond)
+	}
+	if a.lastWriteAt.IsZero() || endedAt.Sub(a.lastWriteAt) >= minTimeout {
 		return append(slices.Clip(a.stalls), a.getEndLocked())
 	}
 	return a.stalls

@@ -105,7 +105,7 @@ func TestAnswerIsUnreadIfItsClientTimesOutInTheBody(t *testing.T) {
 			written := e.startWrite(minWriteBytes+1, false)
 			e.readBytes(minWriteBytes)
 			<-written
-			if e.elapsedNs.Add(int64(minTimeout)); resumesBeforeClose {
+			if e.elapsedNs.Add(int64(time.Hour)); resumesBeforeClose {
 				<-e.startWrite(100, true)
 				e.waitForInput()
 			}
@@ -145,4 +145,16 @@ func TestAnswerCountsIfItsClientStopsAtTheEndOfAWriteThatNoStallFollows(t *testi
 		e.closeClient()
 		assert.False(t, e.IsUnread(), "resumes before the close: %t", resumesBeforeClose)
 	}
+}
+
+func TestAnswerCountsIfItsClientHasClosedBeforeAStall(t *testing.T) {
+	e := beginExchange(t, botocore, 0)
+	written := e.startWrite(minWriteBytes+1, false)
+	e.readBytes(minWriteBytes)
+	<-written
+	e.closeClient()
+	e.getTime, e.lastWriteAt = time.Now, time.Now() // The close has taken no time, also on a busy machine.
+	time.Sleep(2 * minTimeout)                      // the stall
+	<-e.startWrite(100, true)
+	require.False(t, e.IsUnread())
 }
