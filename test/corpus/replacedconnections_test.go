@@ -159,7 +159,9 @@ func TestConnectionWithoutAKnownEquivalentIsABarrier(t *testing.T) {
 	started := startServers(t)
 	const readTenant = "\ndef query(): return connection.execute('show app.tenant').fetchone()[0]"
 	runSources(t, map[string]string{
-		"pgconn":          `import psycopg; connection = psycopg.connect(POSTGRES, autocommit=True); connection.pgconn.exec_(b"set app.tenant = ok")` + readTenant,
+		"pgconn": `import psycopg; connection = psycopg.connect(POSTGRES, autocommit=True); connection.pgconn.exec_(b"set app.tenant = ok")` + readTenant,
+		"several hosts": `import psycopg; connection = psycopg.connect(POSTGRES, host="127.0.0.1,127.0.0.1", autocommit=True)
+def query(): return connection.execute("select 'ok'").fetchone()[0]`,
 		"unknown version": `import psycopg2; psycopg2.__version__ = "3.0.0"` + "\n" + pythonIdleClients["psycopg2"],
 		"ClientCursor":    `import psycopg; connection = psycopg.connect(POSTGRES, autocommit=True, cursor_factory=psycopg.ClientCursor); connection.execute("set app.tenant = ok")` + readTenant,
 		// As in psycopg 3.1, the cursor does not call the method of its base class.

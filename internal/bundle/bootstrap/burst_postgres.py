@@ -191,7 +191,16 @@ def _wrap_backend_pid(info_class: type) -> None:
     set_type_attribute(info_class, "backend_pid", property(get_backend_pid))
 
 
+def _observe_attempts(parameters: dict[str, object]) -> None:
+    """libpq learns only the host that has answered, so PQreset would not fail over to the others."""
+    names = {"host": "PGHOST", "hostaddr": "PGHOSTADDR"}
+    if any("," in str(parameters.get(name) or os.environ.get(variable)) for name, variable in names.items()):
+        _tracked_drivers.discard("psycopg")
+
+
 def _track_psycopg(psycopg: ModuleType) -> None:
+    if hasattr(psycopg.connection, "conninfo_attempts"):  # from 3.1.13
+        observe_calls(psycopg.connection, "conninfo_attempts", _observe_attempts)
     (base_cursor,) = psycopg.Cursor.__bases__
     for cursor_class in _list_subclasses(base_cursor):
         for name in vars(cursor_class).keys() & _PSYCOPG_STATEMENT_METHODS:

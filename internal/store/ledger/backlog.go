@@ -182,7 +182,13 @@ func countBacklogBytes(record *wire.LedgerRecord, eventBytes int) int64 {
 // FitsQuota is true for the first record, which may be larger than one shard's share of the quota.
 func (l *Ledger) FitsQuota(record *wire.LedgerRecord, eventBytes int, quotaBytes int64) bool {
 	_, byteCount := l.MeasureBacklog(record.Function, wire.BacklogClass_BACKLOG_CLASS_UNSPECIFIED)
-	return byteCount == 0 || byteCount+countBacklogBytes(record, eventBytes) <= quotaBytes
+	return byteCount == 0 || l.MeasureBacklogWith(record, eventBytes) <= quotaBytes
+}
+
+// MeasureBacklogWith returns the size that the backlog of record's function would have with record.
+func (l *Ledger) MeasureBacklogWith(record *wire.LedgerRecord, eventBytes int) int64 {
+	_, byteCount := l.MeasureBacklog(record.Function, wire.BacklogClass_BACKLOG_CLASS_UNSPECIFIED)
+	return byteCount + countBacklogBytes(record, eventBytes)
 }
 
 // FindBacklogRecord returns nil unless the invocation is in the backlog. It reads nothing for a function without a backlog.

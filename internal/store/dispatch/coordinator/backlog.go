@@ -133,13 +133,17 @@ func (c *Coordinator) exceedsQuota(function string, factor int64) bool {
 	return byteCount/factor > c.getQuotaBytes(c.config.Ledger.GetVersion(function)) && !c.isRecursive(function)
 }
 
-// getEnqueueQuotaBytes sets no limit for a handler's Event, which exceedsQuota admits whatever its own size. Nor does it for
-// the first waiting request of a serial function, which may be in the backlog only for its order.
+// getEnqueueQuotaBytes sets no limit for a handler's Event, which exceedsQuota admits whatever its own size. It leaves room
+// for the first waiting request of a serial function, which may be in the backlog only for its order.
 func (c *Coordinator) getEnqueueQuotaBytes(inv *invocation) int64 {
-	if inv.isNested || inv.admission.backlogPosition.Class == backlogRequest && c.isSerial(inv.key.Function) && !c.hasWaitingRequest(inv.key.Function) {
+	if inv.isNested {
 		return math.MaxInt64
 	}
-	return c.getQuotaBytes(inv.admission.version)
+	state, quotaBytes := inv.admission, c.getQuotaBytes(inv.admission.version)
+	if state.backlogPosition.Class == backlogRequest && c.isSerial(inv.key.Function) && !c.hasWaitingRequest(inv.key.Function) {
+		return max(quotaBytes, c.config.Ledger.MeasureBacklogWith(state.draft, state.eventBytes))
+	}
+	return quotaBytes
 }
 
 // admitToBacklog continues an admission without a permit and a slot.
@@ -206,11 +210,7 @@ func (c *Coordinator) proposeEnqueue(inv *invocation, schedule string, done func
 func (c *Coordinator) ObserveFunction(function string) {
 	c.startSchedule(function)
 	for _, partition := range c.config.Ledger.ListPartitions(function) {
-		p := c.getPartition(partition)
-		if p.deferredEndings != nil {
-			p.deferredEndings.hasFunctionChanged = true
-		}
-		c.servePartition(p)
+		c.servePartition(c.getPartition(partition))
 	}
 	if order := c.dueOrders[dueOrderKey{function, backlogEvent}]; order != nil { // The function may no longer be serial, or have a schedule.
 		c.reportWatermarks(order)

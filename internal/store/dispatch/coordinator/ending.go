@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/api"
@@ -50,45 +49,13 @@ func (c *Coordinator) mustEnd(p *partition, record *wire.LedgerRecord, nowUnixNs
 	return c.isOverdue(p, record.BacklogPosition.DueUnixNs, nowUnixNs) || c.selectVersion(record) == nil
 }
 
-// deferredEndings is set for a partition whose head has passed over records, because their errors do not fit the quota of results.
-type deferredEndings struct {
-	// eventBytes is that of the first such record.
-	eventBytes int
-	// hasFunctionChanged is set if some of them may be able to run again.
-	hasFunctionChanged bool
-}
-
-// deferEnding passes over a record of p, so that the events behind it can start.
-func (c *Coordinator) deferEnding(p *partition, record *wire.LedgerRecord) {
-	if p.deferredEndings == nil {
-		p.deferredEndings = &deferredEndings{eventBytes: int(record.EventBytes)}
-		c.pollDeferredEndings(p)
+// reserveEnding reports whether p may end record now. If not, servePartition is called when that may have changed.
+func (c *Coordinator) reserveEnding(p *partition, record *wire.LedgerRecord) bool {
+	// Only in a cancelled partition does no record behind it wait for a run.
+	if p.Class == backlogEvent && c.isCancelled(p) && !c.env.HasQuotaForEnding(int(record.EventBytes)) {
+		c.pollBlockedPartition(p)
+		return false
 	}
-}
-
-// pollDeferredEndings reads p from its start again once the first deferred record may end.
-func (c *Coordinator) pollDeferredEndings(p *partition) {
-	c.schedulePoll(&c.blockPolls, p.Function, backlogPollInterval, func() {
-		if deferred := p.deferredEndings; p.isScanning || !deferred.hasFunctionChanged && !c.env.HasQuotaForEnding(deferred.eventBytes) {
-			c.pollDeferredEndings(p)
-			return
-		}
-		p.deferredEndings, p.head, p.scannedTo, p.isComplete = nil, nil, ledger.BacklogItem{}, false
-		c.servePartition(p)
-	})
-}
-
-// skipOverdueItems spares p the reading of all further records whose endings it would defer for their age.
-func (c *Coordinator) skipOverdueItems(p *partition, nowUnixNs int64) {
-	firstLive := ledger.BacklogItem{DueUnixNs: nowUnixNs - int64(c.getMaxWait(p))}
-	p.head = slices.DeleteFunc(p.head, func(item ledger.BacklogItem) bool { return item.DueUnixNs < firstLive.DueUnixNs })
-	if ledger.CompareItems(p.scannedTo, firstLive) < 0 {
-		p.scannedTo = firstLive
-	}
-}
-
-// reserveEnding reports whether p may end a record now. If not, servePartition is called when that may have changed.
-func (c *Coordinator) reserveEnding(p *partition) bool {
 	if c.endings.usedBytes < maxEndingBytes {
 		return p.Class == backlogRequest || c.claimTurn(p, &c.endings.pacing, &p.endingTurn, c.env.ReserveEventEnding)
 	}

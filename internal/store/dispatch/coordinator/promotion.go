@@ -34,8 +34,8 @@ const (
 // partition is the leader's cache of the start of a ledger.Partition.
 type partition struct {
 	ledger.Partition
-	// head is sorted. It has every item up to scannedTo, or all with isComplete, except for those that are selected, have
-	// a command in flight or are among deferredEndings. It may also have items that have left the backlog.
+	// head is sorted. It has every item up to scannedTo, or all with isComplete, except for those that are selected or have
+	// a command in flight. It may also have items that have left the backlog.
 	head       []ledger.BacklogItem
 	scannedTo  ledger.BacklogItem
 	isComplete bool
@@ -45,8 +45,6 @@ type partition struct {
 	// promoting has the due times of the records whose promotion is being committed.
 	promoting   []int64
 	endingCount int
-	// deferredEndings is nil unless head has passed over records that must end.
-	deferredEndings *deferredEndings
 	// blockedSince is zero unless isShardBlocked was true at the last servePartition.
 	blockedSince time.Time
 	// wakeTime is when the earliest timer expires, or zero.
@@ -139,9 +137,6 @@ func (c *Coordinator) servePartition(p *partition) {
 			c.returnToBacklog(inv)
 		}
 	}
-	if p.deferredEndings != nil {
-		c.skipOverdueItems(p, now)
-	}
 	// While a scan is under way, the items beyond scannedTo may have predecessors that head lacks.
 	for len(p.head) > 0 && (p.isComplete || ledger.CompareItems(p.head[0], p.scannedTo) <= 0) && c.startItem(p, p.head[0], now) {
 		p.head = p.head[1:]
@@ -153,7 +148,7 @@ func (c *Coordinator) servePartition(p *partition) {
 	switch {
 	case len(p.head)+len(p.selected) > 0:
 		c.wakePartition(p, c.computeWakeDelay(p, now))
-	case p.isComplete && p.deferredEndings == nil && p.endingCount+len(p.promoting) == 0 && c.isCancelled(p) && c.partitions[p.Partition] == p:
+	case p.isComplete && p.endingCount+len(p.promoting) == 0 && c.isCancelled(p) && c.partitions[p.Partition] == p:
 		delete(c.partitions, p.Partition)
 	}
 }
@@ -184,7 +179,7 @@ func (c *Coordinator) wakePartition(p *partition, delay time.Duration) {
 	})
 }
 
-// startItem selects, ends or passes over the first record of head. It returns false if the record has to wait.
+// startItem selects or ends the first record of head. It returns false if the record has to wait.
 func (c *Coordinator) startItem(p *partition, item ledger.BacklogItem, nowUnixNs int64) bool {
 	if item.DueUnixNs > nowUnixNs && !c.isCancelled(p) {
 		return false
@@ -198,13 +193,7 @@ func (c *Coordinator) startItem(p *partition, item ledger.BacklogItem, nowUnixNs
 		return true
 	}
 	switch mustEnd := c.mustEnd(p, inv.record, nowUnixNs); {
-	case mustEnd && p.Class == backlogEvent && !c.env.HasQuotaForEnding(int(inv.record.EventBytes)):
-		if c.isCancelled(p) { // No record behind it can start.
-			c.pollBlockedPartition(p)
-			return false
-		}
-		c.deferEnding(p, inv.record)
-	case mustEnd && c.reserveEnding(p):
+	case mustEnd && c.reserveEnding(p, inv.record):
 		c.endBacklogRecord(p, inv)
 	case !mustEnd && c.reserveSelection(p, item.DueUnixNs, nowUnixNs):
 		c.setState(inv, stateSelected)

@@ -98,3 +98,13 @@ func TestSlowUploadDoesNotCountAgainstTheQueueTimeoutOfASerialFunction(t *testin
 	w.advanceTime(time.Second)
 	require.Equal(t, map[string]int{"": 1}, w.countErrors([]*simRequest{request}))
 }
+
+func TestOnlyOneOfConcurrentSerialRequestsExceedsTheQueueQuota(t *testing.T) {
+	t.Parallel()
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 4}, 1, time.Second)
+	w.updateFunction(func(config *wire.FunctionConfig) {
+		config.MaxConcurrency, config.QueueTimeoutMs, config.QueueQuotaBytes = 1, 60_000, 1
+	})
+	// The first may have left the backlog before the last is decided.
+	require.LessOrEqual(t, w.submitAndDecide(20, smallEvent)[statusAccepted], 2)
+}
