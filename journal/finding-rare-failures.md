@@ -43,3 +43,29 @@ With three parallel tests on about two cores, all 86 packages of a later pass su
 
 **What remains.** Tests that start a cluster ran two to five times, which finds only failure rates above about one in three. Together, the 1,178 runs of the four directories under `test/` had no failure, which bounds
 the chance that one pass of their 412 tests fails only to about 65% (95% confidence). No run had 32 idle cores, as CI has.
+
+## A second search, from 73d9dd83 to d0a749a7
+
+It took two hours on 5 cores of that machine, beside a CPU load and 32 MB of synced writes every 2 s. Each process had one to three shared cores. New and changed tests went first, with binaries that were rebuilt about every ten minutes.
+
+| Tests | Count | Runs | At least 5 runs | 20 |
+| --- | --- | --- | --- | --- |
+| New or changed, in packages | 116 | 102,000 | 107 | 96 |
+| The same with `-race` | 112 | 67,000 | 105 | 76 |
+| `test/e2e`, with tags | 220, of which 6 were skipped | 351 | 10 | 0 |
+| `test/corpus`, with tags | 194 | 365 | 17 | 0 |
+| `test/applications` | 1 | 7 | 1 | 0 |
+
+Runs of expected failures are not counted. [Two tests failed](bugs/timers-of-clients-in-two-tests.md), once each. The product's two bugs came from elsewhere: [one](bugs/free-permit-awaited-a-poll.md) from other seeds of a simulation,
+and [one](bugs/early-server-response-became-502.md) from taking a test that had been narrowed back through the whole path.
+
+| Earlier failure | What was tried | Result |
+| --- | --- | --- |
+| `TestBucketReadsStayWithinTheBound/healthy` | 60 runs on a third of a core | None failed, and its cause is unknown: the log was not kept. I suspected that SeaweedFS undercounts, which would never end the test's wait, but its source counts what it has written. |
+| `TestTrafficFillsEveryHostAndARedeployInheritsTheSet` | 20 runs on two busy cores, and its first part 72 times | None failed, and no record says which assertion had. Its waits took at most 3 s of their 120 in the eight runs that were timed, and three invocations always stayed on one host. |
+| The eight timeouts under `-race` | The five of the stores among eight parallel tests on three quarters of a core, twice | They passed within 25 s; their waits allow 60. Alone, each needs 1 to 6 s of CPU time at 0.2 to 0.45 cores, so eight can use more than a starved process gets. CI gives them four cores. The catalog's two ran once, and the swarm's was not repeated. |
+| The hang of `TestConcurrentBodiesArriveWhole` | 100 runs with `-race` and random seeds on one core | None failed. |
+
+**Retries that remain.** `sendRequest` of the end-to-end tests no longer repeats a false refusal at a cap. It and `TestBrokenHostTakesItselfOutAndCostsNoAttempt` still repeat refusals that a late commit or full slots cause, which the promises allow.
+`TestWarmAccessSendsNoRequest` allows for the kernel's reclaim, and the verifier's pause for a documented limit on attempts. The test of Go's memory limit still stops the world, because [the heap can pass its soft limit](bugs/go-heap-passes-its-soft-limit.md).
+With twelve shards, no three of nine stores hold the catalog's majority alone, so the test of its outage cannot use the default layout.
