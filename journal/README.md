@@ -10,7 +10,8 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | --- | --- |
 | [Three snapshot modes](snapshot-modes.md) | In use |
 | [A draw is a barrier unless that call was identified](classified-draws.md) | In use |
-| [A connection is reopened, checked by its pool, or a barrier](reopened-connections.md) | In use |
+| [A connection is reopened, checked by its pool, or a barrier](reopened-connections.md) | Partly replaced by [replaced-connections](replaced-connections.md) |
+| [No copy reconnects to PostgreSQL in advance](replaced-connections.md) | In use |
 | [Barriers in Python and Node.js](interpreter-barriers.md) | Partly replaced by [classified-draws](classified-draws.md) and [reopened-connections](reopened-connections.md) |
 | [Barriers for the draws of Go, Java, .NET, Ruby and C](native-barriers.md) | In use |
 | [Idle connections of Go's pools](idle-go-connections.md) | Partly replaced by [reopened-connections](reopened-connections.md) |
@@ -63,6 +64,8 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | --- | --- |
 | [A journal of calls](call-journal.md) | In use |
 | [Replay without causing timeouts](replay-without-causing-timeouts.md) | Partly replaced by [repeating the wait](repeating-the-wait.md) |
+| [Control runs](control-runs.md) | Built and undone |
+| [The limits of calls and reruns, tried again](limits-of-reruns.md) | Limits |
 | [Queued calls and suspended callers](queued-calls.md) | In use |
 | [One clock for a handler's timeout](one-clock.md) | In use |
 | [One rule for provisional failures](one-rerun-rule.md) | In use |
@@ -82,6 +85,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | Decision | Status |
 | --- | --- |
 | [Capacity as credits](credits.md) | In use |
+| [Spill in a cold surge](spill-in-a-cold-surge.md) | In use |
 | [An exact concurrency cap across shards](concurrency-cap.md) | In use |
 | [Overload of the hosts' CPUs](cpu-overload.md) | In use |
 | [Refusing when hosts are out of CPU](start-queue-bound.md) | Replaced by [credits](credits.md) |
@@ -142,6 +146,8 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | Decision | Status |
 | --- | --- |
 | [The ledger and its coordinator](ledger-coordinator.md) | In use |
+| [Room for moved replicas](room-for-moved-replicas.md) | In use |
+| [Three limits of the stores](limits-without-a-fix.md) | Limits |
 | [One loop for each store, on batched streams](store-loop.md) | In use |
 | [The commit path](store-commit-path.md) | Partly replaced by [store-loop](store-loop.md) and [store-rounds](store-rounds.md) |
 | [Making a commit cheap](store-rounds.md) | In use |
@@ -216,6 +222,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 - [Figures of earlier releases](earlier-figures.md)
 - [The sale, a zone's loss and 100,000 calls a second on separate machines](sale-with-searches.md)
 - [The sale after scaling out: its collapse, and where the time goes now](sale-after-scaling-out.md)
+- [Another function beside backlogs](backlogs-beside-other-functions.md)
 - [Why recovery from dropped results takes longer each time](recovery-from-dropped-results.md)
 - [Leads on calls that did not reproduce](leads-on-calls-that-did-not-reproduce.md)
 - [Delivery against BitTorrent, and the shaper against tbf](delivery-against-bittorrent.md)
