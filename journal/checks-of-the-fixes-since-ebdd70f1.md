@@ -56,25 +56,45 @@ A reader who had changed none of them compared the tests that lost lines between
 
 That reader also found promises narrower: a slower rerun can undo a step under more conditions, recorded writes may leave a run that is restarted, and a store's restart can cost one more origin read.
 
+## Testers of 73d9dd83, and of the fixes after it
+
+| Code | Part | Without a find | Finds | Regressions among them |
+| --- | --- | --- | --- | --- |
+| 73d9dd83 | The core | 175,005 requests under 139 faults: no lost result, second completion or wrong version | 8 | 1 |
+| | Clients | 20,944 invocations under 93 faults; about 50 libraries of Python and Node.js against a plain process, of which 9 differed | 12 | 2 |
+| | The operator's tools | 8,700 IDs through upgrades, rollbacks, drains and restores; 2,000 scheduled functions | 6 | 0 |
+| The fixes | Calls and servers | 425 orders under 16 faults; 10,660 resets | 5 | 5 |
+| | Stores and the queue | 47 faults; upgrades from ebdd70f1 and rollbacks, without a false alarm of the keys' copies | 5 | 4 |
+| | Snapshots | | 5 | 3 |
+| | Hosts and gateways | | 4 | 4 |
+| The second fixes | All but hosts | | 5 | 4 |
+
+The first three testers' copies lacked the package `calls/journal`, by my mistake, so they did not read the replay.
+**Twenty of the 24 finds in the fixes were regressions.** Most ended with the removal of the fix's cleverest part: [control runs](control-runs.md), the earlier answer of a slower rerun, overwritten process IDs, pools that discard, and passing over expired events.
+Each of those had passed its model or its tests and its script. What was changed after 49ca57d0 has had no tester. Nor have the refusal of a drain without room, the log of a long transfer, the paced reruns or the replacement of a schedule.
+
+A rolling upgrade from 73d9dd83 splits the replicas, because cluster version 8 has gained commands and fields since. That commit is no release.
+
+A default `burst verify --seed 897607161` ran once, at 73d9dd83 on five shared cores. It failed for 3,249 decisions over 50 ms, and every other rule held.
+
 ## Leads that nobody has followed
 
 | Part | Lead | Evidence |
 | --- | --- | --- |
-| Calls | The script of [a slower query that hides a faster one](bugs/slower-query-hid-a-faster-one.md) passes alone, but had 2 wrong results of 7 on overloaded cores. | Seen once; not traced |
-| | The journal's model has one wrong result in 40,000 with `-seeds 2000`, and 18 of 10,024 handlers without a timer diverge in it, where none did. | Simulated |
-| | A timer that expires before its call has been in the host for 0.1 s has a known issue, but no test of its own. TLS and a drain with uncommitted results were not tried. | 1 of 30 cold runs on busy cores |
-| Stores | Three of six stores that lose their disks together lose chunks that no host has stored yet. | Seen on starved cores |
+| Calls | The journal's model has one wrong result in 40,000 with `-seeds 2000`. | Simulated |
+| | A drain with uncommitted results, Go's SDK and mixed releases were not tried. Suspending a recursion at its cap sooner is possible. | |
+| Stores | Three of six stores that lose their disks together lose chunks that no host has stored yet. The building host could keep them. | Seen on starved cores |
 | | An experimental build of the decision's path left 3,341 requests without a right answer. Its harness counted wrong and missing ones together, and kept no log. | One local run; not reproduced |
-| | An acceptance after 5 ms counts free slots without regard to reservations or memory. One store can lead every group. | Read |
-| Queue | Beside 1,000 backlogs with a cap of 2, another function had 1,045 of 1,500 first tries. The inferred cause is fixed in simulation, and that load was not repeated. | One of two runs |
-| | A checkout's ticket has a p99 of 590 to 820 ms, against the release's 40 to 140, probably because events yield on saturated hosts. | Measured |
-| | One inversion of a serial queue's order while nodes of the release remained. Recursive Events escape the pace. `--failed --since` reads all failures. | Seen once; read |
-| Delivery | After a restart, a store may send a chunk once more although a host has it. A fleet that grows between restarts was not tried against the bound of 3x. | Read |
-| Hosts | With a host's sandboxes stopped by SIGSTOP, four invocations waited 50 to 101 s under a healthy status. | One run |
-| | The limit on process IDs has not run on cgroup v2. More simultaneous `clone` calls than its reserve can fail one. Recursion under saturation can prolong a drain. | Read |
+| | One ID had 8 starts with `Burst-Attempt: 5`, probably restarts within an attempt. Two results of `out of memory` had attempt 7. | Seen once each |
+| | One store can lead every group. A paused virtual machine keeps a stale cluster time until its next sample. A deploy that begins under an unconfirmed clock has an intent of the wrong age. | Read |
+| Queue | A checkout's ticket has a p99 of 590 to 820 ms, against the release's 40 to 140, probably because events yield on saturated hosts. | Measured |
+| | A pause or a cancellation waits behind a change of schedule during a long catch-up. A repeated cancellation counts too few after 16 later ones. Recursion through a version's number is not seen. `--failed --since` reads all failures. | Read |
+| | At a cap of 1, a `--queue-timeout` that is shorter than a commit and a round of watermarks fails on an idle function. | Read |
+| Delivery | A fleet that grows between restarts of the stores was not tried against the bound of 3x. | Read |
+| Hosts | The limits on process IDs and memory have not run on cgroup v2. More simultaneous `clone` calls than the reserve can fail one. | Read |
 | | The end of a start's short time slice can undo a handler's `nice()` of the same instant. | Read |
-| URLs | A new gateway with an old host answers a text of 3.9 MB with 502. | Seen |
-| | The gateway overwrites `x-forwarded-prefix`. An absolute or relative `Location` can leave `/fn/NAME`. Work after a response is cut off, or logged under the next invocation. | Read |
-| Java | `java.time` and `Optional` were not compared with AWS's client. | |
+| | One of 24 deploys to a new fleet had not ended after 58 s. | [Seen once](spill-in-a-cold-surge.md#after-the-changes-to-admission-and-memory) |
+| Snapshots | psycopg 3 resolves a name itself, so a copy may keep the deploy's address. A pool of an unknown library reconnects with the deploy's password. A guard on the process ID of another form is missed. Java's libraries were not compared. | Read |
+| URLs | Work that a route does not await, or that takes over 2 s after its response, is cut off. | Read |
 
 Not timed: a start with a large writable file in `/tmp`, Java's first invocation, a warm `--port` server, [the write-back](paced-write-back.md) after its second fix, and the further commits of [repeating a wait](repeating-the-wait.md).
