@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"runtime"
@@ -23,8 +22,6 @@ import (
 const (
 	// memoryReserveDivisor makes the host keep one twentieth of the machine's memory, and of its cgroup's, available.
 	memoryReserveDivisor = 20
-	// maxOwnReserveBytes is the part of that reserve that the kernel keeps from sandboxes that outgrow their estimates.
-	maxOwnReserveBytes = 256 << 20
 	// residencyDivisor leaves half of the available memory to new sandboxes and the disk cache's pages.
 	residencyDivisor = 2
 	// From busyLoad runnable threads for each CPU, the host prepares no network namespaces.
@@ -74,31 +71,17 @@ func (s *meteredSandbox) WaitExit() {
 	s.account.Close()
 }
 
-// measureSpareMemory returns the memory by which sandboxes may grow before admission stops, and before the kernel kills one.
-func (h *Host) measureSpareMemory(usedBytes int64) (spareBytes, roomBytes int64) {
+// measureMemoryCapacity returns the memory that sandboxes may use in all, and updates the budget of resident
+// versions. Their pages count as available, so a fill changes neither.
+func (h *Host) measureMemoryCapacity(usedBytes int64) int64 {
 	// Half of the largest integer stands for no limit, and leaves room for sums.
-	spareBytes, roomBytes = math.MaxInt64/2, math.MaxInt64/2
-	applyLimit := func(availableBytes, reserveBytes int64) {
-		spareBytes, roomBytes = min(spareBytes, availableBytes-reserveBytes), min(roomBytes, availableBytes-min(reserveBytes, maxOwnReserveBytes))
-	}
-	availableBytes := min(h.headroom.GetAvailableBytes(), spareBytes)
-	applyLimit(availableBytes, (availableBytes+usedBytes)/memoryReserveDivisor)
+	spareBytes := min(h.headroom.GetAvailableBytes(), math.MaxInt64/2)
+	spareBytes -= (spareBytes + usedBytes) / memoryReserveDivisor
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		if info, err := proc.Meminfo(); err == nil && info.MemAvailableBytes != nil && info.MemTotalBytes != nil {
-			applyLimit(int64(*info.MemAvailableBytes), int64(*info.MemTotalBytes/memoryReserveDivisor))
+			spareBytes = min(spareBytes, int64(*info.MemAvailableBytes)-int64(*info.MemTotalBytes/memoryReserveDivisor))
 		}
 	}
-	return spareBytes, roomBytes
-}
-
-// measureMemoryCapacity is memory.Config.GetCapacity. It also updates the sandboxes' common limit, and the budget of resident
-// versions. Their pages count as available, so a fill changes neither.
-func (h *Host) measureMemoryCapacity(usedBytes int64) (capacityBytes, limitBytes int64) {
-	var spareBytes int64
-	limitBytes = h.sandboxes.LimitMemory(func() (roomBytes int64) {
-		spareBytes, roomBytes = h.measureSpareMemory(usedBytes)
-		return roomBytes
-	})
 	var residencyBytes int64
 	if !h.config.DisableFill {
 		residencyBytes = max(0, spareBytes) / residencyDivisor / residencyStepBytes * residencyStepBytes
@@ -107,7 +90,7 @@ func (h *Host) measureMemoryCapacity(usedBytes int64) (capacityBytes, limitBytes
 		h.versions.SetMemoryBudget(residencyBytes)
 		h.sessions.MarkLoadChanged()
 	}
-	return spareBytes + usedBytes, cmp.Or(limitBytes, spareBytes+usedBytes)
+	return spareBytes + usedBytes
 }
 
 func (h *Host) getFreeMemory() int64 { return h.memory.GetFreeBytes(h.slots.CountRuns()) }

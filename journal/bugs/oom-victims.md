@@ -1,4 +1,4 @@
-# One function's surge got another's runs killed
+# One function's surge got another's runs killed (partly open)
 
 Listed as a limit in this journal, and reproduced by an independent tester (a model). A function that was measured small allocated
 100 MB in 40 runs. The kernel killed the largest sandboxes, which were another function's.
@@ -25,7 +25,9 @@ The runs now get equal parts of their function's limit (`TestRunThatBeganUnmeasu
 Of 15 other runs with the change, 4 failed in another way, at a load average of 140 to 165 with four such clusters on 11 cores: hosts at their memory limit lost their leases, so all runs were repeated.
 In two of the three whose logs were read, one run of the other function was also killed. That is not explained.
 
-## On a machine that is also short of CPU
+## On a machine that is also short of CPU (open)
+
+This section describes an attempt, commit `6a69dcef3`, which [was undone](#why-the-common-limit-was-undone) with its tests.
 
 Those failures repeat reliably with three such clusters on 4 cores beside 36 busy loops, each in a session of its own. Samples of the hosts' cgroups and threads, and the kernel's reports of its kills, showed three causes.
 
@@ -60,3 +62,26 @@ available memory between two samples. `--cgroups=false` has no common limit, and
 | --- | --- | --- |
 | p99 start, ms | 30; 26; 11 | 11; 12; 11 |
 | Hosts' CPU time for each start, ms | 16.1; 12.9; 13.5 | 12.8; 13.7; 14.1 |
+
+## Why the common limit was undone
+
+An independent tester (a model) found two regressions of `6a69dcef3`, on cgroup v1 with a host alone in 1 GiB. Neither occurs on `73d9dd83`.
+
+| How it showed | Cause |
+| --- | --- |
+| With 650 MB of reclaimable directory entries in the host's cgroup, a run of 700 MB was killed six times and saved `Platform.AttemptsExhausted`. | Version 1 does not report reclaimable slab, so it counted as used. The lower limit then kept all pressure from the outer cgroup, and the kernel had no reason to reclaim it. |
+| A deploy was killed with 85% of the memory free, just after a neighbour had exited (3 of 3; 1 of 7 at a random time). | An idle host renews the limit every 5 s, and a build requests no sample. |
+
+**The wrong guess** was that an estimate of the available memory, which is good enough to delay a run, is good enough to kill one. It is always late, and only the kernel knows what it can reclaim.
+These kills need no shortage, and the old bug needs two and only repeats runs, so the old bug is back.
+
+| Option | Why not |
+| --- | --- |
+| Sample before a build, and count all kernel memory as available | It leaves a neighbour that exits between two samples, and caches that `MemAvailable` omits, such as ZFS's. |
+| A fixed limit: the outer limit less a reserve | Not tried. It cannot be stale, but protects nothing once the host or a neighbour uses more than the reserve. |
+| `memory.min` for the host's own cgroup | Not tried. It needs version 2, and is the next thing to try. |
+| Keep the new shares without the limit | The kernel scales `oom_score_adj` by the limit that was reached. The margins and the correction for shared pages assume that this is the pool's, and were measured only with it. |
+
+Only one part stays: on version 2, reclaimable slab counts as available.
+
+**Tests.** `TestSandboxesOfAHostHaveNoCommonMemoryLimit`. `TestSurgeKillsNoRunOfAnotherFunction` is an expected failure that shows the wrong victim. The lost lease has no deterministic test.

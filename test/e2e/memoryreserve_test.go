@@ -14,8 +14,8 @@ import (
 	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
-// Without that limit, a surge takes the memory with which the host renews its lease.
-func TestSandboxesOfAHostHaveACommonLimitBelowTheMachinesMemory(t *testing.T) {
+// A limit that follows samples of the available memory kills runs and builds while memory is free or reclaimable.
+func TestSandboxesOfAHostHaveNoCommonMemoryLimit(t *testing.T) {
 	host, err := startCluster(t, localcluster.Options{Hosts: 1}).GetNode("host-0")
 	require.NoError(t, err)
 	process, err := procfs.NewProc(host.PID)
@@ -27,12 +27,14 @@ func TestSandboxesOfAHostHaveACommonLimitBelowTheMachinesMemory(t *testing.T) {
 	totalKiB, err := strconv.ParseInt(strings.Fields(memoryFields.GetText("MemTotal"))[0], 10, 64)
 	require.NoError(t, err)
 
+	isPool := func(directory string) bool { return strings.HasPrefix(filepath.Base(directory), "burst-pool-") }
 	isLimited := func(directory string) bool {
-		return strings.HasPrefix(filepath.Base(directory), "burst-pool-") && slices.ContainsFunc([]string{"memory.max", "memory.limit_in_bytes"}, func(name string) bool {
+		return isPool(directory) && slices.ContainsFunc([]string{"memory.max", "memory.limit_in_bytes"}, func(name string) bool {
 			content, _ := procfile.Read(filepath.Join(directory, name))
 			limitBytes, err := strconv.ParseInt(strings.TrimSpace(content), 10, 64)
 			return err == nil && limitBytes < totalKiB<<10
 		})
 	}
-	require.True(t, slices.ContainsFunc(openPaths, isLimited))
+	require.True(t, slices.ContainsFunc(openPaths, isPool))
+	require.False(t, slices.ContainsFunc(openPaths, isLimited))
 }

@@ -29,8 +29,6 @@ type Pool struct {
 	processSubtree *subtree
 	// processDirectory is the cgroup that counts the sandboxes' process IDs, or "" if there is none.
 	processDirectory string
-	// memoryLimitBytes is zero until LimitMemory has set a limit.
-	memoryLimitBytes int64
 
 	mu         sync.Mutex
 	all        []*Group

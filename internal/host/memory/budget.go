@@ -23,13 +23,11 @@ import (
 type Sandbox interface {
 	// GetPrivateBytes returns the memory that the sandbox's exit would free.
 	GetPrivateBytes() int64
-	// GetResidentBytes returns the size by which the kernel ranks the sandbox's first process when memory runs out.
-	GetResidentBytes() int64
 	// IsRunnable reports whether any thread is running or waiting for a CPU.
 	IsRunnable() bool
 	// StallTime returns the total time for which it has waited for pages.
 	StallTime() time.Duration
-	// SetMemoryShare names the fraction of the limit within which the sandbox should not be killed for lack of memory.
+	// SetMemoryShare names the fraction of the capacity within which the sandbox should not be killed for lack of memory.
 	SetMemoryShare(share float64)
 }
 
@@ -37,8 +35,8 @@ type Sandbox interface {
 type Config struct {
 	// TemporaryBytes is the memory that a sandbox's /tmp can take in addition to its limit.
 	TemporaryBytes int64
-	// GetCapacity returns the memory up to which runs are admitted, given what sandboxes use now, and the limit at which the kernel kills one.
-	GetCapacity func(usedBytes int64) (capacityBytes, limitBytes int64)
+	// GetCapacity returns the memory that sandboxes may use in all, given what they use now.
+	GetCapacity func(usedBytes int64) int64
 	// EvictIdle kills up to count idle sandboxes.
 	EvictIdle func(count int)
 	// OnEstimate is called when a function's estimate is new or has changed noticeably.
@@ -57,7 +55,6 @@ type Budget struct {
 	// changed is broadcast when a waiting run may fit.
 	changed                              sync.Cond
 	capacityBytes, reportedCapacityBytes int64
-	limitBytes                           int64 // positive
 	functions                            map[string]*function
 	// running holds the functions with a run.
 	running map[*function]struct{}
@@ -74,7 +71,7 @@ type function struct {
 	temporaryBytes int64
 	// estimateBytes is the largest sample so far while the function is unmeasured.
 	estimateBytes, reportedBytes int64
-	isMeasured, hasEndedRun      bool
+	isMeasured                   bool
 	accountCount, runningCount   int
 	admittedBytes                int64 // the sum over its accounts
 	usedAt                       time.Time
@@ -111,9 +108,9 @@ type Account struct {
 	// isDelivered is set from the first event on. Earlier samples say nothing about the handler.
 	isRunning, isDelivered bool
 	// isStale is set unless the sandbox was sampled after its last run. An idle one is frozen, and does not change.
-	isStale                             bool
-	usedBytes, residentBytes, peakBytes int64
-	// admittedBytes is function.getExpectedBytes as the run in progress began, and zero between runs.
+	isStale              bool
+	usedBytes, peakBytes int64
+	// admittedBytes is what the run in progress was admitted with, and zero between runs.
 	admittedBytes int64
 	// grownAt is when peakBytes last grew, and stallAtGrowth the sandbox's StallTime then.
 	grownAt       time.Time
@@ -122,9 +119,8 @@ type Account struct {
 
 // New returns a budget that has measured its capacity once.
 func New(config Config) *Budget {
-	capacityBytes, limitBytes := config.GetCapacity(0)
 	b := &Budget{
-		config: config, wakeup: make(chan struct{}, 1), capacityBytes: capacityBytes, limitBytes: max(1, limitBytes),
+		config: config, wakeup: make(chan struct{}, 1), capacityBytes: config.GetCapacity(0),
 		functions: map[string]*function{}, running: map[*function]struct{}{},
 	}
 	b.changed.L, b.reportedCapacityBytes = &b.mu, b.capacityBytes
@@ -213,9 +209,9 @@ func (a *Account) BeginRun(ctx context.Context) error {
 		b.changed.Wait()
 	}
 	a.isRunning, a.isStale, b.running[a.function] = true, true, struct{}{}
-	a.admittedBytes = a.function.getExpectedBytes()
+	a.admittedBytes = a.function.getRunBytes()
 	a.function.admittedBytes += a.admittedBytes
-	a.share = max(a.share, a.convertShareLocked(a.function.getRunBytes())) // until the next updateShares
+	a.share = float64(a.admittedBytes) / float64(max(1, b.capacityBytes)) // until the next updateShares
 	// A run that needs a noticeable part of the capacity may need it before the next periodic sample.
 	if a.function.runningCount++; b.isIdle || !a.function.isMeasured || a.function.estimateBytes-a.usedBytes > b.capacityBytes/noticeableDivisor {
 		b.requestSample()
@@ -256,7 +252,6 @@ func (a *Account) EndRun() {
 	if a.function.runningCount--; a.function.runningCount == 0 {
 		delete(b.running, a.function)
 	}
-	a.function.hasEndedRun = a.function.hasEndedRun || a.isDelivered
 	needsSample := a.isDelivered && !a.function.isMeasured
 	b.changed.Broadcast()
 	b.mu.Unlock()

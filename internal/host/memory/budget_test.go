@@ -35,8 +35,6 @@ func (s *fakeSandbox) GetPrivateBytes() int64 {
 	return 1 << 20
 }
 
-func (s *fakeSandbox) GetResidentBytes() int64 { return s.GetPrivateBytes() }
-
 func (s *fakeSandbox) IsRunnable() bool {
 	return s.StallTime() == initialStall && s.GetPrivateBytes() < s.peakMB<<20
 }
@@ -59,7 +57,7 @@ func runWithBudget(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{ctx: t.Context()}
 		f.Budget = New(Config{
-			GetCapacity: func(int64) (int64, int64) { f.capacityReadCount.Add(1); return capacityMB << 20, capacityMB << 20 }, OnCapacityChange: func() {},
+			GetCapacity: func(int64) int64 { f.capacityReadCount.Add(1); return capacityMB << 20 }, OnCapacityChange: func() {},
 			EvictIdle:  func(count int) { f.evictedCount.Store(int64(count)) },
 			OnEstimate: func(estimate *wire.MemoryEstimate) { f.estimateBytes.Store(int64(estimate.Bytes)) },
 		})
@@ -169,7 +167,7 @@ func TestLargestFunctionGivesUpTheSharesThatExceedTheCapacity(t *testing.T) {
 		_, large := beginRun("large", capacityMB)
 		account, small := beginRun("small", capacityMB/4)
 		time.Sleep(time.Second)
-		require.Equal(t, []any{0.625 + 0.0625, 0.25 + 0.0625}, []any{large.share.Load(), small.share.Load()})
+		require.Equal(t, []any{0.75, 0.25}, []any{large.share.Load(), small.share.Load()})
 		account.EndRun()
 		time.Sleep(time.Second)
 		require.Equal(t, []any{1.0, 0.0}, []any{large.share.Load(), small.share.Load()})
@@ -189,6 +187,6 @@ func TestRunThatBeganUnmeasuredTakesNoShareFromLaterRuns(t *testing.T) {
 		}
 		first, second := beginRun("payment", capacityMB/8), beginRun("payment", capacityMB/8)
 		beginRun("report", 1)
-		require.Equal(t, []any{0.25, 0.25}, []any{first.share.Load(), second.share.Load()})
+		require.Equal(t, []any{0.25, 0.125}, []any{first.share.Load(), second.share.Load()})
 	})
 }

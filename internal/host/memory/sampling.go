@@ -87,10 +87,9 @@ func (b *Budget) listDueAccounts() (due []*Account, interval time.Duration) {
 }
 
 func (a *Account) takeSample() {
-	b, f := a.budget, a.function
-	usedBytes, residentBytes, stall := a.sandbox.GetPrivateBytes(), a.sandbox.GetResidentBytes(), a.sandbox.StallTime()
+	b, f, usedBytes, stall := a.budget, a.function, a.sandbox.GetPrivateBytes(), a.sandbox.StallTime()
 	b.mu.Lock()
-	if a.usedBytes, a.residentBytes = usedBytes, residentBytes; usedBytes >= a.peakBytes+minGrowthBytes {
+	if a.usedBytes = usedBytes; usedBytes >= a.peakBytes+minGrowthBytes {
 		a.peakBytes, a.grownAt, a.stallAtGrowth = usedBytes, time.Now(), stall
 	}
 	sampleBytes, stableTime := max(a.peakBytes, usedBytes), time.Since(a.grownAt)
@@ -131,10 +130,10 @@ func (b *Budget) updateCapacity() {
 		}
 	}
 	b.mu.Unlock()
-	capacityBytes, limitBytes := b.config.GetCapacity(usedBytes)
+	capacityBytes := b.config.GetCapacity(usedBytes)
 
 	b.mu.Lock()
-	b.capacityBytes, b.limitBytes = capacityBytes, max(1, limitBytes)
+	b.capacityBytes = capacityBytes
 	isChanged := updateIfNoticeable(&b.reportedCapacityBytes, max(0, capacityBytes))
 	excessBytes := max(usedBytes, b.sumRunningBytesLocked(nil)+idleBytes) - capacityBytes
 	b.changed.Broadcast()

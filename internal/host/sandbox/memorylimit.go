@@ -32,7 +32,7 @@ func (s *Sandbox) handleExceededBuffers() {
 	s.fail(errKilled)
 }
 
-// SetMemoryShare names the sandbox's fraction of the memory of all sandboxes. If they run out
+// SetMemoryShare names the fraction of the host's memory that the sandbox has been admitted with. If the host runs out
 // of memory, the kernel then kills the sandbox that is furthest above its share, and not the largest one.
 func (s *Sandbox) SetMemoryShare(share float64) {
 	const maxAdjustment = 1000

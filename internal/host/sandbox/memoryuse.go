@@ -1,13 +1,9 @@
 package sandbox
 
 import (
-	"fmt"
-	"os"
-
 	"github.com/prometheus/procfs"
 
 	"github.com/burst-runtime/burst/internal/host/threadstate"
-	"github.com/burst-runtime/burst/internal/machine/procfile"
 )
 
 // GetPrivateBytes returns the memory that the sandbox's exit would free, or zero after its exit. Without
@@ -27,18 +23,6 @@ func (s *Sandbox) GetPrivateBytes() int64 {
 	}
 	status, _ := process.NewStatus() // The process may have exited.
 	return int64(status.RssAnon)
-}
-
-// GetResidentBytes returns the resident size of the sandbox's first process, or zero after its exit.
-func (s *Sandbox) GetResidentBytes() int64 {
-	var totalPages, residentPages int64
-	_, _ = fmt.Sscan(string(procfile.ReadHead(procfile.Path(s.process.PID, "statm"), make([]byte, 64))), &totalPages, &residentPages)
-	return residentPages * int64(os.Getpagesize())
-}
-
-// LimitMemory is cgroup.Pool.LimitMemory.
-func (m *Manager) LimitMemory(measureRoom func() int64) int64 {
-	return m.cgroups.LimitMemory(measureRoom)
 }
 
 // IsRunnable reports whether a thread of the sandbox is running or waiting for a CPU.
