@@ -20,3 +20,12 @@ and a redirect from HTTP to HTTPS, which cannot be relative, need the header.
 
 **Tests.** `TestRedirectStaysInTheApplicationWithAndWithoutAProxy` compares random redirects with those of an application at the root of a host.
 `TestLinksAndRedirectsWorkBehindTheDocumentedProxy` runs nginx with the manual's configuration.
+
+## Any path but `/` is ambiguous
+
+An independent tester (a model) found two redirects that this fix, `4851061a6`, had broken. A proxy that serves the whole gateway below `/burst` names that in the header, so `/login` from
+`/burst/fn/shop` went to `/burst/login`. And behind a proxy that maps `/admin` to the function, the application's own route `/admin/login/` lost its first segment.
+
+The header does not say whether it names the function's root or the gateway's. Now only `/` is kept, and any other value is replaced, as in the release. `TestPrefixThatAProxyHasStrippedMisdirectsNoRedirect` has both cases.
+
+**Cost.** As in the release, a handler behind a proxy that maps `/store/` to it must know that path itself for links in a body, and the proxy must map to `/fn/NAME/` with the final slash.

@@ -10,19 +10,17 @@ import (
 )
 
 var (
-	// prefixPattern matches a path that cannot be read as a host name, a list, a query or markup.
-	prefixPattern = regexp.MustCompile(`^(/[\w~:@%+-][\w~:@%+.-]*)*/?$`)
 	// referencePattern splits a URL into its scheme, "//" and authority, path, and the rest, as RFC 3986 does. url.Parse would refuse
 	// or encode again bytes that browsers accept.
 	referencePattern = regexp.MustCompile(`(?s)^(?:([A-Za-z][A-Za-z0-9+.-]*):)?(//[^/?#]*)?([^?#]*)(.*)$`)
 	defaultPorts     = map[string]string{"http": ":80", "https": ":443"}
 )
 
-// getPrefix returns the path at which the client sees the function's root, without a final slash. Only a proxy that maps
-// another path to /fn/NAME knows it.
+// getPrefix returns the path at which the client sees the function's root, without a final slash. A proxy's header counts only if
+// it is "/", because any other path may be the function's root or the whole gateway's.
 func (x *exchange) getPrefix() (prefix string, isFromProxy bool) {
-	if prefix = x.r.Header.Get("X-Forwarded-Prefix"); prefix != "" && prefixPattern.MatchString(prefix) && !x.Tokens.ContainsToken(prefix) {
-		return strings.TrimSuffix(prefix, "/"), true
+	if x.r.Header.Get("X-Forwarded-Prefix") == "/" {
+		return "", true
 	}
 	return api.URLPathPrefix + api.JoinQualifier(x.function, x.qualifier), false
 }
@@ -51,15 +49,11 @@ func (x *exchange) relativizeLocation(location string) string {
 		path = cmp.Or(path, "/")
 	}
 	path = (&url.URL{Path: x.rawPath}).ResolveReference(&url.URL{Path: path}).Path
-	switch isUpgrade := scheme == "https" && x.getScheme() == "http"; {
-	case isUpgrade && isFromProxy:
-		return "https:" + authority + prefix + path + rest
-	case isUpgrade: // A relative URL cannot change the scheme, and a proxy may hide the prefix.
+	switch {
+	case scheme == "https" && x.getScheme() == "http": // A relative URL cannot change the scheme, and a proxy may hide the prefix.
 		return location
 	case lacksSlash && !isFromProxy:
 		return "./" + api.JoinQualifier(x.function, x.qualifier) + path + rest // NAME:ALIAS alone begins like a scheme.
-	case lacksSlash && prefix != "":
-		return prefix + path + rest
 	default:
 		return cmp.Or(strings.Repeat("../", strings.Count(x.rawPath, "/")-1), "./") + path[1:] + rest
 	}

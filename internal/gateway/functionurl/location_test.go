@@ -35,8 +35,8 @@ func TestRedirectStaysInTheApplicationWithAndWithoutAProxy(t *testing.T) {
 		gatewayPrefix := "/fn/" + api.JoinQualifier("shop", qualifier)
 		site := rapid.SampledFrom([]struct{ prefix, header string }{{gatewayPrefix, ""}, {"", ""}, {"", "/"}, {"/store/de", "/store/de/"}}).Draw(t, "site")
 		requestPath := rapid.StringMatching(`(/(a|b:c|d%2Fe)){0,3}/?`).Draw(t, "request")
-		if site.prefix == "" && requestPath == "" {
-			requestPath = "/" // A browser sends no empty path.
+		if site.prefix != gatewayPrefix && requestPath == "" {
+			requestPath = "/" // Such a proxy maps a directory to /fn/NAME/.
 		}
 		x := newShopExchange(qualifier, requestPath, http.Header{"X-Forwarded-Proto": {scheme}, "X-Forwarded-Prefix": {site.header}})
 		target := rapid.StringMatching(`(/(a|d%2Fe|\.|\.\.)){0,4}/?`).Draw(t, "target")
@@ -77,16 +77,25 @@ func TestRedirectKeepsItsBytes(t *testing.T) {
 	}
 }
 
-func TestRedirectToHTTPSGetsTheProxysPrefix(t *testing.T) {
-	x := newShopExchange("", "/a", http.Header{"X-Forwarded-Prefix": {"/store"}})
-	for _, location := range []string{"https://example.com/a?b", "https://example.com/store/a?b"} {
-		require.Equal(t, "https://example.com/store/a?b", x.relativizeLocation(location))
+func TestRedirectToHTTPSIsUnchangedAtTheRootOfAHost(t *testing.T) {
+	x := newShopExchange("", "/a", http.Header{"X-Forwarded-Prefix": {"/"}})
+	require.Equal(t, "https://example.com/a?b", x.relativizeLocation("https://example.com/a?b"))
+}
+
+func TestPrefixThatAProxyHasStrippedMisdirectsNoRedirect(t *testing.T) {
+	for _, test := range []struct{ header, browserPath, requestPath, location, expected string }{
+		{"/burst", "/burst/fn/shop", "", "/login", "/burst/fn/shop/login"},
+		{"/burst", "/burst/fn/shop/cart", "/cart", "/login", "/burst/fn/shop/login"},
+		{"/admin", "/admin/admin/", "/admin/", "/admin/login/", "/admin/admin/login/"},
+	} {
+		location := newShopExchange("", test.requestPath, http.Header{"X-Forwarded-Prefix": {test.header}}).relativizeLocation(test.location)
+		require.Equal(t, test.expected, resolveReference(t, "http://example.com"+test.browserPath, location).Path)
 	}
 }
 
-func TestHandlerGetsTheProxysPrefixOnlyIfItIsAPlainPath(t *testing.T) {
+func TestHandlerGetsTheProxysPrefixOnlyIfItIsTheRoot(t *testing.T) {
 	for header, expected := range map[string]string{
-		"/": "", "/store/": "/store", "/v1.2/a:b": "/v1.2/a:b", "": "/fn/shop", "store": "/fn/shop", "//other.example": "/fn/shop", `/\other.example`: "/fn/shop",
+		"/": "", "/store/": "/fn/shop", "": "/fn/shop", "store": "/fn/shop", "//other.example": "/fn/shop", `/\other.example`: "/fn/shop",
 		"https://other.example": "/fn/shop", "/a,/b": "/fn/shop", "/..": "/fn/shop", `/"><script>`: "/fn/shop",
 	} {
 		require.Equal(t, expected, newShopExchange("", "/", http.Header{"X-Forwarded-Prefix": {header}}).buildEvent("id").Headers["x-forwarded-prefix"], header)
