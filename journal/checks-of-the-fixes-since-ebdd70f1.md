@@ -70,7 +70,7 @@ That reader also found promises narrower: a slower rerun can undo a step under m
 | The second fixes | All but hosts | | 5 | 4 |
 
 The first three testers' copies lacked the package `calls/journal`, by my mistake, so they did not read the replay.
-**Twenty of the 24 finds in the fixes were regressions.** Most ended with the removal of the fix's cleverest part: [control runs](control-runs.md), the earlier answer of a slower rerun, overwritten process IDs, pools that discard, and passing over expired events.
+**Twenty of the 24 finds in the fixes were regressions.** Most ended with the removal of the fix's cleverest part: [control runs](control-runs.md), the earlier answer of a slower rerun, overwritten process IDs, pools that discard, [a common memory limit](bugs/oom-victims.md), and passing over expired events.
 Each of those had passed its model or its tests and its script. What was changed after 49ca57d0 has had no tester. Nor have the refusal of a drain without room, the log of a long transfer, the paced reruns or the replacement of a schedule.
 
 A rolling upgrade from 73d9dd83 splits the replicas, because cluster version 8 has gained commands and fields since. That commit is no release.
@@ -91,7 +91,7 @@ A default `burst verify --seed 897607161` ran once, at 73d9dd83 on five shared c
 | | A pause or a cancellation waits behind a change of schedule during a long catch-up. A repeated cancellation counts too few after 16 later ones. Recursion through a version's number is not seen. `--failed --since` reads all failures. | Read |
 | | At a cap of 1, a `--queue-timeout` that is shorter than a commit and a round of watermarks fails on an idle function. | Read |
 | Delivery | A fleet that grows between restarts of the stores was not tried against the bound of 3x. | Read |
-| Hosts | The limits on process IDs and memory have not run on cgroup v2. More simultaneous `clone` calls than the reserve can fail one. | Read |
+| Hosts | The limit on process IDs has not run on cgroup v2. More simultaneous `clone` calls than the reserve can fail one. | Read |
 | | The end of a start's short time slice can undo a handler's `nice()` of the same instant. | Read |
 | | One of 24 deploys to a new fleet had not ended after 58 s. | [Seen once](spill-in-a-cold-surge.md#after-the-changes-to-admission-and-memory) |
 | Snapshots | psycopg 3 resolves a name itself, so a copy may keep the deploy's address. A pool of an unknown library reconnects with the deploy's password. A guard on the process ID of another form is missed. Java's libraries were not compared. | Read |

@@ -42,21 +42,27 @@ type latenessDetector struct {
 	cutOff *cutOffDetector
 	// readPeerCounts returns the late probes of each other gateway, or probeWindow for one that does not answer.
 	readPeerCounts func(context.Context) []int
-	// lateTotal, unlike lateCount, never falls.
-	lateCount, lateTotal atomic.Int64
-	isOutranked          atomic.Bool
+	// lateCount decides on this gateway, and a recovery resets it. Its peers read windowLateCount, which no recovery resets, because
+	// the gateways do not all recover from one slow store at the same time.
+	lateCount, windowLateCount atomic.Int64
+	isOutranked                atomic.Bool
 }
 
 // lateProbes has the indexes of the late probes that still count, in order.
 type lateProbes []int
 
-func (l lateProbes) recordProbe(index int, isLate bool) lateProbes {
+func (l lateProbes) advanceWindow(index int, isLate bool) lateProbes {
 	if isLate {
 		l = append(l, index)
 	}
 	if len(l) > 0 && l[0] <= index-probeWindow {
 		l = l[1:]
 	}
+	return l
+}
+
+func (l lateProbes) recordProbe(index int, isLate bool) lateProbes {
+	l = l.advanceWindow(index, isLate)
 	if recent := l[max(0, len(l)-minLateProbeCount):]; len(recent) >= minSampleCount {
 		newest := recent[len(recent)-1]
 		lateShare, timelyCount := float64(len(recent)-1)/float64(newest-recent[0]), index-newest
@@ -69,8 +75,8 @@ func (l lateProbes) recordProbe(index int, isLate bool) lateProbes {
 
 func (d *latenessDetector) registerMetrics(registerer prometheus.Registerer) {
 	factory := promauto.With(registerer)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricLateProbes, Help: "Round trips to a store, of the last 150, that took over 25 ms. A recovery resets it."},
-		func() float64 { return float64(d.lateCount.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricLateProbes, Help: "Round trips to a store, of the last 150, that took over 25 ms."},
+		func() float64 { return float64(d.windowLateCount.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricSlow, Help: "1 while the gateway fails its health check for being much later than the others."},
 		func() float64 {
 			if d.checkReady() != nil {
@@ -93,33 +99,25 @@ func (d *latenessDetector) run(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	probes.Go(func() { d.sendProbes(ctx) })
-	// Gateways forget a common delay at different times, so only a late probe after the others' recovery shows a difference.
-	hadTimelyMajority, earlierTotal := false, int64(0)
 	for clock.Sleep(ctx, comparisonInterval) {
-		hasTimelyMajority := d.isLate() && d.hasTimelyMajority(ctx)
-		if !hadTimelyMajority {
-			earlierTotal = d.lateTotal.Load()
-		}
-		hadTimelyMajority = hasTimelyMajority
-		d.isOutranked.Store(hasTimelyMajority && d.lateTotal.Load() > earlierTotal)
+		d.isOutranked.Store(d.isLate() && d.hasTimelyMajority(ctx))
 	}
 }
 
 // sendProbes counts one pause as one late probe, however long it is.
 func (d *latenessDetector) sendProbes(ctx context.Context) {
-	var history lateProbes
+	var history, window lateProbes
 	for index, dueTime := 0, time.Now(); clock.Sleep(ctx, time.Until(dueTime)); index++ {
 		if leaders := d.cutOff.listLeaders(); len(leaders) > 0 && d.cutOff.checkReady() == nil {
 			pingCtx, cancel := context.WithDeadline(ctx, dueTime.Add(probeInterval))
 			_ = d.cutOff.ping(pingCtx, leaders[index%len(leaders)]) // Only its duration counts.
 			cancel()
 			isLate := time.Since(dueTime) > lateProbeDelay
-			if history = history.recordProbe(index, isLate); isLate {
-				d.lateTotal.Add(1)
-			}
+			history, window = history.recordProbe(index, isLate), window.advanceWindow(index, isLate)
 		} else {
-			history = nil
+			history, window = nil, nil
 		}
+		d.windowLateCount.Store(int64(len(window)))
 		d.lateCount.Store(int64(len(history)))
 		if dueTime = dueTime.Add(probeInterval); time.Since(dueTime) > 0 {
 			dueTime = time.Now()

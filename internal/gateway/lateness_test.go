@@ -74,6 +74,34 @@ func TestGatewayThatPausesForAThirdOfTheTimeFailsItsHealthCheck(t *testing.T) {
 	require.Error(t, err)
 }
 
+// Two gateways probe a paused store until each learns of its successor, one of them 2 s later.
+func TestPeerThatRecoversFirstFromAPausedStoreFailsNoOtherGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var detectors [2]*latenessDetector
+		for index := range detectors {
+			failoverTime := time.Now().Add(time.Duration(5+2*index) * time.Second)
+			cutOff := &cutOffDetector{listLeaders: func() []string { return []string{"a", "b", "paused"} }, ping: func(ctx context.Context, leader string) error {
+				if leader == "paused" && time.Now().Before(failoverTime) {
+					<-ctx.Done()
+				}
+				return ctx.Err()
+			}}
+			detectors[index] = &latenessDetector{cutOff: cutOff, readPeerCounts: func(context.Context) []int {
+				return []int{int(detectors[1-index].windowLateCount.Load())}
+			}}
+		}
+		for _, detector := range detectors {
+			go detector.run(t.Context())
+		}
+		for range 2 * probeWindow {
+			time.Sleep(probeInterval)
+			for _, detector := range detectors {
+				require.NoError(t, detector.checkReady())
+			}
+		}
+	})
+}
+
 // measureFleet runs gateways whose probes are late at random, each by its share, for 20 minutes. It returns the share of the
 // time in which each has failed its health check.
 func measureFleet(t *testing.T, lateShares ...float64) []float64 {
@@ -92,7 +120,7 @@ func measureFleet(t *testing.T, lateShares ...float64) []float64 {
 			detectors[index] = &latenessDetector{cutOff: cutOff, readPeerCounts: func(context.Context) (counts []int) {
 				for _, peer := range detectors {
 					if peer != detectors[index] {
-						counts = append(counts, int(peer.lateCount.Load()))
+						counts = append(counts, int(peer.windowLateCount.Load()))
 					}
 				}
 				return counts
@@ -128,29 +156,4 @@ func TestOnlyAMinorityOfMuchLaterGatewaysLeavesTheLoadBalancer(t *testing.T) {
 		shares = measureFleet(t, lateShare, lateShare)
 		require.Less(t, shares[0]+shares[1], 0.005, "all have a share of %v", lateShare)
 	}
-}
-
-// A store pauses for 6 s. The other gateway's late probes were denser, so it forgets them sooner.
-func TestGatewayStaysHealthyIfAPeerRecoversFirstFromACommonDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var pingCount atomic.Int64
-		resumeTime := time.Now().Add(6 * time.Second)
-		cutOff := &cutOffDetector{listLeaders: func() []string { return []string{"a"} }, ping: func(ctx context.Context, _ string) error {
-			if pingCount.Add(1)%3 == 0 && time.Now().Before(resumeTime) {
-				clock.Sleep(ctx, time.Hour)
-			}
-			return ctx.Err()
-		}}
-		detector := &latenessDetector{cutOff: cutOff, readPeerCounts: func(context.Context) []int {
-			if time.Since(resumeTime) < minLateProbeCount*probeInterval {
-				return []int{30}
-			}
-			return []int{0}
-		}}
-		go detector.run(t.Context())
-		for range 150 {
-			time.Sleep(probeInterval + time.Millisecond)
-			require.NoError(t, detector.checkReady())
-		}
-	})
 }

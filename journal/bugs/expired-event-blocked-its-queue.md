@@ -15,7 +15,7 @@
 **Fix.** The leader drops the record from its cache, and skips the rest of the overdue ones by their due time, without reading them. It reads the partition from its start again
 when the first of them fits the quota, or the function has changed.
 
-**Test.** `TestEventsPassThoseWhoseErrorsWaitForQuota`.
+**Test.** A simulation of three shards, which went with that fix.
 
 **Limit.** A higher `--max-queue-age` lets the events run that were passed over and have no error yet. They then follow later ones, also at a cap of 1.
 

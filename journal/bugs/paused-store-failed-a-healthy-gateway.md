@@ -4,8 +4,12 @@
 
 **Cause.** Both gateways count their probes to the paused store as late, and forget them at different times. For a moment, the later one had many and its only peer none.
 
-**Fix.** A gateway fails only after a further late probe that follows the comparison in which its peers were timely. A slow gateway leaves its load balancer a second later.
+**First try.** A gateway failed only after a further late probe that followed its peers' recovery. The tester's script still showed the bug in 1 of 3 runs, against 4 of 5: one stray late probe was enough.
 
-**Test.** `TestGatewayStaysHealthyIfAPeerRecoversFirstFromACommonDelay`.
+**Fix.** A recovery resets only the count by which a gateway judges itself. Its peers and `burst_gateway_late_probes` get that of the whole window.
 
-**What remains.** The tester's script showed it in 1 of 3 runs afterwards, against 4 of 5, with three clusters on eight busy cores. One stray late probe is enough there, by reading. Half of the gateways always pass.
+The script then passed 3 of 3.
+
+**Cost.** After all gateways were late, one that stays slow leaves its load balancer up to 15 s later.
+
+**Test.** `TestPeerThatRecoversFirstFromAPausedStoreFailsNoOtherGateway`.
