@@ -14,9 +14,19 @@ It does. The stores' CPU time is high for 100 events and 100 calls a second, and
 
 ## The cancellation of a million events
 
-Two runs at about f7bde7c8, on five cores of a busy Intel Xeon virtual machine whose disk others shared, a few seconds after the last submit. Another function was called 100 times a second.
-In the first, **2,323 of 3,000** first tries succeeded in the 30 s after `burst cancel --queued`, and no time before it was measured. In the second, 1,490 of 1,500 did in the 15 s before it, and 1,432 of 1,500 in the 15 s after.
-So 99.9% is not shown. The first run's failures were late decisions and leaders that did not answer. They were not traced, and an idle machine has not been tried.
+Another function was called 100 times a second, from 5 s before `burst cancel --queued` of a paused function's million events. At 2162ef43, with three stores and two hosts, on a 32-core AMD EPYC virtual machine that ran nothing else:
+
+| Runs | First tries after the command | p99, ms (7 or 8 before it) | Longest call, ms |
+| --- | --- | --- | --- |
+| Three of 90 s, which cover all of the cancellation | 9,000 of 9,000 in each | 27, 25, 25 | 37, 39, 40 |
+| Three of 30 s, which cover a third of it | 3,000 of 3,000 in each | 26, 25, 28 | 36, 35, 45 |
+
+So it keeps 99.9% there. The command returns in 0.1 s, and the stores save the errors for 70 to 80 s, about 15,000 a second. They logged no warning in the long runs, and no sync in the seconds with the slowest calls exceeded 32 ms.
+
+**It is expensive.** The three stores use 14 to 15 cores and write 280 MB/s meanwhile, which is 1 ms of CPU time and 19 KB for each event. That was not profiled.
+
+**It failed on a busy machine.** Two runs at about f7bde7c8, on five cores of an Intel Xeon virtual machine whose disk others shared, had 2,323 of 3,000 and 1,432 of 1,500; the second had 1,490 of 1,500 before the command.
+They were not traced. The pace of the errors follows the stores' CPU utilization and not their syncs, so a slow disk is my guess. A quiet machine with few cores or a slow disk has not been tried.
 
 ## Recursive Events are not paced (open)
 

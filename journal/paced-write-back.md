@@ -28,14 +28,26 @@ Every run had stored the same 8.2 GB at its end. The first pair lost much CPU ti
 
 **Cost.** Chunks that a short-lived host would have deleted before the kernel's write-back now reach the disk. Separate machines were not measured.
 
-## It does not always keep 99.9%
+## It does not keep 99.9% on a disk that slows down (open)
 
-The same load at 10111750, on a 32-core AMD EPYC virtual machine that ran nothing else. The three versions had 327 MB each and little in common, so the cluster stored 18.5 GB, against 8.2 above.
+The same load on 32-core AMD EPYC virtual machines that ran nothing else, though their hosts had other tenants. The three versions had little in common, so the cluster stored 18 GB, against 8.2 above.
+The first row is at 10111750, and the others at 2162ef43. The last two logged each piece, and are shorter, so their shares are not comparable. The last ends before the writes do.
 
-| Run | First try, % | 503s; 429s, of 6,000 | p99; longest call, ms |
+| Machine | Requests in a run | First try, % | The disk |
 | --- | --- | --- | --- |
-| 1 | 99.73 | 14; 2 | 38; 71 |
-| 2 | 100 | 0; 0 | 22; 43 |
-| 3 | **97.40** | 111; 45 | 50; 317 |
+| 1 | 6,000 | **99.73**; 100; **97.40** | Not traced |
+| 2 | 6,000 | 100; **99.78**; **98.87** | Slowed down in the last two |
+| 3 | 4,500 | 100; 100; 100; 100 | Never slowed down |
+| 4 | 3,000 | **99.17**; **98.67**; **98.37** | Slowed down in all |
 
-The 503s were late decisions, and the 429s a leader that did not answer. The machine waited at most 3 s for its host's CPUs in any run, so the disk is my guess. **They were not traced**: no log or time of a failure was kept.
+**Trace.** The failures come in the seconds in which the virtual disk takes about 200 to 600 MB/s instead of 700 to 1,900. That began 11 to 15 s into the load, after 6 GB or more; why is not visible from inside the machine.
+The median piece then takes 4 to 6 ms instead of 1.5. The stores' syncs take 3 to 7 ms on average, and the longest of a second exceeds 32 ms on all three stores at once, some with the warning `slow log write`.
+A separate process's `fdatasync` of 4 KiB takes up to 22 to 88 ms, against under 16, so the delay is not in the stores. The CPUs are mostly idle. Decisions miss their 50 ms: 178 of the 195 failures were those 503s, and the rest 429s.
+
+The pacer does what it was built for: only about two pieces are in flight. But it bounds the queue and not the load. In its model, one host uses 50% of the disk's time, four use 84% and 16 use 93%, and on this disk the syncs of a saturated second are too slow.
+That idle time would cure it is an inference, and was not measured. `TestWriteBackLeavesIdleTimeOnASharedDisk` is an expected failure for that share.
+
+**A wrong guess.** I thought that the estimate of the idle disk, which grows 1% a piece, would come to include the queue. It does rise, from 0.7 to as much as 2 ms, but failures begin at 0.8. Growth of 1% a second shortens the simulated queue of 16 hosts only from 2.6 to 2.3 pieces.
+On machine 3 that variant had 100% three times, and 93.6% in a run that waited 571 core-seconds for its host's CPUs. It never met the slow disk otherwise, and was not kept.
+
+**Next to try.** Pause by the time of a small sync, which is what the stores feel, instead of by that of a piece. Compare the variants only in runs in which the disk slows down.
