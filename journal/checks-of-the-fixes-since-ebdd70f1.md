@@ -73,6 +73,8 @@ The first three testers' copies lacked the package `calls/journal`, by my mistak
 **Twenty of the 24 finds in the fixes were regressions.** Most ended with the removal of the fix's cleverest part: [control runs](control-runs.md), the earlier answer of a slower rerun, overwritten process IDs, pools that discard, [a common memory limit](bugs/oom-victims.md), and passing over expired events.
 Each of those had passed its model or its tests and its script. What was changed after 49ca57d0 has had no tester. Nor have the refusal of a drain without room, the log of a long transfer, the paced reruns or the replacement of a schedule.
 
+At 4c3b0ced, 111 of the first testers' 113 scripts other than those of limits passed, with the same two exceptions.
+
 A rolling upgrade from 73d9dd83 splits the replicas, because cluster version 8 has gained commands and fields since. That commit is no release.
 
 A default `burst verify --seed 897607161` ran once, at 73d9dd83 on five shared cores. It failed for 3,249 decisions over 50 ms, and every other rule held.
