@@ -79,6 +79,24 @@ A rolling upgrade from 73d9dd83 splits the replicas, because cluster version 8 h
 
 A default `burst verify --seed 897607161` ran once, at 73d9dd83 on five shared cores. It failed for 3,249 decisions over 50 ms, and every other rule held.
 
+### A second reader of the tests and the limits
+
+At 0577f181, no test was weaker than at 73d9dd83 without a documented change of behavior. Two former expected failures, of the spill and of the lost record, pass on another case than they had, and what remains of each is a known issue.
+The undo in 260c7e37 no longer checks the boundary of the least timeout of an unread answer.
+
+That reader agrees that no fix exists for: a rolled-back first store, network writes that a rerun repeats or contradicts, errors after a short pause, identical calls without an SDK's ID, retries from before cluster version 6,
+seeds from the clock, origin reads with small caches, the daily check of S3, a completed ID on a saturated store, and the wait for a silent shard. **These have a fix that was not built:**
+
+| Limit | The fix, and its price |
+| --- | --- |
+| A diverged rerun's short timer | Hold writes from 0.1 s: 76 simulated errors in place of 1,595 wrong outcomes |
+| Inode numbers that initialization has saved | Intercept `stat`, at 150 times its cost |
+| A delayed change without an ID | Require an ID on the native API, which breaks plain clients |
+| An HTTP/1.1 submit waits between 60% of the CPU time and saturation | Refuse there too |
+| A flood without a token displaces slow signed uploads | An access key ID that cannot be guessed, and is checked before the body |
+| A recursion beyond its cap waits for a minute at each level | Suspend it at once |
+| Late starts from empty caches, and in a function's first surge | Extents; a cost that is measured at the deploy |
+
 ## Leads that nobody has followed
 
 | Part | Lead | Evidence |
