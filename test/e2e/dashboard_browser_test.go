@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
@@ -56,7 +57,16 @@ func TestDashboardAgreesWithStatusThroughFailures(t *testing.T) {
 	c.enqueue(t, "payment", "queued", 0)
 	response, _ := c.sendRequest(t, http.MethodPost, "/v1/functions/payment/invocations", nil, "{}")
 	require.Equal(t, http.StatusTooManyRequests, response.StatusCode)
-	p.WaitForText("#detail-values", `^State Paused Usable slots [1-9].* Ready to start 0, .* Queue 1, the oldest due .* the function is paused Version \S+ 100% of the traffic, 3 of 3 results failed$`)
+	// A slow disk gives some tries a 503. The clients above retry those, and the page shows them for a minute.
+	var otherRefusalsPattern string
+	c.waitForOverview(t, "payment", func(collect *assert.CollectT, overview api.Overview) {
+		require.Contains(collect, overview.Totals, "gateway-0")
+		if totals := overview.Totals["gateway-0"]; totals.Refused+totals.Unconfirmed > 1 {
+			otherRefusalsPattern = `(; gateways refused or could not confirm \d+ more requests?, of any function)?`
+		}
+	})
+	p.WaitForText("#detail-values", `^State Paused Usable slots [1-9].* Ready to start 0, .* Queue 1, the oldest due .* the function is paused`+
+		otherRefusalsPattern+` Version \S+ 100% of the traffic, 3 of 3 results failed$`)
 	p.SaveScreenshots("failing-function")
 	require.NoError(t, c.client.SetPaused(t.Context(), "payment", false))
 	p.WaitForText("#latency-note", "the p99 omits the 1 from queues$")
