@@ -22,4 +22,4 @@ The ranges overlap, so this shows no cost, and no certain gain beyond the bound 
 
 **Open.** At nearly three times the capacity, the p99 start can still exceed 300 ms, most of all for the orders that a crash interrupts.
 
-**Test.** `TestCallStartsWithinThePromisedTimeWhileTheCPUsAreShort`.
+**Test.** `TestCallStartsWithinThePromisedTimeWhileTheCPUsAreShort`. `TestSlowRestoreAfterAWaitForAWarmSandboxStartsWithinThePromise` is the expected failure of what is open, with an assumed restore of 120 ms.

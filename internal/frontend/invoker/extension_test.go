@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/frontend/admission"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -66,4 +67,27 @@ func TestRequestOutlastsALeadershipTransfer(t *testing.T) {
 		require.Equal(t, "ACCEPTED", submit(t, i, Request{}, 2))
 		require.LessOrEqual(t, time.Since(start), transferTime+tryInterval)
 	})
+}
+
+// Other tenants pause a machine for 20 to 80 ms at a time; see journal/slow-machines.md.
+func TestFirstTryIsAcceptedInTimeOnMachinesThatPause(t *testing.T) {
+	const pause, commitTime, promisedDecisionTime = 60 * time.Millisecond, 5 * time.Millisecond, 50 * time.Millisecond
+	for name, ledger := range map[string]*delayedLedger{
+		"two stores": {replyDelay: pause + commitTime},
+		"gateway":    {pause: pause, replyDelay: commitTime},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var status string
+			var elapsed time.Duration
+			synctest.Test(t, func(t *testing.T) {
+				start := time.Now()
+				status = submit(t, New(Config{Router: ledger, Ledger: ledger}), Request{}, 2)
+				elapsed = time.Since(start)
+			})
+			knownfailure.Expect(t, "a paused machine makes a first try unconfirmed or late", func(t require.TestingT) {
+				require.Equal(t, "ACCEPTED", status)
+				require.LessOrEqual(t, elapsed, promisedDecisionTime)
+			})
+		})
+	}
 }

@@ -177,3 +177,17 @@ func TestCallStartsWithinThePromisedTimeWhileTheCPUsAreShort(t *testing.T) {
 	})
 	require.Less(t, waitTime, 300*time.Millisecond)
 }
+
+func TestSlowRestoreAfterAWaitForAWarmSandboxStartsWithinThePromise(t *testing.T) {
+	const restoreTime = 120 * time.Millisecond // On saturated CPUs.
+	var startTime time.Duration
+	runWithShortCPU(t, 40*time.Millisecond, func(f *fixture, _ *slots.Claim[*fakeSandbox], _ *atomic.Bool) {
+		f.restoreTime = restoreTime
+		root, claimedAt := f.Claim(2, versionA), time.Now()
+		root.SetCallDepth(0)
+		isUsed(root)
+		startTime = time.Since(claimedAt)
+	})
+	require.GreaterOrEqual(t, startTime, restoreTime)
+	knownfailure.Expect(t, "an overloaded checkout starts late", func(t require.TestingT) { require.Less(t, startTime, 300*time.Millisecond) })
+}

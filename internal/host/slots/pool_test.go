@@ -36,6 +36,7 @@ type fixture struct {
 	settledIDs  []uint64
 	urgentCount int
 	restoreErr  error
+	restoreTime time.Duration
 	// restoreQueue, if set, lets one restore finish for each value.
 	restoreQueue <-chan time.Time
 	mutex        sync.Mutex
@@ -52,6 +53,7 @@ func newFixture(capacity int, options ...func(*slots.Config[*fakeSandbox])) *fix
 		Capacity: capacity, OnChange: func(chunk.Hash) {},
 		OnSettle: func(id uint64) { f.settledIDs = append(f.settledIDs, id) }, OnScarceSlotFreed: func() { f.urgentCount++ },
 		Restore: func(ctx context.Context, version *wire.Version) (*fakeSandbox, error) {
+			time.Sleep(f.restoreTime)
 			if f.restoreQueue != nil {
 				select {
 				case <-f.restoreQueue:

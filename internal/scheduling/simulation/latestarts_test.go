@@ -29,3 +29,20 @@ func TestSaleWithUnfinishedFillsStartsWithinThePromise(t *testing.T) {
 		require.Less(t, max(actual.sale.p99, actual.tail.p99), promisedStartLatency)
 	})
 }
+
+func TestColdLookupsOfEachFunctionStartWithinThePromise(t *testing.T) {
+	t.Parallel()
+	hosts := denseFleet
+	hosts.hasOtherTenants = true
+	sale, _ := newBurstScenario(hosts, 0, 0).run(newWorld(defaultStrategy, hosts, 1))
+	invocationsByFunction := map[string][]*invocation{}
+	for _, call := range sale {
+		invocationsByFunction[call.version.Function] = append(invocationsByFunction[call.version.Function], call)
+	}
+	require.Zero(t, describe(sale).refusedPercent)
+	knownfailure.Expect(t, "lookups from empty caches start late on shared machines", func(t require.TestingT) {
+		for function, invocations := range invocationsByFunction {
+			require.Less(t, describe(invocations).p99, promisedStartLatency, function)
+		}
+	})
+}
