@@ -8,6 +8,21 @@
 
 **Fix.** The end of a write counts only if no write has followed it within 0.1 s, because no read can have timed out otherwise. The script then lost 0 of 150.
 
-A second tester then paused the hosts, and 73 of 172 such orders lost a call, because the stall went on after the client had closed. It now ends at the client's FIN, which the kernel dates. A reader that stops at that position and keeps its connection open through a stall can still lose a call.
+A second tester then paused the hosts, and 73 of 172 such orders lost a call, because the stall went on after the client had closed. It now ends at the client's FIN, which the kernel dates.
 
-**Tests.** `TestAnswerCountsIfItsClientStopsAtTheEndOfAWriteThatNoStallFollows` and `TestAnswerCountsIfItsClientHasClosedBeforeAStall`.
+**The rest.** A reader that stopped at that position and kept its connection open through a stall still lost a call: 28 of 111 orders, with 0.2 s between the read and the close. By reading, so did a reader of the status whose answer the host
+aborted for lack of a part. Each shows the host the same bytes and times as a client that has failed in the body, so the host no longer guesses. The next identical call ends the run, which restarts from the snapshot within its attempt and
+gets the same answer, usually without a stall. The fifth such run saves `Platform.ReplayDiverged` with the cause. The same orders then lost 0 of 111, and those with real timeouts ran no call twice in 111, with 475 errors of the SDK.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse the next identical call | The handler would see an error that the platform has invented, and [could release a paid seat](../wait-of-a-diverged-run.md). A retry loop would never succeed. |
+| Write the whole answer at once | The socket takes only a few MB, so the case would be rarer and remain. The first byte would come later. |
+| An urgent byte at the end of each write, which only a further read consumes | Python polls before it reads, and that byte does not make a socket readable. By argument only. |
+| **Restart the run** | Chosen. It needs no guess, and uses the restart that probes already have. |
+
+**Cost.** A retry after a real timeout within such an answer used to join its call at once, and now costs a restart, which resends the handler's network requests. If the handler has made a call or a write between the two identical calls,
+the restart can diverge, which is an explicit error. A timeout before the first byte, and the SDKs that read whole answers, join as before.
+
+**Tests.** `TestAnswerCountsIfItsClientStopsAtTheEndOfAWriteThatNoStallFollows`, `TestAnswerCountsIfItsClientHasClosedBeforeAStall`, `TestStallCountsFromTheMinimumTimeout`, `TestCallThatMayBeARetryOrANewCallRestartsTheRun`,
+`TestCallThatIsAmbiguousInEveryRestartSavesAnError` and `TestCallAfterAnAbortedAnswerRestartsTheRun`.

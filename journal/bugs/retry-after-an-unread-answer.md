@@ -46,7 +46,7 @@ That replaces the first part and the polling, and covers a timeout anywhere in t
 With the tester's script on two shared cores, the previous code had 113 timeouts in a body and this one none, because 20 kB now leave in one write. Neither ran a step twice, in 6,525 and 7,525 steps, so that run does not show the remainder. The tests below do not depend on a pause.
 
 **Cost and limits.** An answer of over 4 KiB to botocore, or any to an SDK other than the three known ones, holds a netlink socket until its connection's next request or end. It no longer waits for a poll. A long answer is copied once more.
-A client that stops by itself exactly at the end of a write, [after which the host stalls for 0.1 s](prefix-reader-lost-a-call.md), has its next identical call joined. Without `tcp_diag`, such a reset costs 2 s and counts as a read.
+A client that stops by itself exactly at the end of a write, [after which the host stalls for 0.1 s](prefix-reader-lost-a-call.md), looks like one that has timed out, so the next identical call of either restarts its run. Without `tcp_diag`, such a reset costs 2 s and counts as a read.
 The SDKs of Java and .NET were imitated by their headers and their reset, and not run.
 
 **Tests.** `TestAnswerIsUnreadIfItsClientTimesOutInTheBody`, `TestAnswerIsUnreadIfItArrivesBetweenATimeoutAndTheClose`, `TestAnswerCountsIfItsClientHasReadAllOrStoppedByItself`, `TestRetryAfterAnUnreadAnswerJoinsItsCall`,

@@ -9,6 +9,7 @@ package calls
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -113,8 +114,8 @@ type Caller interface {
 	MeasureFinalLoss() runclock.CallLoss
 	// MaySendRetry reports whether an SDK in the sandbox may still repeat a request of this run.
 	MaySendRetry() bool
-	// Restart follows the handler. If that has reacted to a withheld answer, it closes the Caller, and returns the one with which
-	// the handler must run again in a new sandbox. Otherwise it returns nil.
+	// Restart follows the handler. If that has reacted to a withheld answer or made an ambiguous call, it closes the Caller, and
+	// returns the one with which the handler must run again in a new sandbox. Otherwise it returns nil.
 	Restart() Caller
 	// Close ends the open calls.
 	Close()
@@ -259,11 +260,17 @@ func (c *caller) readCall(ctx context.Context, w http.ResponseWriter, r *http.Re
 func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, request *lambdaapi.NestedCall, onAnswer func()) error {
 	hash := hashRequest(request)
 	// The answers to asynchronous or named calls are all alike, so their order cannot matter.
-	try, isParallel := c.getSeries(hash).beginTry(ctx, request.RequestID, request.IsAsync || request.Name != "", receipt.FromContext(ctx))
-	if isParallel {
+	try, err := c.getSeries(hash).beginTry(ctx, request.RequestID, request.IsAsync || request.Name != "", receipt.FromContext(ctx))
+	switch {
+	case errors.Is(err, errParallelCall):
 		return request.RejectParallelCall()
-	} else if try == nil {
-		return context.Canceled
+	case errors.Is(err, errAmbiguousCall): // The handler sees no error, because it could react by undoing the earlier call.
+		c.updateJournal(func(j *journal.Journal) { j.EndAtAmbiguousCall(request.Function) })
+		c.expire()
+		<-ctx.Done()
+		return ctx.Err()
+	case err != nil:
+		return err
 	}
 	hasReturned := false
 	// An answer that the host aborts after its first part panics, while the client is still there.

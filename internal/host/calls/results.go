@@ -11,7 +11,7 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// ErrorTypeReplayDiverged is the function error of a run that has omitted a recorded output.
+// ErrorTypeReplayDiverged is the function error of a run that has omitted a recorded output, or has ended at an ambiguous call.
 const ErrorTypeReplayDiverged = "Platform.ReplayDiverged"
 
 const (
@@ -25,6 +25,10 @@ func (c *caller) CheckResult(ctx context.Context, failure *wire.JournalFailure) 
 	c.updateJournal(func(j *journal.Journal) {
 		switch {
 		case c.finalFailure != nil:
+		case j.GetAmbiguousFunction() != "":
+			divergence = buildDivergence(j, fmt.Sprintf("the host cannot tell whether a call of function %s is a retry or a new call, because the handler has "+
+				"read only a part of an identical call's answer while the host stalled; read each answer to its end, put an index in each Payload, "+
+				"or give each call its own DurableExecutionName", j.GetAmbiguousFunction()))
 		case j.HasDiverged():
 			divergence = describeDivergence(j, failure, c.hasWritten.Load())
 		case failure != nil && len(failure.Body) <= wire.SmallPayloadBytes:
@@ -82,16 +86,19 @@ func describeDivergence(j *journal.Journal, failure *wire.JournalFailure, hasWri
 	if isWrite {
 		omission = "a network write that it made when " + omission + " had failed or was unanswered"
 	}
-	calls := j.ListCalls()
-	message := fmt.Sprintf("an earlier run has made %d calls, and this run has not repeated %s; a handler must make the same calls with the same payloads in every run", len(calls), omission)
+	message := fmt.Sprintf("an earlier run has made %d calls, and this run has not repeated %s; a handler must make the same calls with the same payloads in every run", len(j.ListCalls()), omission)
 	if failure != nil {
 		message += "; this run ended with " + failure.FunctionError + failure.HttpError
 	}
-	earlier := j.GetEarlierFailure()
-	if earlier != nil && !hasWritten {
+	if earlier := j.GetEarlierFailure(); earlier != nil && !hasWritten {
 		return &Divergence{earlier, message}
 	}
-	object := errorObject{Type: ErrorTypeReplayDiverged, Message: message, EarlierError: string(earlier.GetBody())}
+	return buildDivergence(j, message)
+}
+
+func buildDivergence(j *journal.Journal, message string) *Divergence {
+	object := errorObject{Type: ErrorTypeReplayDiverged, Message: message, EarlierError: string(j.GetEarlierFailure().GetBody())}
+	calls := j.ListCalls()
 	for _, call := range calls[:min(len(calls), maxListedCallCount)] {
 		object.Calls = append(object.Calls, listedCall{call.Function, invoker.FormatRepeatID(call.FirstTryID, call.TryIndex), j.IsRepeated(call)})
 	}

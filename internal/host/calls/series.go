@@ -2,9 +2,15 @@ package calls
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/burst-runtime/burst/internal/host/calls/receipt"
+)
+
+var (
+	errParallelCall  = errors.New("an identical call was unanswered")
+	errAmbiguousCall = errors.New("the call may be a retry or a new call")
 )
 
 // requestHash is the value of wire.JournalCall.RequestHash.
@@ -18,7 +24,8 @@ type requestHash [16]byte
 //     that gives up and calls again thus joins its first call.
 //   - At most one call of the series is unanswered, so the IDs that the shards know have no gaps.
 //   - The tries of an answered call keep its index.
-//   - The last answer does not count if its client has not read it.
+//   - The last answer does not count if its client has not read it. If the client may have used a prefix of it, the next
+//     call gets no index.
 type series struct {
 	mu sync.Mutex
 	// indexes has the index of each answered call, by the ID that its SDK sends with every try.
@@ -28,6 +35,8 @@ type series struct {
 	// lastCallID is the last answered call, and lastReceipt that of its latest try.
 	lastCallID  string
 	lastReceipt *receipt.Answer
+	// isLastAborted is set if the host has aborted that call's answer, of which the client may have used a prefix.
+	isLastAborted bool
 }
 
 type openCall struct {
@@ -50,9 +59,9 @@ type try struct {
 func newSeries() *series { return &series{indexes: map[string]int{}} }
 
 // beginTry waits while another call is unanswered, because its client may have given up without the host having
-// noticed yet. If that call is answered, the two were parallel, which only mayBeParallel allows. The try is nil if
-// isParallel is set or the client is gone; otherwise its end must follow. answerReceipt may be nil.
-func (s *series) beginTry(ctx context.Context, callID string, mayBeParallel bool, answerReceipt *receipt.Answer) (_ *try, isParallel bool) {
+// noticed yet. If that call is answered, the two were parallel, which only mayBeParallel allows. The error is errParallelCall,
+// errAmbiguousCall, or context.Canceled if the client is gone. Without one, the try's end must follow. answerReceipt may be nil.
+func (s *series) beginTry(ctx context.Context, callID string, mayBeParallel bool, answerReceipt *receipt.Answer) (*try, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for firstIndex := len(s.indexes); ctx.Err() == nil; {
@@ -60,21 +69,26 @@ func (s *series) beginTry(ctx context.Context, callID string, mayBeParallel bool
 			if callID == s.lastCallID {
 				s.lastReceipt = answerReceipt
 			}
-			return &try{series: s, callID: callID, index: index}, false
+			return &try{series: s, callID: callID, index: index}, nil
+		} else if s.isLastAborted && callID != s.lastCallID && !mayBeParallel {
+			return nil, errAmbiguousCall
 		} else if s.open == nil && s.lastReceipt.IsUnread() {
+			if s.lastReceipt.HasReadPrefix() && !mayBeParallel {
+				return nil, errAmbiguousCall
+			}
 			delete(s.indexes, s.lastCallID)
 			s.lastReceipt, firstIndex = nil, min(firstIndex, len(s.indexes))
 		}
 		if len(s.indexes) > 0 && answerReceipt.IsUnread() { // The last answer may have gone to the retry of this request.
-			return nil, false
+			return nil, context.Canceled
 		} else if len(s.indexes) > firstIndex && !mayBeParallel {
-			return nil, true
+			return nil, errParallelCall
 		} else if s.open == nil {
 			s.open = &openCall{callID: callID, ended: make(chan struct{})}
 		}
 		if s.open.callID == callID {
 			s.open.tryCount++
-			return &try{series: s, callID: callID, index: len(s.indexes), receipt: answerReceipt, call: s.open}, false
+			return &try{series: s, callID: callID, index: len(s.indexes), receipt: answerReceipt, call: s.open}, nil
 		}
 		ended := s.open.ended
 		s.mu.Unlock()
@@ -84,7 +98,7 @@ func (s *series) beginTry(ctx context.Context, callID string, mayBeParallel bool
 		}
 		s.mu.Lock()
 	}
-	return nil, false
+	return nil, context.Canceled
 }
 
 func (t *try) markAnswered() {
@@ -92,7 +106,7 @@ func (t *try) markAnswered() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if t.call != nil && s.open == t.call {
-		s.indexes[t.callID], s.lastCallID, s.lastReceipt = t.index, t.callID, t.receipt
+		s.indexes[t.callID], s.lastCallID, s.lastReceipt, s.isLastAborted = t.index, t.callID, t.receipt, false
 		s.closeOpenLocked()
 	}
 }
@@ -112,6 +126,7 @@ func (t *try) end(isAborted bool) {
 		s.closeOpenLocked()
 	case isAborted && isAnswered && s.open == nil && index == len(s.indexes)-1:
 		delete(s.indexes, t.callID)
+		s.isLastAborted = t.receipt.MayUsePrefix()
 	}
 }
 

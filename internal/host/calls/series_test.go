@@ -35,21 +35,29 @@ func TestTriesOfOneCallKeepItsIndex(t *testing.T) {
 	begin("d", 1)
 }
 
-// newReceipt returns the receipt of a request, and a function that closes its client's connection.
-func newReceipt(t *testing.T) (_ *receipt.Answer, closeClient func()) {
+func connectSockets(t *testing.T) (client, server net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	client, err := net.Dial("tcp", listener.Addr().String())
+	client, err = net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
-	server, err := listener.Accept()
+	server, err = listener.Accept()
 	require.NoError(t, err)
 	t.Cleanup(func() { client.Close(); server.Close() })
-	return receipt.NewAnswer(server, nil), func() {
-		require.NoError(t, client.Close())
-		_, err = server.Read(make([]byte, 1))
-		require.ErrorIs(t, err, io.EOF)
-	}
+	return client, server
+}
+
+// closeAndWait returns once server has got the FIN of client.
+func closeAndWait(t *testing.T, client, server net.Conn) {
+	require.NoError(t, client.Close())
+	_, err := server.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+}
+
+// newReceipt returns the receipt of a request, and a function that closes its client's connection.
+func newReceipt(t *testing.T) (_ *receipt.Answer, closeClient func()) {
+	client, server := connectSockets(t)
+	return receipt.NewAnswer(server, nil), func() { closeAndWait(t, client, server) }
 }
 
 func newClosedReceipt(t *testing.T) *receipt.Answer {
@@ -106,8 +114,8 @@ func TestRetryThatOverlapsAnUnreadAnswerIsNotRefused(t *testing.T) {
 		run := newSeries()
 		first, _ := run.beginTry(t.Context(), "a", false, closedReceipt)
 		time.AfterFunc(time.Second, first.markAnswered)
-		retry, isParallel := run.beginTry(t.Context(), "b", false, nil)
-		require.False(t, isParallel)
+		retry, err := run.beginTry(t.Context(), "b", false, nil)
+		require.NoError(t, err)
 		require.Zero(t, retry.index)
 	})
 }

@@ -18,7 +18,7 @@ const (
 	leasePollInterval = 20 * time.Millisecond
 	// restoreTimeout ends a run whose sandbox never starts, so that it moves to another host.
 	restoreTimeout = time.Minute
-	restartNotice  = "the handler runs again, because it may have timed out on an answer that the replay had withheld\n"
+	restartNotice  = "the handler runs again, because it may have timed out on an answer that the host had delayed\n"
 )
 
 // run is an assignment from its release until its outcome has committed.

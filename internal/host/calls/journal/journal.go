@@ -30,6 +30,8 @@ const (
 	maxBodyBytes = 1 << 20
 	// maxClosureCount bounds the closures of a call that are told apart.
 	maxClosureCount = 32
+	// maxAmbiguousRunCount bounds the runs of one attempt that end at an ambiguous call.
+	maxAmbiguousRunCount = 5
 	// minTimeout is the age of an open call below which a write counts as concurrent work, and not as the reaction to a timer.
 	minTimeout = 100 * time.Millisecond
 	// withholdingMargin is added to the time that the recorded run took for a missing output.
@@ -152,6 +154,9 @@ type Journal struct {
 	// skipsEarlyCalls is set once an extension for a call at less than minTimeout has ended in a restart.
 	skipsEarlyCalls       bool
 	mustEnd, needsRestart bool
+	// ambiguousFunction is the argument of EndAtAmbiguousCall, and ambiguousRunCount the number of runs that this has ended.
+	ambiguousFunction string
+	ambiguousRunCount int
 }
 
 // New returns the state of a run that follows entries.

@@ -321,16 +321,28 @@ func (j *Journal) EndRun() {
 	}
 }
 
-// MustEnd reports whether the run gets no further answer, write or new call. It has diverged unless NeedsRestart.
+// EndAtAmbiguousCall ends a run whose call of function may be the retry of an identical one, or a new call. The stall that has caused
+// this is unlikely to recur, so the run restarts. See journal/bugs/prefix-reader-lost-a-call.md.
+func (j *Journal) EndAtAmbiguousCall(function string) {
+	if !j.mustEnd {
+		j.ambiguousFunction, j.ambiguousRunCount = function, j.ambiguousRunCount+1
+		j.mustEnd, j.needsRestart = true, j.ambiguousRunCount < maxAmbiguousRunCount
+	}
+}
+
+// GetAmbiguousFunction returns the empty string unless EndAtAmbiguousCall has ended the run.
+func (j *Journal) GetAmbiguousFunction() string { return j.ambiguousFunction }
+
+// MustEnd reports whether the run gets no further answer, write or new call. Unless NeedsRestart, it has diverged or made an ambiguous call.
 func (j *Journal) MustEnd() bool { return j.mustEnd }
 
 // NeedsRestart reports whether the result of the run must be discarded.
 func (j *Journal) NeedsRestart() bool { return j.needsRestart }
 
-// Restart returns the state of the run that replaces this one. Each restart enables pacing, or sets one of a call's probeLimits.
+// Restart returns the state of the run that replaces this one. Each restart enables pacing, sets one of a call's probeLimits, or raises ambiguousRunCount.
 func (j *Journal) Restart() *Journal {
 	next := New(j.ListEntries())
-	next.pacedTime, next.skipsEarlyCalls = j.pacedTime, j.skipsEarlyCalls
+	next.pacedTime, next.skipsEarlyCalls, next.ambiguousRunCount = j.pacedTime, j.skipsEarlyCalls, j.ambiguousRunCount
 	for index, call := range j.callsByIndex {
 		next.callsByIndex[index].probeLimits = call.probeLimits
 	}

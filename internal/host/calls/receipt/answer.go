@@ -38,7 +38,7 @@ const (
 // A read times out only on an empty socket. A client that has given up has thus read exactly the bytes of the host's first few
 // writes, or none, even if more have arrived before its close. One that has no use for the rest stops within a write, because each
 // but the last is longer than its buffer. The kernel reports that position (closereport.go). A reader of a prefix can also stop at the end
-// of a write, so that counts only if the host has then stalled for long enough.
+// of a write, so that counts only if the host has then stalled for long enough, and is ambiguous even then (HasReadPrefix).
 // See journal/bugs/retry-after-an-unread-answer.md.
 type Answer struct {
 	conn    net.Conn
@@ -58,6 +58,8 @@ type Answer struct {
 	getTime     func() time.Time
 	// isComplete is set if the last of those is the end of the answer.
 	isComplete bool
+	// hasReadPart is set once the client is known to have read a byte of the answer before its close.
+	hasReadPart bool
 	// report is nil unless a reset can follow the use of the answer.
 	report *closeReport
 }
@@ -223,8 +225,29 @@ func (a *Answer) isUnreadLocked() bool {
 
 // hasGivenUpAtLocked takes the position in the stream up to which a client has read before its close.
 func (a *Answer) hasGivenUpAtLocked(position uint64) bool {
+	a.hasReadPart = position > a.boundaries[0]
 	hasReadAll := a.isComplete && position >= a.getEndLocked()
 	return !hasReadAll && (a.client == collectingClient || slices.Contains(a.listStallsLocked(), position))
+}
+
+// MayUsePrefix reports whether the client can act on a part of the answer, and gives the next identical call a new request ID.
+func (a *Answer) MayUsePrefix() bool {
+	if a == nil {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.client == botocoreClient || a.client == otherClient
+}
+
+// HasReadPrefix requires that IsUnread has returned true. It reports whether the client may instead have read all that it needs.
+func (a *Answer) HasReadPrefix() bool {
+	if !a.MayUsePrefix() {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.hasReadPart
 }
 
 // Finish makes IsUnread final. It must precede the next request on the connection, and the connection's Close.

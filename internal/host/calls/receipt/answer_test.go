@@ -93,6 +93,7 @@ func TestAnswerIsUnreadIfItArrivesBetweenATimeoutAndTheClose(t *testing.T) {
 			e.closeClient()
 			<-written
 			assert.True(t, e.IsUnread(), "%s, %d bytes", userAgent, byteCount)
+			assert.False(t, e.HasReadPrefix(), "%s, %d bytes", userAgent, byteCount)
 		}
 	}
 }
@@ -111,7 +112,23 @@ func TestAnswerIsUnreadIfItsClientTimesOutInTheBody(t *testing.T) {
 			}
 			e.closeClient()
 			assert.True(t, e.IsUnread(), "%s, resumes before the close: %t", userAgent, resumesBeforeClose)
+			assert.Equal(t, userAgent != javaScript, e.HasReadPrefix(), "%s, resumes before the close: %t", userAgent, resumesBeforeClose)
 		}
+	}
+}
+
+// A write ends these stalls, so the kernel's date of the close has no part in their length.
+func TestStallCountsFromTheMinimumTimeout(t *testing.T) {
+	for _, stall := range []time.Duration{minTimeout - 1, minTimeout} {
+		e := beginExchange(t, botocore, 0)
+		written := e.startWrite(minWriteBytes+1, false)
+		e.readBytes(minWriteBytes)
+		<-written
+		e.elapsedNs.Add(int64(stall))
+		<-e.startWrite(100, true)
+		e.waitForInput()
+		e.closeClient()
+		assert.Equal(t, stall == minTimeout, e.IsUnread(), stall)
 	}
 }
 
