@@ -5,6 +5,7 @@
 //   - A request is charged from its headers until its handler returns. A class of requests and an account within it together
 //     hold at most twice what remains free, so one account gets half of the memory and one class two thirds.
 //   - A signed request that does not fit displaces uploads whose signature cannot be checked yet: only the newest, while its account's old ones prove valid.
+//     Those of a sender that has proved an earlier signature stay while they are the minority.
 //   - Requests that wait for their client share a smaller limit. Above it, those that have waited longest are aborted, except a share of the oldest.
 //   - At the limit of connections, those that have had no request for longest are closed.
 //   - At the limit of buffers, the connections with the largest are closed.
@@ -18,6 +19,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/burst-runtime/burst/internal/clock"
 )
@@ -61,6 +64,8 @@ type Limiter struct {
 	uploads list.List
 	// backoffEnds has the time until which an account's requests displace only the newest uploads. Only a valid signature adds an entry.
 	backoffEnds map[Account]time.Time
+	// knownSenders has those that proved a signature most recently.
+	knownSenders *simplelru.LRU[senderID, struct{}]
 	// hasRefused is set if a request did not fit since the last sweep.
 	hasRefused bool
 	// Requests with a token have a policy of their own, which the public cannot influence.
@@ -73,7 +78,11 @@ type Limiter struct {
 
 // New returns a Limiter, which aborts stalled requests while Run runs.
 func New(limits Limits) *Limiter {
-	return &Limiter{limits: limits, reservations: map[*Reservation]struct{}{}, bytesByAccount: map[Account]int64{}, backoffEnds: map[Account]time.Time{}, conns: map[*Conn]struct{}{}}
+	knownSenders, _ := simplelru.NewLRU[senderID, struct{}](maxKnownSenders, nil) // the size is valid
+	return &Limiter{
+		limits: limits, reservations: map[*Reservation]struct{}{}, bytesByAccount: map[Account]int64{}, backoffEnds: map[Account]time.Time{},
+		knownSenders: knownSenders, conns: map[*Conn]struct{}{},
+	}
 }
 
 // Run returns when ctx ends.

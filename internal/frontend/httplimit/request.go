@@ -61,6 +61,8 @@ type Reservation struct {
 	writer atomic.Pointer[trackedWriter]
 	reads  transfer
 	writes transfer
+	// sender is set for ClassSigned, before the handler runs.
+	sender senderID
 	// upload is the element in Limiter.uploads, or nil.
 	upload                     *list.Element
 	isDisplaced, isReadAborted atomic.Bool
@@ -134,6 +136,9 @@ func (e *Reservation) Serve(handler http.Handler, w http.ResponseWriter, r *http
 	writer := &trackedWriter{ResponseWriter: w, transfer: &e.writes}
 	e.writer.Store(writer)
 	r = r.WithContext(context.WithValue(r.Context(), reservationKey{}, e))
+	if e.account.Class == ClassSigned {
+		e.sender = computeSenderID(r)
+	}
 	if r.Body != http.NoBody {
 		r.Body = &trackedBody{ReadCloser: r.Body, reservation: e}
 		if e.account.Class == ClassSigned {

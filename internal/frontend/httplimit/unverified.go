@@ -68,6 +68,7 @@ func ConfirmSignature(ctx context.Context) {
 	l := e.limiter
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.knownSenders.Add(e.sender, struct{}{})
 	if !l.hasRefused {
 		return
 	}
@@ -107,20 +108,17 @@ func (e *Reservation) isOlderThanMostUploadsLocked() bool {
 // displaceUploadsLocked aborts unverified uploads that hold byteCount bytes, and reports whether there were such. They stay charged
 // until their handlers return.
 //
-// It skips accounts that hold less than account. It also skips the older uploads, so that those finish under any
-// overload. The others go oldest first, which gives each new request the most time to prove its signature.
+// It skips the older uploads, so that those finish under any overload.
+// The others go oldest first, which gives each new request the most time to prove its signature.
 func (l *Limiter) displaceUploadsLocked(account Account, byteCount int64) bool {
 	divisor := int64(displaceableDivisor)
 	if time.Now().Before(l.backoffEnds[account]) {
 		divisor = backoffDisplaceableDivisor
 	}
-	var candidates []*Reservation
+	candidates := l.listDisplaceableUploadsLocked(account)
 	var candidateBytes int64
-	accountBytes := l.bytesByAccount[account]
-	for element := l.uploads.Front(); element != nil; element = element.Next() {
-		if e := element.Value.(*Reservation); l.bytesByAccount[e.account] >= accountBytes {
-			candidates, candidateBytes = append(candidates, e), candidateBytes+e.byteCount
-		}
+	for _, e := range candidates {
+		candidateBytes += e.byteCount
 	}
 	var skippedBytes, displacedBytes int64
 	for len(candidates) > 0 && candidateBytes-skippedBytes > candidateBytes/divisor {

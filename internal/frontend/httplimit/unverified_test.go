@@ -1,6 +1,7 @@
 package httplimit
 
 import (
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
@@ -36,14 +37,26 @@ func (u *upload) finish() error {
 
 // startUpload returns nil if the request is refused. Its handler returns when the test ends, or, unless isResponseBlocked, when its read fails.
 func startUpload(t *testing.T, limiter *Limiter, function string, isResponseBlocked bool) *upload {
+	return sender{"192.0.2.1:1234", "burst"}.startUpload(t, limiter, function, isResponseBlocked)
+}
+
+type sender struct{ address, keyID string }
+
+func (s sender) newRequest(body io.Reader) *http.Request {
+	request := httptest.NewRequest(http.MethodPost, "/", body)
+	request.RemoteAddr, request.ContentLength = s.address, 1
+	request.Header.Set("Authorization", fmt.Sprintf("AWS4-HMAC-SHA256 Credential=%s/20270110/us-east-1/lambda/aws4_request, Signature=%s", s.keyID, rand.Text()))
+	return request
+}
+
+func (s sender) startUpload(t *testing.T, limiter *Limiter, function string, isResponseBlocked bool) *upload {
 	reservation := limiter.Admit(Account{Class: ClassSigned, Name: function}, nil, 0)
 	if reservation == nil {
 		return nil
 	}
 	body, client := io.Pipe()
 	t.Cleanup(func() { _ = client.Close() })
-	u, request := &upload{client: client}, httptest.NewRequest(http.MethodPost, "/", body)
-	request.ContentLength = 1
+	u, request := &upload{client: client}, s.newRequest(body)
 	go func() {
 		defer reservation.Release()
 		reservation.Serve(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
