@@ -56,5 +56,5 @@ An open file of `/tmp` is a barrier, since comparing a stored `fstat` with a lat
 path, and mapped ones because Python's `mmap` and the JVM keep a descriptor for a mapping, and a mapped model is the main reason to use `/tmp` at all.
 
 What remains cannot be decided. Every import calls `stat`, so every initialization has seen such numbers, and whether one is kept and compared depends on a later handler: two programs can have made the same system calls
-up to the snapshot, and only one of them compares. Nor can the numbers be kept. Two mounts cannot share a device number, and intercepting `stat` made it about 150 times slower (file-ids-in-copies.md). Treating every `stat` as a barrier
+up to the snapshot, and only one of them compares. Nor can the numbers be kept, apart from most inode numbers of `/tmp`. Two mounts cannot share a device number, and intercepting `stat` made it about 150 times slower (file-ids-in-copies.md). Treating every `stat` as a barrier
 would leave no function a snapshot. The manual states the limit, and `--snapshot exec` removes it (`TestFileNumbersOfClosedAndPackageFilesStayValidWithoutASnapshot`).

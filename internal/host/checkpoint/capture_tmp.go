@@ -21,7 +21,7 @@ func getFileID(stat *unix.Stat_t) fileID { return fileID{stat.Dev, stat.Ino} }
 // follows no link, and no process is running that could replace an entry.
 func (c *capture) captureTemporaryDirectory() error {
 	root := c.procPath("root")
-	return filepath.WalkDir(root+"/tmp", func(source string, _ fs.DirEntry, err error) error {
+	err := filepath.WalkDir(root+"/tmp", func(source string, _ fs.DirEntry, err error) error {
 		path := strings.TrimPrefix(source, root)
 		if err != nil || path == "/tmp" {
 			return err
@@ -32,6 +32,12 @@ func (c *capture) captureTemporaryDirectory() error {
 		}
 		return c.captureTemporaryFile(source, TemporaryFile{Path: path}, &stat)
 	})
+	pathsByInode := map[uint64]string{}
+	for id, path := range c.temporaryPaths {
+		pathsByInode[id.inode] = path
+	}
+	c.process.TemporaryFiles = orderByInode(c.process.TemporaryFiles, pathsByInode)
+	return err
 }
 
 func (c *capture) captureTemporaryFile(source string, file TemporaryFile, stat *unix.Stat_t) (err error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 // openDatabase takes the journal mode and a row count. The first file shifts the inode numbers of the others.
@@ -81,13 +82,49 @@ assert ctypes.CDLL("/tmp/alias.so", mode=os.RTLD_NOLOAD)._handle == loaded._hand
 	for name, test := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// The copy's root must be other files than the process had.
-			moved := filepath.Join(t.TempDir(), "snapshot")
-			output, err := exec.Command("cp", "--archive", "--sparse=always", python.withInit(pythonPrelude+test.init).snapshot(t), moved).CombinedOutput()
-			require.NoError(t, err, "%s", output)
-			invoke[any](t, restore(t, openImage(t, sharedManager, moved)), test.check)
+			invoke[any](t, restoreElsewhere(t, test.init), test.check)
 		})
 	}
+}
+
+// A copy once created the files in the order of their names, so "a" got the number that "b" had.
+func TestSavedInodeNumberNamesNoOtherFileOfTmp(t *testing.T) {
+	t.Parallel()
+	const (
+		prelude = `
+import glob
+os.chdir("/tmp")
+create = lambda *paths: [open(path, "w").close() for path in paths]
+read_inodes = lambda: {path: os.lstat(path).st_ino for path in glob.glob("**", recursive=True)}
+`
+		save    = "\nsaved = read_inodes()"
+		compare = `assert read_inodes() == saved and sorted(os.listdir()) == sorted(path for path in saved if "/" not in path)`
+	)
+	runPythonCases(t, map[string]pythonCase{
+		"files in another order than their names": {prelude + `create("b", "a")` + save, compare},
+		"deleted files": {prelude + `tempfile.gettempdir(); create("c", "deleted", "a"); os.unlink("deleted")` + save, compare},
+		"every type":    {prelude + `os.mkdir("z"); os.mkfifo("y"); create("z/x"); os.link("z/x", "w"); os.symlink("w", "v")` + save, compare},
+		"many files":    {prelude + `create(*map(str, range(1000)))` + save, compare},
+		"a file that is older than its directory": {prelude + `
+create("b"); os.makedirs("d/e"); create("a"); os.rename("b", "d/e/b"); os.mkdir("c"); os.rename("d", "c/d")` + save, `
+assert read_inodes().keys() == saved.keys()
+assert all(inode == saved[path] or inode not in saved.values() for path, inode in read_inodes().items())`},
+	})
+}
+
+// restoreElsewhere gives the copy other files as its root than the process had, as a host does.
+func restoreElsewhere(t *testing.T, init string) *Sandbox {
+	moved := filepath.Join(t.TempDir(), "snapshot")
+	output, err := exec.Command("cp", "--archive", "--sparse=always", python.withInit(pythonPrelude+init).snapshot(t), moved).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return restore(t, openImage(t, sharedManager, moved))
+}
+
+func TestSavedNumbersIdentifyAFileOfThePackage(t *testing.T) {
+	t.Parallel()
+	restored := restoreElsewhere(t, `saved = os.stat(os.__file__)`)
+	isSameFile := invoke[bool](t, restored, `return os.path.samestat(saved, os.stat(os.__file__))`)
+	knownfailure.Expect(t, "a copy does not recognize a file by the numbers that initialization has saved", func(t require.TestingT) { require.True(t, isSameFile) })
 }
 
 func TestFilesOfTmpBehaveAsInAFreshProcess(t *testing.T) {
