@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,7 +20,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// installResolver makes every name resolve to 127.0.0.1 in this process, which
+// addressesByName has the [4]byte of each fully qualified name that does not resolve to 127.0.0.1.
+var addressesByName sync.Map
+
+// installResolver makes every name resolve to loopback in this process, which
 // is the host of the sandboxes. No query leaves it.
 func installResolver() {
 	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
@@ -39,9 +43,13 @@ func answerQuery(conn net.Conn) {
 	}
 	message.Response, message.RecursionAvailable = true, true
 	if question := message.Questions[0]; question.Type == dnsmessage.TypeA {
+		address := [4]byte{127, 0, 0, 1}
+		if other, hasOther := addressesByName.Load(question.Name.String()); hasOther {
+			address = other.([4]byte)
+		}
 		message.Answers = []dnsmessage.Resource{{
 			Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class},
-			Body:   &dnsmessage.AResource{A: [4]byte{127, 0, 0, 1}},
+			Body:   &dnsmessage.AResource{A: address},
 		}}
 	}
 	reply, _ := message.Pack()

@@ -72,22 +72,28 @@ func startRedisProxy(t *testing.T, config *tls.Config) (address string) {
 		os.RemoveAll(directory)
 	})
 	require.Eventually(t, func() bool { return exec.Command("redis-cli", "-s", path, "ping").Run() == nil }, waitTimeout, 20*time.Millisecond)
+	if config != nil {
+		forwardConnections(tls.NewListener(listener, config), "unix", path)
+	} else {
+		forwardConnections(listener, "unix", path)
+	}
+	return listener.Addr().String()
+}
+
+// forwardConnections relays the connections of listener to address, until listener is closed.
+func forwardConnections(listener net.Listener, network, address string) {
 	relay := func(destination, source net.Conn) {
 		_, _ = io.Copy(destination, source)
 		destination.Close()
 	}
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			if config != nil {
-				client = tls.Server(client, config)
-			}
-			if backend, err := net.Dial("unix", path); err == nil {
+			if backend, err := net.Dial(network, address); err == nil {
 				go relay(client, backend)
 				go relay(backend, client)
 			}
 		}
 	}()
-	return listener.Addr().String()
 }
 
 // newReplyServer answers /stream with a body that never ends.

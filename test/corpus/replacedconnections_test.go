@@ -4,6 +4,7 @@ package corpus
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
@@ -95,6 +96,31 @@ func TestCopyOpensNoPostgresSessionThatItsHandlerDoesNotUse(t *testing.T) {
 	for _, selected := range deployments {
 		requireWorkingClient(t, selected)
 		started.execute("do $$ begin assert not exists (select from pg_stat_activity, marks where usename = 'app' and backend_start > restored_at); end $$")
+	}
+}
+
+// psycopg 3 gives libpq the address that it has resolved, and a copy reconnects to that without a lookup.
+func TestReopenedConnectionFollowsItsNameToANewAddress(t *testing.T) {
+	t.Parallel()
+	started := startServers(t)
+	_, port, _ := strings.Cut(started.addresses[0], ":")
+	const name = "moving.example.com"
+	oldServer, err := net.Listen("tcp", "127.0.0.2:"+port)
+	require.NoError(t, err)
+	defer oldServer.Close()
+	forwardConnections(oldServer, "tcp", started.addresses[0])
+	addressesByName.Store(name+".", [4]byte{127, 0, 0, 2})
+	started.variables["POSTGRES"] = strings.Replace(started.variables["POSTGRES"], "127.0.0.1", name, 1)
+
+	var deployments []deployment
+	for _, allowedHost := range []string{name, "*.example.com"} {
+		started.addresses = []string{allowedHost + ":" + port}
+		deployments = append(deployments, started.newPythonFunction(t, pythonIdleClients["psycopg"]).deployAs(barrier.Full))
+	}
+	require.NoError(t, oldServer.Close())
+	addressesByName.Delete(name + ".")
+	for _, selected := range deployments {
+		requireWorkingClient(t, selected)
 	}
 }
 
