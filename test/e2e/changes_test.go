@@ -19,6 +19,8 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -85,6 +87,29 @@ func (c *testCluster) listVersionIDs(t *testing.T, function string) (ids []strin
 		ids = append(ids, version.Version)
 	}
 	return ids
+}
+
+// A proxy's repeat has the bytes of a new request. See journal/changes-without-an-id.md.
+func TestRepeatedChangeWithoutAnIDUndoesNoLaterOne(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 1, Gateways: 1, Stores: 1, Schedulers: 1})
+	c.deployPython(t, "echo", echoSource)
+	setLimit := func(limit int) (status int) {
+		for ctx := newContext(t); ; {
+			response, _ := c.sendRequest(t, http.MethodPatch, "/v1/functions/echo", nil, fmt.Sprintf(`{"config": {"max_concurrency": %d}}`, limit))
+			// A gateway that has just been paused refuses a change without an ID.
+			if response.StatusCode != http.StatusConflict || !clock.Sleep(ctx, pollInterval) {
+				return response.StatusCode
+			}
+		}
+	}
+	require.Equal(t, http.StatusCreated, setLimit(1))
+	require.Equal(t, http.StatusCreated, setLimit(2))
+	setLimit(1)
+	versions, err := c.client.ListVersions(newContext(t), "echo")
+	require.NoError(t, err)
+	knownfailure.Expect(t, "a repeated change without an ID counts as new", func(t require.TestingT) {
+		require.EqualValues(t, 2, versions[0].Config.MaxConcurrency)
+	})
 }
 
 func TestDelayedAndRepeatedChangesDoNotUndoLaterOnes(t *testing.T) {
