@@ -32,6 +32,9 @@ const (
 	// Anonymous callers choose the size of their events. Those of one function that are unfinished may take
 	// 1/anonymousShareDivisor of the available space, so that they cannot use it up by failing together.
 	anonymousShareDivisor = 2
+	// The errors of waiting requests keep their events, and cannot be delayed. So one function's waiting requests may take
+	// 1/waitingShareDivisor of the free quota.
+	waitingShareDivisor = 2
 	// A public URL stops when a function that it can reach holds urlShareFactor times the available space. Its requests in
 	// flight cannot bring that above maxURLShareFactor, which leaves the rest of the share to callers with a permit.
 	urlShareFactor, maxURLShareFactor = 8, 12
@@ -69,7 +72,9 @@ type spaceVerdict struct {
 	shardBytes map[*shard]int64
 	// availableBytes is that of the store that has least.
 	availableBytes int64
-	// endingBytes is the quota that the errors of queued events may still take. They leave as much as one function's results do.
+	// freeQuotaBytes is the least quota that a store has left. It is negative beyond the quota.
+	freeQuotaBytes int64
+	// endingBytes is the quota that the errors of cancelled events may still take. They leave as much as one function's results do.
 	endingBytes int64
 	// quotaBytes is the least quota.
 	quotaBytes int64
@@ -85,6 +90,11 @@ func countAvailableQuotaBytes(space *wire.StoreSpace) int64 {
 	return cmp.Or(space.GetQuotaBytes(), math.MaxInt64) - space.GetResultBytes()
 }
 
+// countCallQuotaBytes returns by how much accepted work may exceed quotaBytes.
+func countCallQuotaBytes(quotaBytes int64) int64 {
+	return max(quotaBytes/callQuotaDivisor, minCallQuotaBytes)
+}
+
 func countAvailableBytes(space *wire.StoreSpace) int64 {
 	return min(countAvailableDiskBytes(space), countAvailableQuotaBytes(space))
 }
@@ -94,7 +104,7 @@ func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 	verdict := &spaceVerdict{
 		functionShortages: map[string]string{}, callShortages: map[string]string{}, urlShortages: map[string]string{}, urlBytes: map[string]int64{},
 		queuedCallShortages: map[string]string{}, startShortages: map[string]string{},
-		availableBytes: math.MaxInt64, endingBytes: math.MaxInt64, quotaBytes: math.MaxInt64,
+		availableBytes: math.MaxInt64, freeQuotaBytes: math.MaxInt64, endingBytes: math.MaxInt64, quotaBytes: math.MaxInt64,
 	}
 	var expectedBytes int64
 	expectedFunctionBytes := map[string]int64{}
@@ -107,12 +117,13 @@ func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 		availableBytes := countAvailableBytes(space) - expectedBytes
 		verdict.availableBytes = min(verdict.availableBytes, availableBytes)
 		verdict.quotaBytes = min(verdict.quotaBytes, cmp.Or(space.GetQuotaBytes(), math.MaxInt64))
+		verdict.freeQuotaBytes = min(verdict.freeQuotaBytes, countAvailableQuotaBytes(space))
 		verdict.endingBytes = min(verdict.endingBytes, countAvailableQuotaBytes(space)-space.GetQuotaBytes()/(shareFactor+1))
 		verdict.isReserveReached = verdict.isReserveReached || space.FreeBytes < space.ReserveBytes
 		if availableBytes <= 0 {
 			verdict.shortage = describeShortage(name, space, "")
 		}
-		if space.FreeBytes < space.ReserveBytes || countAvailableQuotaBytes(space) <= -max(space.QuotaBytes/callQuotaDivisor, minCallQuotaBytes) {
+		if space.FreeBytes < space.ReserveBytes || countAvailableQuotaBytes(space) <= -countCallQuotaBytes(space.QuotaBytes) {
 			verdict.callShortage = describeShortage(name, space, "")
 		}
 		for function, byteCount := range space.FunctionBytes {
@@ -230,6 +241,32 @@ func (l *leader) HasQuotaForEnding(eventBytes int) bool {
 	verdict, shardCount := l.service.getSpaceVerdict(), int64(max(1, l.service.config.Router.ShardCount()))
 	return l.countBytesSince(verdict)+min(int64(eventBytes), verdict.quotaBytes/2/shardCount) <= verdict.endingBytes/shardCount
 }
+
+// HasShareForEnding applies the limits at which the function's events stop starting, so that an error that waits delays no event
+// that could have started. It ignores the disk, on which an error takes no more than its event did.
+// Each shard has an equal part of the whole share, which does not depend on how many errors of the other shards this store has seen.
+func (l *leader) HasShareForEnding(function string, eventBytes int) bool {
+	verdict := l.service.getSpaceVerdict()
+	if verdict.quotaBytes == math.MaxInt64 || verdict.freeQuotaBytes <= 0 {
+		return verdict.freeQuotaBytes > -countCallQuotaBytes(verdict.quotaBytes)
+	}
+	roomBytes := verdict.freeQuotaBytes // It becomes what the other functions leave.
+	for local, measuredBytes := range verdict.shardBytes {
+		roomBytes += local.ledger.CountFunctionBytes(function) - max(0, local.ledger.CountResultBytes()-measuredBytes)
+	}
+	shardCount, ownBytes := verdict.countLocalShards(), l.ledger.CountFunctionBytes(function)
+	return ownBytes < min(minCallQuotaBytes, verdict.quotaBytes/2)/shardCount ||
+		ownBytes+int64(eventBytes) <= (roomBytes-roomBytes/(callShareFactor+1))/shardCount
+}
+
+// GetWaitingRequestQuota gives each shard an equal part.
+func (l *leader) GetWaitingRequestQuota() int64 {
+	verdict := l.service.getSpaceVerdict()
+	return (verdict.freeQuotaBytes/verdict.countLocalShards() - l.countBytesSince(verdict)) / waitingShareDivisor
+}
+
+// countLocalShards returns 1 before the first measurement.
+func (v *spaceVerdict) countLocalShards() int64 { return int64(max(1, len(v.shardBytes))) }
 
 // countBytesSince returns the size of the results that the shard has saved since verdict.
 func (l *leader) countBytesSince(verdict *spaceVerdict) int64 {

@@ -7,16 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 type quotaEnvironment struct {
 	Environment
-	hasQuota bool
+	hasQuota, lacksShare bool
+	waitingRequestBytes  int64
 }
 
-func (e *quotaEnvironment) HasQuotaForEnding(int) bool { return e.hasQuota }
+func (e *quotaEnvironment) HasShareForEnding(string, int) bool { return !e.lacksShare }
+func (e *quotaEnvironment) GetWaitingRequestQuota() int64      { return e.waitingRequestBytes }
+func (e *quotaEnvironment) HasQuotaForEnding(int) bool         { return e.hasQuota }
 
 // newWorldWithoutQuota has one queued event, for which no slot is free and which expires after a second.
 func newWorldWithoutQuota(t *testing.T) (*world, *quotaEnvironment, *history) {
@@ -61,7 +63,43 @@ func TestExpiredEventHoldsUpNoLaterOneAndNeverRunsAfterIt(t *testing.T) {
 }
 
 func TestErrorOfAnExpiredEventTakesNoQuotaThatIsMissing(t *testing.T) {
-	w, _, past := newWorldWithoutQuota(t)
+	w, environment, past := newWorldWithoutQuota(t)
+	environment.lacksShare = true
 	w.advanceTime(10 * time.Second)
-	knownfailure.Expect(t, "the errors of expired events can overrun the quota of results", func(t require.TestingT) { require.Nil(t, past.result) })
+	require.Nil(t, past.result)
+
+	environment.lacksShare = false
+	w.advanceTime(time.Second)
+	require.Equal(t, api.ErrorExpired, past.result.GetState().GetResult().GetFunctionError())
+}
+
+func TestEventWhoseErrorHasWaitedRunsInOrderUnderAHigherAge(t *testing.T) {
+	w, environment, past := newWorldWithoutQuota(t)
+	environment.lacksShare = true
+	w.advanceTime(10 * time.Second)
+	w.keptSlotCount = 0
+	later := w.submitEvents(1, smallEvent)
+	w.advanceTime(500 * time.Millisecond)
+	w.deployVersion(buildVersion(testFunction, 3, 1))
+	w.advanceTime(time.Second)
+	require.Len(t, past.runs, 1)
+	require.Equal(t, map[string]int{"": 1}, w.countErrors(later))
+	require.IsIncreasing(t, w.checker.promotions)
+}
+
+func TestRequestsWaitOnlyIfTheirErrorsWouldFitTheQuota(t *testing.T) {
+	const eventBytes = 100
+	for fittingCount, expectedCount := range map[int]int{0: 1, 5: 5} {
+		w, environment, _ := newWorldWithoutQuota(t)
+		environment.waitingRequestBytes = int64(fittingCount) * (eventBytes + 280)
+		version := buildVersion(testFunction, 3, 0)
+		version.Config.QueueTimeoutMs = 60_000
+		w.setFunction(&wire.SetFunctionRequest{Version: version, Routing: &wire.FunctionRouting{Sequence: 1, IsPaused: true}}, func() {})
+		w.advanceTime(decisionLimit)
+		require.Equal(t, statusCounts{statusAccepted: 20}, w.submitAndDecide(20, make([]byte, eventBytes)), "expected no limit for events")
+		w.queueShare = 0
+		require.Equal(t, statusCounts{statusAccepted: expectedCount, statusRefused: 20 - expectedCount}, w.submitAndDecide(20, make([]byte, eventBytes)))
+		w.keptSlotCount = 0
+		w.setFunction(&wire.SetFunctionRequest{Version: version, Routing: &wire.FunctionRouting{Sequence: 2}}, func() {})
+	}
 }
