@@ -24,7 +24,7 @@ The drain of a store that is down is let through while a group has no leader, be
 
 ## Limits
 
-- Chunks on the stores move too, and are not counted.
+- Chunks that a store would add count only beyond a quarter of its margin ([why](bugs/room-for-a-move-counted-no-chunks.md)).
 - Results that arrive during the move are not counted, nor is the part of a state in memtables.
 - A transfer that is under way counts twice, so a drain just after another change may be refused until that has ended.
 - A store of cluster version 7 reports no sizes, and decides as before when it leads the catalog or the directory.

@@ -80,6 +80,7 @@ func (n *node) addStore() error {
 		Bootstrap: replication.BootstrapMode(n.config.Bootstrap), BootstrapDelay: bootstrapDelay, ListFoundingCommands: n.listFoundingCommands,
 		ResultRetention:  cmp.Or(n.config.ResultRetention, dispatch.DefaultResultRetention),
 		IsOriginComplete: func(ctx context.Context, members []*wire.Store) bool { return originService.IsCompleteOn(ctx, members) },
+		GetChunkSize:     func() *wire.ChunkSize { return originService.GetChunkSize() },
 		NewStateMachine: func(groupID uint32) replication.StateMachine {
 			if groupID == router.CatalogGroup {
 				return catalogService.NewStateMachine(groupID)

@@ -1736,8 +1736,10 @@ type StoreReport struct {
 	LacksPayloads bool `protobuf:"varint,90,opt,name=lacks_payloads,json=lacksPayloads,proto3" json:"lacks_payloads,omitempty"`
 	// The sender has not read all of its records and payloads since its start.
 	HasUnverifiedRecords bool `protobuf:"varint,30,opt,name=has_unverified_records,json=hasUnverifiedRecords,proto3" json:"has_unverified_records,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Absent if the sender keeps no chunks on its disk, or has not measured them.
+	ChunkSize     *ChunkSize `protobuf:"bytes,31,opt,name=chunk_size,json=chunkSize,proto3" json:"chunk_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1882,6 +1884,67 @@ func (x *StoreReport) GetHasUnverifiedRecords() bool {
 	return false
 }
 
+func (x *StoreReport) GetChunkSize() *ChunkSize {
+	if x != nil {
+		return x.ChunkSize
+	}
+	return nil
+}
+
+type ChunkSize struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The chunks on this store's disk.
+	StoredBytes int64 `protobuf:"varint,1,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// The replicas that all stores together should hold, as extrapolated from this store's. It is too low while this store lacks some.
+	ClusterBytes  int64 `protobuf:"varint,2,opt,name=cluster_bytes,json=clusterBytes,proto3" json:"cluster_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkSize) Reset() {
+	*x = ChunkSize{}
+	mi := &file_replication_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkSize) ProtoMessage() {}
+
+func (x *ChunkSize) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkSize.ProtoReflect.Descriptor instead.
+func (*ChunkSize) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ChunkSize) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *ChunkSize) GetClusterBytes() int64 {
+	if x != nil {
+		return x.ClusterBytes
+	}
+	return 0
+}
+
 type ReplicaReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Group    uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1914,7 +1977,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +1989,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2002,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{23}
+	return file_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -2053,7 +2116,7 @@ type StateSize struct {
 
 func (x *StateSize) Reset() {
 	*x = StateSize{}
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2128,7 @@ func (x *StateSize) String() string {
 func (*StateSize) ProtoMessage() {}
 
 func (x *StateSize) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2141,7 @@ func (x *StateSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateSize.ProtoReflect.Descriptor instead.
 func (*StateSize) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{24}
+	return file_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StateSize) GetTableBytes() int64 {
@@ -2119,7 +2182,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2194,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2207,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{25}
+	return file_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -2214,7 +2277,7 @@ type RecoveryPoll struct {
 
 func (x *RecoveryPoll) Reset() {
 	*x = RecoveryPoll{}
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2289,7 @@ func (x *RecoveryPoll) String() string {
 func (*RecoveryPoll) ProtoMessage() {}
 
 func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2302,7 @@ func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPoll.ProtoReflect.Descriptor instead.
 func (*RecoveryPoll) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{26}
+	return file_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecoveryPoll) GetNonce() uint64 {
@@ -2327,7 +2390,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2402,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2415,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{27}
+	return file_replication_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SnapshotPart) GetHeader() *SnapshotHeader {
@@ -2396,7 +2459,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[28]
+	mi := &file_replication_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2471,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[28]
+	mi := &file_replication_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2484,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{28}
+	return file_replication_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -2463,7 +2526,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_replication_proto_msgTypes[29]
+	mi := &file_replication_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2538,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[29]
+	mi := &file_replication_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2551,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{29}
+	return file_replication_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -2527,7 +2590,7 @@ type ExportGroupRequest struct {
 
 func (x *ExportGroupRequest) Reset() {
 	*x = ExportGroupRequest{}
-	mi := &file_replication_proto_msgTypes[30]
+	mi := &file_replication_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2602,7 @@ func (x *ExportGroupRequest) String() string {
 func (*ExportGroupRequest) ProtoMessage() {}
 
 func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[30]
+	mi := &file_replication_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2615,7 @@ func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportGroupRequest.ProtoReflect.Descriptor instead.
 func (*ExportGroupRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{30}
+	return file_replication_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportGroupRequest) GetGroup() uint32 {
@@ -2594,7 +2657,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_replication_proto_msgTypes[31]
+	mi := &file_replication_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2669,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[31]
+	mi := &file_replication_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2682,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{31}
+	return file_replication_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -2654,7 +2717,7 @@ type StoreClusterStatus struct {
 
 func (x *StoreClusterStatus) Reset() {
 	*x = StoreClusterStatus{}
-	mi := &file_replication_proto_msgTypes[32]
+	mi := &file_replication_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2729,7 @@ func (x *StoreClusterStatus) String() string {
 func (*StoreClusterStatus) ProtoMessage() {}
 
 func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[32]
+	mi := &file_replication_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2742,7 @@ func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreClusterStatus.ProtoReflect.Descriptor instead.
 func (*StoreClusterStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{32}
+	return file_replication_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoreClusterStatus) GetStores() []*StoreStatus {
@@ -2744,7 +2807,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_replication_proto_msgTypes[33]
+	mi := &file_replication_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2819,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[33]
+	mi := &file_replication_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2832,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{33}
+	return file_replication_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoreStatus) GetEntry() *StoreEntry {
@@ -2848,7 +2911,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_replication_proto_msgTypes[34]
+	mi := &file_replication_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2923,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[34]
+	mi := &file_replication_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2936,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{34}
+	return file_replication_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -3075,7 +3138,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
-	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\xd5\x06\n" +
+	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\x89\a\n" +
 	"\vStoreReport\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\x120\n" +
 	"\x14has_damaged_database\x18\x02 \x01(\bR\x12hasDamagedDatabase\x12*\n" +
@@ -3094,10 +3157,15 @@ const file_replication_proto_rawDesc = "" +
 	"founder_id\x18\x17 \x01(\x06R\tfounderId\x12'\n" +
 	"\x0ffounding_groups\x18\x18 \x03(\rR\x0efoundingGroups\x12%\n" +
 	"\x0elacks_payloads\x18Z \x01(\bR\rlacksPayloads\x124\n" +
-	"\x16has_unverified_records\x18\x1e \x01(\bR\x14hasUnverifiedRecords\x1aE\n" +
+	"\x16has_unverified_records\x18\x1e \x01(\bR\x14hasUnverifiedRecords\x122\n" +
+	"\n" +
+	"chunk_size\x18\x1f \x01(\v2\x13.burst.v1.ChunkSizeR\tchunkSize\x1aE\n" +
 	"\x17ResultRetentionsNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9d\x04\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"S\n" +
+	"\tChunkSize\x12!\n" +
+	"\fstored_bytes\x18\x01 \x01(\x03R\vstoredBytes\x12#\n" +
+	"\rcluster_bytes\x18\x02 \x01(\x03R\fclusterBytes\"\x9d\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -3230,7 +3298,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_replication_proto_goTypes = []any{
 	(StoreState)(0),                 // 0: burst.v1.StoreState
 	(*WatchLeadersRequest)(nil),     // 1: burst.v1.WatchLeadersRequest
@@ -3256,106 +3324,108 @@ var file_replication_proto_goTypes = []any{
 	(*PeerHeartbeat)(nil),           // 21: burst.v1.PeerHeartbeat
 	(*GroupHeartbeat)(nil),          // 22: burst.v1.GroupHeartbeat
 	(*StoreReport)(nil),             // 23: burst.v1.StoreReport
-	(*ReplicaReport)(nil),           // 24: burst.v1.ReplicaReport
-	(*StateSize)(nil),               // 25: burst.v1.StateSize
-	(*GroupMessage)(nil),            // 26: burst.v1.GroupMessage
-	(*RecoveryPoll)(nil),            // 27: burst.v1.RecoveryPoll
-	(*SnapshotPart)(nil),            // 28: burst.v1.SnapshotPart
-	(*SnapshotHeader)(nil),          // 29: burst.v1.SnapshotHeader
-	(*BackupHeader)(nil),            // 30: burst.v1.BackupHeader
-	(*ExportGroupRequest)(nil),      // 31: burst.v1.ExportGroupRequest
-	(*RemoveStoreRequest)(nil),      // 32: burst.v1.RemoveStoreRequest
-	(*StoreClusterStatus)(nil),      // 33: burst.v1.StoreClusterStatus
-	(*StoreStatus)(nil),             // 34: burst.v1.StoreStatus
-	(*GroupStatus)(nil),             // 35: burst.v1.GroupStatus
-	nil,                             // 36: burst.v1.LeaderAnnouncement.TermsEntry
-	nil,                             // 37: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	nil,                             // 38: burst.v1.StoreDirectory.PlacementsEntry
-	nil,                             // 39: burst.v1.StoreDirectory.RemovalsEntry
-	nil,                             // 40: burst.v1.StoreDirectory.RejoinVersionsEntry
-	nil,                             // 41: burst.v1.StoreDirectory.FoundingsEntry
-	nil,                             // 42: burst.v1.FinalizeUpgradeRequest.MemberVersionsEntry
-	nil,                             // 43: burst.v1.StateChecksum.BucketsEntry
-	nil,                             // 44: burst.v1.ShutdownRecord.WitnessesEntry
-	nil,                             // 45: burst.v1.StoreReport.ResultRetentionsNsEntry
-	nil,                             // 46: burst.v1.StateSize.BucketPayloadBytesEntry
-	(*Store)(nil),                   // 47: burst.v1.Store
-	(*StoreSpace)(nil),              // 48: burst.v1.StoreSpace
-	(*Empty)(nil),                   // 49: burst.v1.Empty
+	(*ChunkSize)(nil),               // 24: burst.v1.ChunkSize
+	(*ReplicaReport)(nil),           // 25: burst.v1.ReplicaReport
+	(*StateSize)(nil),               // 26: burst.v1.StateSize
+	(*GroupMessage)(nil),            // 27: burst.v1.GroupMessage
+	(*RecoveryPoll)(nil),            // 28: burst.v1.RecoveryPoll
+	(*SnapshotPart)(nil),            // 29: burst.v1.SnapshotPart
+	(*SnapshotHeader)(nil),          // 30: burst.v1.SnapshotHeader
+	(*BackupHeader)(nil),            // 31: burst.v1.BackupHeader
+	(*ExportGroupRequest)(nil),      // 32: burst.v1.ExportGroupRequest
+	(*RemoveStoreRequest)(nil),      // 33: burst.v1.RemoveStoreRequest
+	(*StoreClusterStatus)(nil),      // 34: burst.v1.StoreClusterStatus
+	(*StoreStatus)(nil),             // 35: burst.v1.StoreStatus
+	(*GroupStatus)(nil),             // 36: burst.v1.GroupStatus
+	nil,                             // 37: burst.v1.LeaderAnnouncement.TermsEntry
+	nil,                             // 38: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	nil,                             // 39: burst.v1.StoreDirectory.PlacementsEntry
+	nil,                             // 40: burst.v1.StoreDirectory.RemovalsEntry
+	nil,                             // 41: burst.v1.StoreDirectory.RejoinVersionsEntry
+	nil,                             // 42: burst.v1.StoreDirectory.FoundingsEntry
+	nil,                             // 43: burst.v1.FinalizeUpgradeRequest.MemberVersionsEntry
+	nil,                             // 44: burst.v1.StateChecksum.BucketsEntry
+	nil,                             // 45: burst.v1.ShutdownRecord.WitnessesEntry
+	nil,                             // 46: burst.v1.StoreReport.ResultRetentionsNsEntry
+	nil,                             // 47: burst.v1.StateSize.BucketPayloadBytesEntry
+	(*Store)(nil),                   // 48: burst.v1.Store
+	(*StoreSpace)(nil),              // 49: burst.v1.StoreSpace
+	(*Empty)(nil),                   // 50: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	47, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
-	36, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
-	37, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	47, // 3: burst.v1.LeaderAnnouncement.removed_stores:type_name -> burst.v1.Store
+	48, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	37, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
+	38, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	48, // 3: burst.v1.LeaderAnnouncement.removed_stores:type_name -> burst.v1.Store
 	10, // 4: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
 	11, // 5: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
-	38, // 6: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
-	39, // 7: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
-	40, // 8: burst.v1.StoreDirectory.rejoin_versions:type_name -> burst.v1.StoreDirectory.RejoinVersionsEntry
-	41, // 9: burst.v1.StoreDirectory.foundings:type_name -> burst.v1.StoreDirectory.FoundingsEntry
-	42, // 10: burst.v1.FinalizeUpgradeRequest.member_versions:type_name -> burst.v1.FinalizeUpgradeRequest.MemberVersionsEntry
+	39, // 6: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
+	40, // 7: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
+	41, // 8: burst.v1.StoreDirectory.rejoin_versions:type_name -> burst.v1.StoreDirectory.RejoinVersionsEntry
+	42, // 9: burst.v1.StoreDirectory.foundings:type_name -> burst.v1.StoreDirectory.FoundingsEntry
+	43, // 10: burst.v1.FinalizeUpgradeRequest.member_versions:type_name -> burst.v1.FinalizeUpgradeRequest.MemberVersionsEntry
 	0,  // 11: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
 	13, // 12: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
 	16, // 13: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
 	15, // 14: burst.v1.AppliedState.term_starts:type_name -> burst.v1.LogPosition
-	43, // 15: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
+	44, // 15: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
 	19, // 16: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
 	3,  // 17: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
-	26, // 18: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	27, // 18: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
 	21, // 19: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
-	47, // 20: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	48, // 20: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
 	3,  // 21: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
-	44, // 22: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
+	45, // 22: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
 	23, // 23: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
 	22, // 24: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
-	24, // 25: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	48, // 26: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
-	48, // 27: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
-	47, // 28: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
-	45, // 29: burst.v1.StoreReport.result_retentions_ns:type_name -> burst.v1.StoreReport.ResultRetentionsNsEntry
-	17, // 30: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
-	25, // 31: burst.v1.ReplicaReport.state_size:type_name -> burst.v1.StateSize
-	46, // 32: burst.v1.StateSize.bucket_payload_bytes:type_name -> burst.v1.StateSize.BucketPayloadBytesEntry
-	27, // 33: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	27, // 34: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	13, // 35: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	13, // 36: burst.v1.RecoveryPoll.pending_replicas:type_name -> burst.v1.ReplicaSet
-	15, // 37: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
-	29, // 38: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	14, // 39: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	19, // 40: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
-	34, // 41: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	35, // 42: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	11, // 43: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	12, // 44: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	9,  // 45: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	6,  // 46: burst.v1.StoreDirectory.FoundingsEntry.value:type_name -> burst.v1.GroupFounding
-	1,  // 47: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	49, // 48: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	49, // 49: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	49, // 50: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	32, // 51: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	8,  // 52: burst.v1.StoreAdmin.AcceptLoss:input_type -> burst.v1.AcceptLossRequest
-	7,  // 53: burst.v1.StoreAdmin.AcceptQuorumLoss:input_type -> burst.v1.GroupList
-	47, // 54: burst.v1.StoreAdmin.GiveUpStore:input_type -> burst.v1.Store
-	4,  // 55: burst.v1.StoreAdmin.FinalizeUpgrade:input_type -> burst.v1.FinalizeUpgradeRequest
-	31, // 56: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 57: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	49, // 58: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	3,  // 59: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	33, // 60: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	49, // 61: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	49, // 62: burst.v1.StoreAdmin.AcceptLoss:output_type -> burst.v1.Empty
-	7,  // 63: burst.v1.StoreAdmin.AcceptQuorumLoss:output_type -> burst.v1.GroupList
-	49, // 64: burst.v1.StoreAdmin.GiveUpStore:output_type -> burst.v1.Empty
-	5,  // 65: burst.v1.StoreAdmin.FinalizeUpgrade:output_type -> burst.v1.FinalizeUpgradeResponse
-	28, // 66: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	57, // [57:67] is the sub-list for method output_type
-	47, // [47:57] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	25, // 25: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	49, // 26: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
+	49, // 27: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
+	48, // 28: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
+	46, // 29: burst.v1.StoreReport.result_retentions_ns:type_name -> burst.v1.StoreReport.ResultRetentionsNsEntry
+	24, // 30: burst.v1.StoreReport.chunk_size:type_name -> burst.v1.ChunkSize
+	17, // 31: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
+	26, // 32: burst.v1.ReplicaReport.state_size:type_name -> burst.v1.StateSize
+	47, // 33: burst.v1.StateSize.bucket_payload_bytes:type_name -> burst.v1.StateSize.BucketPayloadBytesEntry
+	28, // 34: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	28, // 35: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	13, // 36: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	13, // 37: burst.v1.RecoveryPoll.pending_replicas:type_name -> burst.v1.ReplicaSet
+	15, // 38: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
+	30, // 39: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	14, // 40: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	19, // 41: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
+	35, // 42: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	36, // 43: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	11, // 44: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	12, // 45: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	9,  // 46: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	6,  // 47: burst.v1.StoreDirectory.FoundingsEntry.value:type_name -> burst.v1.GroupFounding
+	1,  // 48: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	50, // 49: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	50, // 50: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	50, // 51: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	33, // 52: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	8,  // 53: burst.v1.StoreAdmin.AcceptLoss:input_type -> burst.v1.AcceptLossRequest
+	7,  // 54: burst.v1.StoreAdmin.AcceptQuorumLoss:input_type -> burst.v1.GroupList
+	48, // 55: burst.v1.StoreAdmin.GiveUpStore:input_type -> burst.v1.Store
+	4,  // 56: burst.v1.StoreAdmin.FinalizeUpgrade:input_type -> burst.v1.FinalizeUpgradeRequest
+	32, // 57: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 58: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	50, // 59: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	3,  // 60: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	34, // 61: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	50, // 62: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	50, // 63: burst.v1.StoreAdmin.AcceptLoss:output_type -> burst.v1.Empty
+	7,  // 64: burst.v1.StoreAdmin.AcceptQuorumLoss:output_type -> burst.v1.GroupList
+	50, // 65: burst.v1.StoreAdmin.GiveUpStore:output_type -> burst.v1.Empty
+	5,  // 66: burst.v1.StoreAdmin.FinalizeUpgrade:output_type -> burst.v1.FinalizeUpgradeResponse
+	29, // 67: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	58, // [58:68] is the sub-list for method output_type
+	48, // [48:58] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -3365,14 +3435,14 @@ func file_replication_proto_init() {
 	}
 	file_common_proto_init()
 	file_ledger_proto_init()
-	file_replication_proto_msgTypes[30].OneofWrappers = []any{}
+	file_replication_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

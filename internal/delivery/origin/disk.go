@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -36,6 +37,7 @@ type disk struct {
 	repairer    *repairer
 	repairPacer *repairPacer
 	writeSlots  *semaphore.Weighted
+	chunkSize   atomic.Pointer[wire.ChunkSize]
 }
 
 func openDisk(config Config, metrics *metrics) (*disk, error) {
@@ -58,6 +60,7 @@ func (d *disk) run(ctx context.Context) error {
 	var running sync.WaitGroup
 	running.Go(func() { d.replica.scrubPeriodically(ctx) })
 	running.Go(func() { d.repairer.run(ctx) })
+	running.Go(func() { d.measureChunks(ctx) })
 	running.Wait()
 	return d.replica.log.Close()
 }

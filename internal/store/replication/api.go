@@ -62,8 +62,10 @@ type Config struct {
 	// IsOriginComplete reports whether members, sorted by name, need no chunk of another store. It may block.
 	// Nil means that the stores keep no chunks.
 	IsOriginComplete func(ctx context.Context, members []*wire.Store) bool
-	Logger           *slog.Logger
-	Metrics          prometheus.Registerer
+	// GetChunkSize must not block. It may be nil or return nil.
+	GetChunkSize func() *wire.ChunkSize
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
 
 	// FailureTimeout is the shortest silence after which a leader is replaced. The default is 140 ms.
 	FailureTimeout time.Duration

@@ -266,7 +266,7 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 	report.DirectoryVersion, report.Problems, report.Warnings = e.directory.Version, append(e.describeLostCommits(), e.describeMissingVoters()...), e.listOwnWarnings()
 	report.DiskSpace, report.HasDeclinedWrites = e.disk.measured, e.tickCount < e.disk.declinedUntilTick
 	report.UnreachableStores, report.LiveStoreIds = e.listUnreachableStores(), e.listLivePeerIDs()
-	report.LacksPayloads = e.lacksPayloads()
+	report.LacksPayloads, report.ChunkSize = e.lacksPayloads(), e.getChunkSize()
 	report.ResultRetentionsNs, report.HasUnverifiedRecords = e.exchangeResultRetentions(), e.db.hasUnverifiedRecords.Load() || e.hasUnverifiedPayloads
 	e.reportRefusedCertificate(report)
 	for _, r := range e.orderedReplicas {

@@ -18,6 +18,9 @@ import (
 // FunctionShareFactor is the ratio of a function's results to the available space at which admission refuses that function.
 const FunctionShareFactor = 16
 
+// chunkToleranceDivisor gives the part of a disk's margin up to which a forecast counts no added chunks.
+const chunkToleranceDivisor = 4
+
 // countSpareBytes returns what a disk can take before admission refuses a function that has storedBytes on it.
 func countSpareBytes(space *wire.StoreSpace, storedBytes int64) int64 {
 	return space.FreeBytes - space.ReserveBytes - space.MarginBytes - storedBytes/FunctionShareFactor
@@ -29,6 +32,23 @@ type shardSizes struct {
 	byGroup map[uint32]*wire.StateSize
 	// meanResultBytes is a shard's part of --result-quota.
 	meanResultBytes int64
+	// meanChunkBytes is each store's part of the chunks after the move.
+	meanChunkBytes int64
+}
+
+func (e *engine) getChunkSize() *wire.ChunkSize {
+	if e.config.GetChunkSize == nil {
+		return nil
+	}
+	return e.config.GetChunkSize()
+}
+
+// countAddedChunkBytes ignores what may be an error of the estimate. A store at the limit of admission that gets no chunks must hold up no move.
+func countAddedChunkBytes(report *wire.StoreReport, sizes shardSizes) int64 {
+	if size := report.GetChunkSize(); size != nil && sizes.meanChunkBytes-size.StoredBytes > report.GetDiskSpace().GetMarginBytes()/chunkToleranceDivisor {
+		return sizes.meanChunkBytes - size.StoredBytes
+	}
+	return 0
 }
 
 func listFilledShards(report *wire.StoreReport) []*wire.ReplicaReport {
@@ -37,12 +57,13 @@ func listFilledShards(report *wire.StoreReport) []*wire.ReplicaReport {
 	})
 }
 
-func (e *engine) collectShardSizes() shardSizes {
+func (e *engine) collectShardSizes(stayingCount int) shardSizes {
 	sizes := shardSizes{byGroup: map[uint32]*wire.StateSize{}}
 	var resultBytes, replicaCount int64
 	for _, entry := range e.directory.Entries {
 		report := e.getReport(getStoreID(entry.Name))
 		resultBytes += report.GetSpace().GetResultBytes()
+		sizes.meanChunkBytes = max(sizes.meanChunkBytes, report.GetChunkSize().GetClusterBytes()/int64(stayingCount))
 		for _, replica := range listFilledShards(report) {
 			if replicaCount++; countStateBytes(replica.StateSize) > countStateBytes(sizes.byGroup[replica.Group]) {
 				sizes.byGroup[replica.Group] = replica.StateSize
@@ -53,7 +74,7 @@ func (e *engine) collectShardSizes() shardSizes {
 	return sizes
 }
 
-// moveForecast is a store's room once it holds its shards of a new placement.
+// moveForecast is a store's room once it holds its shards and chunks of a new placement.
 type moveForecast struct {
 	// missingBytes is what the store lacks for admission to refuse nothing, on its disk or in its quota.
 	missingBytes int64
@@ -81,15 +102,16 @@ func forecastMove(storeID uint64, report *wire.StoreReport, placements map[uint3
 			newSize.TableBytes, newSize.PayloadBytes, addedCount = newSize.TableBytes+size.GetTableBytes(), newSize.PayloadBytes+size.GetPayloadBytes(), addedCount+1
 		}
 	}
-	if addedCount <= 0 {
+	chunkBytes := countAddedChunkBytes(report, sizes)
+	if addedCount <= 0 && chunkBytes == 0 {
 		return forecast
 	}
 	if space := proto.CloneOf(report.GetDiskSpace()); space != nil {
-		space.FreeBytes -= countStateBytes(&newSize) - countStateBytes(&oldSize)
+		space.FreeBytes -= chunkBytes + countStateBytes(&newSize) - countStateBytes(&oldSize)
 		space.ReserveBytes = max(space.ReserveBytes, space.MarginBytes+countCompactionBytes(newSize.TableBytes))
 		forecast = moveForecast{max(0, -countSpareBytes(space, countStateBytes(&newSize))), isBelowReserve(space, 0)}
 	}
-	if quotaBytes := report.GetSpace().GetQuotaBytes(); quotaBytes > 0 {
+	if quotaBytes := report.GetSpace().GetQuotaBytes(); quotaBytes > 0 && addedCount > 0 {
 		resultBytes := report.Space.ResultBytes + addedCount*sizes.meanResultBytes
 		forecast.missingBytes = max(forecast.missingBytes, resultBytes+resultBytes/FunctionShareFactor-quotaBytes)
 		forecast.isExhausted = forecast.isExhausted || resultBytes > quotaBytes+quotaBytes/FunctionShareFactor
@@ -109,7 +131,7 @@ func (e *engine) describeMoveShortage(leavingNames ...string) string {
 	if len(stayingIDs) < MinStoreCount {
 		return ""
 	}
-	placements, sizes := makeNextDirectory(e.directory, leaving...).Placements, e.collectShardSizes()
+	placements, sizes := makeNextDirectory(e.directory, leaving...).Placements, e.collectShardSizes(len(stayingIDs))
 	var shortages []string
 	isExhausted := false
 	for _, id := range stayingIDs {

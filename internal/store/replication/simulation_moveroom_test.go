@@ -50,10 +50,38 @@ func TestTakeoverWaitsUntilTheOtherStoresHaveRoom(t *testing.T) {
 	})
 }
 
+// setChunkSize makes each running store report storedBytes of clusterBytes.
+func (s *simulation) setChunkSize(storedBytes, clusterBytes int64) {
+	for _, member := range s.members {
+		if e := member.engine; e != nil {
+			e.config.GetChunkSize = func() *wire.ChunkSize { return &wire.ChunkSize{StoredBytes: storedBytes, ClusterBytes: clusterBytes} }
+		}
+	}
+}
+
+func TestTakeoverWaitsUntilTheOtherStoresHaveRoomForItsChunks(t *testing.T) {
+	runSeeds(t, 2, func(s *simulation, _ uint64) {
+		s.startSettled(4)
+		s.run(2 * stableTicks)
+		lost, other := s.findStoreWithAllShards()
+		isActiveStore := func() bool { return isActive(findEntry(other.engine.directory, getStoreID(lost.endpoint.Name()))) }
+		s.setChunkSize(30<<30, 120<<30)
+		s.setSpace(simulatedShardBytes + 25<<30)
+		s.stop(lost, false)
+		s.run(simulatedDeadTicks + stableTicks)
+		require.True(s.t, isActiveStore())
+		require.Contains(s.t, strings.Join(other.engine.listProblems(), "\n"), "(5.0 GiB on store-")
+
+		s.setSpace(simulatedShardBytes + 30<<30)
+		s.runUntil("the others have taken over", func() bool { return !isActiveStore() && other.engine.isFullyReplicated() })
+	})
+}
+
 // The two remaining stores are at the limit of admission, and their replacement has an equal disk.
 func TestReplacementMayBecomeAsFullAsTheOtherStores(t *testing.T) {
 	runSeeds(t, 2, func(s *simulation, _ uint64) {
 		s.startSettled(replicaCount)
+		s.setChunkSize(30<<30, 90<<30+100<<20) // The estimate is a little too high.
 		s.setSpace(0)
 		s.stop(s.members[0], false)
 		s.run(simulatedDeadTicks)
@@ -70,7 +98,7 @@ func TestMoveIsForecastForDiskAndQuota(t *testing.T) {
 	const storeID, gib = 7, 1 << 30
 	placements := map[uint32]*wire.GroupPlacement{1: {StoreIds: []uint64{storeID}}, 2: {StoreIds: []uint64{storeID}}, 3: {}}
 	size := &wire.StateSize{TableBytes: 80 * gib}
-	sizes := shardSizes{byGroup: map[uint32]*wire.StateSize{1: size, 2: size, 3: size}, meanResultBytes: 80 * gib}
+	sizes := shardSizes{byGroup: map[uint32]*wire.StateSize{1: size, 2: size, 3: size}, meanResultBytes: 80 * gib, meanChunkBytes: 40 * gib}
 	makeDisk := func(freeBytes int64) *wire.StoreSpace {
 		return &wire.StoreSpace{FreeBytes: freeBytes, ReserveBytes: 5 * gib, MarginBytes: gib}
 	}
@@ -84,6 +112,7 @@ func TestMoveIsForecastForDiskAndQuota(t *testing.T) {
 		"refuses":          {&wire.StoreReport{Replicas: oneShard, DiskSpace: makeDisk(90 * gib)}, moveForecast{10 * gib, false}},
 		"below reserve":    {&wire.StoreReport{Replicas: oneShard, DiskSpace: makeDisk(88 * gib)}, moveForecast{12 * gib, true}},
 		"exchanges shards": {&wire.StoreReport{Replicas: []*wire.ReplicaReport{{Group: 1}, {Group: 3}}, DiskSpace: makeDisk(0)}, moveForecast{}},
+		"gets only chunks": {&wire.StoreReport{Replicas: []*wire.ReplicaReport{{Group: 1}, {Group: 2}}, DiskSpace: makeDisk(25 * gib), ChunkSize: &wire.ChunkSize{StoredBytes: 30 * gib}}, moveForecast{5 * gib, false}},
 		"within quota":     {&wire.StoreReport{Replicas: oneShard, Space: &wire.StoreSpace{ResultBytes: 80 * gib, QuotaBytes: 170 * gib}}, moveForecast{}},
 		"beyond quota":     {&wire.StoreReport{Replicas: oneShard, Space: &wire.StoreSpace{ResultBytes: 80 * gib, QuotaBytes: 100 * gib}}, moveForecast{70 * gib, true}},
 		"down":             {nil, moveForecast{}},

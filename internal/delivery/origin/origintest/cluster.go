@@ -60,6 +60,7 @@ type Node struct {
 	Directory string
 	Endpoint  *transport.Endpoint
 	Metrics   *prometheus.Registry
+	Service   *origin.Service
 	// Stop ends the store and closes its connections.
 	Stop func()
 	// RejoinVersion is the value of wire.Store.RejoinVersion that Restart lists.
@@ -172,7 +173,7 @@ func (c *Cluster) RestartUnlisted(index int) {
 		ListHosts: c.config.ListHosts,
 	})
 	require.NoError(c.t, err)
-	node.Stop = transporttest.Start(c.t, node.Endpoint.Serve, service.Run)
+	node.Service, node.Stop = service, transporttest.Start(c.t, node.Endpoint.Serve, service.Run)
 }
 
 // RestartWithLinkRate restarts every store with a capped link.
