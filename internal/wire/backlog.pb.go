@@ -152,8 +152,10 @@ type BacklogAccount struct {
 	FirstCancellationSequence uint64 `protobuf:"varint,7,opt,name=first_cancellation_sequence,json=firstCancellationSequence,proto3" json:"first_cancellation_sequence,omitempty"`
 	// The last few whose count is not zero, oldest first. Cluster version 8.
 	EarlierCancellations []*BacklogAccount_EarlierCancellation `protobuf:"bytes,8,rep,name=earlier_cancellations,json=earlierCancellations,proto3" json:"earlier_cancellations,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Those of which the shard may have yet to enqueue due times, oldest first. Cluster version 8.
+	ReplacedSchedules []*BacklogAccount_ReplacedSchedule `protobuf:"bytes,9,rep,name=replaced_schedules,json=replacedSchedules,proto3" json:"replaced_schedules,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BacklogAccount) Reset() {
@@ -238,6 +240,13 @@ func (x *BacklogAccount) GetFirstCancellationSequence() uint64 {
 func (x *BacklogAccount) GetEarlierCancellations() []*BacklogAccount_EarlierCancellation {
 	if x != nil {
 		return x.EarlierCancellations
+	}
+	return nil
+}
+
+func (x *BacklogAccount) GetReplacedSchedules() []*BacklogAccount_ReplacedSchedule {
+	if x != nil {
+		return x.ReplacedSchedules
 	}
 	return nil
 }
@@ -865,6 +874,59 @@ func (x *BacklogAccount_EarlierCancellation) GetCancelledCount() int64 {
 	return 0
 }
 
+// ReplacedSchedule applies to the due times up to end_unix_ns that no earlier one covers.
+type BacklogAccount_ReplacedSchedule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Expression    string                 `protobuf:"bytes,1,opt,name=expression,proto3" json:"expression,omitempty"`
+	EndUnixNs     int64                  `protobuf:"varint,2,opt,name=end_unix_ns,json=endUnixNs,proto3" json:"end_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BacklogAccount_ReplacedSchedule) Reset() {
+	*x = BacklogAccount_ReplacedSchedule{}
+	mi := &file_backlog_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BacklogAccount_ReplacedSchedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BacklogAccount_ReplacedSchedule) ProtoMessage() {}
+
+func (x *BacklogAccount_ReplacedSchedule) ProtoReflect() protoreflect.Message {
+	mi := &file_backlog_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BacklogAccount_ReplacedSchedule.ProtoReflect.Descriptor instead.
+func (*BacklogAccount_ReplacedSchedule) Descriptor() ([]byte, []int) {
+	return file_backlog_proto_rawDescGZIP(), []int{1, 2}
+}
+
+func (x *BacklogAccount_ReplacedSchedule) GetExpression() string {
+	if x != nil {
+		return x.Expression
+	}
+	return ""
+}
+
+func (x *BacklogAccount_ReplacedSchedule) GetEndUnixNs() int64 {
+	if x != nil {
+		return x.EndUnixNs
+	}
+	return 0
+}
+
 var File_backlog_proto protoreflect.FileDescriptor
 
 const file_backlog_proto_rawDesc = "" +
@@ -873,7 +935,7 @@ const file_backlog_proto_rawDesc = "" +
 	"\x0fBacklogPosition\x12,\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x16.burst.v1.BacklogClassR\x05class\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
-	"\vdue_unix_ns\x18\x03 \x01(\x03R\tdueUnixNs\"\xf4\x05\n" +
+	"\vdue_unix_ns\x18\x03 \x01(\x03R\tdueUnixNs\"\xa2\a\n" +
 	"\x0eBacklogAccount\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12B\n" +
 	"\n" +
@@ -884,7 +946,8 @@ const file_backlog_proto_rawDesc = "" +
 	"\x14cancellation_unix_ns\x18\x05 \x01(\x03R\x12cancellationUnixNs\x12'\n" +
 	"\x0fcancelled_count\x18\x06 \x01(\x03R\x0ecancelledCount\x12>\n" +
 	"\x1bfirst_cancellation_sequence\x18\a \x01(\x04R\x19firstCancellationSequence\x12a\n" +
-	"\x15earlier_cancellations\x18\b \x03(\v2,.burst.v1.BacklogAccount.EarlierCancellationR\x14earlierCancellations\x1a\x91\x01\n" +
+	"\x15earlier_cancellations\x18\b \x03(\v2,.burst.v1.BacklogAccount.EarlierCancellationR\x14earlierCancellations\x12X\n" +
+	"\x12replaced_schedules\x18\t \x03(\v2).burst.v1.BacklogAccount.ReplacedScheduleR\x11replacedSchedules\x1a\x91\x01\n" +
 	"\tPartition\x12,\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x16.burst.v1.BacklogClassR\x05class\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -894,7 +957,12 @@ const file_backlog_proto_rawDesc = "" +
 	"\x13EarlierCancellation\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12!\n" +
 	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\x12'\n" +
-	"\x0fcancelled_count\x18\x03 \x01(\x03R\x0ecancelledCount\"\x82\x01\n" +
+	"\x0fcancelled_count\x18\x03 \x01(\x03R\x0ecancelledCount\x1aR\n" +
+	"\x10ReplacedSchedule\x12\x1e\n" +
+	"\n" +
+	"expression\x18\x01 \x01(\tR\n" +
+	"expression\x12\x1e\n" +
+	"\vend_unix_ns\x18\x02 \x01(\x03R\tendUnixNs\"\x82\x01\n" +
 	"\rBacklogStatus\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x03R\vrecordCount\x12\x1d\n" +
 	"\n" +
@@ -946,7 +1014,7 @@ func file_backlog_proto_rawDescGZIP() []byte {
 }
 
 var file_backlog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_backlog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_backlog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_backlog_proto_goTypes = []any{
 	(BacklogClass)(0),                          // 0: burst.v1.BacklogClass
 	(*BacklogPosition)(nil),                    // 1: burst.v1.BacklogPosition
@@ -961,22 +1029,24 @@ var file_backlog_proto_goTypes = []any{
 	(*WatermarkResponse)(nil),                  // 10: burst.v1.WatermarkResponse
 	(*BacklogAccount_Partition)(nil),           // 11: burst.v1.BacklogAccount.Partition
 	(*BacklogAccount_EarlierCancellation)(nil), // 12: burst.v1.BacklogAccount.EarlierCancellation
+	(*BacklogAccount_ReplacedSchedule)(nil),    // 13: burst.v1.BacklogAccount.ReplacedSchedule
 }
 var file_backlog_proto_depIdxs = []int32{
 	0,  // 0: burst.v1.BacklogPosition.class:type_name -> burst.v1.BacklogClass
 	11, // 1: burst.v1.BacklogAccount.partitions:type_name -> burst.v1.BacklogAccount.Partition
 	12, // 2: burst.v1.BacklogAccount.earlier_cancellations:type_name -> burst.v1.BacklogAccount.EarlierCancellation
-	0,  // 3: burst.v1.BacklogProgressRequest.class:type_name -> burst.v1.BacklogClass
-	0,  // 4: burst.v1.Watermark.class:type_name -> burst.v1.BacklogClass
-	8,  // 5: burst.v1.WatermarkRequest.awaited:type_name -> burst.v1.Watermark
-	8,  // 6: burst.v1.WatermarkRequest.reports:type_name -> burst.v1.Watermark
-	8,  // 7: burst.v1.WatermarkResponse.reports:type_name -> burst.v1.Watermark
-	0,  // 8: burst.v1.BacklogAccount.Partition.class:type_name -> burst.v1.BacklogClass
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 3: burst.v1.BacklogAccount.replaced_schedules:type_name -> burst.v1.BacklogAccount.ReplacedSchedule
+	0,  // 4: burst.v1.BacklogProgressRequest.class:type_name -> burst.v1.BacklogClass
+	0,  // 5: burst.v1.Watermark.class:type_name -> burst.v1.BacklogClass
+	8,  // 6: burst.v1.WatermarkRequest.awaited:type_name -> burst.v1.Watermark
+	8,  // 7: burst.v1.WatermarkRequest.reports:type_name -> burst.v1.Watermark
+	8,  // 8: burst.v1.WatermarkResponse.reports:type_name -> burst.v1.Watermark
+	0,  // 9: burst.v1.BacklogAccount.Partition.class:type_name -> burst.v1.BacklogClass
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_backlog_proto_init() }
@@ -990,7 +1060,7 @@ func file_backlog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backlog_proto_rawDesc), len(file_backlog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1728,8 +1728,10 @@ type SetFunctionRequest struct {
 	// Cluster time at which the shard's leader received the request. A new schedule starts then. Cluster version 6.
 	ReceivedUnixNs int64            `protobuf:"varint,60,opt,name=received_unix_ns,json=receivedUnixNs,proto3" json:"received_unix_ns,omitempty"`
 	Routing        *FunctionRouting `protobuf:"bytes,80,opt,name=routing,proto3" json:"routing,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by the shard's leader if it has yet to enqueue due times from before the receipt. Cluster version 8.
+	HasMissedDueTimes bool `protobuf:"varint,81,opt,name=has_missed_due_times,json=hasMissedDueTimes,proto3" json:"has_missed_due_times,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SetFunctionRequest) Reset() {
@@ -1795,6 +1797,13 @@ func (x *SetFunctionRequest) GetRouting() *FunctionRouting {
 		return x.Routing
 	}
 	return nil
+}
+
+func (x *SetFunctionRequest) GetHasMissedDueTimes() bool {
+	if x != nil {
+		return x.HasMissedDueTimes
+	}
+	return false
 }
 
 type ShardStatusRequest struct {
@@ -2887,13 +2896,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\fhost_address\x18\x15 \x01(\tR\vhostAddress\x12!\n" +
 	"\fcaller_round\x18\x16 \x01(\x06R\vcallerRound\x12\x1d\n" +
 	"\n" +
-	"call_nonce\x182 \x01(\x06R\tcallNonce\"\xd0\x01\n" +
+	"call_nonce\x182 \x01(\x06R\tcallNonce\"\x81\x02\n" +
 	"\x12SetFunctionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12(\n" +
 	"\x10received_unix_ns\x18< \x01(\x03R\x0ereceivedUnixNs\x123\n" +
-	"\arouting\x18P \x01(\v2\x19.burst.v1.FunctionRoutingR\arouting\"*\n" +
+	"\arouting\x18P \x01(\v2\x19.burst.v1.FunctionRoutingR\arouting\x12/\n" +
+	"\x14has_missed_due_times\x18Q \x01(\bR\x11hasMissedDueTimes\"*\n" +
 	"\x12ShardStatusRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xba\x06\n" +
 	"\vShardStatus\x12)\n" +

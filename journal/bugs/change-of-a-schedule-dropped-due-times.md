@@ -13,5 +13,5 @@ An empty schedule and a deletion do not wait. They are how an operator stops the
 
 **Tests.** `TestChangeOfAScheduleKeepsTheDueTimesOfAnOutage` and `TestNewScheduleBeginsByAConfirmedClock`.
 
-**Cost.** The change, and any later change of that function, is acknowledged only after one commit for each missed due time of a shard.
+**Cost.** The change, and any later change of that function, is acknowledged only after one commit for each missed due time of a shard. At cluster version 8 that wait [is gone](pause-waited-for-a-replaced-schedule.md).
 The entries that a shard takes from the catalog after an accepted loss do not wait.

@@ -238,14 +238,11 @@ func (l *Ledger) countBacklogRecord(state kv.ReadWriter, record *wire.LedgerReco
 // applyEnqueue records nothing if the function is unknown, does not serve the caller, or has no room.
 func (l *Ledger) applyEnqueue(state kv.ReadWriter, enqueue *wire.LedgerCommand_Enqueue) Outcome {
 	record := enqueue.Record
-	key, position, version := GetRecordKey(record), record.BacklogPosition, l.getStoredVersion(record.Function)
+	key, position := GetRecordKey(record), record.BacklogPosition
 	eventBytes := len(enqueue.Event) + int(record.EventPayload.GetByteCount())
 	isAdmitted := l.selectStoredVersion(record, enqueue.CallerKind) != nil && l.FitsQuota(record, eventBytes, enqueue.QuotaBytes)
 	if enqueue.Schedule != "" {
-		isAdmitted = enqueue.Schedule == version.GetConfig().GetSchedule() && position.DueUnixNs > l.backlogs[key.Function].GetScheduleCursorUnixNs()
-		if isAdmitted {
-			l.updateBacklogAccount(state, key.Function, func(account *wire.BacklogAccount) { account.ScheduleCursorUnixNs = position.DueUnixNs })
-		}
+		isAdmitted = l.advanceScheduleCursor(state, key.Function, enqueue.Schedule, position.GetDueUnixNs())
 	}
 	if known := l.findInvocation(state, key); known.isKnown() || !isAdmitted {
 		return known

@@ -35,11 +35,7 @@ func (l *Ledger) applySetFunction(state kv.ReadWriter, commandVersion uint32, en
 		l.saveMetadata(state, l.metadata)
 	}
 	cancelled := l.applyCancellations(state, commandVersion, entry)
-	if schedule := entry.Version.GetConfig().GetSchedule(); !entry.Deleted && schedule != "" && schedule != l.getStoredVersion(function).GetConfig().GetSchedule() {
-		l.updateBacklogAccount(state, function, func(account *wire.BacklogAccount) {
-			account.ScheduleCursorUnixNs = max(account.ScheduleCursorUnixNs, entry.ReceivedUnixNs)
-		})
-	}
+	l.applyScheduleChange(state, entry)
 	state.Set(encodeFunctionKey(tableFunctions, function), encodeMessage(entry))
 	l.mu.Lock()
 	defer l.mu.Unlock()

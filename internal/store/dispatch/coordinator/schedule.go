@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -50,19 +51,30 @@ func (c *Coordinator) startSchedule(function string) {
 	}
 }
 
-// prepareScheduleChange calls propose once entry may commit. A new schedule moves the shard's cursor to the entry's time of receipt,
-// so that must be by a confirmed clock, and the due times of the old one must be enqueued up to it.
+// prepareScheduleChange calls propose once entry may commit. A new schedule begins at the entry's time of receipt, so that must be
+// by a confirmed clock. Up to cluster version 7 the ledger keeps no replaced schedule, whose due times must therefore be enqueued first.
 func (c *Coordinator) prepareScheduleChange(entry *wire.SetFunctionRequest, propose func(*wire.SetFunctionRequest)) {
 	function, expression := entry.Version.GetFunction(), entry.Version.GetConfig().GetSchedule()
+	isKept := c.env.GetClusterVersion() >= clusterversion.V8
+	proposeMarked := func(entry *wire.SetFunctionRequest) {
+		if isKept && c.getEarliestScheduledDue(dueOrderKey{function, backlogEvent}) <= entry.ReceivedUnixNs {
+			entry = proto.CloneOf(entry)
+			entry.HasMissedDueTimes = true
+		}
+		propose(entry)
+	}
 	switch {
 	case entry.Deleted || expression == "" || expression == c.config.Ledger.GetVersion(function).GetConfig().GetSchedule():
-		propose(entry)
+		proposeMarked(entry) // It may follow another change of the schedule that is not applied yet.
 	case !c.env.HasClusterTime():
 		c.env.StartTimer(backlogPollInterval, func() { c.prepareScheduleChange(entry, propose) })
 	default:
 		stamped := proto.CloneOf(entry)
-		stamped.ReceivedUnixNs = c.env.GetClusterTime().UnixNano()
-		c.awaitDueTimes(function, stamped.ReceivedUnixNs, func() { propose(stamped) })
+		if stamped.ReceivedUnixNs = c.env.GetClusterTime().UnixNano(); isKept {
+			proposeMarked(stamped)
+		} else {
+			c.awaitDueTimes(function, stamped.ReceivedUnixNs, func() { propose(stamped) })
+		}
 	}
 }
 
@@ -73,6 +85,24 @@ func (c *Coordinator) awaitDueTimes(function string, unixNs int64, done func()) 
 	} else {
 		c.env.StartTimer(backlogPollInterval, func() { c.awaitDueTimes(function, unixNs, done) })
 	}
+}
+
+// findNextDue returns the first due time after the cursor of walk, which may be zero, and the schedule that has it.
+func (c *Coordinator) findNextDue(walk *scheduleWalk) (_ time.Time, expression string) {
+	after := walk.cursor
+	for _, replaced := range c.config.Ledger.GetBacklogAccount(walk.function).GetReplacedSchedules() {
+		end := time.Unix(0, replaced.EndUnixNs)
+		if !end.After(after) {
+			continue
+		}
+		if schedule, err := api.ParseSchedule(replaced.Expression); err == nil { // A deploy has checked it.
+			if due := schedule.FindNext(after); !due.IsZero() && !due.After(end) {
+				return due, replaced.Expression
+			}
+		}
+		after = end
+	}
+	return walk.schedule.FindNext(after), walk.expression
 }
 
 func (c *Coordinator) continueSchedule(walk *scheduleWalk) {
@@ -96,7 +126,7 @@ func (c *Coordinator) continueSchedule(walk *scheduleWalk) {
 		walk.cursor = committed
 	}
 	for range maxSkippedCount {
-		due := walk.schedule.FindNext(walk.cursor)
+		due, expression := c.findNextDue(walk)
 		key := ledger.Key{Function: walk.function, InvocationID: api.FormatScheduledID(due)}
 		if due.IsZero() {
 			walk.cursor, walk.nextDueUnixNs = walk.cursor.AddDate(1, 0, 0), noDueTime
@@ -111,7 +141,7 @@ func (c *Coordinator) continueSchedule(walk *scheduleWalk) {
 			c.unloadIfIdle(inv)
 			walk.cursor = due
 		} else {
-			c.enqueueDueTime(walk, key, due, func() {
+			c.enqueueDueTime(expression, key, due, func() {
 				walk.cursor = due
 				resume()
 			})
@@ -122,7 +152,7 @@ func (c *Coordinator) continueSchedule(walk *scheduleWalk) {
 }
 
 // enqueueDueTime sends the event of an EventBridge schedule, which handlers for Lambda expect.
-func (c *Coordinator) enqueueDueTime(walk *scheduleWalk, key ledger.Key, due time.Time, done func()) {
+func (c *Coordinator) enqueueDueTime(expression string, key ledger.Key, due time.Time, done func()) {
 	event := fmt.Appendf(nil, `{"version":"0","id":%q,"detail-type":"Scheduled Event","source":"aws.events","time":%q,"resources":[],"detail":{}}`,
 		key.InvocationID, due.Format(time.RFC3339))
 	eventHash := sha256.Sum256(event)
@@ -131,5 +161,5 @@ func (c *Coordinator) enqueueDueTime(walk *scheduleWalk, key ledger.Key, due tim
 		stage: stageProposal, draft: c.buildDraft(request, &Caller{EventHash: eventHash[:]}), backlogPosition: getBacklogPosition(request),
 	}}
 	c.invocations[key] = inv
-	c.proposeEnqueue(inv, walk.expression, done)
+	c.proposeEnqueue(inv, expression, done)
 }
