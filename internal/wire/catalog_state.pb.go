@@ -67,6 +67,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_FinishDrain
 	//	*CatalogCommand_CancelQueue_
 	//	*CatalogCommand_EditFunction
+	//	*CatalogCommand_SaveCancelledCount_
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -434,6 +435,15 @@ func (x *CatalogCommand) GetEditFunction() *FunctionEdit {
 	return nil
 }
 
+func (x *CatalogCommand) GetSaveCancelledCount() *CatalogCommand_SaveCancelledCount {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_SaveCancelledCount_); ok {
+			return x.SaveCancelledCount
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -588,6 +598,11 @@ type CatalogCommand_EditFunction struct {
 	EditFunction *FunctionEdit `protobuf:"bytes,121,opt,name=edit_function,json=editFunction,proto3,oneof"`
 }
 
+type CatalogCommand_SaveCancelledCount_ struct {
+	// Cluster version 8.
+	SaveCancelledCount *CatalogCommand_SaveCancelledCount `protobuf:"bytes,104,opt,name=save_cancelled_count,json=saveCancelledCount,proto3,oneof"`
+}
+
 func (*CatalogCommand_Register_) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_EndEpochs_) isCatalogCommand_Operation() {}
@@ -653,6 +668,8 @@ func (*CatalogCommand_FinishDrain) isCatalogCommand_Operation() {}
 func (*CatalogCommand_CancelQueue_) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_EditFunction) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_SaveCancelledCount_) isCatalogCommand_Operation() {}
 
 type CatalogCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1099,8 +1116,10 @@ type CatalogChange struct {
 	// As in EditOutcome. Cluster version 8.
 	Answer          []byte `protobuf:"bytes,20,opt,name=answer,proto3" json:"answer,omitempty"`
 	PublishedNumber uint64 `protobuf:"varint,21,opt,name=published_number,json=publishedNumber,proto3" json:"published_number,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What the first answer to a cancellation has reported. Cluster version 8.
+	CancelledCount *int64 `protobuf:"varint,22,opt,name=cancelled_count,json=cancelledCount,proto3,oneof" json:"cancelled_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CatalogChange) Reset() {
@@ -1199,6 +1218,13 @@ func (x *CatalogChange) GetAnswer() []byte {
 func (x *CatalogChange) GetPublishedNumber() uint64 {
 	if x != nil {
 		return x.PublishedNumber
+	}
+	return 0
+}
+
+func (x *CatalogChange) GetCancelledCount() int64 {
+	if x != nil && x.CancelledCount != nil {
+		return *x.CancelledCount
 	}
 	return 0
 }
@@ -1482,6 +1508,58 @@ func (x *CatalogCommand_CancelQueue) GetHasInvocations() bool {
 	return false
 }
 
+type CatalogCommand_SaveCancelledCount struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ChangeId       uint64                 `protobuf:"varint,1,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	CancelledCount int64                  `protobuf:"varint,2,opt,name=cancelled_count,json=cancelledCount,proto3" json:"cancelled_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CatalogCommand_SaveCancelledCount) Reset() {
+	*x = CatalogCommand_SaveCancelledCount{}
+	mi := &file_catalog_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogCommand_SaveCancelledCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogCommand_SaveCancelledCount) ProtoMessage() {}
+
+func (x *CatalogCommand_SaveCancelledCount) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogCommand_SaveCancelledCount.ProtoReflect.Descriptor instead.
+func (*CatalogCommand_SaveCancelledCount) Descriptor() ([]byte, []int) {
+	return file_catalog_state_proto_rawDescGZIP(), []int{0, 5}
+}
+
+func (x *CatalogCommand_SaveCancelledCount) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
+	}
+	return 0
+}
+
+func (x *CatalogCommand_SaveCancelledCount) GetCancelledCount() int64 {
+	if x != nil {
+		return x.CancelledCount
+	}
+	return 0
+}
+
 // DrainStore is set_draining for a node with the store role.
 type CatalogCommand_DrainStore struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1495,7 +1573,7 @@ type CatalogCommand_DrainStore struct {
 
 func (x *CatalogCommand_DrainStore) Reset() {
 	*x = CatalogCommand_DrainStore{}
-	mi := &file_catalog_state_proto_msgTypes[11]
+	mi := &file_catalog_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1585,7 @@ func (x *CatalogCommand_DrainStore) String() string {
 func (*CatalogCommand_DrainStore) ProtoMessage() {}
 
 func (x *CatalogCommand_DrainStore) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_state_proto_msgTypes[11]
+	mi := &file_catalog_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1598,7 @@ func (x *CatalogCommand_DrainStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCommand_DrainStore.ProtoReflect.Descriptor instead.
 func (*CatalogCommand_DrainStore) Descriptor() ([]byte, []int) {
-	return file_catalog_state_proto_rawDescGZIP(), []int{0, 5}
+	return file_catalog_state_proto_rawDescGZIP(), []int{0, 6}
 }
 
 func (x *CatalogCommand_DrainStore) GetRequest() *SetDrainingRequest {
@@ -1548,7 +1626,7 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\rrouting.proto\x1a\ftokens.proto\"\x8d\x16\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\rrouting.proto\x1a\ftokens.proto\"\xca\x17\n" +
 	"\x0eCatalogCommand\x12\x18\n" +
 	"\aversion\x18\x13 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
@@ -1591,7 +1669,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x1aforget_hosts_absent_before\x18e \x01(\x03H\x00R\x17forgetHostsAbsentBefore\x12A\n" +
 	"\ffinish_drain\x18f \x01(\v2\x1c.burst.v1.FinishDrainRequestH\x00R\vfinishDrain\x12I\n" +
 	"\fcancel_queue\x18g \x01(\v2$.burst.v1.CatalogCommand.CancelQueueH\x00R\vcancelQueue\x12=\n" +
-	"\redit_function\x18y \x01(\v2\x16.burst.v1.FunctionEditH\x00R\feditFunction\x1a\x7f\n" +
+	"\redit_function\x18y \x01(\v2\x16.burst.v1.FunctionEditH\x00R\feditFunction\x12_\n" +
+	"\x14save_cancelled_count\x18h \x01(\v2+.burst.v1.CatalogCommand.SaveCancelledCountH\x00R\x12saveCancelledCount\x1a\x7f\n" +
 	"\bRegister\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.burst.v1.RegisterRequestR\arequest\x12\x1b\n" +
 	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x12!\n" +
@@ -1608,7 +1687,10 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\vCancelQueue\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12)\n" +
 	"\x10includes_running\x18\x02 \x01(\bR\x0fincludesRunning\x12'\n" +
-	"\x0fhas_invocations\x18\x03 \x01(\bR\x0ehasInvocations\x1a\x91\x01\n" +
+	"\x0fhas_invocations\x18\x03 \x01(\bR\x0ehasInvocations\x1aZ\n" +
+	"\x12SaveCancelledCount\x12\x1b\n" +
+	"\tchange_id\x18\x01 \x01(\x04R\bchangeId\x12'\n" +
+	"\x0fcancelled_count\x18\x02 \x01(\x03R\x0ecancelledCount\x1a\x91\x01\n" +
 	"\n" +
 	"DrainStore\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.burst.v1.SetDrainingRequestR\arequest\x12#\n" +
@@ -1656,7 +1738,7 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x11committed_version\x18\x03 \x01(\v2\x11.burst.v1.VersionR\x10committedVersion\x12\x1b\n" +
 	"\tchange_id\x18\x04 \x01(\x04R\bchangeId\x12!\n" +
 	"\frequest_hash\x18\x05 \x01(\fR\vrequestHash\x12<\n" +
-	"\x10retired_runtimes\x18d \x03(\v2\x11.burst.v1.VersionR\x0fretiredRuntimes\"\xf7\x02\n" +
+	"\x10retired_runtimes\x18d \x03(\v2\x11.burst.v1.VersionR\x0fretiredRuntimes\"\xb9\x03\n" +
 	"\rCatalogChange\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12'\n" +
 	"\x0ffenced_subjects\x18\x02 \x03(\tR\x0efencedSubjects\x12\x1d\n" +
@@ -1668,7 +1750,9 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\frequest_hash\x18\a \x01(\fR\vrequestHash\x12*\n" +
 	"\x11requested_unix_ns\x18\b \x01(\x03R\x0frequestedUnixNs\x12\x16\n" +
 	"\x06answer\x18\x14 \x01(\fR\x06answer\x12)\n" +
-	"\x10published_number\x18\x15 \x01(\x04R\x0fpublishedNumberB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\x10published_number\x18\x15 \x01(\x04R\x0fpublishedNumber\x12,\n" +
+	"\x0fcancelled_count\x18\x16 \x01(\x03H\x00R\x0ecancelledCount\x88\x01\x01B\x12\n" +
+	"\x10_cancelled_countB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_catalog_state_proto_rawDescOnce sync.Once
@@ -1682,94 +1766,96 @@ func file_catalog_state_proto_rawDescGZIP() []byte {
 	return file_catalog_state_proto_rawDescData
 }
 
-var file_catalog_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_catalog_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_catalog_state_proto_goTypes = []any{
-	(*CatalogCommand)(nil),                // 0: burst.v1.CatalogCommand
-	(*CatalogCounters)(nil),               // 1: burst.v1.CatalogCounters
-	(*CatalogNode)(nil),                   // 2: burst.v1.CatalogNode
-	(*CatalogFunction)(nil),               // 3: burst.v1.CatalogFunction
-	(*CatalogIntent)(nil),                 // 4: burst.v1.CatalogIntent
-	(*CatalogChange)(nil),                 // 5: burst.v1.CatalogChange
-	(*CatalogCommand_Register)(nil),       // 6: burst.v1.CatalogCommand.Register
-	(*CatalogCommand_EndEpochs)(nil),      // 7: burst.v1.CatalogCommand.EndEpochs
-	(*CatalogCommand_MarkPropagated)(nil), // 8: burst.v1.CatalogCommand.MarkPropagated
-	(*CatalogCommand_ForgetRetired)(nil),  // 9: burst.v1.CatalogCommand.ForgetRetired
-	(*CatalogCommand_CancelQueue)(nil),    // 10: burst.v1.CatalogCommand.CancelQueue
-	(*CatalogCommand_DrainStore)(nil),     // 11: burst.v1.CatalogCommand.DrainStore
-	nil,                                   // 12: burst.v1.CatalogFunction.AliasesEntry
-	(*Refusal)(nil),                       // 13: burst.v1.Refusal
-	(*SetDrainingRequest)(nil),            // 14: burst.v1.SetDrainingRequest
-	(*BeginDeployRequest)(nil),            // 15: burst.v1.BeginDeployRequest
-	(*CommitDeployRequest)(nil),           // 16: burst.v1.CommitDeployRequest
-	(*DeployIntent)(nil),                  // 17: burst.v1.DeployIntent
-	(*VersionKey)(nil),                    // 18: burst.v1.VersionKey
-	(*AddWorkingSetRequest)(nil),          // 19: burst.v1.AddWorkingSetRequest
-	(*PrewarmRequest)(nil),                // 20: burst.v1.PrewarmRequest
-	(*Change)(nil),                        // 21: burst.v1.Change
-	(*Token)(nil),                         // 22: burst.v1.Token
-	(*Empty)(nil),                         // 23: burst.v1.Empty
-	(*DemandRecords)(nil),                 // 24: burst.v1.DemandRecords
-	(*LabelChange)(nil),                   // 25: burst.v1.LabelChange
-	(*RoutingChange)(nil),                 // 26: burst.v1.RoutingChange
-	(*FinishDrainRequest)(nil),            // 27: burst.v1.FinishDrainRequest
-	(*FunctionEdit)(nil),                  // 28: burst.v1.FunctionEdit
-	(*Member)(nil),                        // 29: burst.v1.Member
-	(*Version)(nil),                       // 30: burst.v1.Version
-	(*FunctionConfig)(nil),                // 31: burst.v1.FunctionConfig
-	(*DemandHistory)(nil),                 // 32: burst.v1.DemandHistory
-	(*FunctionLabels)(nil),                // 33: burst.v1.FunctionLabels
-	(*Canary)(nil),                        // 34: burst.v1.Canary
-	(*Cancellations)(nil),                 // 35: burst.v1.Cancellations
-	(*RegisterRequest)(nil),               // 36: burst.v1.RegisterRequest
+	(*CatalogCommand)(nil),                    // 0: burst.v1.CatalogCommand
+	(*CatalogCounters)(nil),                   // 1: burst.v1.CatalogCounters
+	(*CatalogNode)(nil),                       // 2: burst.v1.CatalogNode
+	(*CatalogFunction)(nil),                   // 3: burst.v1.CatalogFunction
+	(*CatalogIntent)(nil),                     // 4: burst.v1.CatalogIntent
+	(*CatalogChange)(nil),                     // 5: burst.v1.CatalogChange
+	(*CatalogCommand_Register)(nil),           // 6: burst.v1.CatalogCommand.Register
+	(*CatalogCommand_EndEpochs)(nil),          // 7: burst.v1.CatalogCommand.EndEpochs
+	(*CatalogCommand_MarkPropagated)(nil),     // 8: burst.v1.CatalogCommand.MarkPropagated
+	(*CatalogCommand_ForgetRetired)(nil),      // 9: burst.v1.CatalogCommand.ForgetRetired
+	(*CatalogCommand_CancelQueue)(nil),        // 10: burst.v1.CatalogCommand.CancelQueue
+	(*CatalogCommand_SaveCancelledCount)(nil), // 11: burst.v1.CatalogCommand.SaveCancelledCount
+	(*CatalogCommand_DrainStore)(nil),         // 12: burst.v1.CatalogCommand.DrainStore
+	nil,                                       // 13: burst.v1.CatalogFunction.AliasesEntry
+	(*Refusal)(nil),                           // 14: burst.v1.Refusal
+	(*SetDrainingRequest)(nil),                // 15: burst.v1.SetDrainingRequest
+	(*BeginDeployRequest)(nil),                // 16: burst.v1.BeginDeployRequest
+	(*CommitDeployRequest)(nil),               // 17: burst.v1.CommitDeployRequest
+	(*DeployIntent)(nil),                      // 18: burst.v1.DeployIntent
+	(*VersionKey)(nil),                        // 19: burst.v1.VersionKey
+	(*AddWorkingSetRequest)(nil),              // 20: burst.v1.AddWorkingSetRequest
+	(*PrewarmRequest)(nil),                    // 21: burst.v1.PrewarmRequest
+	(*Change)(nil),                            // 22: burst.v1.Change
+	(*Token)(nil),                             // 23: burst.v1.Token
+	(*Empty)(nil),                             // 24: burst.v1.Empty
+	(*DemandRecords)(nil),                     // 25: burst.v1.DemandRecords
+	(*LabelChange)(nil),                       // 26: burst.v1.LabelChange
+	(*RoutingChange)(nil),                     // 27: burst.v1.RoutingChange
+	(*FinishDrainRequest)(nil),                // 28: burst.v1.FinishDrainRequest
+	(*FunctionEdit)(nil),                      // 29: burst.v1.FunctionEdit
+	(*Member)(nil),                            // 30: burst.v1.Member
+	(*Version)(nil),                           // 31: burst.v1.Version
+	(*FunctionConfig)(nil),                    // 32: burst.v1.FunctionConfig
+	(*DemandHistory)(nil),                     // 33: burst.v1.DemandHistory
+	(*FunctionLabels)(nil),                    // 34: burst.v1.FunctionLabels
+	(*Canary)(nil),                            // 35: burst.v1.Canary
+	(*Cancellations)(nil),                     // 36: burst.v1.Cancellations
+	(*RegisterRequest)(nil),                   // 37: burst.v1.RegisterRequest
 }
 var file_catalog_state_proto_depIdxs = []int32{
-	13, // 0: burst.v1.CatalogCommand.refusal:type_name -> burst.v1.Refusal
+	14, // 0: burst.v1.CatalogCommand.refusal:type_name -> burst.v1.Refusal
 	6,  // 1: burst.v1.CatalogCommand.register:type_name -> burst.v1.CatalogCommand.Register
 	7,  // 2: burst.v1.CatalogCommand.end_epochs:type_name -> burst.v1.CatalogCommand.EndEpochs
-	14, // 3: burst.v1.CatalogCommand.set_draining:type_name -> burst.v1.SetDrainingRequest
-	15, // 4: burst.v1.CatalogCommand.begin_deploy:type_name -> burst.v1.BeginDeployRequest
-	16, // 5: burst.v1.CatalogCommand.commit_deploy:type_name -> burst.v1.CommitDeployRequest
-	17, // 6: burst.v1.CatalogCommand.delete_intent:type_name -> burst.v1.DeployIntent
-	18, // 7: burst.v1.CatalogCommand.rollback:type_name -> burst.v1.VersionKey
-	18, // 8: burst.v1.CatalogCommand.delete_function:type_name -> burst.v1.VersionKey
-	19, // 9: burst.v1.CatalogCommand.add_working_set:type_name -> burst.v1.AddWorkingSetRequest
+	15, // 3: burst.v1.CatalogCommand.set_draining:type_name -> burst.v1.SetDrainingRequest
+	16, // 4: burst.v1.CatalogCommand.begin_deploy:type_name -> burst.v1.BeginDeployRequest
+	17, // 5: burst.v1.CatalogCommand.commit_deploy:type_name -> burst.v1.CommitDeployRequest
+	18, // 6: burst.v1.CatalogCommand.delete_intent:type_name -> burst.v1.DeployIntent
+	19, // 7: burst.v1.CatalogCommand.rollback:type_name -> burst.v1.VersionKey
+	19, // 8: burst.v1.CatalogCommand.delete_function:type_name -> burst.v1.VersionKey
+	20, // 9: burst.v1.CatalogCommand.add_working_set:type_name -> burst.v1.AddWorkingSetRequest
 	8,  // 10: burst.v1.CatalogCommand.mark_propagated:type_name -> burst.v1.CatalogCommand.MarkPropagated
 	9,  // 11: burst.v1.CatalogCommand.forget_retired:type_name -> burst.v1.CatalogCommand.ForgetRetired
-	20, // 12: burst.v1.CatalogCommand.schedule_prewarm:type_name -> burst.v1.PrewarmRequest
-	20, // 13: burst.v1.CatalogCommand.finish_prewarm:type_name -> burst.v1.PrewarmRequest
-	21, // 14: burst.v1.CatalogCommand.begin_change:type_name -> burst.v1.Change
-	20, // 15: burst.v1.CatalogCommand.start_prewarm:type_name -> burst.v1.PrewarmRequest
-	17, // 16: burst.v1.CatalogCommand.renew_intent:type_name -> burst.v1.DeployIntent
-	22, // 17: burst.v1.CatalogCommand.create_token:type_name -> burst.v1.Token
-	23, // 18: burst.v1.CatalogCommand.refuse_change:type_name -> burst.v1.Empty
-	11, // 19: burst.v1.CatalogCommand.drain_store:type_name -> burst.v1.CatalogCommand.DrainStore
-	24, // 20: burst.v1.CatalogCommand.record_demand:type_name -> burst.v1.DemandRecords
-	21, // 21: burst.v1.CatalogCommand.issue_change:type_name -> burst.v1.Change
-	23, // 22: burst.v1.CatalogCommand.shorten_settings:type_name -> burst.v1.Empty
-	25, // 23: burst.v1.CatalogCommand.change_labels:type_name -> burst.v1.LabelChange
-	26, // 24: burst.v1.CatalogCommand.change_routing:type_name -> burst.v1.RoutingChange
-	27, // 25: burst.v1.CatalogCommand.finish_drain:type_name -> burst.v1.FinishDrainRequest
+	21, // 12: burst.v1.CatalogCommand.schedule_prewarm:type_name -> burst.v1.PrewarmRequest
+	21, // 13: burst.v1.CatalogCommand.finish_prewarm:type_name -> burst.v1.PrewarmRequest
+	22, // 14: burst.v1.CatalogCommand.begin_change:type_name -> burst.v1.Change
+	21, // 15: burst.v1.CatalogCommand.start_prewarm:type_name -> burst.v1.PrewarmRequest
+	18, // 16: burst.v1.CatalogCommand.renew_intent:type_name -> burst.v1.DeployIntent
+	23, // 17: burst.v1.CatalogCommand.create_token:type_name -> burst.v1.Token
+	24, // 18: burst.v1.CatalogCommand.refuse_change:type_name -> burst.v1.Empty
+	12, // 19: burst.v1.CatalogCommand.drain_store:type_name -> burst.v1.CatalogCommand.DrainStore
+	25, // 20: burst.v1.CatalogCommand.record_demand:type_name -> burst.v1.DemandRecords
+	22, // 21: burst.v1.CatalogCommand.issue_change:type_name -> burst.v1.Change
+	24, // 22: burst.v1.CatalogCommand.shorten_settings:type_name -> burst.v1.Empty
+	26, // 23: burst.v1.CatalogCommand.change_labels:type_name -> burst.v1.LabelChange
+	27, // 24: burst.v1.CatalogCommand.change_routing:type_name -> burst.v1.RoutingChange
+	28, // 25: burst.v1.CatalogCommand.finish_drain:type_name -> burst.v1.FinishDrainRequest
 	10, // 26: burst.v1.CatalogCommand.cancel_queue:type_name -> burst.v1.CatalogCommand.CancelQueue
-	28, // 27: burst.v1.CatalogCommand.edit_function:type_name -> burst.v1.FunctionEdit
-	29, // 28: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
-	30, // 29: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
-	30, // 30: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	31, // 31: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
-	32, // 32: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
-	33, // 33: burst.v1.CatalogFunction.labels:type_name -> burst.v1.FunctionLabels
-	34, // 34: burst.v1.CatalogFunction.canary:type_name -> burst.v1.Canary
-	12, // 35: burst.v1.CatalogFunction.aliases:type_name -> burst.v1.CatalogFunction.AliasesEntry
-	35, // 36: burst.v1.CatalogFunction.cancellations:type_name -> burst.v1.Cancellations
-	30, // 37: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	30, // 38: burst.v1.CatalogIntent.retired_runtimes:type_name -> burst.v1.Version
-	30, // 39: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	36, // 40: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	14, // 41: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	29, // 27: burst.v1.CatalogCommand.edit_function:type_name -> burst.v1.FunctionEdit
+	11, // 28: burst.v1.CatalogCommand.save_cancelled_count:type_name -> burst.v1.CatalogCommand.SaveCancelledCount
+	30, // 29: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
+	31, // 30: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
+	31, // 31: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
+	32, // 32: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
+	33, // 33: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
+	34, // 34: burst.v1.CatalogFunction.labels:type_name -> burst.v1.FunctionLabels
+	35, // 35: burst.v1.CatalogFunction.canary:type_name -> burst.v1.Canary
+	13, // 36: burst.v1.CatalogFunction.aliases:type_name -> burst.v1.CatalogFunction.AliasesEntry
+	36, // 37: burst.v1.CatalogFunction.cancellations:type_name -> burst.v1.Cancellations
+	31, // 38: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	31, // 39: burst.v1.CatalogIntent.retired_runtimes:type_name -> burst.v1.Version
+	31, // 40: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	37, // 41: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	15, // 42: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }
@@ -1817,14 +1903,16 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_FinishDrain)(nil),
 		(*CatalogCommand_CancelQueue_)(nil),
 		(*CatalogCommand_EditFunction)(nil),
+		(*CatalogCommand_SaveCancelledCount_)(nil),
 	}
+	file_catalog_state_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_state_proto_rawDesc), len(file_catalog_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,4 +11,7 @@ another commit, and loses the count if the catalog's leader fails before that co
 
 **Test.** `TestCountOfACancellationOutlastsLaterOnes`.
 
-**Cost.** Up to about 200 bytes in a function's account, which each command of its backlog rewrites. A repeat after more than 16 further cancellations can still count too few.
+**Cost.** Up to about 200 bytes in a function's account, which each command of its backlog rewrites. A repeat after more than 16 further cancellations could still count too few.
+
+**Second fix.** The catalog now also saves the sum before it answers, which costs a cancellation one more commit. The two cover each other's gap: a count that anyone has seen is final,
+and the shards' counts serve a repeat whose first try failed before that commit. Only such a repeat after 16 further cancellations can count too few. `TestRepeatedCancellationGetsItsCountAfterTheShardsHaveForgottenIt` shows it.

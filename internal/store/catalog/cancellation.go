@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/kv"
@@ -39,7 +40,8 @@ func (s server) CancelQueue(ctx context.Context, request *wire.CancelRequest) (*
 		return nil, err
 	}
 	cancel := &wire.CatalogCommand_CancelQueue{Function: name, IncludesRunning: request.IncludesRunning, HasInvocations: hasInvocations.Load()}
-	result, err := s.commitFunctionChange(ctx, name, &wire.CatalogCommand{Operation: &wire.CatalogCommand_CancelQueue_{CancelQueue: cancel}})
+	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_CancelQueue_{CancelQueue: cancel}}
+	result, err := s.commitFunctionChange(ctx, name, command)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +51,25 @@ func (s server) CancelQueue(ctx context.Context, request *wire.CancelRequest) (*
 		cancelledCount.Add(response.GetCancelledCount())
 		return err
 	})
-	return &wire.CancelResponse{CancelledCount: cancelledCount.Load()}, err
+	if err != nil {
+		return nil, err
+	}
+	save := &wire.CatalogCommand_SaveCancelledCount{ChangeId: command.ChangeId, CancelledCount: cancelledCount.Load()}
+	result, err = s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_SaveCancelledCount_{SaveCancelledCount: save}})
+	return &wire.CancelResponse{CancelledCount: result.cancelledCount}, err
+}
+
+// saveCancelledCount keeps the first count of a change, because the shards forget theirs after a few later cancellations.
+func (s *state) saveCancelledCount(store kv.ReadWriter, save *wire.CatalogCommand_SaveCancelledCount) outcome {
+	saved := proto.CloneOf(s.changes.rows[save.ChangeId])
+	if saved == nil { // The change has just expired.
+		return outcome{cancelledCount: save.CancelledCount}
+	}
+	if saved.CancelledCount == nil {
+		saved.CancelledCount = new(save.CancelledCount)
+		s.changes.set(store, save.ChangeId, saved)
+	}
+	return outcome{cancelledCount: *saved.CancelledCount}
 }
 
 func describeCancellation(id uint64, cancel *wire.CatalogCommand_CancelQueue) changeRequest {

@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/change"
 	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/ledger"
@@ -202,6 +203,20 @@ func TestCancellationOfAnUnknownFunctionIsRefused(t *testing.T) {
 		return status.Code(err) == codes.NotFound
 	})
 	require.Nil(t, f.ledger.getLatest(1))
+}
+
+func TestRepeatedCancellationGetsItsCountAfterTheShardsHaveForgottenIt(t *testing.T) {
+	f := startFixture(t, longLease)
+	f.deploy(1)
+	changeID := mustCall(f, wire.CatalogClient.BeginChange, &wire.Change{}).Id
+	cancelQueue := func(client wire.CatalogClient, ctx context.Context, request *wire.CancelRequest, options ...grpc.CallOption) (*wire.CancelResponse, error) {
+		return client.CancelQueue(change.WithID(ctx, changeID), request, options...)
+	}
+	for _, countOfAShard := range []int64{3, 0} {
+		f.ledger.update(func() { f.ledger.cancelledCount = countOfAShard })
+		require.EqualValues(t, 3*shardCount, mustCall(f, cancelQueue, &wire.CancelRequest{Function: functionName}).CancelledCount)
+	}
+	require.Zero(t, mustCall(f, wire.CatalogClient.CancelQueue, &wire.CancelRequest{Function: functionName}).CancelledCount)
 }
 
 func TestShardGetsTheEntriesThatDifferFromItsOwn(t *testing.T) {

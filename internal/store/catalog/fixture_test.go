@@ -42,6 +42,7 @@ type fakeLedger struct {
 	failingShard   uint32
 	manifestsInUse [][]byte
 	syncCounts     [shardCount + 1]int
+	cancelledCount int64
 	// fence stands in for that of every shard, and isFenceDown makes it unavailable.
 	fence       *fence.Shard
 	isFenceDown bool
@@ -77,6 +78,12 @@ func (l *fakeLedger) GetShardStatus(context.Context, *wire.ShardStatusRequest) (
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return &wire.ShardStatus{ManifestsInUse: l.manifestsInUse}, nil
+}
+
+func (l *fakeLedger) Cancel(context.Context, *wire.CancelRequest) (*wire.CancelResponse, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return &wire.CancelResponse{CancelledCount: l.cancelledCount}, nil
 }
 
 func (l *fakeLedger) update(change func()) {

@@ -53,6 +53,8 @@ type outcome struct {
 	token    *wire.Token
 	intentID uint64
 	changeID uint64
+	// cancelledCount is the saved count of a cancellation.
+	cancelledCount int64
 	// isApplied reports that a refusal came after another try had taken effect.
 	isApplied bool
 	// isScheduled reports a prewarm request that was stored for later.
@@ -188,6 +190,8 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 		return applyChange(describeDeletion(id, name), func() outcome { return s.deleteFunction(store, name, command.Version) })
 	case *wire.CatalogCommand_CancelQueue_:
 		return applyChange(describeCancellation(id, operation.CancelQueue), func() outcome { return s.cancelQueue(store, id, operation.CancelQueue) })
+	case *wire.CatalogCommand_SaveCancelledCount_:
+		return s.saveCancelledCount(store, operation.SaveCancelledCount)
 	case *wire.CatalogCommand_ChangeRouting:
 		return applyChange(describeRoutingChange(id, operation.ChangeRouting), func() outcome { return s.changeRouting(store, id, operation.ChangeRouting) })
 	case *wire.CatalogCommand_ChangeLabels:
