@@ -22,6 +22,6 @@ A shard now takes one waiting request of such a function whatever the quota, whi
 
 **A second one.** An upload that took longer than `--queue-timeout` saved that error on an idle function, because the gateway stamps the arrival before it reads the body.
 Such a function's requests are now due when the store admits them (`TestSlowUploadDoesNotCountAgainstTheQueueTimeoutOfASerialFunction`).
-A timeout below the time of a commit and a round of watermarks still ends every request. A direct admission after the watermarks would avoid that too, and is the design to try next.
+A timeout below the time of a commit and a round of watermarks still ended every request, until it got [a least value](short-timeout-failed-an-idle-serial-function.md).
 
 Concurrent requests at first all passed that exemption, which another tester found: 4.4 MB under a quota of 1. It now leaves room for one request (`TestOnlyOneOfConcurrentSerialRequestsExceedsTheQueueQuota`).

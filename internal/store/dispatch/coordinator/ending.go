@@ -16,6 +16,8 @@ const (
 	// An error costs endingOverheadBytes and the event, which it keeps. None is proposed while maxEndingBytes are in flight.
 	endingOverheadBytes = 16 << 10
 	maxEndingBytes      = 8 * endingOverheadBytes
+	// minSerialWait is the least timeout of a serial function's requests.
+	minSerialWait = 250 * time.Millisecond
 )
 
 // endingBudget is the shard's state of those errors.
@@ -39,9 +41,19 @@ func (c *Coordinator) getMaxWait(p *partition) time.Duration {
 	return cmp.Or(time.Duration(config.GetMaxQueueAgeMs())*time.Millisecond, api.DefaultMaxQueueAge)
 }
 
+// getExpiryDelay returns the time after its due time at which a record of p is overdue. The requests of a serial function pass
+// through the backlog also if nothing waits, and must not time out during their own commit and round of watermarks.
+func (c *Coordinator) getExpiryDelay(p *partition) time.Duration {
+	maxWait := c.getMaxWait(p)
+	if p.Class == backlogRequest && maxWait > 0 && c.isSerial(p.Function) {
+		return max(maxWait, minSerialWait)
+	}
+	return maxWait
+}
+
 // isOverdue reports whether a record of p with this due time is cancelled or has waited too long.
 func (c *Coordinator) isOverdue(p *partition, dueUnixNs, nowUnixNs int64) bool {
-	return c.isCancelled(p) || time.Duration(nowUnixNs-dueUnixNs) > c.getMaxWait(p)
+	return c.isCancelled(p) || time.Duration(nowUnixNs-dueUnixNs) > c.getExpiryDelay(p)
 }
 
 // mustEnd reports whether a record must get an error instead of a run.

@@ -156,7 +156,7 @@ func (c *Coordinator) servePartition(p *partition) {
 // computeWakeDelay returns the time until the first record of p becomes due or overdue.
 func (c *Coordinator) computeWakeDelay(p *partition, nowUnixNs int64) time.Duration {
 	delay := maxTimerDelay
-	if untilOverdue := time.Duration(p.getEarliestDue()-nowUnixNs) + c.getMaxWait(p) + 1; untilOverdue > 0 {
+	if untilOverdue := time.Duration(p.getEarliestDue()-nowUnixNs) + c.getExpiryDelay(p) + 1; untilOverdue > 0 {
 		delay = min(delay, untilOverdue)
 	}
 	if len(p.head) > 0 && p.head[0].DueUnixNs > nowUnixNs {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -107,4 +108,19 @@ func TestOnlyOneOfConcurrentSerialRequestsExceedsTheQueueQuota(t *testing.T) {
 	})
 	// The first may have left the backlog before the last is decided.
 	require.LessOrEqual(t, w.submitAndDecide(20, smallEvent)[statusAccepted], 2)
+}
+
+func TestShortQueueTimeoutEndsOnlyTheSerialRequestsThatWait(t *testing.T) {
+	t.Parallel()
+	w := newQuietWorld(t, worldConfig{shardCount: 3, hostCount: 1, slotCount: 4}, 1, time.Second)
+	w.updateFunction(func(config *wire.FunctionConfig) { config.MaxConcurrency, config.QueueTimeoutMs = 1, 1 })
+	for range 5 {
+		first := w.submitEvents(1, smallEvent)
+		w.advanceTime(decisionLimit)
+		second := w.submitEvents(1, smallEvent)
+		w.advanceTime(minSerialWait + decisionLimit)
+		require.Equal(t, map[string]int{api.ErrorQueueTimeout: 1}, w.countErrors(second))
+		w.advanceTime(time.Second)
+		require.Equal(t, map[string]int{"": 1}, w.countErrors(first))
+	}
 }
