@@ -34,6 +34,8 @@ The Events of handlers [start without the pace](bugs/events-of-handlers-lagged-a
 On five busy cores, a function that sends three Events to itself started 330 to 400 a second, and the stores used 2.2 cores. Another function had 1,497 of 1,500 first tries, at a p99 of 35 to 57 ms, in one run.
 
 No fix was built. Exempting only the Events of senders that are not recursive is the one to try; its risk is that a steady recursive job on a busy store falls to 20 starts a second and expires.
+A second reading found two more obstacles. A shard has one queue of turns, so a paced function would also delay the free starts of the others, and would need a queue of its own.
+And a job that continues in a few Events to itself looks like a runaway at its second step. Giving each request 16 free starts, the length of a chain, would spare such jobs, but 50 requests a second would then allow 800 starts, twice what was measured.
 `TestRecursiveEventsArePacedOnABusyStore` is an expected failure.
 
 ## A serial queue beside stores of the release

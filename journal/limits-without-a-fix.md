@@ -11,3 +11,4 @@ Refusing both, or redirecting both to an ID, is a fix for the native API, and br
 **Three of six stores that lose their disks together can lose chunks.** A chunk has three replicas, so some three disks hold them all, and the same loss takes shards' results. Any number of replicas has such a fault.
 The hosts' copies [repair it](repair-from-host-caches.md) once a version is stored, and the status names a version that is lost. The building host could keep the chunks that it uploads, which would narrow the time after a deploy. That was not tried:
 it writes each deploy to one more disk, displaces that host's cache, and ends with its next eviction. Zones or an S3 origin avoid the case.
+It breaks no promise: the fault model has one node or one zone, and a chunk's replicas are in three zones however many stores each has (`tree.RankStores`).

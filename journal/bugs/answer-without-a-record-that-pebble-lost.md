@@ -31,6 +31,8 @@ the records, and a start deletes the copies if the state has another one.
 That is 11 bytes for a key with 8 random ones. A result has two keys, so I estimate 4 µs and, with a UUID, 85 bytes more on each replica.
 
 **What it does not find before the scrub.** The loss of a record and its copy together, of a record from before the upgrade, or of only the newest value of a record that was overwritten. Results are never overwritten.
+`TestLeaderAnswersNothingWithoutARecordThatHasNoKeyCopy` is an expected failure for the first two. Any number of local copies can be lost together. Copies for earlier records would need a pass over the whole
+state that is atomic with each deletion, where a mistake stops every store with a false alarm. It was not built. Earlier results expire within one and a half retention times of the upgrade, but the catalog's records stay.
 
 **Tests.** `TestLeaderAnswersNothingWithoutARecordThatPebbleLost`, `TestReadFailsExactlyIfItWouldPassOverALostRecord` and `TestRecordThatAnEarlierReleaseDeletedIsNoDamage`.
 The first one had deleted its record through the store's own cache, which now deletes the copy too. It deletes it in Pebble instead, and requires the stop and the rebuilt record.

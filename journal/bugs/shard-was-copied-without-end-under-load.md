@@ -16,3 +16,5 @@ Sending only what the receiver lacks would shorten the second transfer too, but 
 **Cost.** A longer log on the leader, with 24 bytes of memory for each entry, which a restart reads.
 
 **Limits.** Followers keep 64 MiB, so a change of leader during a transfer costs another one. A leader without spare room keeps 1 GiB, as before.
+`TestChangeOfLeaderDuringATransferCausesNoSecondOne` is an expected failure for the first. Followers would have to learn the index of each transfer and keep as much log, on disks that the move is filling.
+Suspending transfers for balance meanwhile would cover only one cause of a new leader, and would last as long as the receiver lags. Neither was built.

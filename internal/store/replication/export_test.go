@@ -187,6 +187,12 @@ func (g *Group) LoseRecord(key []byte) error {
 	return g.replica.applier.db.Delete(slices.Concat(g.records.stored.prefix, key), pebble.Sync)
 }
 
+// LoseKeyCopy deletes the copy of a record's key in the database alone.
+func (g *Group) LoseKeyCopy(key []byte) error {
+	g.replica.applier.save()
+	return g.replica.applier.db.Delete(replaceKind(slices.Concat(g.records.stored.prefix, key), kindKeyCopy), pebble.Sync)
+}
+
 // CountPayloadBytes returns the size of the payloads that the last collection has found in a group's state.
 func (n *Node) CountPayloadBytes(groupID uint32) int64 {
 	if e := n.engine.Load(); e != nil {

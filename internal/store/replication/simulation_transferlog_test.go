@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -70,6 +71,35 @@ func TestLeaderKeepsItsLogDuringATransferWithinItsLimits(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestChangeOfLeaderDuringATransferCausesNoSecondOne(t *testing.T) {
+	runSeeds(t, 2, func(s *simulation, _ uint64) {
+		leader, followers := s.startLogTest(replicaCount, 1)
+		returning, successor, transferCount := followers[0], followers[1], 0
+		for _, member := range []*simulatedStore{leader, successor} {
+			member.engine.replicas[1].payloads.stateSize.Store(&wire.StateSize{PayloadBytes: 1 << 20})
+		}
+		s.stop(returning, false)
+		s.commitBytes(leader, 1, 4<<10)
+		s.start(returning)
+		s.runUntil("the store has started", func() bool { return returning.engine != nil })
+		returning.engine.network = groupExportHook{s.world, 1, func() {
+			if transferCount++; transferCount == 1 {
+				s.commitBytes(leader, 1, 24<<10)
+				leader.engine.replicas[1].startTransfer(successor.engine.storeID, "the test moves it")
+				for s.findServingEngine(1) != successor.engine {
+					s.tick()
+				}
+				for range 4 * compactionIntervalTicks {
+					s.tick()
+				}
+			}
+		}}
+		s.settle()
+		require.Positive(s.t, transferCount)
+		knownfailure.Expect(s.t, "a new leader lacks the log that follows a state in transfer", func(t require.TestingT) { require.Equal(t, 1, transferCount) })
+	})
 }
 
 // groupExportHook runs after between the view of each export of a group and its import.
