@@ -852,8 +852,11 @@ type CellSummary struct {
 	Warmth map[uint64]Warmth `protobuf:"bytes,10,rep,name=warmth,proto3" json:"warmth,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=burst.v1.Warmth"`
 	// The numbers of sandboxes that have changed since the previous summary of this stream, by function.
 	SandboxCounts map[string]uint32 `protobuf:"bytes,30,rep,name=sandbox_counts,json=sandboxCounts,proto3" json:"sandbox_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Changes too, by function: the unused slots of the cell's part of its reservation, and 1 if one of its requests has lately waited here.
+	UnusedReservations map[string]uint32 `protobuf:"bytes,34,rep,name=unused_reservations,json=unusedReservations,proto3" json:"unused_reservations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	WaitingFunctions   map[string]uint32 `protobuf:"bytes,35,rep,name=waiting_functions,json=waitingFunctions,proto3" json:"waiting_functions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CellSummary) Reset() {
@@ -980,6 +983,20 @@ func (x *CellSummary) GetWarmth() map[uint64]Warmth {
 func (x *CellSummary) GetSandboxCounts() map[string]uint32 {
 	if x != nil {
 		return x.SandboxCounts
+	}
+	return nil
+}
+
+func (x *CellSummary) GetUnusedReservations() map[string]uint32 {
+	if x != nil {
+		return x.UnusedReservations
+	}
+	return nil
+}
+
+func (x *CellSummary) GetWaitingFunctions() map[string]uint32 {
+	if x != nil {
+		return x.WaitingFunctions
 	}
 	return nil
 }
@@ -2060,7 +2077,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\areturns\x18\x02 \x03(\v2\x16.burst.v1.CreditReturnR\areturns\"r\n" +
 	"\fPlacerUpdate\x12-\n" +
 	"\x06grants\x18\x01 \x03(\v2\x15.burst.v1.CreditGrantR\x06grants\x123\n" +
-	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"\xda\x05\n" +
+	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"\xa0\b\n" +
 	"\vCellSummary\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1d\n" +
 	"\n" +
@@ -2079,11 +2096,19 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x15draining_cpu_features\x18! \x03(\x06R\x13drainingCpuFeatures\x129\n" +
 	"\x06warmth\x18\n" +
 	" \x03(\v2!.burst.v1.CellSummary.WarmthEntryR\x06warmth\x12O\n" +
-	"\x0esandbox_counts\x18\x1e \x03(\v2(.burst.v1.CellSummary.SandboxCountsEntryR\rsandboxCounts\x1aK\n" +
+	"\x0esandbox_counts\x18\x1e \x03(\v2(.burst.v1.CellSummary.SandboxCountsEntryR\rsandboxCounts\x12^\n" +
+	"\x13unused_reservations\x18\" \x03(\v2-.burst.v1.CellSummary.UnusedReservationsEntryR\x12unusedReservations\x12X\n" +
+	"\x11waiting_functions\x18# \x03(\v2+.burst.v1.CellSummary.WaitingFunctionsEntryR\x10waitingFunctions\x1aK\n" +
 	"\vWarmthEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x10.burst.v1.WarmthR\x05value:\x028\x01\x1a@\n" +
 	"\x12SandboxCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aE\n" +
+	"\x17UnusedReservationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aC\n" +
+	"\x15WaitingFunctionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"B\n" +
 	"\x0eMemoryEstimate\x12\x1a\n" +
@@ -2207,7 +2232,7 @@ func file_scheduler_proto_rawDescGZIP() []byte {
 }
 
 var file_scheduler_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_scheduler_proto_goTypes = []any{
 	(Priority)(0),               // 0: burst.v1.Priority
 	(RestoreRole)(0),            // 1: burst.v1.RestoreRole
@@ -2237,24 +2262,26 @@ var file_scheduler_proto_goTypes = []any{
 	(*FleetStatus)(nil),         // 25: burst.v1.FleetStatus
 	nil,                         // 26: burst.v1.CellSummary.WarmthEntry
 	nil,                         // 27: burst.v1.CellSummary.SandboxCountsEntry
-	(*Version)(nil),             // 28: burst.v1.Version
-	(*BacklogPosition)(nil),     // 29: burst.v1.BacklogPosition
-	(*Member)(nil),              // 30: burst.v1.Member
-	(*HostLoad)(nil),            // 31: burst.v1.HostLoad
-	(*VersionReport)(nil),       // 32: burst.v1.VersionReport
-	(*PrefetchResult)(nil),      // 33: burst.v1.PrefetchResult
-	(*PlanEntry)(nil),           // 34: burst.v1.PlanEntry
-	(*Prefetch)(nil),            // 35: burst.v1.Prefetch
-	(*Empty)(nil),               // 36: burst.v1.Empty
+	nil,                         // 28: burst.v1.CellSummary.UnusedReservationsEntry
+	nil,                         // 29: burst.v1.CellSummary.WaitingFunctionsEntry
+	(*Version)(nil),             // 30: burst.v1.Version
+	(*BacklogPosition)(nil),     // 31: burst.v1.BacklogPosition
+	(*Member)(nil),              // 32: burst.v1.Member
+	(*HostLoad)(nil),            // 33: burst.v1.HostLoad
+	(*VersionReport)(nil),       // 34: burst.v1.VersionReport
+	(*PrefetchResult)(nil),      // 35: burst.v1.PrefetchResult
+	(*PlanEntry)(nil),           // 36: burst.v1.PlanEntry
+	(*Prefetch)(nil),            // 37: burst.v1.Prefetch
+	(*Empty)(nil),               // 38: burst.v1.Empty
 }
 var file_scheduler_proto_depIdxs = []int32{
-	28, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
-	29, // 1: burst.v1.PlaceRequest.backlog_position:type_name -> burst.v1.BacklogPosition
+	30, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
+	31, // 1: burst.v1.PlaceRequest.backlog_position:type_name -> burst.v1.BacklogPosition
 	4,  // 2: burst.v1.PlaceResponse.credit:type_name -> burst.v1.Credit
-	28, // 3: burst.v1.CreditRequest.version:type_name -> burst.v1.Version
+	30, // 3: burst.v1.CreditRequest.version:type_name -> burst.v1.Version
 	0,  // 4: burst.v1.CreditRequest.priority:type_name -> burst.v1.Priority
 	1,  // 5: burst.v1.CreditRequest.restore_role:type_name -> burst.v1.RestoreRole
-	29, // 6: burst.v1.CreditRequest.backlog_position:type_name -> burst.v1.BacklogPosition
+	31, // 6: burst.v1.CreditRequest.backlog_position:type_name -> burst.v1.BacklogPosition
 	4,  // 7: burst.v1.CreditGrant.credits:type_name -> burst.v1.Credit
 	6,  // 8: burst.v1.PlacerMessage.requests:type_name -> burst.v1.CreditRequest
 	8,  // 9: burst.v1.PlacerMessage.returns:type_name -> burst.v1.CreditReturn
@@ -2262,37 +2289,39 @@ var file_scheduler_proto_depIdxs = []int32{
 	11, // 11: burst.v1.PlacerUpdate.summaries:type_name -> burst.v1.CellSummary
 	26, // 12: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
 	27, // 13: burst.v1.CellSummary.sandbox_counts:type_name -> burst.v1.CellSummary.SandboxCountsEntry
-	30, // 14: burst.v1.HostReport.member:type_name -> burst.v1.Member
-	31, // 15: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
-	32, // 16: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
-	33, // 17: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
-	12, // 18: burst.v1.HostReport.memory_estimates:type_name -> burst.v1.MemoryEstimate
-	28, // 19: burst.v1.Reservation.version:type_name -> burst.v1.Version
-	14, // 20: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
-	34, // 21: burst.v1.HostCommands.plan:type_name -> burst.v1.PlanEntry
-	35, // 22: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
-	16, // 23: burst.v1.HostCommands.evictions:type_name -> burst.v1.Eviction
-	28, // 24: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
-	28, // 25: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
-	28, // 26: burst.v1.ReadinessRequest.version:type_name -> burst.v1.Version
-	22, // 27: burst.v1.Readiness.hosts:type_name -> burst.v1.HostReadiness
-	28, // 28: burst.v1.FleetStatusRequest.version:type_name -> burst.v1.Version
-	24, // 29: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
-	22, // 30: burst.v1.FleetStatus.readiness:type_name -> burst.v1.HostReadiness
-	2,  // 31: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
-	17, // 32: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
-	19, // 33: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
-	23, // 34: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
-	20, // 35: burst.v1.Scheduler.GetReadiness:input_type -> burst.v1.ReadinessRequest
-	18, // 36: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
-	36, // 37: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
-	25, // 38: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
-	21, // 39: burst.v1.Scheduler.GetReadiness:output_type -> burst.v1.Readiness
-	36, // [36:40] is the sub-list for method output_type
-	32, // [32:36] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	28, // 14: burst.v1.CellSummary.unused_reservations:type_name -> burst.v1.CellSummary.UnusedReservationsEntry
+	29, // 15: burst.v1.CellSummary.waiting_functions:type_name -> burst.v1.CellSummary.WaitingFunctionsEntry
+	32, // 16: burst.v1.HostReport.member:type_name -> burst.v1.Member
+	33, // 17: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
+	34, // 18: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
+	35, // 19: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
+	12, // 20: burst.v1.HostReport.memory_estimates:type_name -> burst.v1.MemoryEstimate
+	30, // 21: burst.v1.Reservation.version:type_name -> burst.v1.Version
+	14, // 22: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
+	36, // 23: burst.v1.HostCommands.plan:type_name -> burst.v1.PlanEntry
+	37, // 24: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
+	16, // 25: burst.v1.HostCommands.evictions:type_name -> burst.v1.Eviction
+	30, // 26: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
+	30, // 27: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
+	30, // 28: burst.v1.ReadinessRequest.version:type_name -> burst.v1.Version
+	22, // 29: burst.v1.Readiness.hosts:type_name -> burst.v1.HostReadiness
+	30, // 30: burst.v1.FleetStatusRequest.version:type_name -> burst.v1.Version
+	24, // 31: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
+	22, // 32: burst.v1.FleetStatus.readiness:type_name -> burst.v1.HostReadiness
+	2,  // 33: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
+	17, // 34: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
+	19, // 35: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
+	23, // 36: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
+	20, // 37: burst.v1.Scheduler.GetReadiness:input_type -> burst.v1.ReadinessRequest
+	18, // 38: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
+	38, // 39: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
+	25, // 40: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
+	21, // 41: burst.v1.Scheduler.GetReadiness:output_type -> burst.v1.Readiness
+	38, // [38:42] is the sub-list for method output_type
+	34, // [34:38] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
@@ -2309,7 +2338,7 @@ func file_scheduler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_scheduler_proto_rawDesc), len(file_scheduler_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -50,8 +50,34 @@ func (c *Cell) requestForBacklog(request *wire.CreditRequest, reply func(*wire.C
 		c.backlogs = slices.Delete(c.backlogs, index, index+1)
 	}
 	if !isAnswered {
+		c.noteWaitingRequest(request, now)
 		reply(&wire.CreditGrant{RequestId: request.Id, IsQueued: true})
 	}
+}
+
+// noteWaitingRequest makes mayOvertake true while request waits, and for as long again, in which its shard or the next in order asks anew.
+func (c *Cell) noteWaitingRequest(request *wire.CreditRequest, now time.Time) {
+	if !isQueuedEvent(request) {
+		c.waitingUntil[request.Version.Function], c.isChanged = now.Add(2*QueueTimeout), true
+		c.waitingFunctions.setCount(request.Version.Function, 1)
+	}
+}
+
+func (c *Cell) expireWaitingFunctions(now time.Time) {
+	for function, until := range c.waitingUntil {
+		if !now.Before(until) {
+			delete(c.waitingUntil, function)
+			c.waitingFunctions.setCount(function, 0)
+			c.isChanged = true
+		}
+	}
+}
+
+// mayOvertake is true for an arrival that must join the backlog, which orders the shards' requests. A request waits in one cell,
+// and an arrival of another shard would take a slot that any other cell frees.
+func (f *Fleet) mayOvertake(request *wire.PlaceRequest) bool {
+	return request.Version.GetConfig().GetQueueTimeoutMs() > 0 && request.BacklogPosition == nil && getPriority(request) == wire.Priority_PRIORITY_ARRIVAL &&
+		slices.ContainsFunc(f.routes, func(cell *cellEstimate) bool { return cell.waitingFunctions.counts[request.Version.Function] > 0 })
 }
 
 // compareBacklogs puts waiting requests before events, and then the function that has fewest slots first.

@@ -41,6 +41,9 @@ type Cell struct {
 	queued []queuedRequest
 	// backlogs holds the requests for invocations of the backlog, none of them empty.
 	backlogs []*backlogQueue
+	// waitingFunctions has the keys of waitingUntil, which noteWaitingRequest sets.
+	waitingFunctions functionCounts
+	waitingUntil     map[string]time.Time
 	// exemptFunctions includes those whose only slot is from takeExemption.
 	exemptFunctions []*function
 	// refusedAt is when an arrival or a call last lacked a slot or a CPU.
@@ -112,7 +115,7 @@ func (h *Host) getCapacityIgnoringDrain() capacity {
 // NewCell returns a cell without hosts. firstCreditID must be random and leave room to count upwards, because
 // hosts tell the credits of different schedulers apart by their IDs alone.
 func NewCell(name string, hosts *placement.Cell, firstCreditID uint64) *Cell {
-	c := &Cell{name: name, placement: hosts, firstCreditID: firstCreditID, shares: newShares(), announcedAt: map[string]time.Time{}}
+	c := &Cell{name: name, placement: hosts, firstCreditID: firstCreditID, shares: newShares(), announcedAt: map[string]time.Time{}, waitingUntil: map[string]time.Time{}}
 	hosts.OnBusyChange = c.shares.addBusy
 	return c
 }

@@ -23,6 +23,8 @@ type cellEstimate struct {
 	summary       *wire.CellSummary
 	warmth        map[placement.VersionKey]wire.Warmth
 	sandboxCounts map[string]uint32 // by function
+	// These combine the changes of all summaries.
+	unusedReservations, waitingFunctions functionCounts
 	// requestedCount counts the credits of unanswered requests, and grantedCount those newer than the summary.
 	requestedCount, grantedCount int
 }
@@ -40,6 +42,8 @@ func (e *cellEstimate) applySummary(summary *wire.CellSummary) {
 			delete(e.sandboxCounts, function)
 		}
 	}
+	e.unusedReservations.applyChanges(summary.UnusedReservations)
+	e.waitingFunctions.applyChanges(summary.WaitingFunctions)
 	e.summary, e.grantedCount = summary, 0
 }
 

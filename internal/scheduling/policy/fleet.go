@@ -162,6 +162,7 @@ func (f *Fleet) Disconnect(link *SchedulerLink, now time.Time) {
 		cell.summary, cell.requestedCount = nil, 0
 		clear(cell.warmth)
 		clear(cell.sandboxCounts)
+		cell.unusedReservations, cell.waitingFunctions = functionCounts{}, functionCounts{}
 	}
 	f.updateRoutes()
 	for _, r := range requests {

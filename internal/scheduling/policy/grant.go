@@ -340,5 +340,5 @@ func (c *Cell) Tick(now time.Time) {
 
 // NeedsTick reports whether a timeout is pending or the summary is out of date.
 func (c *Cell) NeedsTick() bool {
-	return c.isChanged || c.placement.HasCappedCountChanged || len(c.credits)+len(c.queued)+len(c.backlogs)+len(c.announcedAt) > 0
+	return c.isChanged || c.placement.HasCappedCountChanged || len(c.credits)+len(c.queued)+len(c.backlogs)+len(c.announcedAt)+len(c.waitingUntil) > 0
 }

@@ -19,7 +19,7 @@ const (
 	// rateWindow is the window of a pool's rates, and noiseCount how many events in it are still taken as chance.
 	rateWindow = 100 * time.Millisecond
 	noiseCount = 2
-	// maxRoundCount bounds the rounds for one invocation, and cellBatchCount the credits for which one cell is chosen.
+	// maxRoundCount bounds the rounds for one invocation without a reserved slot, and cellBatchCount the credits for which one cell is chosen.
 	maxRoundCount  = 3
 	cellBatchCount = 16
 )
@@ -81,6 +81,10 @@ type waiter struct {
 // Place calls done once, now or from a later method of the Fleet: with a credit, with a refusal, or with nil
 // if no scheduler has answered. done must not call back into the Fleet.
 func (f *Fleet) Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse), now time.Time) {
+	if f.mayOvertake(request) {
+		done(&wire.PlaceResponse{RefusalReason: ReasonNoSlot, RetryAfterMs: uint32(QueueTimeout.Milliseconds())})
+		return
+	}
 	p := f.getPool(request, now)
 	p.arrivals.Add(1, rateWindow, now)
 	p.waiters = append(p.waiters, waiter{done: done})
@@ -162,8 +166,16 @@ func (f *Fleet) getSpareCount(p *pool, now time.Time) int {
 func (f *Fleet) startRound(p *pool, now time.Time) {
 	version, neededCount, spareCount := p.latest.Version, len(p.waiters), f.getSpareCount(p, now)
 	var requests []*request
+	var reservedCells []*cellEstimate
+	if !f.isNearSandboxCap(p) { // Near the cap, findRestoringCell prefers them.
+		reservedCells = f.listReservedCells(p)
+	}
 	for neededCount+spareCount > 0 {
-		cell := f.chooseCell(p, neededCount > 0, now)
+		cell, batchCount := f.chooseCell(p, neededCount > 0, now), cellBatchCount
+		if neededCount > 0 && len(reservedCells) > 0 {
+			cell, reservedCells = reservedCells[0], reservedCells[1:]
+			batchCount = min(neededCount, int(cell.unusedReservations.counts[version.Function]))
+		}
 		if cell == nil || neededCount == 0 && cell.summary.IsNearlyFull {
 			break
 		}
@@ -176,8 +188,8 @@ func (f *Fleet) startRound(p *pool, now time.Time) {
 				SparesMayRestore: p.isRestoring(now),
 			}})
 		}
-		message, batchNeeded := requests[index].message, min(neededCount, cellBatchCount)
-		batchSpare := min(spareCount, cellBatchCount-batchNeeded)
+		message, batchNeeded := requests[index].message, min(neededCount, batchCount)
+		batchSpare := min(spareCount, batchCount-batchNeeded)
 		message.NeededCount, message.SpareCount = message.NeededCount+uint32(batchNeeded), message.SpareCount+uint32(batchSpare)
 		p.getZoneUsage(cell.zone).requests.Add(float64(batchNeeded), zoneWindow, now)
 		neededCount, spareCount, cell.requestedCount = neededCount-batchNeeded, spareCount-batchSpare, cell.requestedCount+batchNeeded+batchSpare
@@ -239,9 +251,12 @@ func (f *Fleet) endRequest(p *pool, now time.Time) {
 		return
 	}
 	if p.refusal != nil && !p.isRoundVoid {
-		hasOtherCell, refusedCount := f.chooseCell(p, false, now) != nil, 0
+		hasOtherCell, allowedRoundCount, refusedCount := f.chooseCell(p, false, now) != nil, maxRoundCount, 0
+		if len(f.listReservedCells(p)) > 0 { // Other stores may have taken the part of each cell that p has asked.
+			hasOtherCell, allowedRoundCount = true, maxRoundCount+len(f.routes)
+		}
 		for index := range p.waiters[:p.askedCount] {
-			if p.waiters[index].roundCount++; p.waiters[index].roundCount >= maxRoundCount || !hasOtherCell {
+			if p.waiters[index].roundCount++; p.waiters[index].roundCount >= allowedRoundCount || !hasOtherCell {
 				refusedCount++
 			}
 		}

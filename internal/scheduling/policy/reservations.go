@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/burst-runtime/burst/internal/membership"
@@ -36,7 +38,23 @@ func (c *Cell) SetReservations(reservedCounts map[string]uint32, cells []members
 	for name, f := range c.shares.functions {
 		c.shares.updateFunction(f, func() { f.reservedCount = own.divideReservation(name, reservedCounts[name]) })
 	}
-	c.shares.minCallerDepth = findMinCallerDepth(parts, ownIndex, reservedCounts)
+	c.shares.minCallerDepth, c.isChanged = findMinCallerDepth(parts, ownIndex, reservedCounts), true
+}
+
+// listReservedCells returns the cells with an unused part of the reservation of p's function, once another cell has refused p.
+// A small reservation is in a few cells, which a draw by free slots can miss in every round.
+func (f *Fleet) listReservedCells(p *pool) (cells []*cellEstimate) {
+	if len(p.refusedCells) == 0 {
+		return nil
+	}
+	version := p.latest.Version
+	for _, cell := range f.listPermittedCells(p) {
+		if cell.unusedReservations.counts[version.Function] > 0 && cell.summary.FreeSlots > 0 && !cell.summary.IsSilent && cell.canRun(version) &&
+			!slices.Contains(p.refusedCells, cell.name) {
+			cells = append(cells, cell)
+		}
+	}
+	return cells
 }
 
 // divideReservation rounds the running sum, so that the cells' parts add up exactly. The offset spreads small reservations.

@@ -119,6 +119,9 @@ func (f *Fleet) isNearSandboxCap(p *pool) bool {
 // findRestoringCell returns the cell that may restore p's function near its cap: the home cell among those that have
 // room. If none has, it returns nil, or with mayBeFull the home cell among all.
 func (f *Fleet) findRestoringCell(p *pool, mayBeFull bool) *cellEstimate {
+	if cells := f.listReservedCells(p); len(cells) > 0 {
+		return cells[0]
+	}
 	version := p.latest.Version
 	hasRoom := func(cell *cellEstimate) bool {
 		return cell.summary.FreeSlots > 0 && !slices.Contains(p.refusedCells, cell.name)

@@ -46,6 +46,8 @@ type shares struct {
 	// unusedSlots and unusedBytes sum the reservations that their functions do not use.
 	unusedSlots int
 	unusedBytes int64
+	// unusedReservations splits unusedSlots by function.
+	unusedReservations functionCounts
 	// reservedSlots sums all reservations, and callerSlots what callers use beyond theirs.
 	reservedSlots, callerSlots int
 	// recursiveSlots is the part of callerSlots of recursive functions.
@@ -102,6 +104,7 @@ func (s *shares) updateFunction(f *function, change func()) {
 	s.addToSums(f, -1)
 	change()
 	s.addToSums(f, 1)
+	s.unusedReservations.setCount(f.name, uint32(max(0, f.reservedCount-f.busyCount)))
 }
 
 func (s *shares) addToSums(f *function, sign int) {

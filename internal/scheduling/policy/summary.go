@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -28,17 +29,22 @@ func (c *Cell) getSurplusSlots() int {
 // TakeSummary returns a summary with the warmth that changed since the previous one, or nil if none is due.
 func (c *Cell) TakeSummary(now time.Time) *wire.CellSummary {
 	c.checkSilence(now)
+	c.expireWaitingFunctions(now)
 	warmth := c.placement.TakeWarmthChanges()
 	if warmth == nil && !c.placement.HasCappedCountChanged && (!c.isChanged || c.getSurplusSlots() > 0 && now.Sub(c.summarizedAt) < relaxedSummaryInterval) {
 		return nil
 	}
 	c.isChanged, c.summarizedAt = false, now
-	return c.summarize(warmth, c.placement.TakeSandboxCountChanges())
+	summary := c.summarize(warmth, c.placement.TakeSandboxCountChanges())
+	summary.UnusedReservations, summary.WaitingFunctions = c.shares.unusedReservations.takeChanges(), c.waitingFunctions.takeChanges()
+	return summary
 }
 
 // GetCompleteSummary returns the first summary of a store's stream, to which those from TakeSummary are deltas.
 func (c *Cell) GetCompleteSummary() *wire.CellSummary {
-	return c.summarize(c.placement.ListWarmth(), c.placement.ListSandboxCounts())
+	summary := c.summarize(c.placement.ListWarmth(), c.placement.ListSandboxCounts())
+	summary.UnusedReservations, summary.WaitingFunctions = maps.Clone(c.shares.unusedReservations.counts), maps.Clone(c.waitingFunctions.counts)
+	return summary
 }
 
 func (c *Cell) summarize(warmth map[placement.VersionKey]wire.Warmth, sandboxCounts map[string]uint32) *wire.CellSummary {
