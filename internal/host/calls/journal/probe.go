@@ -319,6 +319,7 @@ func (j *Journal) EndRun() {
 	for _, call := range j.unsettled {
 		j.markWritesRepeated(call, func(write recordedWrite) bool { return !call.isAnswered && call.isTentative(write) })
 	}
+	j.restartIfWriteMayHaveMoved()
 }
 
 // EndAtAmbiguousCall ends a run whose call of function may be the retry of an identical one, or a new call. The stall that has caused
@@ -343,6 +344,7 @@ func (j *Journal) NeedsRestart() bool { return j.needsRestart }
 func (j *Journal) Restart() *Journal {
 	next := New(j.ListEntries())
 	next.pacedTime, next.skipsEarlyCalls, next.ambiguousRunCount = j.pacedTime, j.skipsEarlyCalls, j.ambiguousRunCount
+	next.isPacedForFailures = j.isPacedForFailures
 	for index, call := range j.callsByIndex {
 		next.callsByIndex[index].probeLimits = call.probeLimits
 	}
