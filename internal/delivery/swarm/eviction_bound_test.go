@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 // requireBoundedReads requires that load reads less than the bound of deployed from the origin.
@@ -26,6 +28,10 @@ func TestOriginBoundHoldsForEachLoadWhenNoCacheCanKeepTheVersions(t *testing.T) 
 			}
 		}
 	}
+	t.Run("in total", func(t *testing.T) { // The caches hold half a version at most, so eight loads read four times its size or more.
+		ratio := float64(f.origin.GetReadBytes(versions[0].id)) / float64(versions[0].StoredBytes)
+		knownfailure.Expect(t, "the origin sends an evicted version again", func(t require.TestingT) { require.Less(t, ratio, originBound) })
+	})
 }
 
 // The two caches together hold three times one version. Each host stores the current version, as its plan makes it.

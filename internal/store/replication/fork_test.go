@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -97,4 +98,18 @@ func TestFirstStoreThatIsRolledBackWithItsFlagsStopsAtTheFirstCall(t *testing.T)
 	c.isFirstStoreListedAlone = false
 	c.Restart(0)
 	c.requireAll(1, savedValue)
+}
+
+func TestFirstStoreThatIsRolledBackWithItsFlagsLeadsNothing(t *testing.T) {
+	t.Parallel()
+	c, oldDisk := startGrownCluster(t, false)
+	for index := range 3 {
+		c.Kill(index)
+	}
+	c.SetDisk(0, oldDisk)
+	c.Restart(0)
+	store := c.registers[0]
+	knownfailure.Expect(t, "a first store with its old disk and flags leads alone", func(t require.TestingT) {
+		require.Never(t, func() bool { return store.getGroup(1) != nil }, testTimeout, 10*time.Millisecond)
+	})
 }
