@@ -18,6 +18,7 @@ Two more were only read.
 
 - **Waits without a limit.** A suspended caller waits as long as its callee's shard is silent, as that shard's own invocations do. A limit would save an error for an order that may be charged. `Event` calls that starve behind synchronous ones stop the roots at 64.
   A recursion beyond its cap could be suspended at once in place of after a minute, which is possible and was not built: each suspension reruns a handler, and a full cap is usually brief.
+  Nor does the caller's host know that only its ancestors hold the cap, so it would suspend every recursion that meets other traffic there, and resend its network requests.
 - **Replays that are refused after an upgrade** [lack the data](leads-on-calls-that-did-not-reproduce.md) that would rule out a second charge.
 
 `TestRerunConfirmsNoStepThatWasUndoneOverTheNetwork`, `TestShortTimerOfADivergedRerunCausesNoReleaseAfterAReply` and `TestRerunMayOmitACallThatItsSDKHasNotSent` are expected failures.

@@ -58,7 +58,7 @@ Take one handler that catches a timeout and raises `PaymentFailed`, and another 
 - A rule without a bound never saves the second on a host that keeps pausing, and any bound saves the first after enough pauses.
 - Every run loses some time, and a timer's margin can be arbitrarily small. A threshold of zero would run every error five times and still save the fifth. Lambda also rations the CPU while timers run, and returns that error.
 
-The default repeats in doubt, because a repeat under the same ID costs only time.
+The default repeats in doubt, because a repeat under the same ID costs only time. `TestErrorThatAShortLossHasCausedIsProvisional` is the expected failure for a loss below the thresholds.
 
 ## Provisional failures use no attempt
 

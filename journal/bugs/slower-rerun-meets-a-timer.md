@@ -16,4 +16,16 @@ after a slower query, which is far more common than the bug.
 
 **What was tried.** [An earlier answer, and holding the rerun's writes](../control-runs.md). Both removed this bug, caused others, and were undone.
 
+A plain refusal was then simulated: local time counts as a lag too, and in the restarted run an unrecorded write without an input in that last part of the wait saves `Platform.ReplayDiverged`.
+
+| Simulated invocations | Now | With the refusal |
+| --- | --- | --- |
+| Wrong, of 500 with a slower computation | 131 | 0 |
+| Wrong, of 500 that lack a write without an input | 89 | 0 |
+| Wrong, of 40,000 with a cold SDK, apart from unseen timers | 948 | 867 |
+| Diverged, of the 13,425 of those without a timer | 83 | 85 |
+| Diverged, of 500 without a timer that send progress reports of varying length | 53 | 147 |
+
+It was not built. It fails paid orders of handlers that have no timer at all, and every real rerun is behind by its cold SDK. By reading, it would also pass a release within 0.25 s of a reply, as in the real cluster's orders above.
+
 **Tests.** `TestProbeAfterAQueryThatIsSlowOnceCausesNoRelease` and `TestSlowerQueryMakesNoHandlerWithoutATimerDiverge`. `TestProbeAfterASlowerComputationCausesNoRelease` and `TestSlowerRerunThatLacksAWriteWithoutAnInputCausesNoRelease` are expected failures.

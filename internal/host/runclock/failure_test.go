@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 type operation int
@@ -233,6 +235,25 @@ func TestOneThresholdSavesErrorsThatTheReleasedRuleRepaired(t *testing.T) {
 	require.Positive(t, countOutcomes(t, "50 ms without waits for a CPU", func(r modelRun) bool {
 		return r.GetTotal()-r.CPU >= 50*time.Millisecond && (!r.hasCalled || r.AfterLastWrite == nil) && r.Attempt < finalAttempt
 	}, true).regressions)
+}
+
+// The step's timeout leaves it 10 ms to spare. The seeds select a pause, or a wait for pages or a CPU.
+func TestErrorThatAShortLossHasCausedIsProvisional(t *testing.T) {
+	handler := modelHandler{steps: []timedStep{{operation: opLocal, duration: 5 * time.Millisecond, timeout: 15 * time.Millisecond}}}
+	listSavedErrors := func(lostTime time.Duration) (saved []string) {
+		for seed := range uint64(10) {
+			run := handler.runOnce(rand.New(rand.NewPCG(seed, 0)), 1, lostTime)
+			if require.True(t, run.hasExpired); !run.IsProvisional() {
+				saved = append(saved, run.String())
+			}
+		}
+		return saved
+	}
+	require.Empty(t, listSavedErrors(100*time.Millisecond))
+	saved := listSavedErrors(15 * time.Millisecond)
+	knownfailure.Expect(t, "an error after a loss below the thresholds is saved as the function's own", func(t require.TestingT) {
+		require.Empty(t, saved)
+	})
 }
 
 // A hung handler that spins on sched_yield looks like one that a saturated host starves.
