@@ -11,7 +11,8 @@ import (
 )
 
 // minStep is the least difference between the advances of the wall clock and the monotonic clock that counts as a step.
-const minStep = time.Second
+// Slewing moves both alike.
+const minStep = time.Millisecond
 
 // maxUncertainty is the greatest difference between the middle references of an observation that confirms a clock.
 const maxUncertainty = time.Minute
@@ -60,12 +61,18 @@ func (c *Clock) getOffsetAt(now time.Time) time.Duration {
 		return 0
 	}
 	last := c.correction.Load()
-	step := time.Duration(now.UnixNano()-last.wallUnixNs) - now.Sub(last.observedAt)
+	step := last.measureStep(now)
 	if step.Abs() < minStep {
 		return last.offset
 	}
-	last.signalStep()
+	if last.measureStep(time.Now()).Abs() >= minStep { // A preemption between the two clocks of one reading is no step.
+		last.signalStep()
+	}
 	return last.offset - step
+}
+
+func (c *correction) measureStep(now time.Time) time.Duration {
+	return time.Duration(now.UnixNano()-c.wallUnixNs) - now.Sub(c.observedAt)
 }
 
 // Stepped returns a channel that is closed once a reading has found a step of the wall clock since the last observation.
@@ -76,20 +83,31 @@ func (c *Clock) Stepped() <-chan struct{} {
 	return nil
 }
 
+// MeasureDisagreement returns by how much the two middle references of samples differ at least. samples must not be empty.
+func MeasureDisagreement(samples []Sample) time.Duration {
+	lowest, highest := sortOffsetBounds(samples[0].Received, samples)
+	return max(0, lowest[len(samples)/2]-highest[(len(samples)-1)/2])
+}
+
+// sortOffsetBounds returns the bounds of the references' offsets from the local time now.
+func sortOffsetBounds(now time.Time, samples []Sample) (lowest, highest []time.Duration) {
+	for _, sample := range samples {
+		difference := time.Duration(sample.Reference.UnixNano() - now.UnixNano())
+		lowest, highest = append(lowest, difference+now.Sub(sample.Received)), append(highest, difference+now.Sub(sample.Sent))
+	}
+	slices.Sort(lowest)
+	slices.Sort(highest)
+	return lowest, highest
+}
+
 // Observe follows the median of the references, or keeps the cluster time if there is none. now is the local time. The offset moves only as
 // far as the samples prove it wrong, so a slow round trip does no harm, and nodes that share a machine keep an offset of zero.
 func (c *Clock) Observe(now time.Time, samples ...Sample) {
 	next := &correction{offset: c.getOffsetAt(now), observedAt: now, wallUnixNs: now.UnixNano(), stepped: make(chan struct{})}
 	next.signalStep = sync.OnceFunc(func() { close(next.stepped) })
-	var lowest, highest []time.Duration
 	isConclusive := false
-	for _, sample := range samples {
-		difference := time.Duration(sample.Reference.UnixNano() - now.UnixNano())
-		lowest, highest = append(lowest, difference+now.Sub(sample.Received)), append(highest, difference+now.Sub(sample.Sent))
-	}
 	if count := len(samples); count > 0 {
-		slices.Sort(lowest)
-		slices.Sort(highest)
+		lowest, highest := sortOffsetBounds(now, samples)
 		low, high := lowest[(count-1)/2], highest[count/2]
 		next.offset, isConclusive = min(max(next.offset, low), high), high-low <= maxUncertainty
 	}

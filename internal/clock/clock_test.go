@@ -58,3 +58,13 @@ func TestStepOfTheWallClockCountsOnlyOnceTheReferencesHaveIt(t *testing.T) {
 		require.InDelta(t, 0, c.Offset(), float64(time.Minute))
 	}
 }
+
+func TestSmallStepOfTheWallClockMovesNoReading(t *testing.T) {
+	for _, step := range []time.Duration{500 * time.Millisecond, -5 * time.Millisecond} {
+		var c Clock
+		now := time.Now()
+		c.Observe(now)
+		c.correction.Load().wallUnixNs -= int64(step)
+		require.Equal(t, -step, c.getOffsetAt(now))
+	}
+}

@@ -23,6 +23,10 @@ const (
 // clockSampleTimeout bounds the wait for a silent store.
 const clockSampleTimeout = time.Second
 
+// maxPartialDisagreement bounds the difference between the middle clocks from which a store takes its first cluster time while
+// another store is missing. Either of them may be the wrong one.
+const maxPartialDisagreement = time.Second
+
 type infoServer struct {
 	wire.UnimplementedNodeServer
 	node *node
@@ -111,7 +115,7 @@ func sampleStoreClocks(ctx context.Context, endpoint *transport.Endpoint, stores
 			samples = append(samples, next.wallTime)
 		}
 	}
-	if 2*len(samples) <= len(stores) {
+	if 2*len(samples) <= len(stores) || acceptsClusterTime && len(samples) < len(stores) && clock.MeasureDisagreement(samples) > maxPartialDisagreement {
 		return nil
 	}
 	return samples

@@ -87,3 +87,18 @@ func TestStoreThatHasJustStartedNeedsAgreeingClocksOrAConfirmedOne(t *testing.T)
 		})
 	}
 }
+
+func TestStoreTakesNoFirstTimeFromTwoOfThreeClocksThatDisagree(t *testing.T) {
+	sampler := transporttest.NewEndpoint(t, "sampler")
+	startStore := func(name string, skew *time.Duration) *wire.Store {
+		endpoint := transporttest.NewEndpoint(t, name)
+		wire.RegisterNodeServer(endpoint, skewedStore{skew: skew})
+		transporttest.Start(t, endpoint.Serve)
+		return &wire.Store{Address: endpoint.Address()}
+	}
+	right, wrong, missing := startStore("right", new(time.Duration(0))), startStore("wrong", new(50*time.Second)), startStore("missing", nil)
+	for _, stores := range [][]*wire.Store{{right, right, missing}, {right, wrong}, {right, right, wrong, missing}} {
+		require.Eventually(t, func() bool { return sampleStoreClocks(t.Context(), sampler, stores, true) != nil }, time.Minute, time.Millisecond)
+	}
+	require.Nil(t, sampleStoreClocks(t.Context(), sampler, []*wire.Store{right, wrong, missing}, true))
+}
