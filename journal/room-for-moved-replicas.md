@@ -19,6 +19,7 @@ Each store reports the size of every state, from its collection of payloads. For
 It is **short** if admission would then refuse a function that had all the data, which needs a sixteenth of it as room, and **exhausted** if it would be below its reserve. The quota gets the same test with the mean bytes of a shard's results.
 
 A move is held if two stores would be short, or one exhausted. One short store is allowed, because admission ignores the fullest disk, and because a replacement must be able to become as full as the two that remain.
+That exemption [was too wide](bugs/one-short-store-was-exempt-too-often.md): it now covers one disk in the cluster, and a quota only if another is as full already.
 
 The drain of a store that is down is let through while a group has no leader, because it can be what ends that group's wait.
 

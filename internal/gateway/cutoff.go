@@ -24,7 +24,7 @@ var errCutOff = errors.New("no leader of a shard answers this gateway")
 // refutes that, and an overloaded cluster sends many, so an overload takes no gateway out of its load balancer. Time is counted in
 // ticks, so the gateway's own pauses are no silence.
 type cutOffDetector struct {
-	// listLeaders returns the addresses of the stores that claim a shard. Those in a minority soon give theirs up.
+	// listLeaders returns the addresses of the stores that claim a shard. Those in a minority give theirs up after their failure timeout.
 	listLeaders func() []string
 	// hasReplied reports whether a store has replied to an invocation since the last call for its address.
 	hasReplied func(address string) bool

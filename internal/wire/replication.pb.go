@@ -153,7 +153,9 @@ type LeaderAnnouncement struct {
 	// As in StoreDirectory.
 	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The names of the stores that the announcing one does not hear, and to which it is therefore no detour.
-	SilentStores  []string `protobuf:"bytes,31,rep,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"`
+	SilentStores []string `protobuf:"bytes,31,rep,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"`
+	// The store leads shards, and reaches a quorum of none of them. Raft ends those terms only a second or two later.
+	LacksQuorum   bool `protobuf:"varint,32,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *LeaderAnnouncement) GetSilentStores() []string {
 		return x.SilentStores
 	}
 	return nil
+}
+
+func (x *LeaderAnnouncement) GetLacksQuorum() bool {
+	if x != nil {
+		return x.LacksQuorum
+	}
+	return false
 }
 
 // StoreDirectory lists the stores and the intended placement of every group.
@@ -2975,7 +2984,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x13WatchLeadersRequest\x12#\n" +
 	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
-	"memberName\"\x89\x05\n" +
+	"memberName\"\xac\x05\n" +
 	"\x12LeaderAnnouncement\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12'\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0f.burst.v1.StoreR\x06stores\x12\x1f\n" +
@@ -2988,7 +2997,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x0eremoved_stores\x18\a \x03(\v2\x0f.burst.v1.StoreR\rremovedStores\x128\n" +
 	"\x18is_founded_automatically\x18\x14 \x01(\bR\x16isFoundedAutomatically\x12'\n" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x12#\n" +
-	"\rsilent_stores\x18\x1f \x03(\tR\fsilentStores\x1a8\n" +
+	"\rsilent_stores\x18\x1f \x03(\tR\fsilentStores\x12!\n" +
+	"\flacks_quorum\x18  \x01(\bR\vlacksQuorum\x1a8\n" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

@@ -77,6 +77,32 @@ func (a *announcer) WatchLeaders(request *wire.WatchLeadersRequest, stream wire.
 	}
 }
 
+// updateLacksQuorum follows the ticks of the peers.
+func (e *engine) updateLacksQuorum() {
+	lacksQuorum := false
+	for _, r := range e.orderedReplicas {
+		if isShard(r.groupID) && r.isServing() {
+			if lacksQuorum = !r.reachesQuorum(); !lacksQuorum {
+				break
+			}
+		}
+	}
+	if lacksQuorum != e.lacksQuorum {
+		e.lacksQuorum, e.needsAnnouncement = lacksQuorum, true
+	}
+}
+
+// reachesQuorum reports whether most voters hear this store and are heard by it.
+func (r *replica) reachesQuorum() bool {
+	e, reachedCount := r.engine, 0
+	for _, id := range r.replicas.GetVoters() {
+		if p := e.peers[id]; id == e.storeID || p != nil && p.isLive() && !p.heartbeat.IsReceiverSilent {
+			reachedCount++
+		}
+	}
+	return 2*reachedCount > len(r.replicas.GetVoters())
+}
+
 func (e *engine) makeAnnouncement() *wire.LeaderAnnouncement {
 	announcement := &wire.LeaderAnnouncement{
 		DirectoryVersion: e.directory.Version,
@@ -88,6 +114,7 @@ func (e *engine) makeAnnouncement() *wire.LeaderAnnouncement {
 		Stores:           listMembers(e.directory),
 
 		IsFoundedAutomatically: e.directory.Identity.IsFoundedAutomatically,
+		LacksQuorum:            e.lacksQuorum,
 	}
 	for _, p := range e.peers {
 		announcement.ConnectionCounts[p.address] = p.connectionCount

@@ -85,8 +85,10 @@ type engine struct {
 	// isDamagedDatabaseOwn is set if that database belongs to this cluster.
 	isDamagedDatabaseOwn bool
 	needsAnnouncement    bool
-	tickCount            int
-	lastTransferTick     int
+	// lacksQuorum is as in wire.LeaderAnnouncement.
+	lacksQuorum      bool
+	tickCount        int
+	lastTransferTick int
 	// newWrites go to the writer together at the end of an iteration.
 	newWrites         []*logWrite
 	pendingWriteCount int
@@ -258,6 +260,7 @@ func (e *engine) tick() {
 	for _, r := range e.orderedReplicas {
 		r.tick()
 	}
+	e.updateLacksQuorum()
 }
 
 // reconcileGroups lets each leader work toward its placement, and describes the replicas.

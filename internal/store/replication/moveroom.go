@@ -53,7 +53,7 @@ func countAddedChunkBytes(report *wire.StoreReport, sizes shardSizes) int64 {
 
 func listFilledShards(report *wire.StoreReport) []*wire.ReplicaReport {
 	return slices.DeleteFunc(slices.Clone(report.GetReplicas()), func(replica *wire.ReplicaReport) bool {
-		return replica.Group == router.CatalogGroup || replica.Group == router.DirectoryGroup || replica.IsEmpty
+		return !isShard(replica.Group) || replica.IsEmpty
 	})
 }
 
@@ -76,51 +76,73 @@ func (e *engine) collectShardSizes(stayingCount int) shardSizes {
 
 // moveForecast is a store's room once it holds its shards and chunks of a new placement.
 type moveForecast struct {
-	// missingBytes is what the store lacks for admission to refuse nothing, on its disk or in its quota.
-	missingBytes int64
+	// missingDiskBytes and missingQuotaBytes are what the store lacks for admission to refuse nothing.
+	missingDiskBytes, missingQuotaBytes int64
 	// isExhausted is set if the replicas do not fit at all.
 	isExhausted bool
 }
 
+func isShard(groupID uint32) bool {
+	return groupID != router.CatalogGroup && groupID != router.DirectoryGroup
+}
+
+// listPlacedShards returns the shards that placements give to a store.
+func listPlacedShards(placements map[uint32]*wire.GroupPlacement, storeID uint64) (groupIDs []uint32) {
+	for groupID, placement := range placements {
+		if isShard(groupID) && slices.Contains(placement.StoreIds, storeID) {
+			groupIDs = append(groupIDs, groupID)
+		}
+	}
+	return groupIDs
+}
+
+func (s shardSizes) sumFilledShards(report *wire.StoreReport) *wire.StateSize {
+	var groupIDs []uint32
+	for _, replica := range listFilledShards(report) {
+		groupIDs = append(groupIDs, replica.Group)
+	}
+	return s.sumShards(groupIDs)
+}
+
+func (s shardSizes) sumShards(groupIDs []uint32) *wire.StateSize {
+	sum := &wire.StateSize{}
+	for _, groupID := range groupIDs {
+		sum.TableBytes, sum.PayloadBytes = sum.TableBytes+s.byGroup[groupID].GetTableBytes(), sum.PayloadBytes+s.byGroup[groupID].GetPayloadBytes()
+	}
+	return sum
+}
+
+// countMissingDiskBytes returns what a store's disk lacks now, or zero if that is unknown.
+func countMissingDiskBytes(report *wire.StoreReport, sizes shardSizes) int64 {
+	if report.GetDiskSpace() == nil {
+		return 0
+	}
+	return max(0, -countSpareBytes(report.DiskSpace, countStateBytes(sizes.sumFilledShards(report))))
+}
+
 // forecastMove returns the zero value for a store that does not grow, or whose space is unknown.
 func forecastMove(storeID uint64, report *wire.StoreReport, placements map[uint32]*wire.GroupPlacement, sizes shardSizes) (forecast moveForecast) {
-	isFilled := map[uint32]bool{}
-	for _, replica := range listFilledShards(report) {
-		isFilled[replica.Group] = true
-	}
-	var oldSize, newSize wire.StateSize
-	var addedCount int64
-	for groupID, placement := range placements {
-		if groupID == router.CatalogGroup || groupID == router.DirectoryGroup {
-			continue
-		}
-		size := sizes.byGroup[groupID]
-		if isFilled[groupID] {
-			oldSize.TableBytes, oldSize.PayloadBytes, addedCount = oldSize.TableBytes+size.GetTableBytes(), oldSize.PayloadBytes+size.GetPayloadBytes(), addedCount-1
-		}
-		if slices.Contains(placement.StoreIds, storeID) {
-			newSize.TableBytes, newSize.PayloadBytes, addedCount = newSize.TableBytes+size.GetTableBytes(), newSize.PayloadBytes+size.GetPayloadBytes(), addedCount+1
-		}
-	}
-	chunkBytes := countAddedChunkBytes(report, sizes)
+	shards := listPlacedShards(placements, storeID)
+	addedCount, chunkBytes := int64(len(shards)-len(listFilledShards(report))), countAddedChunkBytes(report, sizes)
 	if addedCount <= 0 && chunkBytes == 0 {
 		return forecast
 	}
-	if space := proto.CloneOf(report.GetDiskSpace()); space != nil {
-		space.FreeBytes -= chunkBytes + countStateBytes(&newSize) - countStateBytes(&oldSize)
+	if space, newSize := proto.CloneOf(report.GetDiskSpace()), sizes.sumShards(shards); space != nil {
+		space.FreeBytes -= chunkBytes + countStateBytes(newSize) - countStateBytes(sizes.sumFilledShards(report))
 		space.ReserveBytes = max(space.ReserveBytes, space.MarginBytes+countCompactionBytes(newSize.TableBytes))
-		forecast = moveForecast{max(0, -countSpareBytes(space, countStateBytes(&newSize))), isBelowReserve(space, 0)}
+		forecast.missingDiskBytes = max(0, -countSpareBytes(space, countStateBytes(newSize)))
+		// The repair of chunks stops half a margin above the reserve, however few they are.
+		forecast.isExhausted = isBelowReserve(space, 0) || sizes.meanChunkBytes > 0 && isBelowReserve(space, space.MarginBytes/2)
 	}
 	if quotaBytes := report.GetSpace().GetQuotaBytes(); quotaBytes > 0 && addedCount > 0 {
 		resultBytes := report.Space.ResultBytes + addedCount*sizes.meanResultBytes
-		forecast.missingBytes = max(forecast.missingBytes, resultBytes+resultBytes/FunctionShareFactor-quotaBytes)
+		forecast.missingQuotaBytes = max(0, resultBytes+resultBytes/FunctionShareFactor-quotaBytes)
 		forecast.isExhausted = forecast.isExhausted || resultBytes > quotaBytes+quotaBytes/FunctionShareFactor
 	}
 	return forecast
 }
 
-// describeMoveShortage returns why the active stores cannot take over the replicas of those in leavingNames, or "". One store
-// may end without spare room: admission ignores the fullest disk, and a replacement becomes as full as the others are.
+// describeMoveShortage returns why the active stores cannot take over the replicas of those in leavingNames, or "".
 func (e *engine) describeMoveShortage(leavingNames ...string) string {
 	var leaving []*wire.StoreEntry
 	var leavingIDs []uint64
@@ -131,19 +153,60 @@ func (e *engine) describeMoveShortage(leavingNames ...string) string {
 	if len(stayingIDs) < MinStoreCount {
 		return ""
 	}
-	placements, sizes := makeNextDirectory(e.directory, leaving...).Placements, e.collectShardSizes(len(stayingIDs))
+	reports := map[uint64]*wire.StoreReport{}
+	for _, id := range listActiveIDs(e.directory) {
+		reports[id] = e.getReport(id)
+	}
+	missingBytes := findMoveShortages(reports, stayingIDs, makeNextDirectory(e.directory, leaving...).Placements, e.collectShardSizes(len(stayingIDs)))
 	var shortages []string
-	isExhausted := false
 	for _, id := range stayingIDs {
-		if forecast := forecastMove(id, e.getReport(id), placements, sizes); forecast.missingBytes > 0 {
-			shortages = append(shortages, fmt.Sprintf("%s on %s", humanize.IBytes(uint64(forecast.missingBytes)), findEntry(e.directory, id).Name))
-			isExhausted = isExhausted || forecast.isExhausted
+		if missingBytes[id] > 0 {
+			shortages = append(shortages, fmt.Sprintf("%s on %s", humanize.IBytes(uint64(missingBytes[id])), findEntry(e.directory, id).Name))
 		}
 	}
-	if len(shortages) < 2 && !isExhausted {
+	if len(shortages) == 0 {
 		return ""
 	}
 	return "the other stores lack room for its replicas, on their disks or in their --result-quota (" + strings.Join(shortages, ", ") + ")"
+}
+
+// findMoveShortages returns the bytes that each staying store would lack, or nil if the move may start. reports has every active store,
+// with nil for one that is down. Admission ignores one full disk and no quota, and a replacement may become as full as the others are.
+func findMoveShortages(reports map[uint64]*wire.StoreReport, stayingIDs []uint64, placements map[uint32]*wire.GroupPlacement, sizes shardSizes) map[uint64]int64 {
+	// A store that is down uses up the exemption of one disk too.
+	var oldFullCount, newFullCount, growingShortCount int
+	for _, report := range reports {
+		if report == nil || countMissingDiskBytes(report, sizes) > 0 {
+			oldFullCount++
+		}
+	}
+	missingBytes, isHeld := map[uint64]int64{}, false
+	for _, id := range stayingIDs {
+		forecast := forecastMove(id, reports[id], placements, sizes)
+		diskBytes := max(forecast.missingDiskBytes, countMissingDiskBytes(reports[id], sizes))
+		if missingBytes[id] = max(diskBytes, forecast.missingQuotaBytes); diskBytes > 0 {
+			newFullCount++
+		}
+		if forecast.missingDiskBytes+forecast.missingQuotaBytes > 0 {
+			growingShortCount++
+		}
+		isHeld = isHeld || forecast.isExhausted ||
+			forecast.missingQuotaBytes > 0 && !isAnyQuotaAsFull(reports, len(listPlacedShards(placements, id)), reports[id].Space.QuotaBytes)
+	}
+	if isHeld || growingShortCount > 1 || newFullCount > max(1, oldFullCount) {
+		return missingBytes
+	}
+	return nil
+}
+
+// isAnyQuotaAsFull reports whether a store already has shardCount shards or more, in a quota of at most quotaBytes.
+func isAnyQuotaAsFull(reports map[uint64]*wire.StoreReport, shardCount int, quotaBytes int64) bool {
+	for _, report := range reports {
+		if ownBytes := report.GetSpace().GetQuotaBytes(); ownBytes > 0 && ownBytes <= quotaBytes && len(listFilledShards(report)) >= shardCount {
+			return true
+		}
+	}
+	return false
 }
 
 // describeHeldTakeover describes a store whose replicas would have moved if the others had room.

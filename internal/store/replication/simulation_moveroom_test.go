@@ -108,15 +108,49 @@ func TestMoveIsForecastForDiskAndQuota(t *testing.T) {
 		expected moveForecast
 	}{
 		// The second shard raises the reserve to 9 GiB, and a function's share needs 10 GiB.
-		"fits":             {&wire.StoreReport{Replicas: oneShard, DiskSpace: makeDisk(100 * gib)}, moveForecast{}},
-		"refuses":          {&wire.StoreReport{Replicas: oneShard, DiskSpace: makeDisk(90 * gib)}, moveForecast{10 * gib, false}},
-		"below reserve":    {&wire.StoreReport{Replicas: oneShard, DiskSpace: makeDisk(88 * gib)}, moveForecast{12 * gib, true}},
-		"exchanges shards": {&wire.StoreReport{Replicas: []*wire.ReplicaReport{{Group: 1}, {Group: 3}}, DiskSpace: makeDisk(0)}, moveForecast{}},
-		"gets only chunks": {&wire.StoreReport{Replicas: []*wire.ReplicaReport{{Group: 1}, {Group: 2}}, DiskSpace: makeDisk(25 * gib), ChunkSize: &wire.ChunkSize{StoredBytes: 30 * gib}}, moveForecast{5 * gib, false}},
-		"within quota":     {&wire.StoreReport{Replicas: oneShard, Space: &wire.StoreSpace{ResultBytes: 80 * gib, QuotaBytes: 170 * gib}}, moveForecast{}},
-		"beyond quota":     {&wire.StoreReport{Replicas: oneShard, Space: &wire.StoreSpace{ResultBytes: 80 * gib, QuotaBytes: 100 * gib}}, moveForecast{70 * gib, true}},
-		"down":             {nil, moveForecast{}},
+		"fits":               {&wire.StoreReport{Replicas: oneShard, DiskSpace: makeDisk(100 * gib)}, moveForecast{}},
+		"refuses":            {&wire.StoreReport{Replicas: oneShard, DiskSpace: makeDisk(90 * gib)}, moveForecast{10 * gib, 0, false}},
+		"below reserve":      {&wire.StoreReport{Replicas: oneShard, DiskSpace: makeDisk(88 * gib)}, moveForecast{12 * gib, 0, true}},
+		"no room for chunks": {&wire.StoreReport{Replicas: oneShard, DiskSpace: makeDisk(89 * gib)}, moveForecast{11 * gib, 0, true}},
+		"exchanges shards":   {&wire.StoreReport{Replicas: []*wire.ReplicaReport{{Group: 1}, {Group: 3}}, DiskSpace: makeDisk(0)}, moveForecast{}},
+		"gets only chunks":   {&wire.StoreReport{Replicas: []*wire.ReplicaReport{{Group: 1}, {Group: 2}}, DiskSpace: makeDisk(25 * gib), ChunkSize: &wire.ChunkSize{StoredBytes: 30 * gib}}, moveForecast{5 * gib, 0, false}},
+		"within quota":       {&wire.StoreReport{Replicas: oneShard, Space: &wire.StoreSpace{ResultBytes: 80 * gib, QuotaBytes: 170 * gib}}, moveForecast{}},
+		"beyond quota":       {&wire.StoreReport{Replicas: oneShard, Space: &wire.StoreSpace{ResultBytes: 80 * gib, QuotaBytes: 100 * gib}}, moveForecast{0, 70 * gib, true}},
+		"down":               {nil, moveForecast{}},
 	} {
 		require.Equal(t, test.expected, forecastMove(storeID, test.report, placements, sizes), name)
+	}
+}
+
+// Store 0 leaves, and store 1 gets its shard as a second one. Each shard has 16 GiB, so it needs 1 GiB of spare room.
+func TestMoveIsHeldIfItWouldMakeAdmissionRefuse(t *testing.T) {
+	const gib = 1 << 30
+	size := &wire.StateSize{PayloadBytes: 16 * gib}
+	sizes := shardSizes{byGroup: map[uint32]*wire.StateSize{1: size, 2: size}, meanResultBytes: 16 * gib}
+	placements := map[uint32]*wire.GroupPlacement{1: {StoreIds: []uint64{1, 2}}, 2: {StoreIds: []uint64{1}}}
+	makeReport := func(shardCount, availableGiB, quotaGiB int64) *wire.StoreReport {
+		return &wire.StoreReport{
+			Replicas:  []*wire.ReplicaReport{{Group: 1}, {Group: 2}}[:shardCount],
+			DiskSpace: &wire.StoreSpace{FreeBytes: (availableGiB + 2) * gib, ReserveBytes: gib, MarginBytes: gib},
+			Space:     &wire.StoreSpace{ResultBytes: shardCount * 16 * gib, QuotaBytes: quotaGiB * gib},
+		}
+	}
+	roomy, full, filling := makeReport(1, 100, 0), makeReport(1, 0, 0), makeReport(1, 17, 0)
+	for name, test := range map[string]struct {
+		leaving, growing, other *wire.StoreReport
+		isHeld                  bool
+	}{
+		"first full disk":               {roomy, filling, roomy, false},
+		"second full disk":              {roomy, filling, full, true},
+		"full disk that does not grow":  {roomy, roomy, full, false},
+		"replacement of a full disk":    {full, filling, full, false},
+		"replacement of a store down":   {nil, filling, full, false},
+		"quota with room":               {roomy, makeReport(1, 100, 34), roomy, false},
+		"one full quota":                {roomy, makeReport(1, 100, 32), makeReport(1, 100, 32), true},
+		"quota as full as another":      {nil, makeReport(1, 100, 32), makeReport(2, 100, 32), false},
+		"quota smaller than the others": {nil, makeReport(1, 100, 32), makeReport(2, 100, 40), true},
+	} {
+		reports := map[uint64]*wire.StoreReport{0: test.leaving, 1: test.growing, 2: test.other}
+		require.Equal(t, test.isHeld, findMoveShortages(reports, []uint64{1, 2}, placements, sizes) != nil, name)
 	}
 }
