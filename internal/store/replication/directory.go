@@ -80,6 +80,12 @@ func makeNextDirectory(directory *wire.StoreDirectory, entries ...*wire.StoreEnt
 	slices.SortStableFunc(next.Entries, func(a, b *wire.StoreEntry) int { return strings.Compare(a.Name, b.Name) })
 	next.Entries = slices.CompactFunc(next.Entries, func(a, b *wire.StoreEntry) bool { return a.Name == b.Name })
 	next.Placements = planPlacements(directory.Placements, directory.Identity.ShardCount, listActiveIDs(next), getStoreZones(next))
+	// An earlier release may have balanced otherwise. That is corrected only when a store changes.
+	for groupID, placement := range directory.Placements {
+		if len(entries) == 0 && len(placement.StoreIds) == len(next.Placements[groupID].GetStoreIds()) {
+			next.Placements[groupID] = placement
+		}
+	}
 	return next
 }
 

@@ -43,9 +43,10 @@ func planPlacements(previous map[uint32]*wire.GroupPlacement, shardCount uint32,
 		sizes[i] = zones.getGroupSize(groupID, storeIDs)
 		groups[i] = zones.selectReplicas(subtract(old, subtract(old, storeIDs)), sizes[i])
 	}
-	balanceReplicas(groups, sizes, storeIDs, zones)
-	// Shards carry the load, so the other two groups must not distort their balance.
-	leaderCounts := map[uint64]int{}
+	// Shards carry the load and the data, so the other two groups must not distort their balance.
+	replicaCounts, leaderCounts := map[uint64]int{}, map[uint64]int{}
+	balanceReplicas(groups[:shardCount], sizes[:shardCount], storeIDs, zones, replicaCounts)
+	balanceReplicas(groups[shardCount:], sizes[shardCount:], storeIDs, zones, replicaCounts)
 	balanceLeaders(groups[:shardCount], leaderCounts)
 	balanceLeaders(groups[shardCount:], leaderCounts)
 	balanceSuccessors(groups)
@@ -61,9 +62,8 @@ func compareBy(counts map[uint64]int) func(a, b uint64) int {
 }
 
 // balanceReplicas fills every group to its size, then moves replicas until no move that zones allows improves the balance.
-// Without zones, the stores' counts then differ by at most one.
-func balanceReplicas(groups [][]uint64, sizes []int, storeIDs []uint64, zones storeZones) {
-	counts := map[uint64]int{}
+// Without zones, the stores' counts then differ by at most one. counts holds the replicas of other groups by store, and receives those of groups.
+func balanceReplicas(groups [][]uint64, sizes []int, storeIDs []uint64, zones storeZones, counts map[uint64]int) {
 	for _, id := range slices.Concat(groups...) {
 		counts[id]++
 	}

@@ -70,3 +70,30 @@ func TestDefaultShardCountGivesEachInitialStoreAnEqualShare(t *testing.T) {
 		}
 	}
 }
+
+func TestGrownClusterHasEvenShards(t *testing.T) {
+	const shardCount = 12
+	var placements map[uint32]*wire.GroupPlacement
+	storeIDs := []uint64{1, 2}
+	for id := uint64(3); id <= shardCount; id++ {
+		storeIDs = append(storeIDs, id)
+		placements = planPlacements(placements, shardCount, storeIDs, nil)
+		var counts []int
+		for _, storeID := range storeIDs {
+			counts = append(counts, len(listPlacedShards(placements, storeID)))
+		}
+		require.LessOrEqual(t, slices.Max(counts)-slices.Min(counts), 1, counts)
+	}
+}
+
+func TestDirectoryWithUnchangedStoresMovesNoReplica(t *testing.T) {
+	var entries []*wire.StoreEntry
+	for index := range 6 {
+		entries = append(entries, &wire.StoreEntry{Name: fmt.Sprint("store-", index), State: wire.StoreState_STORE_STATE_ACTIVE})
+	}
+	directory := makeNextDirectory(&wire.StoreDirectory{Identity: &wire.ClusterIdentity{ShardCount: 2}}, entries...)
+	directory.Placements[2] = directory.Placements[1]
+	require.Equal(t, directory.Placements, makeNextDirectory(directory).Placements)
+	balanced := makeNextDirectory(directory, entries[0]).Placements
+	require.Len(t, subtract(balanced[1].StoreIds, balanced[2].StoreIds), replicaCount)
+}
