@@ -41,6 +41,10 @@ func (g *Gateway) getReadiness(_ http.ResponseWriter, r *http.Request) (any, err
 			answers[index], errs[index] = g.getSchedulerClient(scheduler).GetReadiness(ctx, &wire.ReadinessRequest{Version: version})
 		})
 	}
+	calls.Go(func() { // Every shard knows the space of all stores. One that does not answer is a matter of the status.
+		shardStatus, _ := g.newShardClient(1).GetShardStatus(ctx, &wire.ShardStatusRequest{Shard: 1, Function: version.Function})
+		admission.spaceShortage = shardStatus.GetFunctionSpaceShortage()
+	})
 	calls.Wait()
 	// Two schedulers can be active for one cell during a failover.
 	hosts := map[string]*wire.HostReadiness{}
@@ -62,6 +66,8 @@ func (g *Gateway) getReadiness(_ http.ResponseWriter, r *http.Request) (any, err
 // admissionState is what a shard checks before it asks for a slot.
 type admissionState struct {
 	isPaused bool
+	// spaceShortage is empty unless new invocations are refused for it.
+	spaceShortage string
 	// runCount counts against the function's max concurrency.
 	runCount uint64
 }
@@ -105,6 +111,10 @@ func assessReadiness(version *wire.Version, concurrency uint64, hosts map[string
 	if admission.isPaused {
 		readiness.Sandboxes = 0
 		addMissing("the function is paused; run `burst resume %s`", version.Function)
+	}
+	if admission.spaceShortage != "" {
+		readiness.Sandboxes = 0
+		addMissing("new invocations are refused: %s", admission.spaceShortage)
 	}
 	readiness.Ready = readiness.Sandboxes >= concurrency
 	return readiness

@@ -1807,8 +1807,10 @@ func (x *SetFunctionRequest) GetHasMissedDueTimes() bool {
 }
 
 type ShardStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Selects ShardStatus.function_space_shortage.
+	Function      string `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1850,6 +1852,13 @@ func (x *ShardStatusRequest) GetShard() uint32 {
 	return 0
 }
 
+func (x *ShardStatusRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
 type ShardStatus struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	UnfinishedCount     uint64                 `protobuf:"varint,1,opt,name=unfinished_count,json=unfinishedCount,proto3" json:"unfinished_count,omitempty"`
@@ -1863,8 +1872,10 @@ type ShardStatus struct {
 	// Functions without an unfinished invocation are absent.
 	UnfinishedCounts map[string]uint32 `protobuf:"bytes,7,rep,name=unfinished_counts,json=unfinishedCounts,proto3" json:"unfinished_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Set while the shard refuses new invocations for lack of space: the cause and the remedy.
-	SpaceShortage     string `protobuf:"bytes,8,opt,name=space_shortage,json=spaceShortage,proto3" json:"space_shortage,omitempty"`
-	ResultRetentionMs int64  `protobuf:"varint,20,opt,name=result_retention_ms,json=resultRetentionMs,proto3" json:"result_retention_ms,omitempty"`
+	SpaceShortage string `protobuf:"bytes,8,opt,name=space_shortage,json=spaceShortage,proto3" json:"space_shortage,omitempty"`
+	// The same for the new invocations of the request's function.
+	FunctionSpaceShortage string `protobuf:"bytes,9,opt,name=function_space_shortage,json=functionSpaceShortage,proto3" json:"function_space_shortage,omitempty"`
+	ResultRetentionMs     int64  `protobuf:"varint,20,opt,name=result_retention_ms,json=resultRetentionMs,proto3" json:"result_retention_ms,omitempty"`
 	// By function. The counts of unfinished invocations exclude these.
 	Backlogs map[string]*BacklogStatus `protobuf:"bytes,60,rep,name=backlogs,proto3" json:"backlogs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By function. The previous release sends none.
@@ -1955,6 +1966,13 @@ func (x *ShardStatus) GetUnfinishedCounts() map[string]uint32 {
 func (x *ShardStatus) GetSpaceShortage() string {
 	if x != nil {
 		return x.SpaceShortage
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetFunctionSpaceShortage() string {
+	if x != nil {
+		return x.FunctionSpaceShortage
 	}
 	return ""
 }
@@ -2903,9 +2921,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12(\n" +
 	"\x10received_unix_ns\x18< \x01(\x03R\x0ereceivedUnixNs\x123\n" +
 	"\arouting\x18P \x01(\v2\x19.burst.v1.FunctionRoutingR\arouting\x12/\n" +
-	"\x14has_missed_due_times\x18Q \x01(\bR\x11hasMissedDueTimes\"*\n" +
+	"\x14has_missed_due_times\x18Q \x01(\bR\x11hasMissedDueTimes\"F\n" +
 	"\x12ShardStatusRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xba\x06\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\bfunction\x18\x02 \x01(\tR\bfunction\"\xf2\x06\n" +
 	"\vShardStatus\x12)\n" +
 	"\x10unfinished_count\x18\x01 \x01(\x04R\x0funfinishedCount\x123\n" +
 	"\x16oldest_arrival_unix_ns\x18\x02 \x01(\x03R\x13oldestArrivalUnixNs\x12(\n" +
@@ -2914,7 +2933,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\rrefused_count\x18\x05 \x01(\x04R\frefusedCount\x12'\n" +
 	"\x0fcompleted_count\x18\x06 \x01(\x04R\x0ecompletedCount\x12X\n" +
 	"\x11unfinished_counts\x18\a \x03(\v2+.burst.v1.ShardStatus.UnfinishedCountsEntryR\x10unfinishedCounts\x12%\n" +
-	"\x0espace_shortage\x18\b \x01(\tR\rspaceShortage\x12.\n" +
+	"\x0espace_shortage\x18\b \x01(\tR\rspaceShortage\x126\n" +
+	"\x17function_space_shortage\x18\t \x01(\tR\x15functionSpaceShortage\x12.\n" +
 	"\x13result_retention_ms\x18\x14 \x01(\x03R\x11resultRetentionMs\x12?\n" +
 	"\bbacklogs\x18< \x03(\v2#.burst.v1.ShardStatus.BacklogsEntryR\bbacklogs\x12I\n" +
 	"\fslot_demands\x18@ \x03(\v2&.burst.v1.ShardStatus.SlotDemandsEntryR\vslotDemands\x1aC\n" +

@@ -206,6 +206,10 @@ func TestResultQuotaRefusesOnlyNewIDs(t *testing.T) {
 		require.Equal(t, http.StatusTooManyRequests, response.StatusCode, "request %d: %s", index, body)
 	}
 	require.Positive(t, c.sumSeries(t, api.RoleStore, "burst_ledger_space_shortage"))
+	require.Eventually(t, func() bool { // A shard that is changing its leader does not answer.
+		readiness, err := c.client.GetReadiness(newContext(t), "padding", 1)
+		return err == nil && !readiness.Ready && strings.Contains(strings.Join(readiness.Missing, "\n"), shortage)
+	}, time.Minute, 50*time.Millisecond)
 }
 
 func TestHostDrainsDespiteProblemsOfTheStores(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -47,6 +48,9 @@ func (s *server) GetShardStatus(ctx context.Context, request *wire.ShardStatusRe
 	shardStatus.Backlogs = backlogs
 	shardStatus.ResultRetentionMs = l.GetResultRetention().Milliseconds()
 	shardStatus.SpaceShortage = l.describeShortages()
+	if request.Function != "" {
+		shardStatus.FunctionSpaceShortage = l.GetSpaceShortage(request.Function, coordinator.SpaceForArrival)
+	}
 	return askLeader(ctx, l, func(reply func(*wire.ShardStatus)) {
 		l.coordinator.CopyTotals(shardStatus)
 		reply(shardStatus)
