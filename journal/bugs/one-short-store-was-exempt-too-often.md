@@ -12,7 +12,7 @@ It also took a store above its reserve for one that can take chunks, whose repai
 
 - it leaves two or more disks short, and more than were short or down before;
 - it leaves a quota short, unless another store already has as many shards in a quota that is no larger;
-- a store that grows ends below the limit of the repair of chunks, in a cluster that keeps them on the stores.
+- a store that grows ends less than a quarter of a margin above the limit of the repair of chunks, in a cluster that keeps them on the stores. Without that quarter, the tester's first drain still passed, and stopped 1 MiB short.
 
 The exceptions are for a replacement, which must become as full as the others. Comparing its forecast bytes with theirs would need a tolerance, and the number of shards does not.
 

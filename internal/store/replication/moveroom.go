@@ -131,8 +131,8 @@ func forecastMove(storeID uint64, report *wire.StoreReport, placements map[uint3
 		space.FreeBytes -= chunkBytes + countStateBytes(newSize) - countStateBytes(sizes.sumFilledShards(report))
 		space.ReserveBytes = max(space.ReserveBytes, space.MarginBytes+countCompactionBytes(newSize.TableBytes))
 		forecast.missingDiskBytes = max(0, -countSpareBytes(space, countStateBytes(newSize)))
-		// The repair of chunks stops half a margin above the reserve, however few they are.
-		forecast.isExhausted = isBelowReserve(space, 0) || sizes.meanChunkBytes > 0 && isBelowReserve(space, space.MarginBytes/2)
+		// The repair of chunks stops half a margin above the reserve, and the forecast may lack some of them.
+		forecast.isExhausted = isBelowReserve(space, 0) || sizes.meanChunkBytes > 0 && isBelowReserve(space, space.MarginBytes/2+space.MarginBytes/chunkToleranceDivisor)
 	}
 	if quotaBytes := report.GetSpace().GetQuotaBytes(); quotaBytes > 0 && addedCount > 0 {
 		resultBytes := report.Space.ResultBytes + addedCount*sizes.meanResultBytes
