@@ -73,6 +73,9 @@ A file adds a round and two syncs, about 4 ms here. The threshold is 256 KiB, fr
 
 The case of 5 MiB above gave no 503 to 15 submits, in each of six runs. Its test depended on timing, so `TestCommandsCommitWhileAPayloadIsBeingReplicated` replaces it.
 
+The guarantees still allowed those 503s, so the case was run again on an idle 32-core AMD EPYC, with one shard and links of 1 Gbit/s. For 5 s each, 1, 4 or 16 clients sent events of 5 MiB, or 1 or 4 asked for such results, while
+another function got about 180 submits a second. In three runs all 13,519 of those were accepted, with a p99 of 4 to 21 ms, against 3 to 4 ms without payloads. The limit was deleted.
+
 On an otherwise idle 32-core AMD EPYC with one disk: three stores, one gateway, two hosts, a Python handler, random bytes, Poisson arrivals. Three alternating runs of 4 s, or 8 s for the last
 two rows, of commits 0d009609 and 9cc87c89. The second also has other changes of that half hour. The CPU is that of all three stores, with their idle work.
 

@@ -8,4 +8,6 @@ or node-redis starts 5 s late. The answers are right, and the wait does not coun
 **Open.** Connecting in the background [rejected requests while Redis was up](ioredis-was-not-ready.md). Showing "ready" until the first command would fail the fallbacks during an outage.
 A search of the loaded code, as for `processID`, cannot work for a word as common as `status`. A shorter wait would turn a slow login into a client that is not ready.
 
+Making the idle client a barrier does not help either: each `early` sandbox then connects, and waits, in its initialization.
+
 **Test.** `TestCopyOpensNoRedisConnectionThatItsHandlerDoesNotUse` is the expected failure.
