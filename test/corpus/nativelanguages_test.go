@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/host/barrier"
 )
 
 func newGoSuite(module string, buildFlags ...string) *suite {
@@ -56,8 +57,27 @@ func TestJavaSandboxesDrawAsFreshProcessesDo(t *testing.T) {
 		{handler: "gaussian", cause: "nextGaussian"},
 		{handler: "many_equal_seeds", cause: "share a variable seed"},
 		{handler: "many_generators", cause: "over 25000 generators"},
-		{handler: "key_derivation", cause: "SHA1PRNG: a generator that setSeed has seeded"},
+		{handler: "key_derivation"},
+		{handler: "derivation_after_use"},
+		{handler: "derivation_from_clock", cause: "SHA1PRNG: .*seed differs"},
+		{handler: "key_after_sha1_seeding", cause: "SecureRandom in Main"},
+		{handler: "key_after_drbg_seeding", cause: "SecureRandom in Main"},
+		{handler: "key_after_other_device", cause: "SecureRandom in Main"},
 	})
+}
+
+const serialHeapOptions = "-XX:+UseSerialGC -Xms64m -Xmn16m"
+
+func TestDrawFromAMovedJavaRandomIsABarrier(t *testing.T) {
+	t.Parallel()
+	f := java.newFunction(t, "value_after_collections").withVariable("JAVA_TOOL_OPTIONS", serialHeapOptions)
+	deployWithCause(t, f, "java.util.Random: a random value")
+}
+
+func TestJavaCopyWritesNothingThroughAMovedGenerator(t *testing.T) {
+	t.Parallel()
+	f := java.newFunction(t, "arrays_after_tls").withVariable("JAVA_TOOL_OPTIONS", serialHeapOptions)
+	require.Equal(t, f.boot().call("0"), f.deployAs(barrier.Full).restore().call("0"))
 }
 
 func TestJavaHeapOfAnUnknownLayoutIsABarrier(t *testing.T) {
@@ -98,6 +118,7 @@ func TestRubySandboxesDrawAsFreshProcessesDo(t *testing.T) {
 	const draw, clockSeed = "rand, Random or SecureRandom", "Ruby's Random"
 	checkNativePrograms(t, ruby, []nativeProgram{
 		{handler: "threads"},
+		{handler: "guarded_worker", cause: "concurrent-ruby"},
 		{handler: "derived_seed", cause: draw}, // Ruby draws a seed even for a generator that gets one
 		{handler: "constant_seeds", acceptedSites: []string{"libruby"}},
 		{handler: "freed_generators", acceptedSites: []string{"Random"}},

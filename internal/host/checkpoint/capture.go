@@ -128,6 +128,7 @@ func (c *capture) captureAll() (err error) {
 		{"memory layout", c.captureLayout},
 		{"Go runtime state", c.runIfGo(c.prepareGoRuntime)},
 		{"Ruby runtime state", c.findRubyOwnerFields},
+		{"Ruby's threads", c.rejectConcurrentRubyWorkers},
 		{"the .NET client", c.postponeDotnetPollTimeout},
 		{"loaded libraries", c.findLinkerFileIDs},
 		{"SQLite connections", c.findSQLiteFileIDs},

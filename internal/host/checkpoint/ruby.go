@@ -2,6 +2,8 @@ package checkpoint
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -33,6 +35,19 @@ func (c *capture) findRubyOwnerFields() error {
 				c.process.ProcessIDFields = append(c.process.ProcessIDFields, a.Start+4*uint64(i))
 			}
 		}
+	}
+	return nil
+}
+
+// concurrentRubyWorker matches the names of the threads of concurrent-ruby's pools and timers.
+var concurrentRubyWorker = regexp.MustCompile(`(^|-)worker-\d+$`)
+
+// rejectConcurrentRubyWorkers must follow findRubyOwnerFields, which finds fields only in the versions whose Process.pid
+// changes in a copy. concurrent-ruby takes that for a fork, and drops its scheduled and queued tasks.
+func (c *capture) rejectConcurrentRubyWorkers() error {
+	isWorker := func(thread Thread) bool { return concurrentRubyWorker.MatchString(thread.Name) }
+	if len(c.process.ProcessIDFields) > 0 && slices.ContainsFunc(c.process.Threads, isWorker) {
+		return newUnsupportedError("a thread of concurrent-ruby, which drops its tasks under a copy's new process ID; start them in the handler, or use Ruby 3.3 or later")
 	}
 	return nil
 }

@@ -16,6 +16,8 @@ const (
 	entryTypeName, entryFieldName, entryIsStatic, entryOffset, entryAddress, entryBytes = 0, 8, 24, 32, 40, 48
 	// Offsets in an object with a compressed class pointer.
 	classPointerOffset, firstFieldOffset, arrayDataOffset = 8, 12, 16
+	// forwardedBits are set in the header at an object's old address.
+	forwardedBits = 3
 	// These bound the walks through structures that the function controls.
 	maxEntryCount, maxClassCount, maxObjectBytes = 1 << 13, 1 << 20, 512
 	maxStaticFieldBytes, maxSuperclassCount      = 192, 64
@@ -101,7 +103,8 @@ func (vm *hotSpot) listCallers(framePointer uint64) (classNames []string) {
 	return classNames
 }
 
-// findInstances returns the objects of some classes, unreachable ones included.
+// findInstances returns the objects of some classes, unreachable ones included. It omits what a collection has left at the old
+// address of an object, whose references point at memory that has been reused.
 func (vm *hotSpot) findInstances(mappings []*procfs.ProcMap, classNames ...string) (objects []uint64) {
 	var classPointers []uint32
 	for _, name := range classNames {
@@ -121,8 +124,9 @@ func (vm *hotSpot) findInstances(mappings []*procfs.ProcMap, classNames ...strin
 		for start := max(heapStart, uint64(mapping.StartAddr)); mapping.Perms.Write && start < end; start += heapBlockBytes {
 			block := readBytes(vm.memory, start, int(min(heapBlockBytes, end-start)))
 			for offset := 0; offset+8 <= len(block); offset += 8 {
-				if _, isFound := slices.BinarySearch(classPointers, binary.LittleEndian.Uint32(block[offset:])); isFound {
-					objects = append(objects, start+uint64(offset)-classPointerOffset)
+				object := start + uint64(offset) - classPointerOffset
+				if _, isFound := slices.BinarySearch(classPointers, binary.LittleEndian.Uint32(block[offset:])); isFound && readWord(vm.memory, object)&forwardedBits != forwardedBits {
+					objects = append(objects, object)
 				}
 			}
 		}

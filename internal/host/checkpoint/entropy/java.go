@@ -15,6 +15,8 @@ import (
 const (
 	sha1Generator  = "sun/security/provider/SecureRandom"
 	sha1StateBytes = 20
+	// A nativeReader holds the buffer of a NativePRNG, and a sha1Generator that it mixes with the device's bytes.
+	nativeGenerator, nativeReader = "sun/security/provider/NativePRNG", nativeGenerator + "$RandomIO"
 )
 
 // javaGenerator is an algorithm of SecureRandom that keeps its state in the heap.
@@ -51,8 +53,11 @@ func (o *libcObserver) recordJavaDraw(registers unix.PtraceRegs) bool {
 		}
 	}
 	site := nativeSite{location: "java.security.SecureRandom"}
-	for _, className := range o.vm.listCallers(registers.Rbp) {
-		if harmlessJavaClass.MatchString(className) && o.expireJavaBuffer() {
+	callers := o.vm.listCallers(registers.Rbp)
+	// A seeder reads the device once, and every later draw of its algorithm follows from that read.
+	isOfSeeder := slices.ContainsFunc(javaGenerators, func(g javaGenerator) bool { return slices.Contains(callers, g.seederClass) })
+	for _, className := range callers {
+		if !isOfSeeder && harmlessJavaClass.MatchString(className) && o.expireJavaBuffer() {
 			return true
 		} else if !jdkClass.MatchString(className) {
 			className, _, _ = strings.Cut(className, "$$Lambda")
@@ -67,19 +72,27 @@ func (o *libcObserver) recordJavaDraw(registers unix.PtraceRegs) bool {
 // expireJavaBuffer makes the next draw read the device again. NativePRNG would serve it unobserved from the rest of this read,
 // for 100 ms after the time in its field lastRead. It returns false if a collection may have moved the object meanwhile.
 func (o *libcObserver) expireJavaBuffer() bool {
-	const owner, reader = "sun/security/provider/NativePRNG", "sun/security/provider/NativePRNG$RandomIO"
-	if o.vm.classes[reader] == 0 {
+	if o.vm.classes[nativeReader] == 0 {
 		o.vm.listClasses()
 	}
-	instances := o.vm.listStaticReferences(owner, reader)
+	instances := o.vm.listNativeReaders()
 	for _, instance := range instances {
-		for address := instance + arrayDataOffset; address < instance+min(o.vm.getInstanceBytes(reader), maxObjectBytes); address += 8 {
+		for address := instance + arrayDataOffset; address < instance+min(o.vm.getInstanceBytes(nativeReader), maxObjectBytes); address += 8 {
 			if isClockReading(int64(readWord(o.vm.memory, address)), time.Now().Add(-time.Hour)) {
 				_, _ = tracee.Memory(o.pid).WriteAt(make([]byte, 8), int64(address)) // it was just read
 			}
 		}
 	}
-	return len(instances) > 0 && slices.Equal(instances, o.vm.listStaticReferences(owner, reader))
+	return len(instances) > 0 && slices.Equal(instances, o.vm.listNativeReaders())
+}
+
+func (vm *hotSpot) listNativeReaders() (readers []uint64) {
+	for _, variant := range []string{"", "$Blocking", "$NonBlocking"} {
+		if vm.classes[nativeGenerator+variant] != 0 {
+			readers = append(readers, vm.listStaticReferences(nativeGenerator+variant, nativeReader)...)
+		}
+	}
+	return readers
 }
 
 // findJavaGenerators renews the JDK's generators that always have a variable seed, and returns the others.
@@ -93,33 +106,43 @@ func findJavaGenerators(process StoppedProcess, vm *hotSpot, mappings []*procfs.
 			findings.addBarrier(function, randomValue)
 		}
 	}
-	for _, generator := range javaGenerators {
-		spans, problem := generator.locate(vm, mappings)
-		findings.Renewed = append(findings.Renewed, spans...)
-		if problem != "" {
-			findings.addBarrier("SecureRandom "+generator.algorithm, problem)
-		}
+	var mixers []uint64
+	for _, reader := range vm.listNativeReaders() {
+		mixers = append(mixers, vm.listReferences(reader, vm.getInstanceBytes(nativeReader), sha1Generator)...)
 	}
-	return findJavaRandoms(process, vm, mappings, findings)
+	var seeded []seededGenerator
+	for _, generator := range javaGenerators {
+		seeded = append(seeded, generator.classifyInstances(vm, mappings, mixers, findings)...)
+	}
+	return append(seeded, findJavaRandoms(process, vm, mappings, findings)...)
 }
 
 const unknownLayout = "a generator in a heap without compressed references, or with compact object headers"
 
-// locate requires both arrays of an instance. The references of an unreachable one may point at other objects.
-func (g javaGenerator) locate(vm *hotSpot, mappings []*procfs.ProcMap) (renewed []Span, problem string) {
+// classifyInstances returns each SHA1PRNG apart from mixers, because setSeed can give it a constant state. It renews the other instances.
+//
+// The references of an unreachable instance may point at other objects. So one is written only if it has both arrays, and
+// is among mixers, which are reachable, or the algorithm's seeder has run, which is a barrier unless the deployer accepts it.
+func (g javaGenerator) classifyInstances(vm *hotSpot, mappings []*procfs.ProcMap, mixers []uint64, findings *Findings) (seeded []seededGenerator) {
+	location, hasSeeder, hasState := "SecureRandom "+g.algorithm, vm.classes[g.seederClass] != 0, false
 	for className, lengths := range g.stateLengths {
 		for _, object := range vm.findInstances(mappings, className) {
 			arrays := slices.DeleteFunc(vm.listByteArrays(object, className), func(array Span) bool { return !slices.Contains(lengths, array.Length) })
-			if len(arrays) >= 2 {
-				renewed = append(renewed, arrays...)
-			} else if className == sha1Generator && len(arrays) == 1 {
-				// Programs derive keys from a password in this way, so the state must not change.
-				problem = "a generator that setSeed has seeded and that has given no output"
+			isMixer := slices.Contains(mixers, object)
+			var state []Span
+			if len(arrays) >= 2 && (isMixer || hasSeeder) {
+				state, hasState = arrays, true
+			}
+			if className != sha1Generator || isMixer {
+				findings.Renewed = append(findings.Renewed, state...)
+			} else if len(arrays) > 0 {
+				fingerprint := computeFingerprint(readBytes(vm.memory, arrays[0].Address, sha1StateBytes))
+				seeded = append(seeded, seededGenerator{location: location, fingerprint: fingerprint, state: state})
 			}
 		}
 	}
-	if len(renewed) == 0 && vm.classes[g.seederClass] != 0 {
-		return nil, unknownLayout
+	if hasSeeder && !hasState {
+		findings.addBarrier(location, unknownLayout)
 	}
-	return renewed, problem
+	return seeded
 }

@@ -180,6 +180,46 @@ public final class Main {
     return step -> step == 9 ? 0 : generator.nextLong();
   }
 
+  static Handler newDerivationAfterUse(String password) throws Exception {
+    var generator = SecureRandom.getInstance("SHA1PRNG");
+    generator.setSeed(password.getBytes());
+    return step -> generator.nextLong();
+  }
+
+  /** TLS makes the only read of the device, which seeds every later generator of that algorithm. */
+  static Handler newKeyAfterSeeding(SecureRandom generator) throws Exception {
+    SSLContext.getInstance("TLS").init(null, new javax.net.ssl.TrustManager[0], generator);
+    return keepValue(generator.nextLong());
+  }
+
+  static byte[] garbage;
+
+  static void allocateUntilCollection() {
+    for (var canary = new java.lang.ref.WeakReference<>(new Object()); !canary.refersTo(null); ) {
+      garbage = new byte[1000];
+    }
+  }
+
+  /** The old copy of the generator, in a survivor space, keeps its first state. */
+  static Handler newValueAfterCollections() {
+    var generator = new Random();
+    allocateUntilCollection();
+    allocateUntilCollection();
+    return keepValue(generator.nextLong());
+  }
+
+  /** The old copy of the generator behind TLS refers to an address of eden, which is then filled with arrays of its length. */
+  static Handler newArraysAfterTls() throws Exception {
+    for (int round = 0; round < 2; round++) {
+      for (int draw = 0; draw < 6; draw++) {
+        SSLContext.getInstance("TLS").init(null, new javax.net.ssl.TrustManager[0], null);
+      }
+      allocateUntilCollection();
+    }
+    var arrays = new byte[200_000][20];
+    return step -> Arrays.deepHashCode(arrays);
+  }
+
   static Handler keepValue(Object value) {
     return step -> "\"" + value + "\"";
   }
@@ -224,6 +264,13 @@ public final class Main {
           case "many_generators" -> newManyGenerators();
           case "subclass" -> newSubclass();
           case "key_derivation" -> newKeyDerivation();
+          case "derivation_after_use" -> newDerivationAfterUse("password");
+          case "derivation_from_clock" -> newDerivationAfterUse("" + System.nanoTime());
+          case "key_after_sha1_seeding" -> newKeyAfterSeeding(SecureRandom.getInstance("SHA1PRNG"));
+          case "key_after_drbg_seeding" -> newKeyAfterSeeding(SecureRandom.getInstance("DRBG"));
+          case "key_after_other_device" -> newKeyAfterSeeding(SecureRandom.getInstance("NativePRNGNonBlocking"));
+          case "arrays_after_tls" -> newArraysAfterTls();
+          case "value_after_collections" -> newValueAfterCollections();
           case "instance_id" -> keepValue(UUID.randomUUID());
           case "key" -> keepValue(new SecureRandom().nextLong());
           case "key_after_tls" -> newKeyAfterTls();

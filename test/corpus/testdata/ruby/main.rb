@@ -19,6 +19,12 @@ PROGRAMS = {
       Digest::SHA256.hexdigest(rows.join)
     end
   end,
+  # As in concurrent-ruby, a named worker has tasks that the next call drops if the process ID has changed.
+  "guarded_worker" => lambda do
+    owner_id, tasks = Process.pid, [:refresh]
+    Thread.new { sleep }.name = "worker-1"
+    ->(_step) { Process.pid == owner_id ? tasks.size : tasks.clear.size }
+  end,
   "threads" => lambda do
     requests, replies = Queue.new, Queue.new
     4.times { Thread.new { loop { replies << requests.pop**2 } } }

@@ -1,0 +1,17 @@
+# concurrent-ruby dropped its timers in a copy
+
+**Found by** an independent tester (a model) of the clients. On Ruby 3.1, a `TimerTask` of initialization never ran in four of four copies, once another task was scheduled.
+
+**Cause.** The library takes a [new process ID](../process-id.md) for a fork, and clears its queues. Ruby 3.3 goes on reporting the old ID.
+
+**Fix.** Before Ruby 3.3, a thread with the name of one of its workers is a barrier.
+
+| Rejected, on paper | Why |
+| --- | --- |
+| Keep the process ID for Ruby | OpenSSL renews its generator only because the ID changes. |
+| Any second thread is a barrier | `Timeout`, which `Net::HTTP` uses, leaves one in most programs. |
+| A read of the ID is a barrier | The interpreter reads it too, and a stripped one does not show who has asked. |
+
+**Test.** `TestRubySandboxesDrawAsFreshProcessesDo/guarded_worker`.
+
+**Left.** A guard of another library still sees a fork, as does a pool whose name pushes `worker-N` out of a thread name's 15 bytes.

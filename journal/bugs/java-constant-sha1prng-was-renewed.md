@@ -1,0 +1,9 @@
+# Each copy derived another key from one password
+
+**Found by** an independent tester (a model) of the clients. A `SHA1PRNG` with `setSeed(password)` gave one key during initialization, and five copies derived five different next keys.
+
+**Cause.** Such a generator was a barrier only until its first output. From then on it looked like one that had seeded itself, and was renewed.
+
+**Fix.** Each `SHA1PRNG` outside `NativePRNG` is compared between two initializations, like a `Random`. A constant one is kept, also before its first output, where it was a barrier. One with a variable seed of the function's is a barrier.
+
+**Tests.** `TestJavaSandboxesDrawAsFreshProcessesDo`: `derivation_after_use` and `derivation_from_clock`. `key_derivation` now requires a full snapshot with the same answers.
