@@ -195,6 +195,13 @@ func newManyEqualSeeds() handler {
 	}
 }
 
+// newDrawBeforeConstantSeed has a draw that is as close to NewSource as its argument would be.
+func newDrawBeforeConstantSeed() handler {
+	id := rand.Int63()
+	source := rand.NewSource(202701101200)
+	return func(int) any { return []int64{id, source.Int63()} }
+}
+
 func newDerivedSeed() handler {
 	source := rand.NewSource(packageSeed*packageSeed ^ 0x5555)
 	return func(int) any { return source.Int63() }
@@ -242,6 +249,17 @@ func newManySources() handler {
 func newUnusedPCG() handler {
 	keptGenerators = append(keptGenerators, randv2.New(randv2.NewPCG(uint64(time.Now().UnixNano()), 0)))
 	return func(int) any { return keptGenerators[0].Uint64() }
+}
+
+var barePCG *randv2.PCG
+
+// newBarePCG keeps a generator that no interface value holds.
+func newBarePCG(drawCount int) handler {
+	barePCG = randv2.NewPCG(uint64(time.Now().UnixNano()), 1)
+	for range drawCount {
+		barePCG.Uint64()
+	}
+	return func(int) any { return barePCG.Uint64() }
 }
 
 func newUsedPCG() handler {

@@ -26,6 +26,9 @@ const (
 	maxPCGStepCount, maxPCGStepCountForOneWord = 1 << 20, 64
 	// maxRewoundPCGCount bounds the time of those searches.
 	maxRewoundPCGCount = 256
+	// maxBarePCGStepCount is lower, because the target of any package variable may be searched.
+	maxBarePCGStepCount = 1 << 12
+	pcgConstructor      = "math/rand/v2.NewPCG"
 )
 
 // interfaceValue is a value of an interface type in the process's memory.
@@ -116,11 +119,12 @@ func (o *goObserver) findPCGs(process StoppedProcess) (generators []seededGenera
 		return !isWritable(value.data) || o.program.isMethodTable(process.Memory, value.data) ||
 			slices.Contains(o.harmlessPCGs, [2]uint64{readWord(process.Memory, value.data), readWord(process.Memory, value.data+8)})
 	})
-	for address, references := range o.findPackageReferences(process, values) {
-		generator := describeStates(process, "math/rand/v2.NewPCG", []Span{{address, pcgStateBytes}})[0]
+	referencesByAddress := o.findPackageReferences(process, values)
+	for address, references := range referencesByAddress {
+		generator := describeStates(process, pcgConstructor, []Span{{address, pcgStateBytes}})[0]
 		stepCount := -1
 		if process.Reference != nil && len(generators) < maxRewoundPCGCount {
-			stepCount = countStepsFromClockSeed(process.Memory, address, o.startedAt)
+			stepCount = countStepsFromClockSeed(process.Memory, address, o.startedAt, maxPCGStepCount)
 		}
 		// A reading in the current state could be a timestamp in the memory of a freed generator.
 		if isIntact := references.hasValue || stepCount > 0 || stepCount == 0 && references.hasData; !isIntact {
@@ -128,6 +132,35 @@ func (o *goObserver) findPCGs(process StoppedProcess) (generators []seededGenera
 		}
 		generator.isUsed = stepCount != 0
 		generators = append(generators, generator)
+	}
+	return append(generators, o.findBarePCGs(process, func(address uint64) bool { return referencesByAddress[address] == nil && isWritable(address) })...)
+}
+
+// findBarePCGs returns the PCGs of the heap with the clock as their seed that a package variable points to. Without an interface value, nothing
+// tells one from a structure that begins with a timestamp, so none is renewed.
+func (o *goObserver) findBarePCGs(process StoppedProcess, isCandidate func(address uint64) bool) (generators []seededGenerator) {
+	if !o.program.mayCreatePCG {
+		return nil
+	}
+	targets := map[uint64]bool{}
+	for _, segment := range o.program.Data {
+		process.ScanWords(segment, 1, func(_ uint64, words []uint64) {
+			// The runtime has pointers to its own variables, and one of those is followed by a timestamp.
+			isInHeap := words[0] != 0 && !slices.ContainsFunc(o.program.Data, func(data Span) bool { return data.contains(words[0]) })
+			if isInHeap && words[0]%pcgStateBytes == 0 && len(targets) < maxValueCount && isCandidate(words[0]) {
+				targets[words[0]] = true
+			}
+		})
+	}
+	for address := range targets {
+		maxStepCount := maxBarePCGStepCount
+		if min(readWord(process.Memory, address), readWord(process.Memory, address+8))>>addressBitCount == 0 { // after a step, both words are random
+			maxStepCount = 1
+		}
+		if stepCount := countStepsFromClockSeed(process.Memory, address, o.startedAt, maxStepCount); stepCount >= 0 {
+			fingerprint := computeFingerprint(readBytes(process.Memory, address, pcgStateBytes))
+			generators = append(generators, seededGenerator{location: pcgConstructor, fingerprint: fingerprint, isUsed: stepCount > 0})
+		}
 	}
 	return generators
 }
@@ -166,8 +199,8 @@ func (p *GoProgram) isMethodTable(memory io.ReaderAt, address uint64) bool {
 }
 
 // countStepsFromClockSeed runs the PCG at address backward until its state has a reading of the clock since startedAt.
-// It returns -1 if there is none.
-func countStepsFromClockSeed(memory io.ReaderAt, address uint64, startedAt time.Time) int {
+// It returns -1 if none of maxStepCount states has one.
+func countStepsFromClockSeed(memory io.ReaderAt, address uint64, startedAt time.Time, maxStepCount int) int {
 	// The constants of state = state*multiplier + increment, with the multiplier's inverse modulo 2^128.
 	const inverseHigh, inverseLow, incrementHigh, incrementLow = 0x7dda22b93979860, 0x98abc8b0716eac8d, 6364136223846793005, 1442695040888963407
 	now := time.Now()
@@ -182,7 +215,7 @@ func countStepsFromClockSeed(memory io.ReaderAt, address uint64, startedAt time.
 	isRecognizable := func(word uint64) bool { return word <= math.MaxUint32 || isReading(word) }
 	state := readBytes(memory, address, pcgStateBytes)
 	high, low := binary.LittleEndian.Uint64(state), binary.LittleEndian.Uint64(state[8:])
-	for stepCount := range maxPCGStepCount {
+	for stepCount := range maxStepCount {
 		if (isReading(high) || isReading(low)) && (isRecognizable(high) && isRecognizable(low) || stepCount < maxPCGStepCountForOneWord) {
 			return stepCount
 		}

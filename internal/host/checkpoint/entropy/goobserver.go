@@ -153,11 +153,7 @@ func (o *goObserver) finish(process StoppedProcess, findings *Findings) {
 	for address, filled := range o.pools {
 		findings.Renewed = append(findings.Renewed, filled.locate(process.Memory, address)...)
 	}
-	for _, seeded := range o.sources {
-		if seeded.origin != nil {
-			seeded.origin.isSeed = true
-		}
-	}
+	o.confirmOrigins(process.Reference, findings)
 	for _, recorded := range o.draws {
 		if !recorded.isSeed {
 			findings.addBarrier(describeSite(recorded.site), randomValue)

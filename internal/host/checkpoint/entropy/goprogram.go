@@ -1,6 +1,7 @@
 package entropy
 
 import (
+	"bytes"
 	"cmp"
 	"debug/buildinfo"
 	"debug/elf"
@@ -38,6 +39,8 @@ type GoProgram struct {
 	loadBias                 uint64
 	// Constants covers the segments' contents in the file, which include the method tables.
 	Constants Span
+	// mayCreatePCG is set if the function table names NewPCG, which is always inlined.
+	mayCreatePCG bool
 }
 
 // openGoProgram returns nil unless the executable is a Go program. entryPoint is its address in the process.
@@ -73,6 +76,7 @@ func openGoProgram(executablePath string, entryPoint uint64) (opened *GoProgram)
 	for _, section := range executable.Sections {
 		if strings.HasSuffix(section.Name, ".gopclntab") && section.Size <= maxTableBytes {
 			lines, linesErr := section.Data()
+			opened.mayCreatePCG = bytes.Contains(lines, []byte(pcgConstructor+"\x00"))
 			textStart, types := readModuleData(executable, section.Addr)
 			opened.Types = Span{types.Address + opened.loadBias, min(types.Length, maxConstantBytes)}
 			table, tableErr := gosym.NewTable(nil, gosym.NewLineTable(lines, textStart))

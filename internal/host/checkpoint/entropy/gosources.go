@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -60,6 +61,25 @@ func (o *goObserver) findOrigin(seed int64, call frame) *draw {
 		return last
 	}
 	return nil
+}
+
+// confirmOrigins marks the draws that gave a seed. findOrigin only guesses that of a top-level function, which is wrong
+// if the first initialization, whose fingerprints are reference, had the same seed.
+func (o *goObserver) confirmOrigins(reference []string, findings *Findings) {
+	sortedReference := slices.Sorted(slices.Values(reference))
+	for index := range o.sources {
+		seeded := &o.sources[index]
+		if seeded.origin != nil && seeded.origin.isNumber {
+			fingerprint := strconv.FormatInt(seeded.seed, 10)
+			findings.Fingerprints = append(findings.Fingerprints, fingerprint)
+			if _, isConstant := slices.BinarySearch(sortedReference, fingerprint); isConstant {
+				seeded.origin, seeded.isVariable = nil, false
+			}
+		}
+		if seeded.origin != nil {
+			seeded.origin.isSeed = true
+		}
+	}
 }
 
 // isClockReading leaves out whole seconds, which a constant such as the time of the deploy could equal.
