@@ -143,6 +143,7 @@ func TestOnlyIdleConnectionsOfGoPoolsKeepAFullSnapshot(t *testing.T) {
 		"hook of pgxpool":              {"pgxpool_hook", postgres, ""},
 		"database of go-redis":         {"redis", redis + "?db=3", ""},
 		"setting in pgxpool":           {"pgxpool_setting", postgres, `main\.go:\d+.*connection`},
+		"named statement":              {"pgxpool_named_statement", postgres, `main\.go:\d+.*connection`},
 		"setting in database/sql":      {"sql_setting", postgres, connection},
 		"prepared INSERT":              {"sql_prepared_insert", postgres, ""},
 		"setting of a view":            {"sql_view", postgres, ""},

@@ -4,11 +4,14 @@ package corpus
 
 import (
 	"fmt"
+	"net"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/host/barrier"
+	"github.com/burst-runtime/burst/internal/transport/transporttest"
 )
 
 const psycopg2AttributeSource = `import psycopg2; connection = psycopg2.connect(POSTGRES); connection.isolation_level = "serializable"; connection.autocommit = True
@@ -85,6 +88,35 @@ handler().then(() => require("node:http").createServer(async (_request, response
 		require.JSONEq(t, `["ok", "ok"]`, restored.call("0"))
 		requireWorkingClient(t, selected)
 	}
+}
+
+// Each query sets a timer whose exception ends the wait for a server that has accepted the connection and sends nothing.
+func TestSignalInterruptsTheReconnectOfPsycopg(t *testing.T) {
+	t.Parallel()
+	started := startServers(t)
+	address := "127.0.0.1:" + transporttest.ReservePort(t)
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	defer listener.Close()
+	forwardConnections(listener, "tcp", started.addresses[0])
+	started.addresses, started.variables["POSTGRES"] = []string{address}, strings.Replace(started.variables["POSTGRES"], started.addresses[0], address, 1)
+	selected := started.newPythonFunction(t, `import psycopg, signal
+held, closing, limited = (psycopg.connect(POSTGRES, autocommit=True, **options) for options in ({}, {}, {"connect_timeout": 5}))
+def interrupt(*_): raise TimeoutError
+def get_error(action, seconds):
+    signal.signal(signal.SIGALRM, interrupt)
+    try: signal.setitimer(signal.ITIMER_REAL, seconds); action()
+    except (TimeoutError, psycopg.OperationalError) as error: return type(error).__name__
+def use_and_close():
+    with closing: closing.execute("select 1")
+def query():
+    if "loaded" not in globals(): return "ok"
+    return [get_error(lambda: held.execute("select 1"), 0.1) for _ in range(2)] + [get_error(use_and_close, 0.1), get_error(lambda: limited.execute("select 1"), 0)]`).deployAs(barrier.Full)
+	require.NoError(t, listener.Close())
+	silentServer, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	defer silentServer.Close()
+	require.JSONEq(t, `["ok", ["TimeoutError", "TimeoutError", "TimeoutError", "OperationalError"]]`, selected.restore().call("0"))
 }
 
 func TestFunctionMayHandleARefusedPostgresConnection(t *testing.T) {

@@ -188,6 +188,8 @@ func TestConnectionWithoutAKnownEquivalentIsABarrier(t *testing.T) {
 		"pgconn": `import psycopg; connection = psycopg.connect(POSTGRES, autocommit=True); connection.pgconn.exec_(b"set app.tenant = ok")` + readTenant,
 		"several hosts": `import psycopg; connection = psycopg.connect(POSTGRES, host="127.0.0.1,127.0.0.1", autocommit=True)
 def query(): return connection.execute("select 'ok'").fetchone()[0]`,
+		"prefer-standby": `import psycopg; connection = psycopg.connect(POSTGRES, target_session_attrs="prefer-standby", autocommit=True)
+def query(): return connection.execute("select 'ok'").fetchone()[0]`,
 		"unknown version": `import psycopg2; psycopg2.__version__ = "3.0.0"` + "\n" + pythonIdleClients["psycopg2"],
 		"ClientCursor":    `import psycopg; connection = psycopg.connect(POSTGRES, autocommit=True, cursor_factory=psycopg.ClientCursor); connection.execute("set app.tenant = ok")` + readTenant,
 		// As in psycopg 3.1, the cursor does not call the method of its base class.
@@ -217,6 +219,24 @@ const query = async () => (await database.query("select 'ok' as value where curr
 	}, func(t *testing.T, source string) {
 		requireWorkingClient(t, started.newNodeFunction(t, source).deployAs(barrier.Early))
 	})
+}
+
+// Behind a pooler, a session has the settings of its earlier clients. Here a view makes one in the same way, without a statement that names it.
+func TestCopyRepeatsNoSettingThatItsStatementsDoNotName(t *testing.T) {
+	t.Parallel()
+	started := startServers(t)
+	started.execute("create view other_client as select set_config('default_transaction_read_only', 'on', false)")
+	const querySQL = "select 'ok' as value where current_setting('default_transaction_read_only') = 'off'"
+	deployments := []deployment{
+		started.newPythonFunction(t, `import psycopg; connection = psycopg.connect(POSTGRES, autocommit=True); connection.execute("set work_mem = 100; table other_client")
+def query(): return connection.execute("`+querySQL+`").fetchone()[0] if "loaded" in globals() else "ok"`).deploy(),
+		started.newNodeFunction(t, `const client = new (require("pg").Client)(POSTGRES); await client.connect(); await client.query("set work_mem = 100; table other_client");
+let callCount = 0; const query = async () => (callCount++ ? (await client.query("`+querySQL+`")).rows[0].value : "ok");`).deploy(),
+	}
+	started.execute("create or replace view other_client as select '' as set_config")
+	for _, selected := range deployments {
+		requireWorkingClient(t, selected)
+	}
 }
 
 // Each source changes the pool's only connection object, which the server cannot show.

@@ -11,7 +11,6 @@ import functools
 import json
 import os
 import re
-import socket
 import sys
 import weakref
 from _thread import RLock
@@ -22,6 +21,7 @@ from typing import Any
 import burst_barriers
 from burst_patches import find_library_objects, observe_attribute, observe_calls, set_type_attribute
 from burst_postgres_pools import find_connections_with_callback
+from burst_psycopg_reset import disconnect_descriptor, reset_connection
 
 # The values of PQstatus, PQtransactionStatus and PQresultStatus.
 _CONNECTION_OK, _IDLE, _IN_TRANSACTION, _TUPLES_OK = 0, 0, 2, 2
@@ -35,7 +35,13 @@ _PSYCOPG2_CONNECTION_METHODS = (
     *("cursor", "fileno", "get_backend_pid", "lobject", "poll", "reset", "commit", "rollback"),
     *("set_client_encoding", "set_isolation_level", "set_session", "tpc_begin", "tpc_commit", "tpc_rollback"),
 )
-_PSYCOPG2_SESSION_ATTRIBUTES = ("autocommit", "deferrable", "isolation_level", "readonly")
+# With autocommit, psycopg2 makes a setting for each of these attributes.
+_PSYCOPG2_SETTING_NAMES = {
+    "deferrable": "default_transaction_deferrable",
+    "isolation_level": "default_transaction_isolation",
+    "readonly": "default_transaction_read_only",
+}
+_PSYCOPG2_SESSION_ATTRIBUTES = ("autocommit", *_PSYCOPG2_SETTING_NAMES)
 
 _sessions: weakref.WeakKeyDictionary[Any, _Session] = weakref.WeakKeyDictionary()
 _closed_ports: list[int] = []
@@ -71,12 +77,14 @@ class _Session:
         self.has_hidden_state = False  # state that the server does not list
         self.has_only_queries = True  # in the current transaction
         self.words: set[str] = set()  # by which its statements may have run stored code
+        self.setting_names: set[str] = set()  # that its statements may have set
         self.setup_sql: bytes | None = None  # while it is suspended
         self.cancel_handle: object = None  # a PGcancel, once it has been resumed
 
     def record_statement(self, text: str) -> None:
         self.has_hidden_state |= bool(re.search(_read_rules()["hidden_state_pattern"], text, re.IGNORECASE))
         self.words.update(map("".join, re.findall(_read_rules()["word_pattern"], text.lower())))
+        self.setting_names.update(re.findall(_read_rules()["setting_pattern"], text.lower()))
         self.has_only_queries &= bool(re.fullmatch(r"(?i)\s*(copy|select|show|table|values|with)\b[^;]*;?\s*", text))
 
     def _get_handle(self) -> tuple[Any, Any]:
@@ -111,15 +119,15 @@ class _Session:
             return False
         if not (row := self._query_row(rules["setup_query"].encode())) or self.words.intersection(json.loads(row[1])):
             return False
+        if not self.setting_names.issuperset(json.loads(row[2])):
+            return False
         setup_sql = row[0]
         if status == _IN_TRANSACTION:
             if not (row := self._query_row(rules["begin_query"].encode())):
                 return False
             setup_sql = b"begin; %b; commit; %b; select 1" % (setup_sql, row[0])
         port = int(libpq.PQport(handle) or _DEFAULT_PORT)
-        near_end, far_end = socket.socketpair()
-        with near_end, far_end:
-            os.dup2(near_end.fileno(), libpq.PQsocket(handle), inheritable=False)
+        disconnect_descriptor(libpq.PQsocket(handle))
         self.setup_sql = setup_sql
         _closed_ports.append(port)
         return True
@@ -131,9 +139,12 @@ class _Session:
             if self.setup_sql is None or connection is None or not self._get_handle()[1]:
                 return
             libpq, handle = self._get_handle()
-            libpq.PQreset(handle)
-            if libpq.PQstatus(handle) != _CONNECTION_OK or not self._query_row(self.setup_sql):
-                raise connection.OperationalError(libpq.PQerrorMessage(handle).decode(errors="replace"))
+            if hasattr(connection, "pgconn"):
+                reset_connection(connection.pgconn, self.setup_sql, connection.OperationalError)
+            else:  # psycopg2's own calls block too
+                libpq.PQreset(handle)
+                if libpq.PQstatus(handle) != _CONNECTION_OK or not self._query_row(self.setup_sql):
+                    raise connection.OperationalError(libpq.PQerrorMessage(handle).decode(errors="replace"))
             libpq.PQsetnonblocking(handle, hasattr(connection, "pgconn"))
             self.setup_sql, self.cancel_handle = None, libpq.PQgetCancel(handle)
             for name in (*_PSYCOPG_CONNECTION_METHODS, "close") if hasattr(connection, "pgconn") else ():
@@ -192,9 +203,11 @@ def _wrap_backend_pid(info_class: type) -> None:
 
 
 def _observe_attempts(parameters: dict[str, object]) -> None:
-    """libpq learns only the host that has answered, so PQreset would not fail over to the others."""
+    """libpq learns only the attempt that has succeeded, so PQreset would not try another host, or accept a primary."""
     names = {"host": "PGHOST", "hostaddr": "PGHOSTADDR"}
-    if any("," in str(parameters.get(name) or os.environ.get(variable)) for name, variable in names.items()):
+    has_several_hosts = any("," in str(parameters.get(name) or os.getenv(variable)) for name, variable in names.items())
+    server_type = parameters.get("target_session_attrs") or os.getenv("PGTARGETSESSIONATTRS")
+    if has_several_hosts or server_type == "prefer-standby":
         _tracked_drivers.discard("psycopg")
 
 
@@ -291,6 +304,9 @@ def _track_psycopg2(extensions: ModuleType) -> None:
 
 def _suspend_psycopg2(connection: Any) -> None:
     session = _get_session(connection)
+    for attribute, setting_name in _PSYCOPG2_SETTING_NAMES.items():
+        if getattr(connection, attribute) is not None:
+            session.setting_names.add(setting_name)
     if not connection.closed and not connection.async_ and session.lock.acquire(blocking=False):
         try:
             session.suspend()

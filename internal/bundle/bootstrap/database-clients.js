@@ -11,6 +11,7 @@ const { hasUnknownVersion, mayHaveSource } = require("./loaded-code.js");
 const postgresRules = require("./postgres.json");
 
 const POSTGRES_HIDDEN_STATE = new RegExp(postgresRules.hidden_state_pattern.join(""), "i");
+const POSTGRES_SETTING_NAME = new RegExp(postgresRules.setting_pattern.join(""), "g");
 const POSTGRES_SETUP_QUERY = postgresRules.setup_query.join("");
 const POSTGRES_TOKEN = new RegExp(postgresRules.token_pattern.join(""));
 const POSTGRES_WORD = new RegExp(postgresRules.word_pattern.join(""), "g");
@@ -62,6 +63,10 @@ function recordPostgresWrite(record, text) {
   record.hasState ||= POSTGRES_HIDDEN_STATE.test(statements);
   record.hasOwnSetting ||= POSTGRES_SETTING.test(statements) && (record.hasQueried || !SEQUELIZE_HANDSHAKE.test(statements));
   record.hasQueried ||= statements.startsWith(";");
+  record.settingNames ??= new Set();
+  for (const [, name] of statements.toLowerCase().matchAll(POSTGRES_SETTING_NAME)) {
+    record.settingNames.add(name);
+  }
   record.words ??= new Set();
   for (const [, command, name] of statements.toLowerCase().matchAll(POSTGRES_WORD)) {
     record.words.add(command ?? name);
@@ -221,9 +226,10 @@ function describePostgres(client, emitters) {
   client.connection.prependOnceListener("readyForQuery", ({ status }) => Object.assign(probe, { status, writeCount: traffic.get(socket).writeCount }));
   const query = { text: POSTGRES_SETUP_QUERY, rowMode: "array", types: { getTypeParser: () => String } };
   client.query(query, (_error, result) => {
-    const [setupSQL, words] = result?.at(-1).rows[0] ?? [];
+    const [setupSQL, words, settingNames] = result?.at(-1).rows[0] ?? [];
     const mayHaveRunStoredCode = JSON.parse(words ?? "[]").some((word) => traffic.get(socket).words.has(word));
-    probe.setupSQL = mayHaveRunStoredCode ? undefined : setupSQL;
+    const hasUnnamedSetting = JSON.parse(settingNames ?? "[]").some((name) => !traffic.get(socket).settingNames.has(name));
+    probe.setupSQL = mayHaveRunStoredCode || hasUnnamedSetting ? undefined : setupSQL;
   });
   return { socket, isBusy: true };
 }

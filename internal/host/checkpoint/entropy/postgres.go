@@ -20,6 +20,8 @@ var (
 	postgresUnsafeDefinition = regexp.MustCompile(`\b(select|values|execute|temp|temporary|pg_temp)\b|\$\w*\$`)
 	postgresUnsafeQuery      = regexp.MustCompile(`\b(insert|update|delete|merge|into|pg_(try_)?advisory_lock\w*)\b|\$\w*\$`)
 	postgresCall             = regexp.MustCompile(`(?:pg_catalog\.)?([^\s(),=<>+*/|:\[-]+)\s*\(`)
+	// postgresGeneratedName matches the statements that pgx prepares again by itself on a new connection.
+	postgresGeneratedName = regexp.MustCompile(`^(stmt|stmtcache|lrupsc|pgx)_[0-9a-f_]+$`)
 	// postgresStatelessNames are the keywords and built-in functions that may precede a parenthesis, apart from those named pg_*.
 	postgresStatelessNames = strings.Fields(`all and any array as between by case cast copy distinct else except exists filter from group having
 		in intersect is join lateral like limit materialized not on or over row select some then union using values when where with
@@ -58,13 +60,14 @@ type postgresReader struct {
 	statefulNames map[string]bool
 }
 
-// mayLeaveState reports whether messages execute such a statement. Preparing it under a name leaves nothing that a client does not repeat.
+// mayLeaveState reports whether messages execute such a statement, or prepare any under a name of the function's.
 func (r postgresReader) mayLeaveState(messages []byte) (mayLeave bool) {
 	const headerBytes = 5
 	for len(messages) > headerBytes {
 		end := min(max(1+int(binary.BigEndian.Uint32(messages[1:])), headerBytes), len(messages))
 		first, rest, _ := bytes.Cut(messages[headerBytes:end], []byte{0})
 		second, _, _ := bytes.Cut(rest, []byte{0})
+		mayLeave = mayLeave || messages[0] == 'P' && len(first) > 0 && !postgresGeneratedName.Match(first)
 		switch kind := messages[0]; {
 		case kind == 'Q':
 			mayLeave = mayLeave || mayLeavePostgresState(string(first))

@@ -21,8 +21,8 @@ func TestStatementsThatMayLeaveSessionStateAreRecognized(t *testing.T) {
 		"select pg_advisory_xact_lock(1)": false, "select temperature from loads": false, "copy (select * from t) to stdout": false,
 		`SELECT count(*), "update" FROM t WHERE a IN ($1, $2) AND (b = 'f(); insert')`: false, "create table t (n varchar(9))": false,
 	} {
-		bind := &pgproto3.Bind{PreparedStatement: "name", Parameters: [][]byte{[]byte(";set a = 1")}}
-		parse, reader := &pgproto3.Parse{Name: "name", Query: statement}, postgresReader{map[string]bool{}}
+		bind := &pgproto3.Bind{PreparedStatement: "stmt_1", Parameters: [][]byte{[]byte(";set a = 1")}}
+		parse, reader := &pgproto3.Parse{Name: "stmt_1", Query: statement}, postgresReader{map[string]bool{}}
 		send := func(messages ...pgproto3.FrontendMessage) bool {
 			var encoded []byte
 			for _, message := range messages {
@@ -36,5 +36,7 @@ func TestStatementsThatMayLeaveSessionStateAreRecognized(t *testing.T) {
 		assert.Equal(t, expected, send(bind, &pgproto3.Parse{Query: statement}), "unnamed %s", statement)
 		assert.False(t, send(bind, parse), "prepared %s", statement)
 		assert.Equal(t, expected, send(bind), "executed %s", statement)
+		assert.True(t, send(&pgproto3.Parse{Name: "own", Query: statement}), "named %s", statement)
+		assert.Equal(t, expected, send(&pgproto3.Bind{PreparedStatement: "own"}), "named and executed %s", statement)
 	}
 }

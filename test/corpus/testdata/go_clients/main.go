@@ -102,6 +102,13 @@ var clients = map[string]func() request{
 		must(pool.Exec(ctx, setSearchPath))
 		return func() (string, error) { return scanRow(pool.QueryRow(ctx, "show search_path")) }
 	},
+	"pgxpool_named_statement": func() request {
+		pool := must(pgxpool.New(ctx, url))
+		connection := must(pool.Acquire(ctx))
+		defer connection.Release()
+		must(connection.Conn().Prepare(ctx, "get_reply", "select 'reply'"))
+		return func() (string, error) { return scanRow(pool.QueryRow(ctx, "get_reply")) }
+	},
 	"sql_setting": func() request {
 		database := must(sql.Open("pgx", url))
 		must(database.Exec(setSearchPath))
