@@ -2,6 +2,7 @@ package journal
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +49,27 @@ func TestShortTimerOfADivergedRerunCausesNoReleaseAfterAReply(t *testing.T) {
 	counts := countOutcomesOfAShortTimer(t, func(r *run) { r.startThread(r, func() { r.query("select seat", 2*tick) }) })
 	knownfailure.Expect(t, "after a reply, writes pass during the first 0.5 s for which a new call waits", func(t require.TestingT) {
 		require.Zero(t, counts[wrong], "%v", counts)
+	})
+}
+
+// The first run is always cold, so its set-up counts as a lead, in whose extension a row of another length is held.
+func TestRowsOfVaryingLengthCauseNoDivergence(t *testing.T) {
+	counts := countOutcomes(func(r *run) bool {
+		r.failingOperation, r.history.calls = "", nil
+		r.sleep(8 * tick)
+		buildTask := func(duration time.Duration) func() bool {
+			return func() bool {
+				r.call(fmt.Sprint("seats hold ", r.order, " takes=", duration))
+				r.query("insert seat"+strings.Repeat(" ", r.random.IntN(4)/3), 0)
+				return true
+			}
+		}
+		return r.runWithTimeout(time.Hour, buildTask(4*tick), buildTask(10*tick), buildTask(16*tick)) && chargeAndMail(r, "payment charge "+r.order+" takes=2s")
+	}, 3*time.Second, rules{})
+	t.Logf("confirmed, failed, diverged and wrong: %v", counts)
+	require.Zero(t, counts[failed]+counts[wrong])
+	knownfailure.Expect(t, "a write of another length is unrecorded", func(t require.TestingT) {
+		require.Zero(t, counts[diverged], "%v", counts)
 	})
 }
 
