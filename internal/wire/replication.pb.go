@@ -1904,8 +1904,8 @@ type ChunkSize struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The chunks on this store's disk.
 	StoredBytes int64 `protobuf:"varint,1,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	// The replicas that all stores together should hold, as extrapolated from this store's. It is too low while this store lacks some.
-	ClusterBytes  int64 `protobuf:"varint,2,opt,name=cluster_bytes,json=clusterBytes,proto3" json:"cluster_bytes,omitempty"`
+	// One copy of each of the cluster's chunks, as extrapolated from this store's share. It is too low while this store lacks some.
+	DistinctBytes int64 `protobuf:"varint,3,opt,name=distinct_bytes,json=distinctBytes,proto3" json:"distinct_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1947,9 +1947,9 @@ func (x *ChunkSize) GetStoredBytes() int64 {
 	return 0
 }
 
-func (x *ChunkSize) GetClusterBytes() int64 {
+func (x *ChunkSize) GetDistinctBytes() int64 {
 	if x != nil {
-		return x.ClusterBytes
+		return x.DistinctBytes
 	}
 	return 0
 }
@@ -3172,10 +3172,10 @@ const file_replication_proto_rawDesc = "" +
 	"chunk_size\x18\x1f \x01(\v2\x13.burst.v1.ChunkSizeR\tchunkSize\x1aE\n" +
 	"\x17ResultRetentionsNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"S\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"[\n" +
 	"\tChunkSize\x12!\n" +
-	"\fstored_bytes\x18\x01 \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rcluster_bytes\x18\x02 \x01(\x03R\fclusterBytes\"\x9d\x04\n" +
+	"\fstored_bytes\x18\x01 \x01(\x03R\vstoredBytes\x12%\n" +
+	"\x0edistinct_bytes\x18\x03 \x01(\x03R\rdistinctBytesJ\x04\b\x02\x10\x03\"\x9d\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -21,19 +22,25 @@ func (s *Service) GetChunkSize() *wire.ChunkSize {
 
 // measureChunks updates chunkSize until ctx ends.
 func (d *disk) measureChunks(ctx context.Context) {
-	var scannedNames []string
+	var scannedStores []*wire.Store
 	var scannedBytes, surplusBytes int64
 	for isRunning := true; isRunning; isRunning = membership.SleepWithJitter(ctx, repairInterval) {
 		stores, storedBytes := d.config.Router.Stores(), int64(0)
 		for _, segment := range d.replica.log.ListSegments() {
 			storedBytes += segment.LiveBytes
 		}
-		if !slices.Equal(listNames(stores), scannedNames) || max(storedBytes-scannedBytes, scannedBytes-storedBytes) > scannedBytes/rescanDivisor {
-			scannedNames, scannedBytes, surplusBytes = listNames(stores), storedBytes, d.countSurplusBytes(ctx, stores)
+		if !slices.EqualFunc(stores, scannedStores, haveSameRank) || max(storedBytes-scannedBytes, scannedBytes-storedBytes) > scannedBytes/rescanDivisor {
+			scannedStores, scannedBytes, surplusBytes = stores, storedBytes, d.countSurplusBytes(ctx, stores)
 		}
-		d.chunkSize.Store(&wire.ChunkSize{StoredBytes: storedBytes, ClusterBytes: max(0, storedBytes-surplusBytes) * int64(max(replicaCount, len(stores)))})
+		size := &wire.ChunkSize{StoredBytes: storedBytes}
+		if share := tree.ComputeReplicaShares(stores)[d.config.Endpoint.Name()]; share > 0 {
+			size.DistinctBytes = int64(float64(max(0, storedBytes-surplusBytes)) / share)
+		}
+		d.chunkSize.Store(size)
 	}
 }
+
+func haveSameRank(a, b *wire.Store) bool { return a.Name == b.Name && a.Zone == b.Zone }
 
 // countSurplusBytes returns the size of the chunks that have moved to other stores, and stay here until a collection.
 func (d *disk) countSurplusBytes(ctx context.Context, stores []*wire.Store) (byteCount int64) {

@@ -25,7 +25,7 @@ func TestSizeOfAllChunksIsKnownBeforeMovedOnesAreCollected(t *testing.T) {
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		require.Equal(t, storedBytes, cluster.Nodes[0].Service.GetChunkSize().GetStoredBytes())
 		for _, node := range cluster.Nodes {
-			require.InEpsilon(t, 3*storedBytes, node.Service.GetChunkSize().GetClusterBytes(), 0.1)
+			require.InEpsilon(t, storedBytes, node.Service.GetChunkSize().GetDistinctBytes(), 0.1)
 		}
 	}, origintest.WaitTimeout, 50*time.Millisecond)
 }

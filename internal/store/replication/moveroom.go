@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -32,8 +33,8 @@ type shardSizes struct {
 	byGroup map[uint32]*wire.StateSize
 	// meanResultBytes is a shard's part of --result-quota.
 	meanResultBytes int64
-	// meanChunkBytes is each store's part of the chunks after the move.
-	meanChunkBytes int64
+	// chunkBytes holds each staying store's part of the chunks after the move, by ID.
+	chunkBytes map[uint64]int64
 }
 
 func (e *engine) getChunkSize() *wire.ChunkSize {
@@ -44,9 +45,9 @@ func (e *engine) getChunkSize() *wire.ChunkSize {
 }
 
 // countAddedChunkBytes ignores what may be an error of the estimate. A store at the limit of admission that gets no chunks must hold up no move.
-func countAddedChunkBytes(report *wire.StoreReport, sizes shardSizes) int64 {
-	if size := report.GetChunkSize(); size != nil && sizes.meanChunkBytes-size.StoredBytes > report.GetDiskSpace().GetMarginBytes()/chunkToleranceDivisor {
-		return sizes.meanChunkBytes - size.StoredBytes
+func countAddedChunkBytes(report *wire.StoreReport, expectedBytes int64) int64 {
+	if size := report.GetChunkSize(); size != nil && expectedBytes-size.StoredBytes > report.GetDiskSpace().GetMarginBytes()/chunkToleranceDivisor {
+		return expectedBytes - size.StoredBytes
 	}
 	return 0
 }
@@ -57,13 +58,13 @@ func listFilledShards(report *wire.StoreReport) []*wire.ReplicaReport {
 	})
 }
 
-func (e *engine) collectShardSizes(stayingCount int) shardSizes {
-	sizes := shardSizes{byGroup: map[uint32]*wire.StateSize{}}
-	var resultBytes, replicaCount int64
+func (e *engine) collectShardSizes(stayingIDs []uint64) shardSizes {
+	sizes := shardSizes{byGroup: map[uint32]*wire.StateSize{}, chunkBytes: map[uint64]int64{}}
+	var resultBytes, replicaCount, chunkBytes int64
 	for _, entry := range e.directory.Entries {
 		report := e.getReport(getStoreID(entry.Name))
 		resultBytes += report.GetSpace().GetResultBytes()
-		sizes.meanChunkBytes = max(sizes.meanChunkBytes, report.GetChunkSize().GetClusterBytes()/int64(stayingCount))
+		chunkBytes = max(chunkBytes, report.GetChunkSize().GetDistinctBytes())
 		for _, replica := range listFilledShards(report) {
 			if replicaCount++; countStateBytes(replica.StateSize) > countStateBytes(sizes.byGroup[replica.Group]) {
 				sizes.byGroup[replica.Group] = replica.StateSize
@@ -71,6 +72,10 @@ func (e *engine) collectShardSizes(stayingCount int) shardSizes {
 		}
 	}
 	sizes.meanResultBytes = resultBytes / max(1, replicaCount)
+	staying := slices.DeleteFunc(listMembers(e.directory), func(store *wire.Store) bool { return !slices.Contains(stayingIDs, getStoreID(store.Name)) })
+	for name, share := range tree.ComputeReplicaShares(staying) {
+		sizes.chunkBytes[getStoreID(name)] = int64(share * float64(chunkBytes))
+	}
 	return sizes
 }
 
@@ -123,7 +128,7 @@ func countMissingDiskBytes(report *wire.StoreReport, sizes shardSizes) int64 {
 // forecastMove returns the zero value for a store that does not grow, or whose space is unknown.
 func forecastMove(storeID uint64, report *wire.StoreReport, placements map[uint32]*wire.GroupPlacement, sizes shardSizes) (forecast moveForecast) {
 	shards := listPlacedShards(placements, storeID)
-	addedCount, chunkBytes := int64(len(shards)-len(listFilledShards(report))), countAddedChunkBytes(report, sizes)
+	addedCount, chunkBytes := int64(len(shards)-len(listFilledShards(report))), countAddedChunkBytes(report, sizes.chunkBytes[storeID])
 	if addedCount <= 0 && chunkBytes == 0 {
 		return forecast
 	}
@@ -132,7 +137,7 @@ func forecastMove(storeID uint64, report *wire.StoreReport, placements map[uint3
 		space.ReserveBytes = max(space.ReserveBytes, space.MarginBytes+countCompactionBytes(newSize.TableBytes))
 		forecast.missingDiskBytes = max(0, -countSpareBytes(space, countStateBytes(newSize)))
 		// The repair of chunks stops half a margin above the reserve, and the forecast may lack some of them.
-		forecast.isExhausted = isBelowReserve(space, 0) || sizes.meanChunkBytes > 0 && isBelowReserve(space, space.MarginBytes/2+space.MarginBytes/chunkToleranceDivisor)
+		forecast.isExhausted = isBelowReserve(space, 0) || sizes.chunkBytes[storeID] > 0 && isBelowReserve(space, space.MarginBytes/2+space.MarginBytes/chunkToleranceDivisor)
 	}
 	if quotaBytes := report.GetSpace().GetQuotaBytes(); quotaBytes > 0 && addedCount > 0 {
 		resultBytes := report.Space.ResultBytes + addedCount*sizes.meanResultBytes
@@ -157,7 +162,7 @@ func (e *engine) describeMoveShortage(leavingNames ...string) string {
 	for _, id := range listActiveIDs(e.directory) {
 		reports[id] = e.getReport(id)
 	}
-	missingBytes := findMoveShortages(reports, stayingIDs, makeNextDirectory(e.directory, leaving...).Placements, e.collectShardSizes(len(stayingIDs)))
+	missingBytes := findMoveShortages(reports, stayingIDs, makeNextDirectory(e.directory, leaving...).Placements, e.collectShardSizes(stayingIDs))
 	var shortages []string
 	for _, id := range stayingIDs {
 		if missingBytes[id] > 0 {

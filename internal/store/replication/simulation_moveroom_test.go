@@ -50,11 +50,11 @@ func TestTakeoverWaitsUntilTheOtherStoresHaveRoom(t *testing.T) {
 	})
 }
 
-// setChunkSize makes each running store report storedBytes of clusterBytes.
-func (s *simulation) setChunkSize(storedBytes, clusterBytes int64) {
+// setChunkSize makes each running store report storedBytes of distinctBytes.
+func (s *simulation) setChunkSize(storedBytes, distinctBytes int64) {
 	for _, member := range s.members {
 		if e := member.engine; e != nil {
-			e.config.GetChunkSize = func() *wire.ChunkSize { return &wire.ChunkSize{StoredBytes: storedBytes, ClusterBytes: clusterBytes} }
+			e.config.GetChunkSize = func() *wire.ChunkSize { return &wire.ChunkSize{StoredBytes: storedBytes, DistinctBytes: distinctBytes} }
 		}
 	}
 }
@@ -65,7 +65,7 @@ func TestTakeoverWaitsUntilTheOtherStoresHaveRoomForItsChunks(t *testing.T) {
 		s.run(2 * stableTicks)
 		lost, other := s.findStoreWithAllShards()
 		isActiveStore := func() bool { return isActive(findEntry(other.engine.directory, getStoreID(lost.endpoint.Name()))) }
-		s.setChunkSize(30<<30, 120<<30)
+		s.setChunkSize(30<<30, 40<<30)
 		s.setSpace(simulatedShardBytes + 25<<30)
 		s.stop(lost, false)
 		s.run(simulatedDeadTicks + stableTicks)
@@ -81,7 +81,7 @@ func TestTakeoverWaitsUntilTheOtherStoresHaveRoomForItsChunks(t *testing.T) {
 func TestReplacementMayBecomeAsFullAsTheOtherStores(t *testing.T) {
 	runSeeds(t, 2, func(s *simulation, _ uint64) {
 		s.startSettled(replicaCount)
-		s.setChunkSize(30<<30, 90<<30+100<<20) // The estimate is a little too high.
+		s.setChunkSize(30<<30, 30<<30+30<<20) // The estimate is a little too high.
 		s.setSpace(0)
 		s.stop(s.members[0], false)
 		s.run(simulatedDeadTicks)
@@ -98,7 +98,7 @@ func TestMoveIsForecastForDiskAndQuota(t *testing.T) {
 	const storeID, gib = 7, 1 << 30
 	placements := map[uint32]*wire.GroupPlacement{1: {StoreIds: []uint64{storeID}}, 2: {StoreIds: []uint64{storeID}}, 3: {}}
 	size := &wire.StateSize{TableBytes: 80 * gib}
-	sizes := shardSizes{byGroup: map[uint32]*wire.StateSize{1: size, 2: size, 3: size}, meanResultBytes: 80 * gib, meanChunkBytes: 40 * gib}
+	sizes := shardSizes{byGroup: map[uint32]*wire.StateSize{1: size, 2: size, 3: size}, meanResultBytes: 80 * gib, chunkBytes: map[uint64]int64{storeID: 40 * gib}}
 	makeDisk := func(freeBytes int64) *wire.StoreSpace {
 		return &wire.StoreSpace{FreeBytes: freeBytes, ReserveBytes: 5 * gib, MarginBytes: gib}
 	}
@@ -153,4 +153,14 @@ func TestMoveIsHeldIfItWouldMakeAdmissionRefuse(t *testing.T) {
 		reports := map[uint64]*wire.StoreReport{0: test.leaving, 1: test.growing, 2: test.other}
 		require.Equal(t, test.isHeld, findMoveShortages(reports, []uint64{1, 2}, placements, sizes) != nil, name)
 	}
+}
+
+func TestOnlyTheZoneOfALeavingStoreGetsItsChunks(t *testing.T) {
+	e := &engine{directory: &wire.StoreDirectory{}, storeID: getStoreID("a1"), report: &wire.StoreReport{ChunkSize: &wire.ChunkSize{DistinctBytes: 1000}}}
+	for _, name := range []string{"a1", "a2", "b1", "b2", "c1", "c2"} {
+		e.directory.Entries = append(e.directory.Entries, &wire.StoreEntry{Name: name, Zone: name[:1], State: wire.StoreState_STORE_STATE_ACTIVE})
+	}
+	chunkBytes := e.collectShardSizes(subtract(listActiveIDs(e.directory), []uint64{getStoreID("a2")})).chunkBytes
+	require.InDelta(t, 1000, chunkBytes[getStoreID("a1")], 1)
+	require.InDelta(t, 500, chunkBytes[getStoreID("b1")], 1)
 }
