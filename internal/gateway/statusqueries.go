@@ -71,10 +71,14 @@ func (s *statusCollector) waitForStore(ctx context.Context) error {
 	return errNoStore
 }
 
-// queryNodeInfo also notes whether the node's certificate has expired.
+// queryNodeInfo also notes whether the node's certificate has expired, and whether it lacks a lease.
 func (s *statusCollector) queryNodeInfo(ctx context.Context, name string, conn grpc.ClientConnInterface) (*wire.NodeInfo, error) {
 	info, err := wire.NewNodeClient(conn).GetNodeInfo(ctx, &wire.Empty{})
-	s.update(func() { s.checkCertificateLocked(name, info.GetCertificateExpiryUnix()) })
+	s.update(func() {
+		if s.checkCertificateLocked(name, info.GetCertificateExpiryUnix()); info.GetLacksLease() {
+			s.observation.NodesWithoutLease = append(s.observation.NodesWithoutLease, name)
+		}
+	})
 	return info, err
 }
 

@@ -3,12 +3,14 @@ package node
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -37,6 +39,7 @@ func (s infoServer) GetNodeInfo(context.Context, *wire.Empty) (*wire.NodeInfo, e
 	return &wire.NodeInfo{
 		Name: s.node.config.Name, HttpUrl: s.node.httpURL, CertificateExpiryUnix: s.node.endpoint.GetCertificateExpiry().Unix(),
 		ClusterTimeUnixNs: s.node.clock.Now().UnixNano(), LacksClusterTime: !isConfirmed, WallTimeUnixNs: time.Now().UnixNano(),
+		LacksLease: slices.ContainsFunc(s.node.leases, func(lease *membership.Lease) bool { return !lease.State().Valid }),
 	}, nil
 }
 

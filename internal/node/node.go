@@ -69,6 +69,7 @@ type node struct {
 
 	// Roles append to these while they are added.
 	keyPairs        []*pki.KeyPair
+	leases          []*membership.Lease
 	tasks           []func(context.Context) error
 	readinessChecks []func() error
 }

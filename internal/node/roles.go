@@ -163,7 +163,7 @@ func (n *node) addLease(role wire.Role) *membership.Lease {
 	lease := membership.NewLease(membership.LeaseConfig{
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Member: &wire.Member{Role: role, Zone: n.config.Zone, HttpUrl: n.httpURL}, Logger: n.logger,
 	})
-	n.tasks = append(n.tasks, lease.Run)
+	n.tasks, n.leases = append(n.tasks, lease.Run), append(n.leases, lease)
 	n.readinessChecks = append(n.readinessChecks, func() error {
 		if !lease.State().Valid {
 			return errors.New("the node holds no lease from the catalog or the shards")

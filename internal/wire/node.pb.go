@@ -32,8 +32,10 @@ type NodeInfo struct {
 	WallTimeUnixNs int64 `protobuf:"varint,5,opt,name=wall_time_unix_ns,json=wallTimeUnixNs,proto3" json:"wall_time_unix_ns,omitempty"`
 	// No reference has confirmed cluster_time_unix_ns since the node's start.
 	LacksClusterTime bool `protobuf:"varint,6,opt,name=lacks_cluster_time,json=lacksClusterTime,proto3" json:"lacks_cluster_time,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The node's gateway or scheduler has no valid lease, as while a restarted one waits for that of its predecessor.
+	LacksLease    bool `protobuf:"varint,7,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
@@ -104,6 +106,13 @@ func (x *NodeInfo) GetWallTimeUnixNs() int64 {
 func (x *NodeInfo) GetLacksClusterTime() bool {
 	if x != nil {
 		return x.LacksClusterTime
+	}
+	return false
+}
+
+func (x *NodeInfo) GetLacksLease() bool {
+	if x != nil {
+		return x.LacksLease
 	}
 	return false
 }
@@ -324,14 +333,16 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\bburst.v1\x1a\fcommon.proto\"\xfb\x01\n" +
+	"node.proto\x12\bburst.v1\x1a\fcommon.proto\"\x9c\x02\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bhttp_url\x18\x02 \x01(\tR\ahttpUrl\x12/\n" +
 	"\x14cluster_time_unix_ns\x18\x03 \x01(\x03R\x11clusterTimeUnixNs\x126\n" +
 	"\x17certificate_expiry_unix\x18\x04 \x01(\x03R\x15certificateExpiryUnix\x12)\n" +
 	"\x11wall_time_unix_ns\x18\x05 \x01(\x03R\x0ewallTimeUnixNs\x12,\n" +
-	"\x12lacks_cluster_time\x18\x06 \x01(\bR\x10lacksClusterTime\"3\n" +
+	"\x12lacks_cluster_time\x18\x06 \x01(\bR\x10lacksClusterTime\x12\x1f\n" +
+	"\vlacks_lease\x18\a \x01(\bR\n" +
+	"lacksLease\"3\n" +
 	"\n" +
 	"DrainState\x12%\n" +
 	"\x0eremaining_work\x18\x01 \x01(\tR\rremainingWork\"&\n" +

@@ -49,6 +49,8 @@ type Observation struct {
 	ExpiredCertificates []string
 	// StoresWithoutClusterTime names the stores whose clocks no others have confirmed since their start.
 	StoresWithoutClusterTime []string
+	// NodesWithoutLease names the gateways and schedulers that answer and take no work, once for each role.
+	NodesWithoutLease []string
 	// SlowGateways names the gateways that fail their health check for being much later than the others.
 	SlowGateways []string
 	// These count the decisions of all gateways in the last minute.
@@ -249,7 +251,7 @@ func (a *assessment) checkRedundancy() {
 	case len(a.ExpiredCertificates) > 0:
 		cause = "no connection can be opened until these expired certificates are renewed with `burst cert issue`: " + joinNames(slices.Compact(slices.Sorted(slices.Values(a.ExpiredCertificates))))
 	case len(a.StoresWithoutClusterTime) > 0:
-		cause = "the queues of these stores wait until the clocks of most stores agree within a minute: " + joinNames(slices.Sorted(slices.Values(a.StoresWithoutClusterTime)))
+		cause = "the queues of these stores wait until the clocks of most stores agree: " + joinNames(slices.Sorted(slices.Values(a.StoresWithoutClusterTime)))
 	case len(causes) > 0:
 		cause = "that needs " + strings.Join(causes, ", ")
 	case !a.AreGroupsReplicated || a.UnavailableShardCount > 0:
@@ -258,6 +260,8 @@ func (a *assessment) checkRedundancy() {
 		cause = "not every chunk has three replicas"
 	case slices.ContainsFunc(a.Nodes, func(node api.Node) bool { return node.Down }):
 		cause = "a node that does not answer is still a member"
+	case len(a.NodesWithoutLease) > 0:
+		cause = "these nodes take no work until they hold a lease: " + joinNames(slices.Compact(slices.Sorted(slices.Values(a.NodesWithoutLease))))
 	case len(a.HostsWithoutCopies) > 0:
 		cause = "hosts are still storing their copies of the current versions: " + joinNames(slices.Sorted(slices.Values(a.HostsWithoutCopies)))
 	case slices.ContainsFunc(a.Nodes, isUnreportedHost):

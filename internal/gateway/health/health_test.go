@@ -112,3 +112,11 @@ func TestFailuresThatHaveEndedDoNotDecideTheState(t *testing.T) {
 	}
 	require.Equal(t, api.StateFailing, AssessFunction(&activity.Summary{SuccessCount: 1, FailureCount: 100, LastFailureAge: recoveryDelay, LastSuccessAge: time.Minute}))
 }
+
+func TestClusterIsNotFullyReplicatedWhileANodeLacksItsLease(t *testing.T) {
+	a := buildCluster(3)
+	a.NodesWithoutLease = []string{"gateway-1", "gateway-1"}
+	status := AssessStatus(a.Status, a.Observation)
+	require.False(t, status.FullyReplicated)
+	require.Contains(t, status.Findings[0].Text, "until they hold a lease: gateway-1")
+}
