@@ -10,4 +10,5 @@
 
 **Test.** `TestGoSandboxesDrawAsFreshProcessesDo/draw_before_seed`.
 
-**Left, by reading.** A drawn seed that the function also keeps as a number is the same in every copy. So is a draw just before a seed that varies for another reason than the clock or a draw.
+**Open.** A drawn seed that the function also keeps as a number is the same in every copy: `TestDrawnSeedThatTheFunctionKeepsIsNotShared` is the expected failure. The tracker sees the same calls as when the number
+is only a seed, and stale stack frames hold it in both cases. A barrier for both would end the renewal of every `NewSource` with a drawn seed. By reading, the same holds for a draw just before a seed that varies for another reason than the clock or a draw.

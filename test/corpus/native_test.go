@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/host/barrier"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 // nativeProgram is a handler with the barrier that it must have.
@@ -126,6 +127,13 @@ func TestGoSandboxesDrawAsFreshProcessesDo(t *testing.T) {
 		{handler: "leftover_counts", acceptedSites: []string{"seeds.go"}},
 		{handler: "pools", acceptedSites: []string{"pools.go"}},
 	})
+}
+
+func TestDrawnSeedThatTheFunctionKeepsIsNotShared(t *testing.T) {
+	t.Parallel()
+	selected := golang.newFunction(t, "kept_seed").deploy()
+	first, second := selected.restore().call("0"), selected.restore().call("0")
+	knownfailure.Expect(t, "copies share a drawn number that has also seeded a source", func(t require.TestingT) { require.NotEqual(t, first, second) })
 }
 
 func TestCopiesRenewSeedsInWholeSeconds(t *testing.T) {

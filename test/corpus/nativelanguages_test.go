@@ -66,6 +66,11 @@ func TestJavaSandboxesDrawAsFreshProcessesDo(t *testing.T) {
 	})
 }
 
+func TestJavaProcessHandleOfInitializationNamesTheCopy(t *testing.T) {
+	t.Parallel()
+	require.JSONEq(t, "[true, true, true]", java.newFunction(t, "process_handle").deployAs(barrier.Full).restore().call("0"))
+}
+
 const serialHeapOptions = "-XX:+UseSerialGC -Xms64m -Xmn16m"
 
 func TestDrawFromAMovedJavaRandomIsABarrier(t *testing.T) {

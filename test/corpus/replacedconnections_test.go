@@ -239,6 +239,24 @@ let callCount = 0; const query = async () => (callCount++ ? (await client.query(
 	}
 }
 
+// Initialization leaves each driver's implicit transaction open. A standby refuses one that asks for writes.
+func TestRepeatedTransactionHasOnlyTheAccessModeThatItsDriverAskedFor(t *testing.T) {
+	t.Parallel()
+	started := startServers(t)
+	deploy := func(options string) deployment {
+		return started.newPythonFunction(t, `import psycopg, psycopg2
+first, second = psycopg.connect(POSTGRES), psycopg2.connect(POSTGRES)`+options+`
+def query():
+    cursors = first.cursor(), second.cursor()
+    for cursor in cursors: cursor.execute("show transaction_read_only")
+    return "".join(cursor.fetchone()[0] for cursor in cursors)`).deployAs(barrier.Full)
+	}
+	plain, readOnly := deploy(""), deploy("; first.read_only = second.readonly = True")
+	require.JSONEq(t, `["onon", "onon"]`, readOnly.restore().call("0"))
+	started.execute("alter role app set default_transaction_read_only = on")
+	require.JSONEq(t, `["offoff", "onon"]`, plain.restore().call("0"))
+}
+
 // Each source changes the pool's only connection object, which the server cannot show.
 func TestPooledConnectionKeepsItsAdapters(t *testing.T) {
 	t.Parallel()

@@ -125,7 +125,10 @@ class _Session:
         if status == _IN_TRANSACTION:
             if not (row := self._query_row(rules["begin_query"].encode())):
                 return False
-            setup_sql = b"begin; %b; commit; %b; select 1" % (setup_sql, row[0])
+            connection: Any = self.get_connection()
+            is_read_only = connection.read_only if hasattr(connection, "pgconn") else connection.readonly
+            begin_sql = row[0] + {None: b"", True: b" read only", False: b" read write"}[is_read_only]
+            setup_sql = b"begin; %b; commit; %b; select 1" % (setup_sql, begin_sql)
         port = int(libpq.PQport(handle) or _DEFAULT_PORT)
         disconnect_descriptor(libpq.PQsocket(handle))
         self.setup_sql = setup_sql

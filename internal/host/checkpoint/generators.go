@@ -70,7 +70,7 @@ func (c *capture) prepareNativeGenerators() error {
 			Kind: barrier.Draw, Location: "initialization", Description: fmt.Sprintf("over %d generators that share a variable seed", maxSeedCopyCount),
 		})
 	}
-	c.process.Fingerprints = findings.Fingerprints
+	c.process.Fingerprints, c.process.ProcessIDFields = findings.Fingerprints, findings.ProcessIDFields
 	c.process.Report.Add(barrier.Report{Barriers: findings.Barriers})
 	return err
 }

@@ -16,7 +16,7 @@ import (
 //	struct { int normal[2], ub_main[2]; pid_t owner_process; } signal_self_pipe;
 //	struct { unsigned state; pid_t owner; timer_t timerid; } timer_posix;
 
-// findRubyOwnerFields fills Process.ProcessIDFields.
+// findRubyOwnerFields adds to Process.ProcessIDFields.
 func (c *capture) findRubyOwnerFields() error {
 	const maxTimerState = 3
 	id := uint32(c.process.Threads[0].ID)
@@ -46,7 +46,8 @@ var concurrentRubyWorker = regexp.MustCompile(`(^|-)worker-\d+$`)
 // changes in a copy. concurrent-ruby takes that for a fork, and drops its scheduled and queued tasks.
 func (c *capture) rejectConcurrentRubyWorkers() error {
 	isWorker := func(thread Thread) bool { return concurrentRubyWorker.MatchString(thread.Name) }
-	if len(c.process.ProcessIDFields) > 0 && slices.ContainsFunc(c.process.Threads, isWorker) {
+	isOfRuby := func(address uint64) bool { return entropy.IsRubyInterpreter(c.findArea(address).Name) }
+	if slices.ContainsFunc(c.process.ProcessIDFields, isOfRuby) && slices.ContainsFunc(c.process.Threads, isWorker) {
 		return newUnsupportedError("a thread of concurrent-ruby, which drops its tasks under a copy's new process ID; start them in the handler, or use Ruby 3.3 or later")
 	}
 	return nil

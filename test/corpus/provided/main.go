@@ -46,6 +46,7 @@ var programs = map[string]func() handler{
 	"bare_pcg":           func() handler { return newBarePCG(0) },
 	"used_bare_pcg":      func() handler { return newBarePCG(1000) },
 	"draw_before_seed":   newDrawBeforeConstantSeed,
+	"kept_seed":          newKeptSeed,
 	"unused_pcg":         newUnusedPCG,
 	"pools":              newPools,
 	"unknown_state":      newUnknownState,

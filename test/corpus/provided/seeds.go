@@ -202,6 +202,16 @@ func newDrawBeforeConstantSeed() handler {
 	return func(int) any { return []int64{id, source.Int63()} }
 }
 
+// newKeptSeed uses one draw as both an ID and a seed.
+func newKeptSeed() handler {
+	id := rand.Int63()
+	source := rand.NewSource(id)
+	return func(int) any {
+		source.Int63()
+		return id
+	}
+}
+
 func newDerivedSeed() handler {
 	source := rand.NewSource(packageSeed*packageSeed ^ 0x5555)
 	return func(int) any { return source.Int63() }

@@ -22,6 +22,8 @@ type Findings struct {
 	Barriers []barrier.Barrier
 	// Fingerprints identify the seeds that only a second initialization can classify.
 	Fingerprints []string
+	// ProcessIDFields are the addresses at which each copy stores its ID.
+	ProcessIDFields []uint64
 }
 
 func (f *Findings) addBarrier(location, description string) {

@@ -159,6 +159,7 @@ func (o *libcObserver) finish(process StoppedProcess, findings *Findings) {
 	if vm := openHotSpot(process.Memory, o.pid, mappings); vm != nil {
 		seeded = append(seeded, findJavaGenerators(process, vm, mappings, findings)...)
 		reportJavaDraws(vm, mappings, o.startedAt, findings)
+		findings.ProcessIDFields = prepareProcessHandle(process, vm)
 	}
 	if hasCode(func(file string) bool { return path.Base(file) == dotnetRuntimeFile }) {
 		states := findXoshiroStates(process, mappings, o.xoshiroTable)

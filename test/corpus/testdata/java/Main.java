@@ -220,6 +220,19 @@ public final class Main {
     return step -> Arrays.deepHashCode(arrays);
   }
 
+  static Handler newProcessHandle() {
+    var current = ProcessHandle.current();
+    return step -> {
+      if (step == 9) {
+        return 0;
+      }
+      var child = new ProcessBuilder(System.getProperty("java.home") + "/bin/java", "-cp", System.getProperty("java.class.path"), "Main", "wait").start();
+      var checks = List.of(current.isAlive(), current.descendants().anyMatch(child.toHandle()::equals), current.children().count() == 1);
+      child.destroyForcibly().waitFor();
+      return checks;
+    };
+  }
+
   static Handler keepValue(Object value) {
     return step -> "\"" + value + "\"";
   }
@@ -248,6 +261,9 @@ public final class Main {
   }
 
   public static void main(String[] arguments) throws Exception {
+    if (List.of(arguments).contains("wait")) {
+      Thread.sleep(Long.MAX_VALUE);
+    }
     Handler handler =
         switch (System.getenv("_HANDLER")) {
           case "garbage_collection" -> newGarbageCollection();
@@ -271,6 +287,7 @@ public final class Main {
           case "key_after_other_device" -> newKeyAfterSeeding(SecureRandom.getInstance("NativePRNGNonBlocking"));
           case "arrays_after_tls" -> newArraysAfterTls();
           case "value_after_collections" -> newValueAfterCollections();
+          case "process_handle" -> newProcessHandle();
           case "instance_id" -> keepValue(UUID.randomUUID());
           case "key" -> keepValue(new SecureRandom().nextLong());
           case "key_after_tls" -> newKeyAfterTls();
