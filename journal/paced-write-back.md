@@ -45,9 +45,30 @@ The median piece then takes 4 to 6 ms instead of 1.5. The stores' syncs take 3 t
 A separate process's `fdatasync` of 4 KiB takes up to 22 to 88 ms, against under 16, so the delay is not in the stores. The CPUs are mostly idle. Decisions miss their 50 ms: 178 of the 195 failures were those 503s, and the rest 429s.
 
 The pacer does what it was built for: only about two pieces are in flight. But it bounds the queue and not the load. In its model, one host uses 50% of the disk's time, four use 84% and 16 use 93%, and on this disk the syncs of a saturated second are too slow.
-That idle time would cure it is an inference, and was not measured. `TestWriteBackLeavesIdleTimeOnASharedDisk` is an expected failure for that share.
+I inferred that idle time would cure it, which the next section refutes. `TestWriteBackLeavesIdleTimeOnASharedDisk` is an expected failure for that share.
 
 **A wrong guess.** I thought that the estimate of the idle disk, which grows 1% a piece, would come to include the queue. It does rise, from 0.7 to as much as 2 ms, but failures begin at 0.8. Growth of 1% a second shortens the simulated queue of 16 hosts only from 2.6 to 2.3 pieces.
 On machine 3 that variant had 100% three times, and 93.6% in a run that waited 571 core-seconds for its host's CPUs. It never met the slow disk otherwise, and was not kept.
 
-**Next to try.** Pause by the time of a small sync, which is what the stores feel, instead of by that of a piece. Compare the variants only in runs in which the disk slows down.
+## Four other pauses, none of which was kept
+
+The load and the kind of machine are those of the last section, and the code is c4eb3bfd with a switch for the pause. The variants took turns. Here d is a piece's time, r its ratio to the idle disk's,
+and f the time of an `fdatasync` of a clean file after the piece, which only flushes the device. A run meets 99.9% with at most 3 failures of 3,500, or 6 of 6,000.
+
+| Pause | Failed first tries in 35 s | In 60 s, on another machine | Peak of dirty pages, GB | 90% stored after, s (of 60) |
+| --- | --- | --- | --- | --- |
+| d r, as now | 39; 175; 3 | 5; 88 | 2.7 to 3.7 | 19; 27 |
+| The same, with f as a part of d | 11; 7; 7 | | 3.5 to 4.0 | |
+| d r + f² / 1 ms | 3; 19; 8 | | 3.5 to 4.4 | |
+| d r³ | 0; 0; 0 | 25; 7; 1 | 7.1 to 8.3 | 53; 30; 19 |
+| d r³, but at most 32 d, and at least d r | | 19; 50; 54 | 3.2 to 5.3 | 40; 35; 35 |
+
+**The cube looked like the fix, but the short runs ended before its writes did**, with up to 45% of the pieces left. In the long ones it missed the goal twice in three.
+It also doubles the dirty pages, which the kernel may then write at once, and by its formula a host that waits for a CPU during a piece would rest for a second from r = 6 on, instead of from about 38.
+
+**Idle time is no cure on this disk.** With the cube, 24 first tries failed in three seconds in which the whole machine wrote 44 to 61 MB, with 0.1 to 0.2 pieces in flight.
+The separate process's sync took 28 to 39 ms in them. In another run it took 23 ms at 7 to 12 MB/s, after the writes had ended, and one request failed. The slowness is thus below the virtual disk, and a queue in the machine does not explain it.
+Whether our earlier writes cause it or other tenants do is not known, since no run was without deploys. The flush's median rises from 0.3 to 1.4 ms in such seconds, so it does detect them, but pausing by it left 3 to 19 failures.
+
+Of the five runs of the present pause, two met the goal and the worst had 95.0%. With those above, 10 of 18 have missed it. A pacer that passes `TestWriteBackLeavesIdleTimeOnASharedDisk` may therefore fail less, but would not keep the promise here.
+What is left is to write less, since 16 hosts store the same chunks on one disk, or to take the sync out of the decision, which promise 1 forbids. A physical disk was not measured.
