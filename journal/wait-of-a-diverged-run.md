@@ -13,6 +13,6 @@ reaches twice that age plus 10 s. The clock leaves out waits for pages and a CPU
 
 The handler sees no error, but its own timer on the waiting call can expire, and its `catch` block released the paid seat again. So its writes wait too, once it has closed that call or the call has waited for 0.5 s.
 Holding them at once would deadlock a deterministic handler whose other branch needs a query before its recorded call. If the waiting call is for a function without unrepeated calls, it is likely to be such a branch, and
-the writes pass for the recorded run's time and another second. A shorter timer that leaves its call open is seen [only from 0.1 s, and without inputs](bugs/short-timer-of-a-diverged-rerun.md).
+the writes pass for the recorded run's time and another second. A shorter timer that leaves its call open is not seen.
 
 On 315b97f, the workload of `burst verify` confirmed 4 of 20 orders without a seat and charged one twice, without any fault.

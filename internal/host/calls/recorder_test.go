@@ -138,23 +138,9 @@ func TestWriteIsHeldOnceANewCallHasWaitedForAPlausibleTimeout(t *testing.T) {
 		run := f.startRun(t, 0, nil)
 		go sendPayload(t, run, "pay at 10:01", time.Hour)
 		time.Sleep(400 * time.Millisecond)
-		writeAfterReply := journal.Write{Destination: "database:5432", ByteCount: 100, SinceInput: 399 * time.Millisecond}
-		time.AfterFunc(time.Minute, run.Close)
-		require.NoError(t, run.BeforeNetworkWrite(writeAfterReply))
-		time.Sleep(200 * time.Millisecond)
-		require.Error(t, run.BeforeNetworkWrite(writeAfterReply))
-	})
-}
-
-func TestWriteWithoutAnInputIsHeldOnceANewCallHasWaitedForTheMinimumTimeout(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
-		require.NotEmpty(t, sendPayload(t, f.startRun(t, 0, nil), "pay at 10:00", time.Hour))
-		run := f.startRun(t, 0, nil)
-		go sendPayload(t, run, "pay at 10:01", time.Hour)
-		time.Sleep(99 * time.Millisecond)
-		time.AfterFunc(time.Minute, run.Close)
 		require.NoError(t, run.BeforeNetworkWrite(anyWrite))
-		time.Sleep(time.Millisecond)
+		time.Sleep(200 * time.Millisecond)
+		time.AfterFunc(time.Minute, run.Close)
 		require.Error(t, run.BeforeNetworkWrite(anyWrite))
 	})
 }

@@ -36,7 +36,7 @@ const (
 	minTimeout = 100 * time.Millisecond
 	// withholdingMargin is added to the time that the recorded run took for a missing output.
 	withholdingMargin = time.Second
-	// All writes are held once a new call has waited for minCallTimeout, because they may react to the handler's own timer.
+	// Writes are held once a new call has waited for minCallTimeout, because they may react to the handler's own timer.
 	minCallTimeout = 500 * time.Millisecond
 	// replayMargin covers what a fresh sandbox does and the recorded, warm one did not, such as imports and handshakes.
 	replayMargin = 10 * time.Second
@@ -133,8 +133,6 @@ type Journal struct {
 	overtakenCount int
 	// These two are zero until a new call has waited.
 	newCallAt, holdsWritesAt time.Time
-	// replacingCallAt is zero until a new call has waited that may take the place of a recorded one.
-	replacingCallAt time.Time
 	// lastCalls holds this run's latest call of each function.
 	lastCalls map[string]*wire.JournalCall
 	// These two describe this run.
@@ -296,8 +294,6 @@ func (j *Journal) scheduleWriteHold(draft *wire.JournalCall, now time.Time) {
 	holdsWritesAt := now.Add(minCallTimeout)
 	if !j.hasUnrepeatedCall(draft.Function) {
 		holdsWritesAt = holdsWritesAt.Add(withholdingMargin + toDuration(j.entries[j.unrepeated[len(j.unrepeated)-1]].ElapsedMs))
-	} else if j.replacingCallAt.IsZero() {
-		j.replacingCallAt = now
 	}
 	if j.newCallAt.IsZero() {
 		j.newCallAt = now
@@ -305,14 +301,6 @@ func (j *Journal) scheduleWriteHold(draft *wire.JournalCall, now time.Time) {
 	if j.holdsWritesAt.IsZero() || holdsWritesAt.Before(j.holdsWritesAt) {
 		j.holdsWritesAt = holdsWritesAt
 	}
-}
-
-// mustHoldWrites reports whether a new call has waited long enough for write to follow the handler's timer on it. After an input
-// during that wait, write is more likely to belong to a thread that has yet to reach its recorded call.
-func (j *Journal) mustHoldWrites(write Write, now time.Time) bool {
-	waitTime := now.Sub(j.replacingCallAt)
-	return !j.holdsWritesAt.IsZero() && !now.Before(j.holdsWritesAt) ||
-		!j.replacingCallAt.IsZero() && waitTime >= minTimeout && write.SinceInput >= waitTime
 }
 
 // mayReactToNewCall reports whether write may follow a timer on a new call, which has waited for a recorded one that is overdue.

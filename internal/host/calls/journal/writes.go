@@ -133,7 +133,7 @@ func (j *Journal) markWritesRepeated(call *Call, isRepeated func(recordedWrite) 
 // BeginWrite must follow AdmitWrite. The write may leave once MayWrite is true and the first entryCount entries have committed.
 func (j *Journal) BeginWrite(write Write, now time.Time) (entryCount int) {
 	write = j.countAnswerAsInput(write, now)
-	if j.endsWithWrite = true; j.mustHoldWrites(write, now) {
+	if j.endsWithWrite = true; !j.holdsWritesAt.IsZero() && !now.Before(j.holdsWritesAt) {
 		j.HoldWrites()
 	}
 	j.advanceSteps(now)
