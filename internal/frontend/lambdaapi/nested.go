@@ -65,6 +65,9 @@ func ReadNestedCall(w http.ResponseWriter, r *http.Request, allowedFunctions []s
 // GetTarget returns the callee with its qualifier, if it has one.
 func (c *NestedCall) GetTarget() string { return api.JoinQualifier(c.Function, c.request.qualifier) }
 
+// GetClientContext returns a JSON object, or the empty string.
+func (c *NestedCall) GetClientContext() string { return c.request.clientContext }
+
 // Submit sends the call under id, and writes nothing. It returns the result, the acceptance of an asynchronous call, or a rejection.
 func (c *NestedCall) Submit(ctx context.Context, w http.ResponseWriter, via *invoker.Invoker, id string, callContext *wire.CallContext) (*wire.InvocationState, error) {
 	c.request.id = id

@@ -259,11 +259,17 @@ func (c *caller) readCall(ctx context.Context, w http.ResponseWriter, r *http.Re
 
 func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, request *lambdaapi.NestedCall, onAnswer func()) error {
 	hash := hashRequest(request)
+	tryRequest := callRequest{callID: request.RequestID}
+	if request.Name == "" {
+		tryRequest.contextHash = hashClientContext(request.GetClientContext())
+	}
 	// The answers to asynchronous or named calls are all alike, so their order cannot matter.
-	try, err := c.getSeries(hash).beginTry(ctx, request.RequestID, request.IsAsync || request.Name != "", receipt.FromContext(ctx))
+	try, err := c.getSeries(hash).beginTry(ctx, tryRequest, request.IsAsync || request.Name != "", receipt.FromContext(ctx))
 	switch {
 	case errors.Is(err, errParallelCall):
 		return request.RejectParallelCall()
+	case errors.Is(err, errOtherClientContext):
+		return request.RejectCall(err)
 	case errors.Is(err, errAmbiguousCall): // The handler sees no error, because it could react by undoing the earlier call.
 		c.updateJournal(func(j *journal.Journal) { j.EndAtAmbiguousCall(request.Function) })
 		c.expire()

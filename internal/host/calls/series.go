@@ -2,6 +2,7 @@ package calls
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"sync"
 
@@ -11,6 +12,9 @@ import (
 var (
 	errParallelCall  = errors.New("an identical call was unanswered")
 	errAmbiguousCall = errors.New("the call may be a retry or a new call")
+	// errOtherClientContext completes the message of lambdaapi.NestedCall.RejectCall.
+	errOtherClientContext = errors.New("it has the Payload of an unanswered call and another ClientContext, so it may be that call's retry or a new call; " +
+		"put what distinguishes the calls in their Payload, or give each call its own DurableExecutionName")
 )
 
 // requestHash is the value of wire.JournalCall.RequestHash.
@@ -21,7 +25,7 @@ type requestHash [16]byte
 //
 // Invariants:
 //   - A call's index is the number of answers before it, so it depends only on what the handler has seen. A handler
-//     that gives up and calls again thus joins its first call.
+//     that gives up and calls again thus joins its first call, unless the client context differs.
 //   - At most one call of the series is unanswered, so the IDs that the shards know have no gaps.
 //   - The tries of an answered call keep its index.
 //   - The last answer does not count if its client has not read it. If the client may have used a prefix of it, the next
@@ -37,6 +41,16 @@ type series struct {
 	lastReceipt *receipt.Answer
 	// isLastAborted is set if the host has aborted that call's answer, of which the client may have used a prefix.
 	isLastAborted bool
+	// firstRequest has begun the call with firstRequestIndex, which is the highest index so far, or -1.
+	firstRequest      callRequest
+	firstRequestIndex int
+}
+
+// callRequest describes a try. Its callID is equal in an SDK's retries of one call.
+type callRequest struct {
+	callID string
+	// contextHash is the result of hashClientContext.
+	contextHash [sha256.Size]byte
 }
 
 type openCall struct {
@@ -56,12 +70,13 @@ type try struct {
 	call *openCall
 }
 
-func newSeries() *series { return &series{indexes: map[string]int{}} }
+func newSeries() *series { return &series{indexes: map[string]int{}, firstRequestIndex: -1} }
 
 // beginTry waits while another call is unanswered, because its client may have given up without the host having
 // noticed yet. If that call is answered, the two were parallel, which only mayBeParallel allows. The error is errParallelCall,
-// errAmbiguousCall, or context.Canceled if the client is gone. Without one, the try's end must follow. answerReceipt may be nil.
-func (s *series) beginTry(ctx context.Context, callID string, mayBeParallel bool, answerReceipt *receipt.Answer) (*try, error) {
+// errAmbiguousCall, errOtherClientContext, or context.Canceled if the client is gone. Without one, the try's end must follow. answerReceipt may be nil.
+func (s *series) beginTry(ctx context.Context, request callRequest, mayBeParallel bool, answerReceipt *receipt.Answer) (*try, error) {
+	callID := request.callID
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for firstIndex := len(s.indexes); ctx.Err() == nil; {
@@ -84,6 +99,11 @@ func (s *series) beginTry(ctx context.Context, callID string, mayBeParallel bool
 		} else if len(s.indexes) > firstIndex && !mayBeParallel {
 			return nil, errParallelCall
 		} else if s.open == nil {
+			if s.firstRequestIndex != len(s.indexes) {
+				s.firstRequest, s.firstRequestIndex = request, len(s.indexes)
+			} else if callID != s.firstRequest.callID && request.contextHash != s.firstRequest.contextHash {
+				return nil, errOtherClientContext
+			}
 			s.open = &openCall{callID: callID, ended: make(chan struct{})}
 		}
 		if s.open.callID == callID {

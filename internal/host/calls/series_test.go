@@ -18,7 +18,7 @@ import (
 func TestTriesOfOneCallKeepItsIndex(t *testing.T) {
 	run := newSeries()
 	begin := func(callID string, expectedIndex int) *try {
-		try, _ := run.beginTry(t.Context(), callID, false, nil)
+		try, _ := run.beginTry(t.Context(), callRequest{callID: callID}, false, nil)
 		require.Equal(t, expectedIndex, try.index, callID)
 		return try
 	}
@@ -112,9 +112,9 @@ func TestRetryThatOverlapsAnUnreadAnswerIsNotRefused(t *testing.T) {
 	closedReceipt := newClosedReceipt(t)
 	synctest.Test(t, func(t *testing.T) {
 		run := newSeries()
-		first, _ := run.beginTry(t.Context(), "a", false, closedReceipt)
+		first, _ := run.beginTry(t.Context(), callRequest{callID: "a"}, false, closedReceipt)
 		time.AfterFunc(time.Second, first.markAnswered)
-		retry, err := run.beginTry(t.Context(), "b", false, nil)
+		retry, err := run.beginTry(t.Context(), callRequest{callID: "b"}, false, nil)
 		require.NoError(t, err)
 		require.Zero(t, retry.index)
 	})
