@@ -24,5 +24,9 @@ gets the same answer, usually without a stall. The fifth such run saves `Platfor
 **Cost.** A retry after a real timeout within such an answer used to join its call at once, and now costs a restart, which resends the handler's network requests. If the handler has made a call or a write between the two identical calls,
 the restart can diverge, which is an explicit error. A timeout before the first byte, and the SDKs that read whole answers, join as before.
 
+A third tester (a model) showed that cost: a handler wrote after the head of 6 MB, timed out in a pause, reported that by a call, and retried. 4 of 4 restarts omitted the report and diverged, where the retry used to join.
+The error now names the stall. It stays, because the guess lost calls silently. Recording the answer as unread in spite of the write was not built: the restart would withhold it, and could time out a reader of a prefix whose write had acted on it.
+`TestRetryAfterACallThatReportsATimeoutInTheBodySucceeds` is the expected failure.
+
 **Tests.** `TestAnswerCountsIfItsClientStopsAtTheEndOfAWriteThatNoStallFollows`, `TestAnswerCountsIfItsClientHasClosedBeforeAStall`, `TestStallCountsFromTheMinimumTimeout`, `TestCallThatMayBeARetryOrANewCallRestartsTheRun`,
 `TestCallThatIsAmbiguousInEveryRestartSavesAnError` and `TestCallAfterAnAbortedAnswerRestartsTheRun`.

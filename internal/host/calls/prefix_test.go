@@ -13,7 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/frontend/invoker"
+	"github.com/burst-runtime/burst/internal/host/calls/journal"
 	"github.com/burst-runtime/burst/internal/host/calls/receipt"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -21,7 +23,7 @@ const botocoreUserAgent, javaScriptUserAgent = "Botocore/1.40.0", "aws-sdk-js/3.
 
 // invokeAndCloseInAStall reads the host's first write of a long answer, and closes the connection while the host stalls.
 // A timeout and a reader of a prefix both do that.
-func invokeAndCloseInAStall(t *testing.T, run Caller, userAgent string) (id string) {
+func invokeAndCloseInAStall(t *testing.T, run Caller, userAgent string, writesBeforeClose ...journal.Write) (id string) {
 	const writeBytes = 256 << 10
 	client, server := connectSockets(t)
 	answerReceipt := receipt.NewAnswer(server, nil)
@@ -32,6 +34,9 @@ func invokeAndCloseInAStall(t *testing.T, run Caller, userAgent string) (id stri
 	_, err := io.ReadFull(client, make([]byte, writeBytes))
 	require.NoError(t, err)
 	group.Wait()
+	for _, write := range writesBeforeClose {
+		require.NoError(t, run.BeforeNetworkWrite(write))
+	}
 	time.Sleep(time.Hour)
 	closeAndWait(t, client, server)
 	return id
@@ -84,6 +89,26 @@ func TestCallThatIsAmbiguousInEveryRestartSavesAnError(t *testing.T) {
 		require.Equal(t, ErrorTypeReplayDiverged, failure.FunctionError)
 		require.Contains(t, string(failure.Body), "cannot tell whether a call of function payment is a retry")
 		require.Len(t, f.listAcceptedIDs(), 1)
+	})
+}
+
+// The handler writes after the head of the answer, times out in its body, reports that by a call, and retries.
+func TestRetryAfterACallThatReportsATimeoutInTheBodySucceeds(t *testing.T) {
+	var divergence *Divergence
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		run := f.startRun(t, 0, nil)
+		invokeAndCloseInAStall(t, run, botocoreUserAgent, anyWrite)
+		require.NotEmpty(t, sendPayload(t, run, "audit", time.Hour))
+		requireEndAtNextCall(t, run)
+
+		run = restartRun(t, run)
+		require.NotEmpty(t, invoke(t.Context(), run))
+		if divergence = finishRun(t, run, nil); divergence != nil {
+			require.Contains(t, divergence.Message, "cannot tell whether a call of function payment is a retry")
+		}
+	})
+	knownfailure.Expect(t, "the restarted run does not time out, and omits the call that has reported the timeout", func(t require.TestingT) {
+		require.Nil(t, divergence)
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
+	"github.com/burst-runtime/burst/internal/host/calls/receipt"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -128,6 +129,20 @@ func TestWriteAfterAnAbandonedNewCallIsHeld(t *testing.T) {
 		require.NoError(t, run.BeforeNetworkWrite(anyWrite))
 		require.Empty(t, sendPayload(t, run, "pay at 10:01", time.Second))
 		time.AfterFunc(time.Hour, run.Close)
+		require.Error(t, run.BeforeNetworkWrite(anyWrite))
+	})
+}
+
+// The write reaches the host before its HTTP server has noticed the closure.
+func TestWriteThatOvertakesTheClosureOfAWaitingCallIsHeld(t *testing.T) {
+	waitingReceipt, closeClient := newReceipt(t)
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		require.NotEmpty(t, sendPayload(t, f.startRun(t, 0, nil), "pay at 10:00", time.Hour))
+		run := f.startRun(t, 0, nil)
+		go invoke(receipt.NewContext(t.Context(), waitingReceipt), run)
+		time.Sleep(200 * time.Millisecond)
+		closeClient()
+		time.AfterFunc(time.Minute, run.Close)
 		require.Error(t, run.BeforeNetworkWrite(anyWrite))
 	})
 }

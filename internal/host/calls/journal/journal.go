@@ -133,6 +133,7 @@ type Journal struct {
 	overtakenCount int
 	// These two are zero until a new call has waited.
 	newCallAt, holdsWritesAt time.Time
+	hasAbandonedNewCall      bool
 	// lastCalls holds this run's latest call of each function.
 	lastCalls map[string]*wire.JournalCall
 	// These two describe this run.
@@ -154,7 +155,7 @@ type Journal struct {
 	// skipsEarlyCalls is set once an extension for a call at less than minTimeout has ended in a restart.
 	skipsEarlyCalls       bool
 	mustEnd, needsRestart bool
-	// ambiguousFunction is the argument of EndAtAmbiguousCall, and ambiguousRunCount the number of runs that this has ended.
+	// ambiguousFunction is the last argument of EndAtAmbiguousCall, and ambiguousRunCount the number of runs that this has ended.
 	ambiguousFunction string
 	ambiguousRunCount int
 }

@@ -285,7 +285,7 @@ func (j *Journal) AdmitWrite(write Write, now time.Time) bool {
 	isHarmless := write.ByteCount == 0 && !slices.ContainsFunc(j.unsettled, (*Call).mayHaveReacted)
 	if isHarmless || j.admitOutput(func(call *Call) bool { return call.isRecordedWrite(write) }) {
 		j.mustEnd = j.mustEnd || mayReactToNewCall
-		return !j.mustEnd
+		return !j.mustEnd && (!j.hasAbandonedNewCall || !j.HasDiverged())
 	}
 	for _, call := range j.unsettled {
 		for _, writes := range [][]recordedWrite{call.openWrites, call.unrepeatedWrites} {
@@ -319,7 +319,6 @@ func (j *Journal) EndRun() {
 	for _, call := range j.unsettled {
 		j.markWritesRepeated(call, func(write recordedWrite) bool { return !call.isAnswered && call.isTentative(write) })
 	}
-	j.restartIfWriteMayHaveMoved()
 }
 
 // EndAtAmbiguousCall ends a run whose call of function may be the retry of an identical one, or a new call. The stall that has caused
@@ -331,8 +330,14 @@ func (j *Journal) EndAtAmbiguousCall(function string) {
 	}
 }
 
-// GetAmbiguousFunction returns the empty string unless EndAtAmbiguousCall has ended the run.
-func (j *Journal) GetAmbiguousFunction() string { return j.ambiguousFunction }
+// GetAmbiguousFunction returns the empty string unless EndAtAmbiguousCall has ended this run without a restart, or an earlier
+// one whose restart has diverged. That restart may lack the outputs that have followed a timeout.
+func (j *Journal) GetAmbiguousFunction() string {
+	if j.ambiguousRunCount < maxAmbiguousRunCount && !j.HasDiverged() {
+		return ""
+	}
+	return j.ambiguousFunction
+}
 
 // MustEnd reports whether the run gets no further answer, write or new call. Unless NeedsRestart, it has diverged or made an ambiguous call.
 func (j *Journal) MustEnd() bool { return j.mustEnd }
@@ -343,8 +348,8 @@ func (j *Journal) NeedsRestart() bool { return j.needsRestart }
 // Restart returns the state of the run that replaces this one. Each restart enables pacing, sets one of a call's probeLimits, or raises ambiguousRunCount.
 func (j *Journal) Restart() *Journal {
 	next := New(j.ListEntries())
-	next.pacedTime, next.skipsEarlyCalls, next.ambiguousRunCount = j.pacedTime, j.skipsEarlyCalls, j.ambiguousRunCount
-	next.isPacedForFailures = j.isPacedForFailures
+	next.pacedTime, next.skipsEarlyCalls = j.pacedTime, j.skipsEarlyCalls
+	next.ambiguousFunction, next.ambiguousRunCount = j.ambiguousFunction, j.ambiguousRunCount
 	for index, call := range j.callsByIndex {
 		next.callsByIndex[index].probeLimits = call.probeLimits
 	}

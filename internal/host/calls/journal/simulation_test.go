@@ -176,7 +176,7 @@ func (r *run) callWithTimeout(request string, timeout time.Duration) (hasSucceed
 	}
 	var call *Call
 	if !waitInTime(func() bool { call = r.beginCall(draft); return call != nil }) {
-		r.journal.HoldWrites()
+		r.journal.AbandonNewCall()
 		return false
 	}
 	isDeliverable := func() bool {

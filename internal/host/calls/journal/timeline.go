@@ -42,8 +42,6 @@ type timeline struct {
 	stepIndex int
 	// pacedTime is the callStep time up to which recorded answers wait for their recorded ages. It is zero until a restart needs that.
 	pacedTime time.Duration
-	// isPacedForFailures is set once pacedTime covers every write after a failure.
-	isPacedForFailures bool
 }
 
 // advanceSteps precedes each change of stepIndex or of the open calls.
@@ -118,23 +116,6 @@ func (j *Journal) enablePacing() bool {
 		}
 	}
 	return j.pacedTime > 0
-}
-
-// restartIfWriteMayHaveMoved takes a run that has ended. The recorded write after a failure may be another thread's, which faster
-// answers have moved before that failure. If its absence would make the run diverge, the run restarts once with paced answers.
-func (j *Journal) restartIfWriteMayHaveMoved() {
-	if !j.HasDiverged() || j.isPacedForFailures {
-		return
-	} else if omitted := j.entries[j.unrepeated[0]]; !omitted.GetWrite().GetHasCallFailed() || !j.callsByIndex[omitted.CallIndex].isAnswered {
-		return
-	}
-	j.enablePacing()
-	for _, entry := range j.entries {
-		if entry.GetWrite().GetHasCallFailed() {
-			j.pacedTime = max(j.pacedTime, toDuration(entry.ElapsedMs))
-		}
-	}
-	j.mustEnd, j.needsRestart, j.isPacedForFailures = true, true, true
 }
 
 // getPacingDelay requires that call is open.

@@ -1,0 +1,19 @@
+# A release after the replay's own delay stood for a missing write
+
+**Status.** Fixed for a timeout that closes its request. Open for a timer that leaves it open.
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A deterministic handler paid and sent its ticket beside an optional call that failed. After a lost host, 4 of 4 reruns released the seat and saved "failed".
+
+**Cause.** The rerun lacked [the write after that failure](write-of-another-thread-after-a-failure.md), so its next, new call waited until the handler's timeout closed it. Writes are then held until the run has repeated every output.
+But a write was matched before it was held, so the release counted as the missing one, and passed.
+
+**Fix.** Once a handler has closed a waiting call, no write is matched until the run has repeated its other outputs, so that run diverges. Each write also polls the sockets of the waiting calls, because it could overtake the closure.
+In the model, 44 of 200 were wrong and none is.
+
+**Cost.** A run whose other thread would still have made the recorded write now diverges too, if a waiting call has timed out before.
+
+**Open.** `Promise.race` on the waiting call closes nothing, and its release looks like the late write of a slower thread. Holding writes by time [fails ordinary branches](short-timer-of-a-diverged-rerun.md).
+
+**Tests.** `TestReactionToTheTimeoutOfAWaitingCallRepeatsNoWrite` and `TestWriteThatOvertakesTheClosureOfAWaitingCallIsHeld`. `TestReactionToAnOpenTimerOnAWaitingCallRepeatsNoWrite` is an expected failure.
