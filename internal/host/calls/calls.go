@@ -10,6 +10,7 @@ package calls
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -268,10 +269,11 @@ func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, reques
 	switch {
 	case errors.Is(err, errParallelCall):
 		return request.RejectParallelCall()
-	case errors.Is(err, errOtherClientContext):
-		return request.RejectCall(err)
-	case errors.Is(err, errAmbiguousCall): // The handler sees no error, because it could react by undoing the earlier call.
-		c.updateJournal(func(j *journal.Journal) { j.EndAtAmbiguousCall(request.Function) })
+	case errors.Is(err, errPartlyReadAnswer), errors.Is(err, errOtherClientContext):
+		// The handler sees no error, because it could react by undoing the earlier call.
+		message := fmt.Sprintf("the host cannot tell whether a call of function %s is a retry or a new call, because %v, and no restart has avoided that; "+
+			"give each call its own DurableExecutionName, which its retries repeat", request.Function, err)
+		c.updateJournal(func(j *journal.Journal) { j.EndAtAmbiguousCall(message) })
 		c.expire()
 		<-ctx.Done()
 		return ctx.Err()

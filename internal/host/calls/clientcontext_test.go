@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/knownfailure"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 func sendClientContext(t *testing.T, run Caller, sdkID, clientContext string, timeout time.Duration) *httptest.ResponseRecorder {
@@ -30,14 +33,26 @@ func TestCallWithAnotherClientContextDoesNotJoinAnAbandonedCall(t *testing.T) {
 		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
 			run := f.startRun(t, 0, nil)
 			sendClientContext(t, run, rand.Text(), first, calleeTime/2)
-			refusal := sendClientContext(t, run, rand.Text(), other, time.Hour)
-			require.Equal(t, http.StatusBadRequest, refusal.Code, other)
-			require.Contains(t, refusal.Body.String(), "ClientContext")
+			sentAt := time.Now()
+			sendClientContext(t, run, rand.Text(), other, time.Hour)
+			require.Equal(t, time.Hour, time.Since(sentAt), "the call has got an answer")
 
-			require.Equal(t, f.getIDPrefix()+"0-0", sendClientContext(t, run, rand.Text(), first, time.Hour).Body.String(), "the retry")
+			run = restartRun(t, run)
+			require.Equal(t, f.getIDPrefix()+"0-0", sendClientContext(t, run, rand.Text(), first, calleeTime/2).Body.String())
 			require.Equal(t, f.getIDPrefix()+"0-1", sendClientContext(t, run, rand.Text(), other, time.Hour).Body.String(), "a call after an answer")
 		})
 	}
+}
+
+// The first run's sandbox has cached the answer for tenant a.
+func TestRerunGetsNoAnswerForAnotherClientContext(t *testing.T) {
+	var recordedID, rerunID string
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		recordedID = sendClientContext(t, f.startRun(t, 0, nil), rand.Text(), `{"custom":{"tenant":"b"}}`, time.Hour).Body.String()
+		rerunID = sendClientContext(t, f.startRun(t, 0, nil), rand.Text(), `{"custom":{"tenant":"a"}}`, time.Hour).Body.String()
+	})
+	require.NotEmpty(t, recordedID)
+	knownfailure.Expect(t, "the journal holds no client context", func(t require.TestingT) { require.NotEqual(t, recordedID, rerunID) })
 }
 
 func TestRetryJoinsItsCallWithOtherTraceIDs(t *testing.T) {

@@ -25,10 +25,8 @@ func (c *caller) CheckResult(ctx context.Context, failure *wire.JournalFailure) 
 	c.updateJournal(func(j *journal.Journal) {
 		switch {
 		case c.finalFailure != nil:
-		case j.GetAmbiguousFunction() != "":
-			divergence = buildDivergence(j, fmt.Sprintf("the host cannot tell whether a call of function %s is a retry or a new call, because the handler has "+
-				"read only a part of an identical call's answer while the host stalled, and no restart has repeated its calls without that; give each call "+
-				"its own DurableExecutionName, which a retry repeats", j.GetAmbiguousFunction()))
+		case j.GetAmbiguityMessage() != "":
+			divergence = buildDivergence(j, j.GetAmbiguityMessage())
 		case j.HasDiverged():
 			divergence = describeDivergence(j, failure, c.hasWritten.Load())
 		case failure != nil && len(failure.Body) <= wire.SmallPayloadBytes:

@@ -10,11 +10,10 @@ import (
 )
 
 var (
-	errParallelCall  = errors.New("an identical call was unanswered")
-	errAmbiguousCall = errors.New("the call may be a retry or a new call")
-	// errOtherClientContext completes the message of lambdaapi.NestedCall.RejectCall.
-	errOtherClientContext = errors.New("it has the Payload of an unanswered call and another ClientContext, so it may be that call's retry or a new call; " +
-		"put what distinguishes the calls in their Payload, or give each call its own DurableExecutionName")
+	errParallelCall = errors.New("an identical call was unanswered")
+	// These two say why a call may be a retry or a new call.
+	errPartlyReadAnswer   = errors.New("the handler has read only a part of an identical call's answer while the host stalled")
+	errOtherClientContext = errors.New("it has the Payload of an unanswered call and another ClientContext")
 )
 
 // requestHash is the value of wire.JournalCall.RequestHash.
@@ -74,7 +73,7 @@ func newSeries() *series { return &series{indexes: map[string]int{}, firstReques
 
 // beginTry waits while another call is unanswered, because its client may have given up without the host having
 // noticed yet. If that call is answered, the two were parallel, which only mayBeParallel allows. The error is errParallelCall,
-// errAmbiguousCall, errOtherClientContext, or context.Canceled if the client is gone. Without one, the try's end must follow. answerReceipt may be nil.
+// errPartlyReadAnswer, errOtherClientContext, or context.Canceled if the client is gone. Without one, the try's end must follow. answerReceipt may be nil.
 func (s *series) beginTry(ctx context.Context, request callRequest, mayBeParallel bool, answerReceipt *receipt.Answer) (*try, error) {
 	callID := request.callID
 	s.mu.Lock()
@@ -86,10 +85,10 @@ func (s *series) beginTry(ctx context.Context, request callRequest, mayBeParalle
 			}
 			return &try{series: s, callID: callID, index: index}, nil
 		} else if s.isLastAborted && callID != s.lastCallID && !mayBeParallel {
-			return nil, errAmbiguousCall
+			return nil, errPartlyReadAnswer
 		} else if s.open == nil && s.lastReceipt.IsUnread() {
 			if s.lastReceipt.HasReadPrefix() && !mayBeParallel {
-				return nil, errAmbiguousCall
+				return nil, errPartlyReadAnswer
 			}
 			delete(s.indexes, s.lastCallID)
 			s.lastReceipt, firstIndex = nil, min(firstIndex, len(s.indexes))

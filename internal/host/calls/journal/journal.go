@@ -155,8 +155,8 @@ type Journal struct {
 	// skipsEarlyCalls is set once an extension for a call at less than minTimeout has ended in a restart.
 	skipsEarlyCalls       bool
 	mustEnd, needsRestart bool
-	// ambiguousFunction is the last argument of EndAtAmbiguousCall, and ambiguousRunCount the number of runs that this has ended.
-	ambiguousFunction string
+	// ambiguityMessage is the last argument of EndAtAmbiguousCall, and ambiguousRunCount the number of runs that this has ended.
+	ambiguityMessage  string
 	ambiguousRunCount int
 }
 

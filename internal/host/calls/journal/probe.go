@@ -321,22 +321,22 @@ func (j *Journal) EndRun() {
 	}
 }
 
-// EndAtAmbiguousCall ends a run whose call of function may be the retry of an identical one, or a new call. The stall that has caused
-// this is unlikely to recur, so the run restarts. See journal/bugs/prefix-reader-lost-a-call.md.
-func (j *Journal) EndAtAmbiguousCall(function string) {
+// EndAtAmbiguousCall ends a run whose call may be the retry of an identical one, or a new call, as message explains. The earlier
+// call is likely to be answered in time in another run, so the run restarts. See journal/bugs/prefix-reader-lost-a-call.md.
+func (j *Journal) EndAtAmbiguousCall(message string) {
 	if !j.mustEnd {
-		j.ambiguousFunction, j.ambiguousRunCount = function, j.ambiguousRunCount+1
+		j.ambiguityMessage, j.ambiguousRunCount = message, j.ambiguousRunCount+1
 		j.mustEnd, j.needsRestart = true, j.ambiguousRunCount < maxAmbiguousRunCount
 	}
 }
 
-// GetAmbiguousFunction returns the empty string unless EndAtAmbiguousCall has ended this run without a restart, or an earlier
+// GetAmbiguityMessage returns the empty string unless EndAtAmbiguousCall has ended this run without a restart, or an earlier
 // one whose restart has diverged. That restart may lack the outputs that have followed a timeout.
-func (j *Journal) GetAmbiguousFunction() string {
+func (j *Journal) GetAmbiguityMessage() string {
 	if j.ambiguousRunCount < maxAmbiguousRunCount && !j.HasDiverged() {
 		return ""
 	}
-	return j.ambiguousFunction
+	return j.ambiguityMessage
 }
 
 // MustEnd reports whether the run gets no further answer, write or new call. Unless NeedsRestart, it has diverged or made an ambiguous call.
@@ -349,7 +349,7 @@ func (j *Journal) NeedsRestart() bool { return j.needsRestart }
 func (j *Journal) Restart() *Journal {
 	next := New(j.ListEntries())
 	next.pacedTime, next.skipsEarlyCalls = j.pacedTime, j.skipsEarlyCalls
-	next.ambiguousFunction, next.ambiguousRunCount = j.ambiguousFunction, j.ambiguousRunCount
+	next.ambiguityMessage, next.ambiguousRunCount = j.ambiguityMessage, j.ambiguousRunCount
 	for index, call := range j.callsByIndex {
 		next.callsByIndex[index].probeLimits = call.probeLimits
 	}
