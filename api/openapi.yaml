@@ -667,7 +667,7 @@ components:
               id: {$ref: "#/components/schemas/InvocationID"}
               version: {$ref: "#/components/schemas/VersionID"}
     Cancelled:
-      description: The number of invocations that were cancelled. A repeat gives the same number unless over 16 cancellations of the function have followed.
+      description: The number of invocations that were cancelled. A repeat gives the same number, unless no try was answered before 16 further cancellations of the function.
       content:
         application/json:
           schema: {type: object, properties: {cancelled: {type: integer}}}

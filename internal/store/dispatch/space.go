@@ -26,6 +26,8 @@ import (
 // journal/result-space.md has the reasons.
 const (
 	spacePollInterval = 100 * time.Millisecond
+	// shareTurnDuration exceeds the interval at which a blocked partition polls.
+	shareTurnDuration = 200 * time.Millisecond
 
 	// A function may hold shareFactor times the space that is still available, so one alone leaves 1/17.
 	shareFactor = replication.FunctionShareFactor
@@ -242,21 +244,38 @@ func (l *leader) HasQuotaForEnding(eventBytes int) bool {
 	return l.countBytesSince(verdict)+min(int64(eventBytes), verdict.quotaBytes/2/shardCount) <= verdict.endingBytes/shardCount
 }
 
-// HasShareForEnding applies the limits at which the function's events stop starting, so that an error that waits delays no event
+// HasShareForEnding applies the limits at which the function's events stop starting, so that an error that waits for long delays no event
 // that could have started. It ignores the disk, on which an error takes no more than its event did.
-// Each shard has an equal part of the whole share, which does not depend on how many errors of the other shards this store has seen.
 func (l *leader) HasShareForEnding(function string, eventBytes int) bool {
+	return l.hasShareForEnding(function, int64(eventBytes), isTurnOfShard(l.groupID, l.service.config.Router.ShardCount(), l.GetClusterTime()))
+}
+
+// hasShareForEnding allows for errors of other shards that this store has not applied yet. Unless the whole queue fits the share,
+// a shard takes more than an equal part of it only with hasTurn.
+func (l *leader) hasShareForEnding(function string, eventBytes int64, hasTurn bool) bool {
 	verdict := l.service.getSpaceVerdict()
 	if verdict.quotaBytes == math.MaxInt64 || verdict.freeQuotaBytes <= 0 {
 		return verdict.freeQuotaBytes > -countCallQuotaBytes(verdict.quotaBytes)
 	}
-	roomBytes := verdict.freeQuotaBytes // It becomes what the other functions leave.
+	var resultBytes, queuedBytes, addedBytes int64
 	for local, measuredBytes := range verdict.shardBytes {
-		roomBytes += local.ledger.CountFunctionBytes(function) - max(0, local.ledger.CountResultBytes()-measuredBytes)
+		resultBytes += local.ledger.CountFunctionBytes(function)
+		queuedBytes += local.ledger.CountFunctionBacklogBytes(function)
+		addedBytes += max(0, local.ledger.CountResultBytes()-measuredBytes)
 	}
-	shardCount, ownBytes := verdict.countLocalShards(), l.ledger.CountFunctionBytes(function)
-	return ownBytes < min(minCallQuotaBytes, verdict.quotaBytes/2)/shardCount ||
-		ownBytes+int64(eventBytes) <= (roomBytes-roomBytes/(callShareFactor+1))/shardCount
+	roomBytes := verdict.freeQuotaBytes - addedBytes + resultBytes // That is what the other functions leave.
+	fits := func(usedBytes, newBytes, divisor int64) bool {
+		return usedBytes < min(minCallQuotaBytes, verdict.quotaBytes/2)/divisor || usedBytes+newBytes <= (roomBytes-roomBytes/(callShareFactor+1))/divisor
+	}
+	// The other shards may be taking their parts during a turn, so between two verdicts it gets one error, or a part of what a share leaves.
+	hasTurn = hasTurn && l.countBytesSince(verdict) < max(eventBytes, verdict.quotaBytes/(callShareFactor+1)/verdict.countLocalShards())
+	return fits(resultBytes, eventBytes, 1) &&
+		(hasTurn || fits(resultBytes+queuedBytes, 0, 1) || fits(l.ledger.CountFunctionBytes(function), eventBytes, verdict.countLocalShards()))
+}
+
+// isTurnOfShard is true for one shard at a time, for shareTurnDuration. As long a gap follows, in which the stores apply its errors.
+func isTurnOfShard(shard uint32, shardCount int, now time.Time) bool {
+	return now.UnixNano()/int64(shareTurnDuration)%int64(2*max(1, shardCount)) == 2*(int64(shard)-1)
 }
 
 // GetWaitingRequestQuota gives each shard an equal part.
