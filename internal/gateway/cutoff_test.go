@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func TestGatewayIsCutOffExactlyWhileNoLeaderAnswers(t *testing.T) {
@@ -61,4 +62,28 @@ func TestGatewayIsCutOffExactlyWhileNoLeaderAnswers(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The zone's store answers, and gives up its claim once its own failure timeout has passed.
+func TestGatewayBesideAStoreWithoutAQuorumIsCutOffWithinThePromise(t *testing.T) {
+	const storeFailureTimeout = 140 * time.Millisecond
+	var readinessErr error
+	synctest.Test(t, func(t *testing.T) {
+		cutTime := time.Now().Add(time.Second + time.Millisecond)
+		detector := &cutOffDetector{
+			listLeaders: func() []string {
+				if time.Since(cutTime) >= storeFailureTimeout {
+					return nil
+				}
+				return []string{"store"}
+			},
+			hasReplied: func(string) bool { return true },
+		}
+		go detector.run(t.Context())
+		time.Sleep(time.Until(cutTime) + 300*time.Millisecond)
+		readinessErr = detector.checkReady()
+		time.Sleep(200 * time.Millisecond)
+		require.Error(t, detector.checkReady())
+	})
+	knownfailure.Expect(t, "a gateway that is cut off with a store fails its health check late", func(t require.TestingT) { require.Error(t, readinessErr) })
 }

@@ -20,5 +20,5 @@ when the first of them fits the quota, or the function has changed.
 **Limit.** A higher `--max-queue-age` lets the events run that were passed over and have no error yet. They then follow later ones, also at a cap of 1.
 
 **That fix was replaced.** The next tester raised `--max-queue-age` after later events had passed, and the earlier ones then ran, out of order at a cap of 1. Now only the errors of a cancelled queue wait for the quota, since nothing behind them can start, and the passing is deleted.
-Expired events then saved their errors at once, as in ebdd70f1, and could overrun the quota, until [their function's own share limited them](expired-queue-overran-the-quota.md). Dropping their events would need a new command, and would lose their replay.
+Expired events then saved their errors at once, as in ebdd70f1, and **can overrun the quota (open)**. A limit by their function's own share [was built and undone too](expired-queue-overran-the-quota.md). Dropping their events would need a new command, and would lose their replay.
 The tests are now `TestCancelledEventWaitsForQuotaAndHoldsUpNoLaterOne` and `TestExpiredEventHoldsUpNoLaterOneAndNeverRunsAfterIt`.

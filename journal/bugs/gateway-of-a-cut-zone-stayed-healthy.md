@@ -14,4 +14,5 @@
 
 **Test.** `TestLeaderAnnouncesALostQuorumBeforeItsTermEnds`.
 
-**Cost.** Two more announcements for each such fault. The store's failure timeout of 140 ms comes before the gateway's 250 ms, so the manual now says 500 ms for this case, where it promised 300.
+**Cost.** Two more announcements for each such fault. The store's failure timeout of 140 ms comes before the gateway's 250 ms, so the check fails after 0.35 to 0.42 s, which **is still over the promised 300 ms (open)**.
+`TestGatewayBesideAStoreWithoutAQuorumIsCutOffWithinThePromise` is an expected failure. Failing at the announcement would meet it, and was not tried: one starved moment of all stores would then take every gateway out of its load balancer.

@@ -3,12 +3,10 @@ package dispatch
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/clusterversion"
-	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/ledger"
@@ -70,61 +68,6 @@ func TestErrorsOfQueuedEventsLeaveQuotaToOtherFunctions(t *testing.T) {
 	require.InEpsilon(t, 16<<20, f.endEvents("mail", 400, func() bool { return f.HasQuotaForEnding(endedEventBytes) }), 0.02)
 	require.False(t, f.HasQuotaForEnding(endedEventBytes))
 	require.Empty(t, f.GetSpaceShortage("shop", coordinator.SpaceForArrival))
-	require.True(t, f.HasShareForEnding("shop", 6<<20), "expected no other function's events to wait")
-}
-
-func TestErrorsOfExpiredEventsStayInTheirFunctionsShare(t *testing.T) {
-	f := newQuotaFixture(t, 11<<20)
-	hasShare := func() bool { return f.HasShareForEnding("mail", endedEventBytes) }
-	require.InEpsilon(t, 32<<20/3, f.endEvents("mail", 400, hasShare), 0.02)
-	require.False(t, hasShare())
-	require.NotEmpty(t, f.GetSpaceShortage("mail", coordinator.SpaceForArrival))
-	require.Empty(t, f.GetSpaceShortage("shop", coordinator.SpaceForArrival))
-}
-
-// The other shard's leader may have ended its queue, which this store applies late.
-func TestShardExceedsItsPartOfAShareOnlyInItsTurnOrIfTheWholeQueueFits(t *testing.T) {
-	const shareBytes = 64 << 20 / 3
-	for name, test := range map[string]struct {
-		otherQueuedBytes, expectedBytes int
-		hasTurn                         bool
-	}{
-		"long queue":           {22 << 20, shareBytes / 2, false},
-		"long queue in a turn": {22 << 20, shareBytes, true},
-		"short queue":          {1 << 20, shareBytes - 1<<20, false},
-	} {
-		f := newQuotaFixture(t, 22<<20)
-		other := &quotaFixture{leader: &leader{shard: &shard{ledger: ledger.New(), service: f.service}}, state: ledgertest.State{}}
-		other.enqueueEvent("mail", "other", test.otherQueuedBytes)
-		f.service.shards.Store(uint32(2), other.shard)
-		f.pollSpace()
-		byteCount := 0
-		for range 100 {
-			byteCount += f.endEvents("mail", 400, func() bool { return f.hasShareForEnding("mail", endedEventBytes, test.hasTurn) })
-		}
-		require.InEpsilon(t, test.expectedBytes, byteCount, 0.02, name)
-	}
-}
-
-func TestShardsHaveTheirTurnsOneAfterAnother(t *testing.T) {
-	var turns []uint32
-	for index := range 12 {
-		turns = append(turns, 0)
-		for shard := uint32(1); shard <= 3; shard++ {
-			if isTurnOfShard(shard, 3, time.Unix(0, 0).Add(time.Duration(index)*shareTurnDuration)) {
-				turns[index] += shard
-			}
-		}
-	}
-	require.Equal(t, []uint32{1, 0, 2, 0, 3, 0, 1, 0, 2, 0, 3, 0}, turns)
-}
-
-func TestErrorsOfExpiredEventsWaitBeyondTheQuotaOnlyIfStartsDo(t *testing.T) {
-	f := newQuotaFixture(t, 1<<20)
-	for _, freeBytes := range []int64{0, 1 - minCallQuotaBytes, -minCallQuotaBytes} {
-		f.service.spaceVerdict.Store(evaluateSpace(map[string]*wire.StoreSpace{"a": {FreeBytes: 1 << 40, QuotaBytes: 1 << 20, ResultBytes: 1<<20 - freeBytes}}))
-		require.Equal(t, f.GetSpaceShortage("mail", coordinator.SpaceForStart) == "", f.HasShareForEnding("mail", endedEventBytes), freeBytes)
-	}
 }
 
 func TestWaitingRequestsGetHalfOfTheFreeQuota(t *testing.T) {
@@ -133,20 +76,9 @@ func TestWaitingRequestsGetHalfOfTheFreeQuota(t *testing.T) {
 	require.InEpsilon(t, 1<<20, f.GetWaitingRequestQuota(), 0.02)
 }
 
-func TestNoErrorAndNoRequestIsLimitedWithoutAQuota(t *testing.T) {
+func TestWaitingRequestsAreNotLimitedWithoutAQuota(t *testing.T) {
 	f := newQuotaFixture(t, 0)
 	f.service.config.GetDiskSpace = func() *wire.StoreSpace { return &wire.StoreSpace{ReserveBytes: 1 << 30} }
-	require.Equal(t, 10*endedEventBytes, f.endEvents("mail", 10, func() bool { return f.HasShareForEnding("mail", endedEventBytes) }))
-	require.True(t, f.HasShareForEnding("mail", endedEventBytes))
+	f.pollSpace()
 	require.Greater(t, f.GetWaitingRequestQuota(), int64(1<<50))
-}
-
-func TestErrorsOfTwoExpiredQueuesLeaveQuotaToOtherFunctions(t *testing.T) {
-	f := newQuotaFixture(t, 11<<20)
-	for _, function := range []string{"mail", "report"} {
-		f.endEvents(function, 200, func() bool { return f.HasShareForEnding(function, endedEventBytes) })
-	}
-	knownfailure.Expect(t, "the errors of a second function can exceed the quota of results", func(t require.TestingT) {
-		require.Empty(t, f.GetSpaceShortage("shop", coordinator.SpaceForArrival))
-	})
 }

@@ -26,8 +26,6 @@ import (
 // journal/result-space.md has the reasons.
 const (
 	spacePollInterval = 100 * time.Millisecond
-	// shareTurnDuration exceeds the interval at which a blocked partition polls.
-	shareTurnDuration = 200 * time.Millisecond
 
 	// A function may hold shareFactor times the space that is still available, so one alone leaves 1/17.
 	shareFactor = replication.FunctionShareFactor
@@ -92,11 +90,6 @@ func countAvailableQuotaBytes(space *wire.StoreSpace) int64 {
 	return cmp.Or(space.GetQuotaBytes(), math.MaxInt64) - space.GetResultBytes()
 }
 
-// countCallQuotaBytes returns by how much accepted work may exceed quotaBytes.
-func countCallQuotaBytes(quotaBytes int64) int64 {
-	return max(quotaBytes/callQuotaDivisor, minCallQuotaBytes)
-}
-
 func countAvailableBytes(space *wire.StoreSpace) int64 {
 	return min(countAvailableDiskBytes(space), countAvailableQuotaBytes(space))
 }
@@ -125,7 +118,7 @@ func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 		if availableBytes <= 0 {
 			verdict.shortage = describeShortage(name, space, "")
 		}
-		if space.FreeBytes < space.ReserveBytes || countAvailableQuotaBytes(space) <= -countCallQuotaBytes(space.QuotaBytes) {
+		if space.FreeBytes < space.ReserveBytes || countAvailableQuotaBytes(space) <= -max(space.QuotaBytes/callQuotaDivisor, minCallQuotaBytes) {
 			verdict.callShortage = describeShortage(name, space, "")
 		}
 		for function, byteCount := range space.FunctionBytes {
@@ -244,48 +237,11 @@ func (l *leader) HasQuotaForEnding(eventBytes int) bool {
 	return l.countBytesSince(verdict)+min(int64(eventBytes), verdict.quotaBytes/2/shardCount) <= verdict.endingBytes/shardCount
 }
 
-// HasShareForEnding applies the limits at which the function's events stop starting, so that an error that waits for long delays no event
-// that could have started. It ignores the disk, on which an error takes no more than its event did.
-func (l *leader) HasShareForEnding(function string, eventBytes int) bool {
-	return l.hasShareForEnding(function, int64(eventBytes), isTurnOfShard(l.groupID, l.service.config.Router.ShardCount(), l.GetClusterTime()))
-}
-
-// hasShareForEnding allows for errors of other shards that this store has not applied yet. Unless the whole queue fits the share,
-// a shard takes more than an equal part of it only with hasTurn.
-func (l *leader) hasShareForEnding(function string, eventBytes int64, hasTurn bool) bool {
-	verdict := l.service.getSpaceVerdict()
-	if verdict.quotaBytes == math.MaxInt64 || verdict.freeQuotaBytes <= 0 {
-		return verdict.freeQuotaBytes > -countCallQuotaBytes(verdict.quotaBytes)
-	}
-	var resultBytes, queuedBytes, addedBytes int64
-	for local, measuredBytes := range verdict.shardBytes {
-		resultBytes += local.ledger.CountFunctionBytes(function)
-		queuedBytes += local.ledger.CountFunctionBacklogBytes(function)
-		addedBytes += max(0, local.ledger.CountResultBytes()-measuredBytes)
-	}
-	roomBytes := verdict.freeQuotaBytes - addedBytes + resultBytes // That is what the other functions leave.
-	fits := func(usedBytes, newBytes, divisor int64) bool {
-		return usedBytes < min(minCallQuotaBytes, verdict.quotaBytes/2)/divisor || usedBytes+newBytes <= (roomBytes-roomBytes/(callShareFactor+1))/divisor
-	}
-	// The other shards may be taking their parts during a turn, so between two verdicts it gets one error, or a part of what a share leaves.
-	hasTurn = hasTurn && l.countBytesSince(verdict) < max(eventBytes, verdict.quotaBytes/(callShareFactor+1)/verdict.countLocalShards())
-	return fits(resultBytes, eventBytes, 1) &&
-		(hasTurn || fits(resultBytes+queuedBytes, 0, 1) || fits(l.ledger.CountFunctionBytes(function), eventBytes, verdict.countLocalShards()))
-}
-
-// isTurnOfShard is true for one shard at a time, for shareTurnDuration. As long a gap follows, in which the stores apply its errors.
-func isTurnOfShard(shard uint32, shardCount int, now time.Time) bool {
-	return now.UnixNano()/int64(shareTurnDuration)%int64(2*max(1, shardCount)) == 2*(int64(shard)-1)
-}
-
 // GetWaitingRequestQuota gives each shard an equal part.
 func (l *leader) GetWaitingRequestQuota() int64 {
 	verdict := l.service.getSpaceVerdict()
-	return (verdict.freeQuotaBytes/verdict.countLocalShards() - l.countBytesSince(verdict)) / waitingShareDivisor
+	return (verdict.freeQuotaBytes/int64(max(1, len(verdict.shardBytes))) - l.countBytesSince(verdict)) / waitingShareDivisor
 }
-
-// countLocalShards returns 1 before the first measurement.
-func (v *spaceVerdict) countLocalShards() int64 { return int64(max(1, len(v.shardBytes))) }
 
 // countBytesSince returns the size of the results that the shard has saved since verdict.
 func (l *leader) countBytesSince(verdict *spaceVerdict) int64 {

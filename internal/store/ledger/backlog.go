@@ -147,11 +147,6 @@ func (l *Ledger) CountBacklogBytes() int64 {
 	return l.backlogBytes
 }
 
-// CountFunctionBacklogBytes returns one function's part of CountBacklogBytes.
-func (l *Ledger) CountFunctionBacklogBytes(function string) int64 {
-	return sumAccountBytes(l.GetBacklogAccount(function))
-}
-
 // AddBacklogBytes adds each function's part of CountBacklogBytes to byteCounts.
 func (l *Ledger) AddBacklogBytes(byteCounts map[string]int64) {
 	l.mu.RLock()

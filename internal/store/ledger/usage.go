@@ -50,13 +50,3 @@ func (l *Ledger) AddFunctionBytes(byteCounts map[string]int64) {
 		byteCounts[key.function] += byteCount
 	}
 }
-
-// CountFunctionBytes returns one function's part of CountResultBytes.
-func (l *Ledger) CountFunctionBytes(function string) (byteCount int64) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	for _, bucket := range l.metadata.Buckets {
-		byteCount += l.usages[usageKey{bucket.Id, function}]
-	}
-	return byteCount
-}

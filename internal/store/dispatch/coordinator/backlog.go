@@ -40,8 +40,6 @@ type BacklogEnvironment interface {
 	HasClusterTime() bool
 	// HasQuotaForEnding reports whether the error of a cancelled event, which keeps that event, fits the stores' quota of results.
 	HasQuotaForEnding(eventBytes int) bool
-	// HasShareForEnding reports whether the error of any event fits its function's share of that quota.
-	HasShareForEnding(function string, eventBytes int) bool
 	// GetWaitingRequestQuota returns the bytes of one function's waiting requests in this shard whose errors would fit that quota.
 	GetWaitingRequestQuota() int64
 	// GetClusterVersion returns the active version, which no later proposal's is below.

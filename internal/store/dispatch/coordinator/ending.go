@@ -61,16 +61,10 @@ func (c *Coordinator) mustEnd(p *partition, record *wire.LedgerRecord, nowUnixNs
 	return c.isOverdue(p, record.BacklogPosition.DueUnixNs, nowUnixNs) || c.selectVersion(record) == nil
 }
 
-// mustWaitForQuota reports whether the error of record has to wait for room in the quota of results. Unless p is cancelled, later
-// events wait behind it, so only the function's own results may cause that. Requests are limited at their admission instead.
-func (c *Coordinator) mustWaitForQuota(p *partition, record *wire.LedgerRecord) bool {
-	eventBytes := int(record.EventBytes)
-	return p.Class == backlogEvent && (!c.env.HasShareForEnding(p.Function, eventBytes) || c.isCancelled(p) && !c.env.HasQuotaForEnding(eventBytes))
-}
-
 // reserveEnding reports whether p may end record now. If not, servePartition is called when that may have changed.
 func (c *Coordinator) reserveEnding(p *partition, record *wire.LedgerRecord) bool {
-	if c.mustWaitForQuota(p, record) {
+	// Only in a cancelled partition does no record behind it wait for a run.
+	if p.Class == backlogEvent && c.isCancelled(p) && !c.env.HasQuotaForEnding(int(record.EventBytes)) {
 		c.pollBlockedPartition(p)
 		return false
 	}
