@@ -46,7 +46,7 @@ The same tester found that a stalled upload which was aborted for memory got 408
 
 A signature cannot be checked before its body's last byte, so nothing in one request tells a valid upload from a wrong one. An earlier request of the same sender can.
 
-**Fix.** A gateway remembers the last 16,384 pairs of IP address and access key ID that have proved a signature. Their uploads are not displaced while they are the minority of all signed uploads.
+**Fix.** A gateway remembers the last 16,384 pairs of IP address and access key ID that have proved a signature. Their uploads are not displaced while they are the minority of those that a request could displace.
 As the majority they are treated as before, so a new sender still finds room in an overload by known ones. The pair authorizes nothing, and the credentials are unchanged.
 
 On separate processes and two shared cores, a gateway with 1,024 descriptors got 400 wrong uploads a second. They and the slow valid ones had 340 kB and took 1.2 s. Three alternating runs:
@@ -62,11 +62,12 @@ On separate processes and two shared cores, a gateway with 1,024 descriptors got
 | Check the signature against `X-Amz-Content-Sha256` first | Lambda does not require that header, so clients need not send it. |
 | Trust the connection | A proxy shares it among senders, and a client's second connection would be unknown. |
 | Forget a sender after a wrong signature | A flood with the same pair then changes its standing all the time. If it stays known, all uploads are alike, as before. |
-| Take the majority among the candidates of one displacement | Built first. With a flood over 400 function names, a function's own two uploads were the only candidates, and the valid one was displaced. |
+| Take the majority among all uploads, and do not count known ones for their function | Built, to cover a flood over many names that include the valid one. A second tester (a model) found that a known sender's overload then displaced quieter functions' uploads: 64 to 75 of 240, against 4 to 15. `TestKnownSendersOverloadDisplacesNoUploadOfASmallerAccount` shows that. |
 
 **Tests.** `TestFloodDisplacesNoUploadOfASenderThatHasProvedASignature` fails without the fix, and `TestNewSenderFindsRoomAmongTheUploadsOfAKnownOne` guards the majority rule.
 
 **Cost.** About 2 MB at most. While known senders hold up to half of a full share, an unknown one has as little as half of its former time for its body.
 
 **Open.** A sender's first upload to a gateway can still be displaced (`TestFloodDisplacesNoFirstUploadOfASender` is the expected failure), as can any if the flood has its key ID and comes through the same proxy.
+When a flood fills the memory under other functions' names, a further request for this function can displace its known uploads too.
 The limits on stalled requests and on the memory for events do not know senders.

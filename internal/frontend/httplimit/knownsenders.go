@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 )
 
@@ -24,22 +23,20 @@ func computeSenderID(r *http.Request) senderID {
 
 // listDisplaceableUploadsLocked returns the uploads, oldest first, of the accounts that hold at least as much as account.
 //
-// Those of senders that have proved a signature are left out, and do not count for account. That ends when they are the
-// majority, because a new sender must also find room in an overload by known ones.
+// Those of senders that have proved a signature are left out, unless they are the majority of these: a new sender must also
+// find room in an overload by known ones.
 func (l *Limiter) listDisplaceableUploadsLocked(account Account) []*Reservation {
 	var uploads, unknownUploads []*Reservation
-	var knownBytes int64
+	accountBytes := l.bytesByAccount[account]
 	for element := l.uploads.Front(); element != nil; element = element.Next() {
-		e := element.Value.(*Reservation)
-		if uploads = append(uploads, e); !l.knownSenders.Contains(e.sender) {
-			unknownUploads = append(unknownUploads, e)
-		} else if e.account == account {
-			knownBytes += e.byteCount
+		if e := element.Value.(*Reservation); l.bytesByAccount[e.account] >= accountBytes {
+			if uploads = append(uploads, e); !l.knownSenders.Contains(e.sender) {
+				unknownUploads = append(unknownUploads, e)
+			}
 		}
 	}
-	accountBytes := l.bytesByAccount[account]
 	if 2*len(unknownUploads) > len(uploads) {
-		uploads, accountBytes = unknownUploads, accountBytes-knownBytes
+		return unknownUploads
 	}
-	return slices.DeleteFunc(uploads, func(e *Reservation) bool { return l.bytesByAccount[e.account] < accountBytes })
+	return uploads
 }

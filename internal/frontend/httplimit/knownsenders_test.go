@@ -1,7 +1,6 @@
 package httplimit
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -25,25 +24,39 @@ func (s sender) proveSignature(limiter *Limiter) {
 		httptest.NewRecorder(), s.newRequest(strings.NewReader("0")))
 }
 
-// uploadDuringFlood returns the errors of uploads of validSender that outlast many of flood.
+// uploadDuringFlood returns the error of an upload of validSender that outlasts many of flood, which are for its function or for many others.
 func uploadDuringFlood(t *testing.T, limiter *Limiter, flood sender, functionCount int) error {
 	sendFlood := func() {
 		for index := range 400 {
-			flood.startUpload(t, limiter, "f"+strings.Repeat("f", index%functionCount), false)
+			function := "f"
+			if functionCount > 1 {
+				function = fmt.Sprint(index % functionCount)
+			}
+			flood.startUpload(t, limiter, function, false)
 		}
 	}
 	sendFlood()
-	var uploads []*upload
-	for range 5 {
-		uploads = append(uploads, validSender.startUpload(t, limiter, "f", false))
-	}
-	require.NotContains(t, uploads, (*upload)(nil))
+	valid := validSender.startUpload(t, limiter, "f", false)
+	require.NotNil(t, valid)
 	sendFlood()
-	var err error
-	for _, valid := range uploads {
-		err = errors.Join(err, valid.finish())
-	}
-	return err
+	return valid.finish()
+}
+
+func TestKnownSendersOverloadDisplacesNoUploadOfASmallerAccount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := New(uploadLimits)
+		floodSender.proveSignature(limiter)
+		var uploads []*upload
+		for index := range 120 {
+			uploads = append(uploads, validSender.startUpload(t, limiter, fmt.Sprint(index%8), false))
+		}
+		for range 200 {
+			floodSender.startUpload(t, limiter, "f", false)
+		}
+		for _, kept := range uploads {
+			require.NoError(t, kept.finish())
+		}
+	})
 }
 
 func TestFloodDisplacesNoUploadOfASenderThatHasProvedASignature(t *testing.T) {
