@@ -4,10 +4,12 @@
 
 **Cause.** `NewPCG` is inlined, so a PCG was found only behind the method table of an interface value.
 
-**Fix.** If the function table names `NewPCG`, the target of each package variable is tested for a state within 4,096 steps of a clock reading. A match is a barrier.
-Renewing it was rejected: an unused one equals a structure of a timestamp and a counter, which a copy would then corrupt. In such a program that structure now costs the full snapshot.
-The first version also followed pointers into the program's own data, found a timestamp there, and gave every program of the corpus a barrier. Only the heap is searched now.
+**Fix.** If the function table names the step of a PCG, the target of each package variable is tested for a state within 4,096 steps of a clock reading. A match is a barrier.
+Renewing it was rejected: an unused one equals a structure of a timestamp and a counter, which a copy would then corrupt. In such a program that structure now costs the full snapshot, unless the deployer accepts `NewPCG`.
+The first version also followed pointers into the program's own data, found a timestamp there, and gave every program of the corpus a barrier. The second searched only the heap.
+A second tester (a model) showed that it missed a PCG which the compiler had allocated statically, and took a timestamp before a slice for one. Now a pointer in either word rules a PCG out, and a static one needs a large first word (`catalog`, `static_pcg`).
+The object's size would rule out more, but needs the runtime's table of spans.
 
 **Tests.** `TestGoSandboxesDrawAsFreshProcessesDo`: `bare_pcg` and `used_bare_pcg`.
 
-**Left.** A PCG without an interface value is still shared if it lies deeper, has given more values, or has a seed that is computed from the time. It then falls under the stated limit on what the clock seeds.
+**Left.** A PCG without an interface value is still shared if it is the variable itself, lies deeper, has given more values, or has a seed that is computed from the time. It then falls under the stated limit on what the clock seeds.

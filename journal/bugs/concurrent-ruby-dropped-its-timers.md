@@ -9,9 +9,14 @@
 | Rejected, on paper | Why |
 | --- | --- |
 | Keep the process ID for Ruby | OpenSSL renews its generator only because the ID changes. |
+| Patch `Process.pid` to return the old ID | The children of a real `fork` would report it too. |
 | Any second thread is a barrier | `Timeout`, which `Net::HTTP` uses, leaves one in most programs. |
 | A read of the ID is a barrier | The interpreter reads it too, and a stripped one does not show who has asked. |
 
 **Test.** `TestRubySandboxesDrawAsFreshProcessesDo/guarded_worker`.
 
-**Left.** A guard of another library still sees a fork, as does a pool whose name pushes `worker-N` out of a thread name's 15 bytes.
+A second tester (a model) found that a finished `Future` was a barrier, and that a pool named `preloader` was none. The default pool of futures has no queue and is now exempt, and a shortened name counts while it has any of `-worker`.
+
+**Cost.** Any other pool is a barrier even if it is idle.
+
+**Open.** A guard of another library still sees a fork, as does a pool whose name has 14 bytes or more. `TestRubyGuardWithAnUnknownThreadKeepsItsTasks` is the expected failure.

@@ -5,8 +5,7 @@
 **Cause.** The deploy took every setting of the session for the function's own.
 
 **Fix.** A connection is a barrier if it has a setting that none of its `SET` statements or `set_config` calls names, in Python and Node.js. The five that PgBouncer makes for each client are exempt, and so are psycopg2's for its own attributes.
-Dropping such a setting was rejected, because `SET SCHEMA` and `SET SESSION CHARACTERISTICS` do not name theirs either.
-
-**Cost.** Those two statements now select `early`.
+Dropping such a setting was rejected, because a statement need not name its own. The first version made `SET SCHEMA` and `SET SESSION CHARACTERISTICS` barriers for that reason,
+as a second tester (a model) reported. They now count as names (`TestIdleClientsKeepAFullSnapshot`).
 
 **Test.** `TestCopyRepeatsNoSettingThatItsStatementsDoNotName`.

@@ -9,4 +9,4 @@ and those that load over 100 MB would fail their deploy.
 
 **Test.** `TestJavaProcessHandleOfInitializationNamesTheCopy`.
 
-**Left, by reading.** The handle's `info()` stays empty, because it needs the exact start time. A heap without compressed references is not searched.
+**Left.** A method that was compiled during initialization can keep the old ID as a constant. The handle's `info()` stays empty, because it needs the exact start time. A heap without compressed references is not searched.

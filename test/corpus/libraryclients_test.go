@@ -127,6 +127,9 @@ def query(): return loop.run_until_complete(client.echo("ok")).decode()`,
 def query(): return connection.execute("select 'ok'").fetchone()[0]`,
 	"psycopg setting": `import psycopg; connection = psycopg.connect(POSTGRES, autocommit=True); connection.execute("set search_path = ok")
 def query(): return connection.execute("show search_path").fetchone()[0]`,
+	"psycopg setting without its name": `import psycopg; connection = psycopg.connect(POSTGRES, autocommit=True)
+connection.execute("set schema 'ok'; set session characteristics as transaction read only")
+def query(): return connection.execute("select current_setting('search_path') where current_setting('transaction_read_only')::bool").fetchone()[0]`,
 	"psycopg2": `import psycopg2; cursor = psycopg2.connect(POSTGRES).cursor()
 def query(): cursor.execute("select 'ok'"); return cursor.fetchone()[0]`,
 	"psycopg_pool": `import psycopg_pool; pool = psycopg_pool.ConnectionPool(POSTGRES, open=True)

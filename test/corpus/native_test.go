@@ -114,6 +114,8 @@ func TestGoSandboxesDrawAsFreshProcessesDo(t *testing.T) {
 		{handler: "many_sources", cause: "over 25000 generators"},
 		{handler: "clock_chacha8", cause: "NewChaCha8.*cannot renew"},
 		{handler: "draw_before_seed", cause: `seeds\.go:\d+.*a random value`},
+		{handler: "catalog"},
+		{handler: "static_pcg", cause: "NewPCG.*cannot renew"},
 		{handler: "bare_pcg", cause: "NewPCG.*cannot renew"},
 		{handler: "used_bare_pcg", cause: "NewPCG: values of a generator"},
 		{handler: "unused_pcg", cause: "NewPCG.*cannot renew"},

@@ -13,6 +13,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/host/barrier"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func newGoSuite(module string, buildFlags ...string) *suite {
@@ -59,6 +60,7 @@ func TestJavaSandboxesDrawAsFreshProcessesDo(t *testing.T) {
 		{handler: "many_generators", cause: "over 25000 generators"},
 		{handler: "key_derivation"},
 		{handler: "derivation_after_use"},
+		{handler: "derivation_beside_random"},
 		{handler: "derivation_from_clock", cause: "SHA1PRNG: .*seed differs"},
 		{handler: "key_after_sha1_seeding", cause: "SecureRandom in Main"},
 		{handler: "key_after_drbg_seeding", cause: "SecureRandom in Main"},
@@ -124,6 +126,8 @@ func TestRubySandboxesDrawAsFreshProcessesDo(t *testing.T) {
 	checkNativePrograms(t, ruby, []nativeProgram{
 		{handler: "threads"},
 		{handler: "guarded_worker", cause: "concurrent-ruby"},
+		{handler: "guarded_worker_of_named_pool", cause: "concurrent-ruby"},
+		{handler: "worker_without_a_queue"},
 		{handler: "derived_seed", cause: draw}, // Ruby draws a seed even for a generator that gets one
 		{handler: "constant_seeds", acceptedSites: []string{"libruby"}},
 		{handler: "freed_generators", acceptedSites: []string{"Random"}},
@@ -139,6 +143,12 @@ func TestRubySandboxesDrawAsFreshProcessesDo(t *testing.T) {
 		{handler: "many_duplicated_generators", cause: clockSeed},
 		{handler: "many_equal_seeds", cause: clockSeed},
 	})
+}
+
+func TestRubyGuardWithAnUnknownThreadKeepsItsTasks(t *testing.T) {
+	t.Parallel()
+	taskCount := ruby.newFunction(t, "guarded_worker_with_long_name").deploy().restore().call("0")
+	knownfailure.Expect(t, "a library of Ruby 3.1 takes a copy for a fork", func(t require.TestingT) { require.Equal(t, "1", taskCount) })
 }
 
 func TestResolverOfEachNodeVersionIsNoBarrier(t *testing.T) {

@@ -119,7 +119,7 @@ class _Session:
             return False
         if not (row := self._query_row(rules["setup_query"].encode())) or self.words.intersection(json.loads(row[1])):
             return False
-        if not self.setting_names.issuperset(json.loads(row[2])):
+        if any(map(self.setting_names.isdisjoint, json.loads(row[2]))):
             return False
         setup_sql = row[0]
         if status == _IN_TRANSACTION:

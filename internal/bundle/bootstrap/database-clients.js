@@ -228,7 +228,7 @@ function describePostgres(client, emitters) {
   client.query(query, (_error, result) => {
     const [setupSQL, words, settingNames] = result?.at(-1).rows[0] ?? [];
     const mayHaveRunStoredCode = JSON.parse(words ?? "[]").some((word) => traffic.get(socket).words.has(word));
-    const hasUnnamedSetting = JSON.parse(settingNames ?? "[]").some((name) => !traffic.get(socket).settingNames.has(name));
+    const hasUnnamedSetting = JSON.parse(settingNames ?? "[]").some((names) => !names.some((name) => traffic.get(socket).settingNames.has(name)));
     probe.setupSQL = mayHaveRunStoredCode || hasUnnamedSetting ? undefined : setupSQL;
   });
   return { socket, isBusy: true };

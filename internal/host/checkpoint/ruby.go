@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -39,13 +40,18 @@ func (c *capture) findRubyOwnerFields() error {
 	return nil
 }
 
-// concurrentRubyWorker matches the names of the threads of concurrent-ruby's pools and timers.
-var concurrentRubyWorker = regexp.MustCompile(`(^|-)worker-\d+$`)
+// concurrentRubyWorker matches the names of the threads of concurrent-ruby's pools and timers. The kernel keeps only 15 bytes of a name.
+var concurrentRubyWorker = regexp.MustCompile(`(^|-)worker-\d+$|^(.{13}-w|.{12}-wo|.{11}-wor|.{10}-work|.{9}-worke|.{8}-worker|.{7}-worker-)$`)
+
+// ioWorkerPrefix is that of the default pool of futures, which starts each task at once and so has none to drop.
+const ioWorkerPrefix = "io-worker-"
 
 // rejectConcurrentRubyWorkers must follow findRubyOwnerFields, which finds fields only in the versions whose Process.pid
 // changes in a copy. concurrent-ruby takes that for a fork, and drops its scheduled and queued tasks.
 func (c *capture) rejectConcurrentRubyWorkers() error {
-	isWorker := func(thread Thread) bool { return concurrentRubyWorker.MatchString(thread.Name) }
+	isWorker := func(thread Thread) bool {
+		return concurrentRubyWorker.MatchString(thread.Name) && !strings.HasPrefix(thread.Name, ioWorkerPrefix)
+	}
 	isOfRuby := func(address uint64) bool { return entropy.IsRubyInterpreter(c.findArea(address).Name) }
 	if slices.ContainsFunc(c.process.ProcessIDFields, isOfRuby) && slices.ContainsFunc(c.process.Threads, isWorker) {
 		return newUnsupportedError("a thread of concurrent-ruby, which drops its tasks under a copy's new process ID; start them in the handler, or use Ruby 3.3 or later")

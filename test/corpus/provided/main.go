@@ -47,6 +47,8 @@ var programs = map[string]func() handler{
 	"used_bare_pcg":      func() handler { return newBarePCG(1000) },
 	"draw_before_seed":   newDrawBeforeConstantSeed,
 	"kept_seed":          newKeptSeed,
+	"catalog":            newCatalog,
+	"static_pcg":         newStaticPCG,
 	"unused_pcg":         newUnusedPCG,
 	"pools":              newPools,
 	"unknown_state":      newUnknownState,

@@ -272,6 +272,28 @@ func newBarePCG(drawCount int) handler {
 	return func(int) any { return barePCG.Uint64() }
 }
 
+type catalog struct {
+	loadedAt int64
+	prices   []int64
+}
+
+var currentCatalog *catalog
+
+// newCatalog keeps a structure whose first word could be the seed of a PCG.
+func newCatalog() handler {
+	currentCatalog = &catalog{time.Now().Unix(), make([]int64, 1000)}
+	return func(int) any { return currentCatalog.loadedAt > currentCatalog.prices[0] }
+}
+
+// staticPCG points into the program's own data.
+var staticPCG = &randv2.PCG{}
+
+func newStaticPCG() handler {
+	seed := uint64(time.Now().UnixNano())
+	staticPCG.Seed(seed, seed)
+	return func(int) any { return staticPCG.Uint64() }
+}
+
 func newUsedPCG() handler {
 	now := uint64(time.Now().UnixNano())
 	for _, seed := range [][2]uint64{{now, 1}, {now, now}} {

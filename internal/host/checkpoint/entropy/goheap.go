@@ -27,8 +27,9 @@ const (
 	// maxRewoundPCGCount bounds the time of those searches.
 	maxRewoundPCGCount = 256
 	// maxBarePCGStepCount is lower, because the target of any package variable may be searched.
-	maxBarePCGStepCount = 1 << 12
-	pcgConstructor      = "math/rand/v2.NewPCG"
+	maxBarePCGStepCount   = 1 << 12
+	maxStaticPointerBytes = 16 << 20
+	pcgConstructor        = "math/rand/v2.NewPCG"
 )
 
 // interfaceValue is a value of an interface type in the process's memory.
@@ -133,28 +134,41 @@ func (o *goObserver) findPCGs(process StoppedProcess) (generators []seededGenera
 		generator.isUsed = stepCount != 0
 		generators = append(generators, generator)
 	}
-	return append(generators, o.findBarePCGs(process, func(address uint64) bool { return referencesByAddress[address] == nil && isWritable(address) })...)
+	return append(generators, o.findBarePCGs(process, referencesByAddress, isWritable)...)
 }
 
-// findBarePCGs returns the PCGs of the heap with the clock as their seed that a package variable points to. Without an interface value, nothing
-// tells one from a structure that begins with a timestamp, so none is renewed.
-func (o *goObserver) findBarePCGs(process StoppedProcess, isCandidate func(address uint64) bool) (generators []seededGenerator) {
+// findBarePCGs returns the PCGs outside known, with the clock as their seed, that a package variable points to. Without an
+// interface value, nothing tells one from a structure of a timestamp and a number, so none is renewed.
+func (o *goObserver) findBarePCGs(process StoppedProcess, known map[uint64]*packageReferences, isWritable func(address uint64) bool) (generators []seededGenerator) {
 	if !o.program.mayCreatePCG {
 		return nil
 	}
 	targets := map[uint64]bool{}
-	for _, segment := range o.program.Data {
-		process.ScanWords(segment, 1, func(_ uint64, words []uint64) {
-			// The runtime has pointers to its own variables, and one of those is followed by a timestamp.
-			isInHeap := words[0] != 0 && !slices.ContainsFunc(o.program.Data, func(data Span) bool { return data.contains(words[0]) })
-			if isInHeap && words[0]%pcgStateBytes == 0 && len(targets) < maxValueCount && isCandidate(words[0]) {
-				targets[words[0]] = true
-			}
-		})
+	addTarget := func(word uint64) {
+		if word != 0 && word%8 == 0 && len(targets) < maxValueCount && known[word] == nil && isWritable(word) {
+			targets[word] = true
+		}
 	}
+	for _, segment := range o.program.Data {
+		process.ScanWords(segment, 1, func(_ uint64, words []uint64) { addTarget(words[0]) })
+		// ScanWords skips the pages that are as in the file, where the linker may have put the pointer.
+		if o.program.Constants.contains(segment.Address) {
+			length := min(segment.Length, o.program.Constants.Address+o.program.Constants.Length-segment.Address, maxStaticPointerBytes)
+			for word := range slices.Chunk(readBytes(process.Memory, segment.Address, int(length&^7)), 8) {
+				addTarget(binary.LittleEndian.Uint64(word))
+			}
+		}
+	}
+	isHeapPointer := func(word uint64) bool { return word > math.MaxUint32 && isWritable(word) }
 	for address := range targets {
+		first, second := readWord(process.Memory, address), readWord(process.Memory, address+8)
+		// The runtime has a pointer to a small number of its own that precedes a timestamp.
+		isStatic := slices.ContainsFunc(o.program.Data, func(data Span) bool { return data.contains(address) })
+		if isStatic && first < uint64(o.startedAt.Unix()) || !isStatic && address%pcgStateBytes != 0 || isHeapPointer(first) || isHeapPointer(second) {
+			continue
+		}
 		maxStepCount := maxBarePCGStepCount
-		if min(readWord(process.Memory, address), readWord(process.Memory, address+8))>>addressBitCount == 0 { // after a step, both words are random
+		if min(first, second)>>addressBitCount == 0 { // after a step, both words are random
 			maxStepCount = 1
 		}
 		if stepCount := countStepsFromClockSeed(process.Memory, address, o.startedAt, maxStepCount); stepCount >= 0 {

@@ -39,7 +39,7 @@ type GoProgram struct {
 	loadBias                 uint64
 	// Constants covers the segments' contents in the file, which include the method tables.
 	Constants Span
-	// mayCreatePCG is set if the function table names NewPCG, which is always inlined.
+	// mayCreatePCG is set if the function table names the step of a PCG, also as an inlined call. A static one leaves no trace of NewPCG.
 	mayCreatePCG bool
 }
 
@@ -76,7 +76,7 @@ func openGoProgram(executablePath string, entryPoint uint64) (opened *GoProgram)
 	for _, section := range executable.Sections {
 		if strings.HasSuffix(section.Name, ".gopclntab") && section.Size <= maxTableBytes {
 			lines, linesErr := section.Data()
-			opened.mayCreatePCG = bytes.Contains(lines, []byte(pcgConstructor+"\x00"))
+			opened.mayCreatePCG = bytes.Contains(lines, []byte("math/rand/v2.(*PCG).next\x00"))
 			textStart, types := readModuleData(executable, section.Addr)
 			opened.Types = Span{types.Address + opened.loadBias, min(types.Length, maxConstantBytes)}
 			table, tableErr := gosym.NewTable(nil, gosym.NewLineTable(lines, textStart))

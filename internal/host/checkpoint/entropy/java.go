@@ -110,11 +110,10 @@ func findJavaGenerators(process StoppedProcess, vm *hotSpot, mappings []*procfs.
 	for _, reader := range vm.listNativeReaders() {
 		mixers = append(mixers, vm.listReferences(reader, vm.getInstanceBytes(nativeReader), sha1Generator)...)
 	}
-	var seeded []seededGenerator
-	for _, generator := range javaGenerators {
-		seeded = append(seeded, generator.classifyInstances(vm, mappings, mixers, findings)...)
+	for _, generator := range javaGenerators { // a key's derivation says nothing about the seeds of Random, so it has its own verdict
+		findings.compareSeeds(process.Reference, generator.classifyInstances(vm, mappings, mixers, findings))
 	}
-	return append(seeded, findJavaRandoms(process, vm, mappings, findings)...)
+	return findJavaRandoms(process, vm, mappings, findings)
 }
 
 const unknownLayout = "a generator in a heap without compressed references, or with compact object headers"

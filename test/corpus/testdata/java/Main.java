@@ -186,6 +186,12 @@ public final class Main {
     return step -> generator.nextLong();
   }
 
+  static Handler newDerivationBesideRandom() throws Exception {
+    var derivation = newDerivationAfterUse("password");
+    var generator = new Random();
+    return step -> step == 9 ? derivation.handle(step) : List.of(derivation.handle(step), generator.nextLong());
+  }
+
   /** TLS makes the only read of the device, which seeds every later generator of that algorithm. */
   static Handler newKeyAfterSeeding(SecureRandom generator) throws Exception {
     SSLContext.getInstance("TLS").init(null, new javax.net.ssl.TrustManager[0], generator);
@@ -288,6 +294,7 @@ public final class Main {
           case "arrays_after_tls" -> newArraysAfterTls();
           case "value_after_collections" -> newValueAfterCollections();
           case "process_handle" -> newProcessHandle();
+          case "derivation_beside_random" -> newDerivationBesideRandom();
           case "instance_id" -> keepValue(UUID.randomUUID());
           case "key" -> keepValue(new SecureRandom().nextLong());
           case "key_after_tls" -> newKeyAfterTls();

@@ -8,6 +8,15 @@ require "securerandom"
 
 def read_nanoseconds = Process.clock_gettime(Process::CLOCK_REALTIME, :nanosecond)
 
+# As in concurrent-ruby, a named worker has tasks that the next call drops if the process ID has changed.
+def start_guarded_worker(name, tasks = [:refresh])
+  owner_id = Process.pid
+  started = Queue.new
+  Thread.new { started << (Thread.current.name = name) && sleep }
+  started.pop
+  ->(_step) { Process.pid == owner_id ? tasks.size : tasks.clear.size }
+end
+
 # Each program initializes its state and returns its handler.
 PROGRAMS = {
   "request_id" => -> { ->(_step) { $request_id } },
@@ -19,12 +28,10 @@ PROGRAMS = {
       Digest::SHA256.hexdigest(rows.join)
     end
   end,
-  # As in concurrent-ruby, a named worker has tasks that the next call drops if the process ID has changed.
-  "guarded_worker" => lambda do
-    owner_id, tasks = Process.pid, [:refresh]
-    Thread.new { sleep }.name = "worker-1"
-    ->(_step) { Process.pid == owner_id ? tasks.size : tasks.clear.size }
-  end,
+  "guarded_worker" => -> { start_guarded_worker("worker-1") },
+  "guarded_worker_of_named_pool" => -> { start_guarded_worker("preloader-worker-1") },
+  "guarded_worker_with_long_name" => -> { start_guarded_worker("price_preloaders-worker-1") },
+  "worker_without_a_queue" => -> { start_guarded_worker("io-worker-1", []) },
   "threads" => lambda do
     requests, replies = Queue.new, Queue.new
     4.times { Thread.new { loop { replies << requests.pop**2 } } }
