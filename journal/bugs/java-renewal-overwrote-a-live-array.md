@@ -6,7 +6,7 @@
 where the function had since put an array of the same length. Two arrays of the right length were taken for proof.
 
 **Fix.** The scan skips objects whose header has the forwarding bits, for every kind of generator. The one inside `NativePRNG` is identified through its static owner. Any other `SecureRandom` is written only
-if its algorithm's seeder has run, which is [now always a barrier](java-seeder-hid-later-draws.md).
+if the deployer has accepted a barrier: that of [its algorithm's seeder](java-seeder-hid-later-draws.md), or of its own variable seed.
 
 **Test.** `TestJavaCopyWritesNothingThroughAMovedGenerator` fails without the fix.
 

@@ -62,6 +62,7 @@ func TestJavaSandboxesDrawAsFreshProcessesDo(t *testing.T) {
 		{handler: "derivation_after_use"},
 		{handler: "derivation_beside_random"},
 		{handler: "derivation_from_clock", cause: "SHA1PRNG: .*seed differs"},
+		{handler: "derivation_from_clock", acceptedSites: []string{"SHA1PRNG"}},
 		{handler: "key_after_sha1_seeding", cause: "SecureRandom in Main"},
 		{handler: "key_after_drbg_seeding", cause: "SecureRandom in Main"},
 		{handler: "key_after_other_device", cause: "SecureRandom in Main"},

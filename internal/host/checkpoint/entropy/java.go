@@ -120,8 +120,8 @@ const unknownLayout = "a generator in a heap without compressed references, or w
 
 // classifyInstances returns each SHA1PRNG apart from mixers, because setSeed can give it a constant state. It renews the other instances.
 //
-// The references of an unreachable instance may point at other objects. So one is written only if it has both arrays, and
-// is among mixers, which are reachable, or the algorithm's seeder has run, which is a barrier unless the deployer accepts it.
+// The references of an unreachable instance may point at other objects. So one is written only if it has both arrays, and is among
+// mixers, which are reachable, or the deployer has accepted a barrier: that of the algorithm's seeder, or of the instance's variable seed.
 func (g javaGenerator) classifyInstances(vm *hotSpot, mappings []*procfs.ProcMap, mixers []uint64, findings *Findings) (seeded []seededGenerator) {
 	location, hasSeeder, hasState := "SecureRandom "+g.algorithm, vm.classes[g.seederClass] != 0, false
 	for className, lengths := range g.stateLengths {
@@ -129,14 +129,14 @@ func (g javaGenerator) classifyInstances(vm *hotSpot, mappings []*procfs.ProcMap
 			arrays := slices.DeleteFunc(vm.listByteArrays(object, className), func(array Span) bool { return !slices.Contains(lengths, array.Length) })
 			isMixer := slices.Contains(mixers, object)
 			var state []Span
-			if len(arrays) >= 2 && (isMixer || hasSeeder) {
+			if len(arrays) >= 2 && (className == sha1Generator || hasSeeder) {
 				state, hasState = arrays, true
 			}
 			if className != sha1Generator || isMixer {
 				findings.Renewed = append(findings.Renewed, state...)
 			} else if len(arrays) > 0 {
 				fingerprint := computeFingerprint(readBytes(vm.memory, arrays[0].Address, sha1StateBytes))
-				seeded = append(seeded, seededGenerator{location: location, fingerprint: fingerprint, state: state})
+				seeded = append(seeded, seededGenerator{location: location, fingerprint: fingerprint, state: state, isUsed: !hasSeeder && state != nil})
 			}
 		}
 	}
