@@ -12,6 +12,6 @@ My first version left that size out, and 12 shards overran the remaining 5.6 MB 
 | Count a queue against the quota at admission | A paused function's queue would [stop its callers](paused-mail-stopped-the-shop.md) at the quota instead of at the disk's size. |
 | Drop the events of the errors beyond the quota | They could not be replayed. |
 
-**Cost.** Such an invocation cannot start, but is unfinished until results expire. At first an expired one [held up the events behind it](expired-event-blocked-its-queue.md). The errors of waiting requests are not held, because clients wait for them, so [their admission limits them](expired-queue-overran-the-quota.md). Without a quota nothing changes, except that a shard saves one error with a large event at a time.
+**Cost.** Such an invocation cannot start, but is unfinished until results expire. At first an expired one [held up the events behind it](expired-event-blocked-its-queue.md). The errors of waiting requests are not held, because clients wait for them, so those can still overrun a quota. Without a quota nothing changes, except that a shard saves one error with a large event at a time.
 
 **Tests.** `TestErrorsOfQueuedEventsLeaveQuotaToOtherFunctions` and `TestCancelledEventWaitsForQuotaAndHoldsUpNoLaterOne`.

@@ -6,14 +6,11 @@
 
 **Cause.** A queue takes none of the quota, but each error keeps its event. Nothing checked the space before such an error.
 
-## Requests: fixed for one function
+## Requests: open
 
-Clients wait for those errors, so the requests are limited at their admission: one function's waiting requests may take half of the free quota. The limit is the existing one of the `Enqueue` command, so it needs no cluster version.
-48 of the 200 were accepted, and the other function got no 429. `TestRequestsWaitOnlyIfTheirErrorsWouldFitTheQuota` shows it.
+Clients wait for those errors, so 44ffdb9e3 limited the requests at their admission: one function's waiting requests could take half of the free quota, in equal parts for the shards. 48 of the 200 were accepted, and the other function got no 429.
 
-**Cost.** A function with `--queue-timeout` gets 429 earlier near the quota. Without a quota nothing changes.
-
-**Limit.** The other functions' waiting requests are not subtracted, so several that time out together still exceed the quota, as a tester showed.
+It **was undone**. It refused requests that would have run and left small results: with an empty quota of 100 MB, a shard took only one of 4 MB. And several functions that time out together still exceeded the quota, as a tester showed.
 
 ## Events: open
 
@@ -27,7 +24,7 @@ and not below 64 MiB or half of the quota. The events behind it then wait, but t
 | The same, unless the whole queue fits; and shards exceed their parts one at a time, in turns of 200 ms | The tester's case passed. The quota was overrun in two of eight runs. |
 | The same, with one large error for each measurement in a turn | Both cases passed, the quota's in eight of eight runs. |
 
-The last version, 93c5c083d, **was undone**. It rested on timing and on five thresholds, no tester had seen it, and its failure would be a queue that silently stops, which is worse than refusals that the status names.
+The last version, 93c5c083d, **was undone**. It rested on timing and on five thresholds, and the tester still stopped a queue with one event that exceeded the rest of the share. That is worse than refusals that the status names.
 It also held for one function only: a second one's exempt 64 MiB still exceeded the quota, and without that exemption one function's results block the others' queues.
 
 What is left to try is to count the kept events against the disk only, as a queue is. That needs a second stored count for each bucket and function, and the quota would no longer bound the results.

@@ -32,9 +32,6 @@ const (
 	// Anonymous callers choose the size of their events. Those of one function that are unfinished may take
 	// 1/anonymousShareDivisor of the available space, so that they cannot use it up by failing together.
 	anonymousShareDivisor = 2
-	// The errors of waiting requests keep their events, and cannot be delayed. So one function's waiting requests may take
-	// 1/waitingShareDivisor of the free quota.
-	waitingShareDivisor = 2
 	// A public URL stops when a function that it can reach holds urlShareFactor times the available space. Its requests in
 	// flight cannot bring that above maxURLShareFactor, which leaves the rest of the share to callers with a permit.
 	urlShareFactor, maxURLShareFactor = 8, 12
@@ -72,9 +69,7 @@ type spaceVerdict struct {
 	shardBytes map[*shard]int64
 	// availableBytes is that of the store that has least.
 	availableBytes int64
-	// freeQuotaBytes is the least quota that a store has left. It is negative beyond the quota.
-	freeQuotaBytes int64
-	// endingBytes is the quota that the errors of cancelled events may still take. They leave as much as one function's results do.
+	// endingBytes is the quota that the errors of queued events may still take. They leave as much as one function's results do.
 	endingBytes int64
 	// quotaBytes is the least quota.
 	quotaBytes int64
@@ -99,7 +94,7 @@ func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 	verdict := &spaceVerdict{
 		functionShortages: map[string]string{}, callShortages: map[string]string{}, urlShortages: map[string]string{}, urlBytes: map[string]int64{},
 		queuedCallShortages: map[string]string{}, startShortages: map[string]string{},
-		availableBytes: math.MaxInt64, freeQuotaBytes: math.MaxInt64, endingBytes: math.MaxInt64, quotaBytes: math.MaxInt64,
+		availableBytes: math.MaxInt64, endingBytes: math.MaxInt64, quotaBytes: math.MaxInt64,
 	}
 	var expectedBytes int64
 	expectedFunctionBytes := map[string]int64{}
@@ -112,7 +107,6 @@ func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 		availableBytes := countAvailableBytes(space) - expectedBytes
 		verdict.availableBytes = min(verdict.availableBytes, availableBytes)
 		verdict.quotaBytes = min(verdict.quotaBytes, cmp.Or(space.GetQuotaBytes(), math.MaxInt64))
-		verdict.freeQuotaBytes = min(verdict.freeQuotaBytes, countAvailableQuotaBytes(space))
 		verdict.endingBytes = min(verdict.endingBytes, countAvailableQuotaBytes(space)-space.GetQuotaBytes()/(shareFactor+1))
 		verdict.isReserveReached = verdict.isReserveReached || space.FreeBytes < space.ReserveBytes
 		if availableBytes <= 0 {
@@ -235,12 +229,6 @@ func (l *leader) GetAnonymousShortage(function string, eventBytes int) string {
 func (l *leader) HasQuotaForEnding(eventBytes int) bool {
 	verdict, shardCount := l.service.getSpaceVerdict(), int64(max(1, l.service.config.Router.ShardCount()))
 	return l.countBytesSince(verdict)+min(int64(eventBytes), verdict.quotaBytes/2/shardCount) <= verdict.endingBytes/shardCount
-}
-
-// GetWaitingRequestQuota gives each shard an equal part.
-func (l *leader) GetWaitingRequestQuota() int64 {
-	verdict := l.service.getSpaceVerdict()
-	return (verdict.freeQuotaBytes/int64(max(1, len(verdict.shardBytes))) - l.countBytesSince(verdict)) / waitingShareDivisor
 }
 
 // countBytesSince returns the size of the results that the shard has saved since verdict.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/clusterversion"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
@@ -148,4 +149,35 @@ func TestBacklogCountsInItsFunctionsShareAndCanAlwaysDrain(t *testing.T) {
 	loaded := ledger.New()
 	require.NoError(t, loaded.Load(state))
 	require.Equal(t, replica.ledger.CountBacklogBytes(), loaded.CountBacklogBytes())
+}
+
+func TestErrorsOfQueuedEventsLeaveQuotaToOtherFunctions(t *testing.T) {
+	const quotaBytes, eventBytes = 17 << 20, 100 << 10
+	routes, err := router.New(router.Config{Seeds: []string{"unused"}})
+	require.NoError(t, err)
+	replica, state := &shard{ledger: ledger.New()}, ledgertest.State{}
+	replica.service = &Service{config: Config{
+		Router: routes, ResultQuotaBytes: quotaBytes, GetDiskSpace: func() *wire.StoreSpace { return &wire.StoreSpace{FreeBytes: 1 << 40} },
+	}}
+	replica.service.shards.Store(uint32(1), replica)
+	replica.ledger.Apply(state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: &wire.SetFunctionRequest{Version: &wire.Version{Function: "mail"}}}})
+	pollSpace := func() {
+		space, shardBytes := replica.service.measureSpace()
+		verdict := evaluateSpace(map[string]*wire.StoreSpace{"a": space})
+		verdict.shardBytes = shardBytes
+		replica.service.spaceVerdict.Store(verdict)
+	}
+	l, endedCount := &leader{shard: replica}, 0
+	for pollSpace(); l.HasQuotaForEnding(eventBytes) && endedCount < 2*quotaBytes/eventBytes; endedCount++ {
+		record := &wire.LedgerRecord{Function: "mail", InvocationId: fmt.Sprint(endedCount), BacklogPosition: &wire.BacklogPosition{}}
+		enqueue := &wire.LedgerCommand_Enqueue{Record: record, Event: make([]byte, eventBytes), QuotaBytes: 1 << 30}
+		replica.ledger.Apply(state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_Enqueue_{Enqueue: enqueue}})
+		replica.ledger.Apply(state, &wire.LedgerCommand{Version: clusterversion.Latest, Kind: &wire.LedgerCommand_Complete_{Complete: &wire.LedgerCommand_Complete{
+			Run: &wire.RunID{Function: "mail", InvocationId: record.InvocationId}, Result: &wire.Result{FunctionError: coordinator.CancelledError},
+		}}})
+	}
+	require.InEpsilon(t, 16<<20, endedCount*eventBytes, 0.02)
+	pollSpace()
+	require.False(t, l.HasQuotaForEnding(eventBytes))
+	require.Empty(t, l.GetSpaceShortage("shop", coordinator.SpaceForArrival))
 }

@@ -28,8 +28,6 @@ var (
 	causeQuota  = refusalCause{"queue_quota", "the function's queue has reached its --queue-quota"}
 	causePaused = refusalCause{"paused", "the function is paused"}
 	causeClock  = refusalCause{"clock", "the stores have not yet agreed on the time since their start"}
-
-	causeWaitingSpace = refusalCause{"space", "the stores' --result-quota has no room for the errors of more waiting requests of the function; raise it or lower --queue-timeout"}
 )
 
 // BacklogEnvironment is the part of Environment that the backlog needs.
@@ -38,10 +36,8 @@ type BacklogEnvironment interface {
 	GetClusterTime() time.Time
 	// HasClusterTime is false from the store's start until other clocks have confirmed that one. Nothing becomes due or overdue meanwhile.
 	HasClusterTime() bool
-	// HasQuotaForEnding reports whether the error of a cancelled event, which keeps that event, fits the stores' quota of results.
+	// HasQuotaForEnding reports whether the error of a queued event, which keeps that event, fits the stores' quota of results.
 	HasQuotaForEnding(eventBytes int) bool
-	// GetWaitingRequestQuota returns the bytes of one function's waiting requests in this shard whose errors would fit that quota.
-	GetWaitingRequestQuota() int64
 	// GetClusterVersion returns the active version, which no later proposal's is below.
 	GetClusterVersion() uint32
 	GetShardCount() int
@@ -150,21 +146,6 @@ func (c *Coordinator) getEnqueueQuotaBytes(inv *invocation) int64 {
 	return quotaBytes
 }
 
-// getResultQuotaLimit returns the size up to which the backlog may grow by inv, so that the errors of all its requests would fit
-// the quota of results. It leaves room for the first request, as the quota does for a running one.
-func (c *Coordinator) getResultQuotaLimit(inv *invocation) int64 {
-	state := inv.admission
-	if state.backlogPosition.Class != backlogRequest {
-		return math.MaxInt64
-	}
-	_, eventBytes := c.config.Ledger.MeasureBacklog(inv.key.Function, backlogEvent)
-	limitBytes := eventBytes + c.env.GetWaitingRequestQuota()
-	if !c.hasWaitingRequest(inv.key.Function) {
-		return max(limitBytes, c.config.Ledger.MeasureBacklogWith(state.draft, state.eventBytes))
-	}
-	return limitBytes
-}
-
 // admitToBacklog continues an admission without a permit and a slot.
 func (c *Coordinator) admitToBacklog(inv *invocation) {
 	state := inv.admission
@@ -183,8 +164,6 @@ func (c *Coordinator) admitToBacklog(inv *invocation) {
 		c.refuseInvocation(inv, causeClock, nil)
 	case !c.config.Ledger.FitsQuota(state.draft, state.eventBytes, c.getEnqueueQuotaBytes(inv)), inv.isNested && c.exceedsQuota(inv.key.Function, callQuotaFactor):
 		c.refuseInvocation(inv, causeQuota, &wire.PlaceResponse{RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
-	case !c.config.Ledger.FitsQuota(state.draft, state.eventBytes, c.getResultQuotaLimit(inv)):
-		c.refuseInvocation(inv, causeWaitingSpace, &wire.PlaceResponse{RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
 	case state.releaseBytes == nil && !c.reserveBytes(inv):
 		c.refuseInvocation(inv, causeOverload, nil)
 	default:
@@ -198,8 +177,7 @@ func (c *Coordinator) proposeEnqueue(inv *invocation, schedule string, done func
 	if state.draft.BacklogPosition = state.backlogPosition; c.env.GetClusterVersion() >= clusterversion.V8 {
 		state.draft.CallerKind = state.callerKind
 	}
-	quotaBytes := min(c.getEnqueueQuotaBytes(inv), c.getResultQuotaLimit(inv))
-	enqueue := &wire.LedgerCommand_Enqueue{Record: state.draft, Event: inv.event, CallerKind: state.callerKind, QuotaBytes: quotaBytes, Schedule: schedule}
+	enqueue := &wire.LedgerCommand_Enqueue{Record: state.draft, Event: inv.event, CallerKind: state.callerKind, QuotaBytes: c.getEnqueueQuotaBytes(inv), Schedule: schedule}
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Enqueue_{Enqueue: enqueue}}, func(outcome ledger.Outcome) {
 		defer done()
 		state.endReservation()

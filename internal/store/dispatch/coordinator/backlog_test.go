@@ -20,7 +20,6 @@ import (
 func (l *simLeader) GetClusterTime() time.Time             { return time.Unix(0, int64(l.world.now)) }
 func (*simLeader) HasClusterTime() bool                    { return true }
 func (*simLeader) HasQuotaForEnding(int) bool              { return true }
-func (*simLeader) GetWaitingRequestQuota() int64           { return 1 << 60 }
 func (l *simLeader) GetShardCount() int                    { return l.world.config.shardCount }
 func (l *simLeader) IsOwnKey(key ledger.Key) bool          { return l.world.findShard(key) == l.shard }
 func (*simLeader) CancelRun(*wire.LedgerSlot, *wire.RunID) {} // Every such message is lost.

@@ -13,12 +13,10 @@ import (
 
 type quotaEnvironment struct {
 	Environment
-	hasQuota            bool
-	waitingRequestBytes int64
+	hasQuota bool
 }
 
-func (e *quotaEnvironment) GetWaitingRequestQuota() int64 { return e.waitingRequestBytes }
-func (e *quotaEnvironment) HasQuotaForEnding(int) bool    { return e.hasQuota }
+func (e *quotaEnvironment) HasQuotaForEnding(int) bool { return e.hasQuota }
 
 // newWorldWithoutQuota has one queued event, for which no slot is free and which expires after a second.
 func newWorldWithoutQuota(t *testing.T) (*world, *quotaEnvironment, *history) {
@@ -66,21 +64,4 @@ func TestErrorOfAnExpiredEventTakesNoQuotaThatIsMissing(t *testing.T) {
 	w, _, past := newWorldWithoutQuota(t)
 	w.advanceTime(10 * time.Second)
 	knownfailure.Expect(t, "the errors of expired events can overrun the quota of results", func(t require.TestingT) { require.Nil(t, past.result) })
-}
-
-func TestRequestsWaitOnlyIfTheirErrorsWouldFitTheQuota(t *testing.T) {
-	const eventBytes = 100
-	for fittingCount, expectedCount := range map[int]int{0: 1, 5: 5} {
-		w, environment, _ := newWorldWithoutQuota(t)
-		environment.waitingRequestBytes = int64(fittingCount) * (eventBytes + 280)
-		version := buildVersion(testFunction, 3, 0)
-		version.Config.QueueTimeoutMs = 60_000
-		w.setFunction(&wire.SetFunctionRequest{Version: version, Routing: &wire.FunctionRouting{Sequence: 1, IsPaused: true}}, func() {})
-		w.advanceTime(decisionLimit)
-		require.Equal(t, statusCounts{statusAccepted: 20}, w.submitAndDecide(20, make([]byte, eventBytes)), "expected no limit for events")
-		w.queueShare = 0
-		require.Equal(t, statusCounts{statusAccepted: expectedCount, statusRefused: 20 - expectedCount}, w.submitAndDecide(20, make([]byte, eventBytes)))
-		w.keptSlotCount = 0
-		w.setFunction(&wire.SetFunctionRequest{Version: version, Routing: &wire.FunctionRouting{Sequence: 2}}, func() {})
-	}
 }
