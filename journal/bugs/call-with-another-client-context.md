@@ -16,7 +16,9 @@ by their sources; the other names were not checked. An SDK's own retry and a nam
 | Refuse a difference outside tracing | Built first. A second tester (a model) put the attempt's number there: 3 of 3 handlers got the refusal, released the seat, and were then charged. |
 | **Restart at such a difference** | Chosen. The handler sees no error. A call that outlasts five of its timeouts, or whose timeout a call or write has followed, saves an error that names the cause. |
 
+**Cost.** With the attempt's number in the context and a log line after the timeout, 3 of 3 charged orders saved that error, and used to be confirmed. It stays, because another tenant's answer is worse.
+
 **Open.** The journal holds no context. A rerun that makes such calls in another order, or one more because its cache is cold, gets their answers in the recorded order: 3 of 3 for that tester.
 A recorded hash would show that, but would fail every rerun with a deadline or an unknown tracer's ID in its context, so it was not built.
 
-**Tests.** `TestCallWithAnotherClientContextDoesNotJoinAnAbandonedCall` and `TestRetryJoinsItsCallWithOtherTraceIDs`. `TestRerunGetsNoAnswerForAnotherClientContext` is an expected failure.
+**Tests.** `TestCallWithAnotherClientContextDoesNotJoinAnAbandonedCall` and `TestRetryJoinsItsCallWithOtherTraceIDs`. `TestRerunGetsNoAnswerForAnotherClientContext` and `TestRetryWithAnotherClientContextSucceedsAfterAWrite` are expected failures.

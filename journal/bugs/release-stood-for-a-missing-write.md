@@ -1,6 +1,6 @@
 # A release after the replay's own delay stood for a missing write
 
-**Status.** Fixed for a timeout that closes its request. Open for a timer that leaves it open.
+**Status.** Fixed for a timeout that closes its request. Open for a timer that leaves it open, and for a missing call.
 
 **Found by** an independent tester (a model).
 
@@ -12,8 +12,12 @@ But a write was matched before it was held, so the release counted as the missin
 **Fix.** Once a handler has closed a waiting call, no write is matched until the run has repeated its other outputs, so that run diverges. Each write also polls the sockets of the waiting calls, because it could overtake the closure.
 In the model, 44 of 200 were wrong and none is.
 
-**Cost.** A run whose other thread would still have made the recorded write now diverges too, if a waiting call has timed out before.
+That state first lasted for the rest of the run, and the same tester made 3 of 3 deterministic orders diverge whose SDK only retried the waiting call. It now ends with the next identical request.
+
+**Cost.** A run whose other thread would still have made the recorded write now diverges too, if the handler has given up on a waiting call before.
 
 **Open.** `Promise.race` on the waiting call closes nothing, and its release looks like the late write of a slower thread. Holding writes by time [fails ordinary branches](short-timer-of-a-diverged-rerun.md).
+If the new call waits for a slower thread's recorded *call*, the release is held only until that call, and then leaves: 4 of 4 for that tester. No fix was tried. Ending such a run with an error is the likely one.
 
-**Tests.** `TestReactionToTheTimeoutOfAWaitingCallRepeatsNoWrite` and `TestWriteThatOvertakesTheClosureOfAWaitingCallIsHeld`. `TestReactionToAnOpenTimerOnAWaitingCallRepeatsNoWrite` is an expected failure.
+**Tests.** `TestReactionToTheTimeoutOfAWaitingCallRepeatsNoWrite`, `TestWriteThatOvertakesTheClosureOfAWaitingCallIsHeld` and `TestRetryOfAWaitingCallLetsTheRecordedWritePass`.
+`TestReactionToAnOpenTimerOnAWaitingCallRepeatsNoWrite` and `TestReactionToTheTimeoutOfAWaitingCallStaysHeldAfterTheRecordedCall` are expected failures.

@@ -44,6 +44,23 @@ func TestCallWithAnotherClientContextDoesNotJoinAnAbandonedCall(t *testing.T) {
 	}
 }
 
+func TestRetryWithAnotherClientContextSucceedsAfterAWrite(t *testing.T) {
+	var divergence *Divergence
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		var last Caller
+		for run := f.startRun(t, 0, nil); run != nil; run = restartRun(t, run) {
+			sendClientContext(t, run, rand.Text(), `{"custom":{"attempt":1}}`, calleeTime/2)
+			require.NoError(t, run.BeforeNetworkWrite(anyWrite))
+			sendClientContext(t, run, rand.Text(), `{"custom":{"attempt":2}}`, time.Minute)
+			last = run
+		}
+		if divergence = finishRun(t, last, nil); divergence != nil {
+			require.Contains(t, divergence.Message, "another ClientContext")
+		}
+	})
+	knownfailure.Expect(t, "each restart repeats the recorded timeout", func(t require.TestingT) { require.Nil(t, divergence) })
+}
+
 // The first run's sandbox has cached the answer for tenant a.
 func TestRerunGetsNoAnswerForAnotherClientContext(t *testing.T) {
 	var recordedID, rerunID string

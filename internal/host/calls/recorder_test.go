@@ -19,6 +19,7 @@ import (
 	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/host/calls/journal"
 	"github.com/burst-runtime/burst/internal/host/calls/receipt"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -131,6 +132,39 @@ func TestWriteAfterAnAbandonedNewCallIsHeld(t *testing.T) {
 		time.AfterFunc(time.Hour, run.Close)
 		require.Error(t, run.BeforeNetworkWrite(anyWrite))
 	})
+}
+
+// The handler has not given up, so the write can only be the recorded one of another thread.
+func TestRetryOfAWaitingCallLetsTheRecordedWritePass(t *testing.T) {
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		first := f.startRun(t, 0, nil)
+		require.Empty(t, sendPayload(t, first, "optional", calleeTime/2))
+		require.NoError(t, first.BeforeNetworkWrite(anyWrite))
+
+		run := f.startRun(t, 0, nil)
+		require.Empty(t, sendPayload(t, run, "optional", calleeTime/2))
+		require.Empty(t, sendPayload(t, run, "mail", time.Second))
+		var group sync.WaitGroup
+		defer group.Wait()
+		time.AfterFunc(time.Minute, run.Close)
+		group.Go(func() { assert.NoError(t, run.BeforeNetworkWrite(anyWrite)) })
+		time.Sleep(time.Second) // the backoff
+		require.NotEmpty(t, sendPayload(t, run, "mail", time.Hour))
+	})
+}
+
+// Only the wait for another thread's recorded call has made the new one time out.
+func TestReactionToTheTimeoutOfAWaitingCallStaysHeldAfterTheRecordedCall(t *testing.T) {
+	var writeErr error
+	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
+		require.NotEmpty(t, sendPayload(t, f.startRun(t, 0, nil), "recorded", time.Hour))
+		run := f.startRun(t, 0, nil)
+		require.Empty(t, sendPayload(t, run, "mail", 3*time.Second))
+		require.NotEmpty(t, sendPayload(t, run, "recorded", time.Hour))
+		time.AfterFunc(time.Minute, run.Close)
+		writeErr = run.BeforeNetworkWrite(releaseWrite)
+	})
+	knownfailure.Expect(t, "writes pass again once the run has repeated every output", func(t require.TestingT) { require.Error(t, writeErr) })
 }
 
 // The write reaches the host before its HTTP server has noticed the closure.
