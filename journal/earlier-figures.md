@@ -168,3 +168,46 @@ These ran alternately on an idle 32-core machine. `burst` and `cold` had `--host
 | `fresh`, with half of the hosts, half the duration and no crash | `a75fbab4` | 13 / 69; 14 / 76; 13 / 70. After another load, on another machine: 35 / 428; 26 / 348; 19 / 209 | 50 / 150, missed there |
 
 The machine's memory had been written once before. As the first run on untouched memory, `cold` gave 4,265 / 19,055. Storing a MB costs 7 to 10 ms of CPU; the goal is 5. [The journal](cold-searches.md) has the profiles.
+
+## The checkout
+
+`burst bench checkout --cores 0-15 --only cluster`, at 400 orders a second, on 32-core AMD EPYC virtual machines that ran nothing else. Three alternating runs of a75fbab4 and ebdd70f1 gave:
+
+| 400 orders a second | `a75fbab4` | `ebdd70f1` | `315b97f` | Goal |
+| --- | --- | --- | --- | --- |
+| Goodput | 387 (385) | 383 (379) | 23 (22) | 400, missed |
+| Refused, % | 3.2 (3.7) | 4.2 (5.4) | 69 (74) | |
+| Overhead p50, ms | 54 (55) | 60 (64) | 4,022 (13,483) | |
+| **Overhead p99, ms** | **296 (339)** | 390 (464) | 14,748 (16,903) | 100, missed |
+| That of the tenth second | 104 (134) | 112 (151) | 5,027 (5,515) | |
+| CPU for each order, ms | 30 (30) | 32 (33) | 172 (242) | 12, missed |
+
+The best run of `ebdd70f1`, with 399 and 222 ms, beat all three of `a75fbab4`, so only the CPU time differs beyond the noise. The floor, in one run, had an overhead of 9 ms at p50 and 16 at p99, and used 7.9 ms, so the cluster uses 3.8 times its CPU.
+
+The runs after the fixes follow in their order. Each had a new seed, all four functions were `full`, and no order had a wrong outcome. The second machine began with a pair that was declared a warm-up beforehand, and that the manual's medians leave out.
+
+| Machine | Commit | Goodput | Overhead p50 / p99, ms | Ticket p50 / p99, ms | CPU for each order, ms | Runs in fresh sandboxes | Core-seconds lost to other tenants |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | ebdd70f1 | 358 | 106 / 665 | 19 / 157 | 37.4 | 434 | 0.2 |
+| 1 | 4623feaa | 386 | 87 / 296 | 25 / 769 | 33.8 | 522 | 0.2 |
+| 1 | ebdd70f1 | 385 | 56 / 373 | 12 / 86 | 30.8 | 402 | 0.1 |
+| 1 | 4623feaa | 386 | 79 / 377 | 23 / 717 | 33.6 | 682 | 0.1 |
+| 1 | ebdd70f1 | 386 | 56 / 277 | 12 / 52 | 30.3 | 407 | 0.1 |
+| 1 | 4623feaa | 378 | 63 / 492 | 18 / 920 | 32.2 | 700 | 0.3 |
+| 1 | ebdd70f1 | 390 | 53 / 321 | 11 / 48 | 29.9 | 397 | 0.1 |
+| 1 | 4623feaa | 386 | 49 / 341 | 14 / 416 | 29.0 | 503 | 0.1 |
+| 2 | ebdd70f1 | 298 | 133 / 954 | 26 / 191 | 44.7 | 421 | 22 |
+| 2 | 537c59da | 343 | 101 / 574 | 211 / 1,818 | 38.4 | 712 | 0.1 |
+| 2 | ebdd70f1 | 316 | 205 / 867 | 42 / 463 | 39.9 | 469 | 24 |
+| 2 | 537c59da | 338 | 197 / 703 | 644 / 1,703 | 41.8 | 760 | 8 |
+| 2 | ebdd70f1 | 380 | 64 / 386 | 13 / 111 | 32.5 | 419 | 0.1 |
+| 2 | 537c59da | 296 | 256 / 631 | 4,394 / 7,272 | 54.3 | 532 | 16 |
+| 2 | ebdd70f1 | 282 | 172 / 754 | 32 / 210 | 45.9 | 398 | 16 |
+| 2 | 537c59da | 389 | 75 / 363 | 21 / 511 | 32.1 | 556 | 0.1 |
+| 2 | ebdd70f1 | 358 | 105 / 735 | 22 / 237 | 37.0 | 429 | 0.8 |
+| 2 | 537c59da | 384 | 73 / 362 | 22 / 788 | 32.1 | 610 | 0.1 |
+| 2 | ebdd70f1 | 387 | 63 / 343 | 13 / 118 | 31.8 | 402 | 0.1 |
+| 2 | 537c59da | 379 | 59 / 368 | 17 / 608 | 31.4 | 484 | 0.1 |
+
+Two figures differ in every pair: the ticket's p99, and the runs in fresh sandboxes, 484 to 760 against 397 to 469. The second may follow from the first, if tickets that have waited start together; I did not count them by function.
+The gain in CPU time of a75fbab4 does not show in these runs.
