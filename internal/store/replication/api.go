@@ -91,4 +91,6 @@ type Config struct {
 	FileSystem vfs.FS
 	// DropFrame injects message loss in tests: a frame from one run of the store senderName is dropped if it returns true.
 	DropFrame func(senderName string, runID uint64) bool
+	// keepsLeadership is for tests that use one Group throughout. A busy machine otherwise causes transfers for speed and balance.
+	keepsLeadership bool
 }

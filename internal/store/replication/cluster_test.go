@@ -27,6 +27,8 @@ func useShortTimeout(store *replicationtest.Store) {
 	store.Config.FailureTimeout = 200 * time.Millisecond
 }
 
+func keepLeadership(store *replicationtest.Store) { store.Config.KeepLeadership() }
+
 // waitForGroup returns the current leadership of a group and the index of its store.
 func (c *testCluster) waitForGroup(groupID uint32) (group *replication.Group, index int) {
 	c.t.Helper()
@@ -146,7 +148,7 @@ func TestLargeCommandsReplicateBesideSmallOnes(t *testing.T) {
 
 func TestLeaderWithoutQuorumConfirmsNothing(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, replicationtest.Config{}, nil)
+	c := startCluster(t, replicationtest.Config{}, keepLeadership)
 	group, index := c.waitForGroup(1)
 	c.SetIsolated(index, true)
 

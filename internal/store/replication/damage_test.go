@@ -179,7 +179,10 @@ func TestRecordThatPebbleLostIsFoundInTheBackground(t *testing.T) {
 
 func TestResultThatPebbleLostIsFoundRightAfterAPartialVerification(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, replicationtest.Config{}, func(store *replicationtest.Store) { store.Config.MaxVerifiedAtStartBytes = 1 })
+	c := startCluster(t, replicationtest.Config{}, func(store *replicationtest.Store) {
+		keepLeadership(store)
+		store.Config.MaxVerifiedAtStartBytes = 1
+	})
 	group, index := c.waitForGroup(1)
 	for range 2 {
 		_, err := group.Propose(t.Context(), makeRequest(1, operationComplete, 0, make([]byte, 100)))

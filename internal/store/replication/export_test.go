@@ -17,6 +17,9 @@ import (
 
 const MaxPipelinedEntries = maxPipelinedEntries
 
+// KeepLeadership makes the store transfer no group for speed or balance.
+func (c *Config) KeepLeadership() { c.keepsLeadership = true }
+
 func makeOfflineConfig(disk vfs.FS) Config {
 	return Config{FileSystem: disk, DataDirectory: "/data", Logger: slog.New(slog.DiscardHandler)}
 }

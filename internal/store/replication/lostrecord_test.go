@@ -14,6 +14,7 @@ import (
 // sendAborts makes a store send the cause of its abort to outcomes.
 func sendAborts(outcomes chan<- error) func(*replicationtest.Store) {
 	return func(store *replicationtest.Store) {
+		keepLeadership(store)
 		store.Config.Abort = func(err error) {
 			outcomes <- err
 			runtime.Goexit()

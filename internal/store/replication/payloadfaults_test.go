@@ -121,6 +121,7 @@ func TestStoreThatCannotWritePayloadsHandsOverItsGroups(t *testing.T) {
 func startLeaderGatedCluster(t *testing.T, gate, followerGate func() error) (c *testCluster, group *replication.Group, leader int) {
 	var leaderIndex atomic.Int32
 	c = startCluster(t, replicationtest.Config{ShardCount: 1}, func(store *replicationtest.Store) {
+		keepLeadership(store)
 		store.Config.FileSystem = faultyPayloadFS{FS: store.Config.FileSystem, beforeCreate: func() error {
 			if int(leaderIndex.Load()) == store.Index {
 				return gate()

@@ -219,6 +219,7 @@ func TestCommandsCommitWhileAPayloadIsBeingReplicated(t *testing.T) {
 	var waitingCount atomic.Int32
 	gates := [3]chan struct{}{make(chan struct{}), make(chan struct{}), make(chan struct{})}
 	c := startCluster(t, replicationtest.Config{ShardCount: 1}, func(store *replicationtest.Store) {
+		keepLeadership(store)
 		store.Config.FileSystem = gatedPayloadFS{store.Config.FileSystem, func() {
 			waitingCount.Add(1)
 			select {
@@ -254,7 +255,7 @@ func TestPayloadsAreDeletedWithTheirLastReference(t *testing.T) {
 
 func TestDamagedPayloadIsRepairedOrReportedAndNeverReturned(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, replicationtest.Config{ShardCount: 1}, nil)
+	c := startCluster(t, replicationtest.Config{ShardCount: 1}, keepLeadership)
 	read, scrubbed, removed, lost := c.addPayload(payloadKeep), c.addPayload(payloadKeepInBucket), c.addPayload(payloadKeepInBucket), c.addPayload(payloadKeep)
 	c.waitForPayloads([]kv.Payload{read, scrubbed, removed, lost}, nil)
 	group, leader := c.waitForGroup(payloadGroup)

@@ -87,6 +87,7 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 		case !target.hasRoomToLead():
 		case isBelowReserve(e.disk.measured, 0):
 			r.startTransfer(id, "this store's disk lacks space")
+		case e.config.keepsLeadership:
 		case target.canRelieveStall():
 			r.startTransfer(id, "this store completes no write")
 		// A new term voids the rival's comparison, and the new leader may serve nothing until it has made its own.
