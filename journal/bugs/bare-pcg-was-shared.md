@@ -12,4 +12,4 @@ The object's size would rule out more, but needs the runtime's table of spans.
 
 **Tests.** `TestGoSandboxesDrawAsFreshProcessesDo`: `bare_pcg` and `used_bare_pcg`.
 
-**Left.** A PCG without an interface value is still shared if it is the variable itself, lies deeper, has given more values, or has a seed that is computed from the time. It then falls under the stated limit on what the clock seeds.
+**Left.** A PCG without an interface value is still shared if it is the variable itself, lies deeper, has given more values, or has a seed that is computed from the time. So is a static one that has the time only as its second seed, which `TestPCGWithTheTimeAsItsSecondSeedIsNotShared` expects. No fix of these was tried: a wider search had already taken timestamps for generators, and failed deploys.

@@ -138,6 +138,13 @@ func TestDrawnSeedThatTheFunctionKeepsIsNotShared(t *testing.T) {
 	knownfailure.Expect(t, "copies share a drawn number that has also seeded a source", func(t require.TestingT) { require.NotEqual(t, first, second) })
 }
 
+func TestPCGWithTheTimeAsItsSecondSeedIsNotShared(t *testing.T) {
+	t.Parallel()
+	selected := golang.newFunction(t, "second_seed_pcg").deploy()
+	first, second := selected.restore().call("0"), selected.restore().call("0")
+	knownfailure.Expect(t, "copies share a bare PCG whose second seed is the time", func(t require.TestingT) { require.NotEqual(t, first, second) })
+}
+
 func TestCopiesRenewSeedsInWholeSeconds(t *testing.T) {
 	t.Parallel()
 	for _, f := range []*function{golang.newFunction(t, "seconds_seed"), newCtypesFunction(t, "libc.srand(int(time.time()))", `{"rand": draw()}`)} {

@@ -102,13 +102,16 @@ func TestRepeatedChangeWithoutAnIDUndoesNoLaterOne(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, http.StatusCreated, setLimit(1))
-	require.Equal(t, http.StatusCreated, setLimit(2))
+	status := setLimit(1)
+	require.Contains(t, []int{http.StatusCreated, http.StatusBadRequest}, status)
+	require.Equal(t, status, setLimit(2))
 	setLimit(1)
 	versions, err := c.client.ListVersions(newContext(t), "echo")
 	require.NoError(t, err)
 	knownfailure.Expect(t, "a repeated change without an ID counts as new", func(t require.TestingT) {
-		require.EqualValues(t, 2, versions[0].Config.MaxConcurrency)
+		if status == http.StatusCreated { // Refusing every change without an ID would be right too.
+			require.EqualValues(t, 2, versions[0].Config.MaxConcurrency)
+		}
 	})
 }
 

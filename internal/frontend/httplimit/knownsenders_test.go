@@ -1,6 +1,7 @@
 package httplimit
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -93,4 +94,28 @@ func TestFloodDisplacesNoFirstUploadOfASender(t *testing.T) {
 	var err error
 	synctest.Test(t, func(t *testing.T) { err = uploadDuringFlood(t, New(uploadLimits), floodSender, 1) })
 	knownfailure.Expect(t, "wrong signatures displace the slow upload of an unknown sender", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestFloodOverManyFunctionsDisplacesNoneOfSeveralUploadsOfAKnownSender(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		limiter := New(uploadLimits)
+		validSender.proveSignature(limiter)
+		sendFlood := func() {
+			for index := range 400 {
+				floodSender.startUpload(t, limiter, "f"+strings.Repeat("f", index), false)
+			}
+		}
+		sendFlood()
+		var uploads []*upload
+		for range 5 {
+			uploads = append(uploads, validSender.startUpload(t, limiter, "f", false))
+		}
+		require.NotContains(t, uploads, (*upload)(nil))
+		sendFlood()
+		for _, valid := range uploads {
+			err = errors.Join(err, valid.finish())
+		}
+	})
+	knownfailure.Expect(t, "wrong signatures for many functions displace the slow uploads of a known sender", func(t require.TestingT) { require.NoError(t, err) })
 }

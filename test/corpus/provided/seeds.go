@@ -272,6 +272,11 @@ func newBarePCG(drawCount int) handler {
 	return func(int) any { return barePCG.Uint64() }
 }
 
+func newSecondSeedPCG() handler {
+	staticPCG.Seed(1, uint64(time.Now().UnixNano()))
+	return func(int) any { return staticPCG.Uint64() }
+}
+
 type catalog struct {
 	loadedAt int64
 	prices   []int64
