@@ -75,6 +75,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [Page stalls and the handler's timeout](page-stalls-and-timeouts.md) | Partly replaced by [one-clock](one-clock.md) |
 | [A wait for a CPU counts against the handler's timeout](cpu-wait-counts-against-the-timeout.md) | Partly replaced by [one-clock](one-clock.md) |
 | [Retrying asynchronous invocations](async-retries.md) | Partly replaced by [call-journal](call-journal.md) and [durable-queue](durable-queue.md) |
+| [Queues that wait without polling](waiting-without-polling.md) | In use |
 | [A durable queue for events and waiting requests](durable-queue.md) | Partly replaced by [one-queue-for-events](one-queue-for-events.md) and [cancellation-as-state](cancellation-as-state.md) |
 | [One queue for every Event](one-queue-for-events.md) | In use |
 | [A cancellation is part of its function's state](cancellation-as-state.md) | In use |
@@ -148,6 +149,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 | [The ledger and its coordinator](ledger-coordinator.md) | In use |
 | [Room for moved replicas](room-for-moved-replicas.md) | In use |
 | [Three limits of the stores](limits-without-a-fix.md) | Limits |
+| [A change without an ID that a proxy delays or repeats](changes-without-an-id.md) | Open |
 | [One loop for each store, on batched streams](store-loop.md) | In use |
 | [The commit path](store-commit-path.md) | Partly replaced by [store-loop](store-loop.md) and [store-rounds](store-rounds.md) |
 | [Making a commit cheap](store-rounds.md) | In use |

@@ -17,7 +17,8 @@ That state first lasted for the rest of the run, and the same tester made 3 of 3
 **Cost.** A run whose other thread would still have made the recorded write now diverges too, if the handler has given up on a waiting call before.
 
 **Open.** `Promise.race` on the waiting call closes nothing, and its release looks like the late write of a slower thread. Holding writes by time [fails ordinary branches](short-timer-of-a-diverged-rerun.md).
-If the new call waits for a slower thread's recorded *call*, the release is held only until that call, and then leaves: 4 of 4 for that tester. No fix was tried. Ending such a run with an error is the likely one.
+If the new call waits for a slower thread's recorded *call*, the release is held only until that call, and then leaves: 4 of 4 for that tester. Holding every write until the handler sends that call again was built: the release stayed held, and the model passed. But a handler that logs the timeout before its own retry then never reached the retry, and no divergence ended its run. It was not kept.
+The cause is that a rerun's fast thread is ahead of its slow one. Pacing the answers removes that, and [had released a seat itself](write-of-another-thread-after-a-failure.md).
 
 **Tests.** `TestReactionToTheTimeoutOfAWaitingCallRepeatsNoWrite`, `TestWriteThatOvertakesTheClosureOfAWaitingCallIsHeld` and `TestRetryOfAWaitingCallLetsTheRecordedWritePass`.
 `TestReactionToAnOpenTimerOnAWaitingCallRepeatsNoWrite` and `TestReactionToTheTimeoutOfAWaitingCallStaysHeldAfterTheRecordedCall` are expected failures.

@@ -7,5 +7,6 @@ The harness has a long failure timeout against elections on a busy machine, but 
 
 **Fix.** Such a test now turns off the transfers for speed and balance. Its faults, workload and assertions are unchanged. Seven other tests that keep a group do the same.
 On one starved core, six rounds of seven of them had made eight transfers. With the fix, 20 rounds of all eight on three starved cores made none.
+My first version also turned off the transfer for a stalled disk. A second reader found that weaker, because two of these tests stall a write, so it stays on.
 
 Repeating the proposal, as other tests do, would not show that this very one had waited while the other writes committed.

@@ -87,9 +87,9 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 		case !target.hasRoomToLead():
 		case isBelowReserve(e.disk.measured, 0):
 			r.startTransfer(id, "this store's disk lacks space")
-		case e.config.keepsLeadership:
 		case target.canRelieveStall():
 			r.startTransfer(id, "this store completes no write")
+		case e.config.keepsLeadership:
 		// A new term voids the rival's comparison, and the new leader may serve nothing until it has made its own.
 		case r.hasRival():
 		case slices.Contains(fasterVoters, id):
