@@ -39,6 +39,7 @@ and the cluster recovered from each fault in time. The runs of ten faults had on
 | Ten faults, low load | 21c12712 | 11302204 | 360 | 61,246 | 0.3 | 39 | 4.8 |
 | Ten faults, low load | 21c12712 | 553074622 | 339 | 61,855 | 0.3 | 101 | 6.1 |
 | Ten faults, the verifier at nice -15 | 21c12712 | 19307075 | 774 | 355,283 | 1.2 | 23 | 24 |
+| Default, 87 faults (three skipped) | 93c5c083 | 670012727 | 1,547 | 762,737 | 2.4 | 660 | 13 |
 
 The summary counts the IDs that had a late decision. A probe synced 4 KiB ten times a second beside the runs, and read `/proc/pressure`, which covers all 32 cores.
 
@@ -48,6 +49,7 @@ The summary counts the IDs that had a late decision. A probe synced 4 KiB ten ti
 | Ten faults | 89 | 25 | 182 | 72; 7 |
 | Both with a low load | 73 | 14 | 111 | 66; 8 |
 | At nice -15 | 87 | 37 | 168 | 71; 9 |
+| Default, 93c5c083 | 87 | 56 | 395 | 66; 7 |
 
 The first run's cluster grew to 12 GB. During its `all:power-loss`, which copies the nodes' data, the machine's disk had under 1 GB left twice, for some seconds.
 
@@ -55,17 +57,22 @@ The first run's cluster grew to 12 GB. During its `all:power-loss`, which copies
 
 ## Why decisions are late
 
-I suspected the shared disk. The history of the second run shows otherwise: 1,575 of its 1,576 late responses were 503s, and only two had spent over 50 ms in a gateway. The median one spent 31 ms there and 27 ms elsewhere.
+I suspected the shared disk. The history of the second run shows otherwise. My counts of responses in the runs of ten faults leave out the fault's own events of 15 kB, which the table includes.
+1,575 of its 1,576 late responses were 503s, and only two had spent over 50 ms in a gateway. The median one spent 31 ms there and 27 ms elsewhere.
 95% came in bursts through both gateways at once. In the seconds of the 15 largest bursts, the eight cores were 91 to 98% busy, and the probe's sync took under 18 ms in all but one.
 
 A 503 is [timed at the client](decision-deadline.md), and the verifier runs at nice 0 beside stores at -15, which are then comparing and copying their state. To test that, I repeated the run with the same seed and binary, in a session with
-`echo -15 > /proc/self/autogroup`. The nodes kept their priorities. It had as many 503s, 68,036 against 66,489, and **27 late responses instead of 1,576**. So nearly all of them are the verifier's wait for a CPU. That is one run of each.
+`echo -15 > /proc/self/autogroup`. The nodes kept their priorities. It had as many 503s, 68,036 against 66,489, and **27 late responses instead of 1,576**, on 23 IDs instead of 1,254. So under this fault, nearly all of them are the verifier's wait for a CPU. That is one run of each.
 
 Of the 27, 21 came in one stall of about 80 ms of both gateways, and five in the next seven seconds. The probe's syncs took 63 to 97 ms then, and the machine wrote up to 1.3 GB a second. Why the gateways stalled is not known.
 The default run at c4eb3bfd kept no history, so its 524 were not traced.
 
+**That explains only a part of a default run.** The one at 93c5c083 had 693 late responses, apart from those of the paused gateway, and six had spent over 50 ms in a gateway. 277 were scattered 503s like those above.
+But 413 came in one second of `store:fill-disk`, and 384 of them were that fault's events of 15 kB. They include 214 acceptances, with a median of 23 ms in the gateway and 60 ms with the wait to be read.
+The cores were 90% busy, and syncs took 1 ms. That resembles the known lateness at the start of an overload, and I did not trace it further. No default run was made with the verifier at nice -15, and it might fail too.
+
 | Option | Verdict |
 | --- | --- |
 | Time a 503 in the gateway | It would hide what a client sees, and was rejected before. |
-| The verifier raises its priority | The likely fix, and not built. With autogroups it needs a session of its own, or it would raise the user's shell too. Without them, the hosts that it starts would inherit the value. |
+| The verifier raises its priority | The likely fix for the 503s, and not built. With autogroups it needs a session of its own, or it would raise the user's shell too. Without them, the hosts that it starts would inherit the value. |
 | Give it cores or a machine of its own | The manual advises this. These runs did not try it. |
