@@ -10,8 +10,11 @@ import (
 func TestCatalogReachesShardsWhileALinkBetweenStoresIsDown(t *testing.T) {
 	f := startFixture(t, longLease)
 	// Each of the three groups has a leader of its own once the leaderships have settled.
-	f.waitUntil(func() bool { return f.Leader(router.CatalogGroup) != f.Leader(1) })
-	catalogIndex, shardIndex := f.Leader(router.CatalogGroup), f.Leader(1)
+	var catalogIndex, shardIndex int
+	f.waitUntil(func() bool {
+		catalogIndex, shardIndex = f.Leader(router.CatalogGroup), f.Leader(1)
+		return catalogIndex != shardIndex
+	})
 
 	f.SetLinkFailed(catalogIndex, shardIndex, true)
 	f.deploy(1)

@@ -207,6 +207,8 @@ func TestLaggingStoreReceivesSnapshotsAfterCompaction(t *testing.T) {
 		c.writeAll(key, value)
 	}
 	time.Sleep(unavailableTime) // Compaction runs twice a second.
+	countTerms := func() int64 { return origintest.SumMetric(t, registry, "burst_raft_leaderships_total") }
+	initialTermCount := countTerms()
 	c.Restart(2)
 	c.WaitFullyReplicated()
 	c.WaitForStatus("store 2 leads again", func(status *wire.StoreClusterStatus) bool { return status.Stores[2].LeaderCount > 0 })
@@ -215,7 +217,10 @@ func TestLaggingStoreReceivesSnapshotsAfterCompaction(t *testing.T) {
 	}
 	sentBytes := origintest.SumMetric(t, registry, "burst_raft_snapshot_sent_bytes_total")
 	require.Greater(t, sentBytes, int64(len(value)))
-	require.Less(t, sentBytes, int64(4*8*len(value)), "each of the three groups must be sent once, although its leader repeats the request")
+	// A busy machine can move a group between stores 0 and 1, and its new leader sends it again.
+	newTermCount := countTerms() - initialTermCount
+	t.Logf("%d bytes were sent, and %d terms began on the senders", sentBytes, newTermCount)
+	require.Less(t, sentBytes, (4+newTermCount)*int64(8*len(value)), "each of the three groups must be sent once, although its leader repeats the request")
 }
 
 func TestStoreWithCorruptFilesIsRebuilt(t *testing.T) {
