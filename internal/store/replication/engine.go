@@ -278,6 +278,7 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 		}
 		if r.isHeld() {
 			r.resolveConflicts()
+			r.abandonStalledTerm()
 			report.Replicas = append(report.Replicas, &wire.ReplicaReport{
 				Group:             r.groupID,
 				Term:              r.getTerm(),

@@ -112,6 +112,26 @@ func (r *replica) startTransfer(targetID uint64, reason string) {
 	}
 }
 
+// abandonStalledTerm passes on a leadership that cannot begin, because the first entry of its term waits for a stalled disk.
+// Only a serving leader considers a transfer, and the heartbeats of this one keep its followers from an election.
+func (r *replica) abandonStalledTerm() {
+	e := r.engine
+	if e.stalledTicks < diskStallTicks || r.leadership != nil || r.raw == nil || !r.isLeader() {
+		return
+	}
+	progress := r.getProgress()
+	for _, id := range subtract(r.replicas.GetVoters(), []uint64{e.storeID}) {
+		if progress[id].Match >= r.last.index && e.isHealthy(id) && e.peers[id].hasRecovered(r.groupID) && !r.isOutvoted(id) {
+			r.logger.Info("transferring leadership", "to", e.peers[id].name, "reason", "this store cannot write its first entry")
+			// The target has the whole log, so its message leaves at once. A transfer that stayed open would drop proposals.
+			r.raw.TransferLeader(id)
+			r.raw.TransferLeader(e.storeID)
+			r.isDirty = true
+			return
+		}
+	}
+}
+
 // tickTransfer abandons a transfer that has taken too long.
 func (r *replica) tickTransfer() {
 	l := r.leadership
