@@ -17,9 +17,9 @@ const originGoal = 1.1
 // readWithSmallCaches has a third of the hosts in turn read each of versionCount versions, for 12 rounds, and
 // returns the origin's reads as a multiple of the versions' size. A version is a quarter of one cache, and so
 // a 48th of all caches.
-func readWithSmallCaches(t testing.TB, versionCount int) float64 {
+func readWithSmallCaches(t testing.TB, versionCount int, disableHedges bool) float64 {
 	const hostCount, readerCount, chunkCount, chunkBytes = 12, 4, 128, 4 << 10
-	f := startFleet(t, fleetConfig{hostCount: hostCount, cacheBytes: 4 * chunkCount * chunkBytes})
+	f := startFleet(t, fleetConfig{hostCount: hostCount, cacheBytes: 4 * chunkCount * chunkBytes, disableHedges: disableHedges})
 	var versions []version
 	for index := range versionCount {
 		chunks := chunktest.GenerateSet(uint64(index+1), chunkCount, chunkBytes)
@@ -56,16 +56,17 @@ func countCached(host *testHost, versions []version) (count int) {
 	return count
 }
 
-// The versions are six times one cache, and half of all caches.
+// The versions are six times one cache, and half of all caches. On a busy machine, hedges store further copies, which displace others.
 func TestFleetKeepsItsCopyInSmallCaches(t *testing.T) {
-	require.LessOrEqual(t, readWithSmallCaches(t, 24), originGoal)
+	t.Run("without hedges", func(t *testing.T) { require.LessOrEqual(t, readWithSmallCaches(t, 24, true), originGoal) })
+	t.Run("with hedges", func(t *testing.T) { require.Less(t, readWithSmallCaches(t, 24, false), originBound) })
 }
 
 // BenchmarkSmallCaches reports origin reads as the versions outgrow the caches. Run it with -benchtime 1x.
 func BenchmarkSmallCaches(b *testing.B) {
 	for _, versionCount := range []int{24, 30, 40, 48} {
 		b.Run(fmt.Sprintf("%d%%", versionCount*100/48), func(b *testing.B) {
-			b.ReportMetric(readWithSmallCaches(b, versionCount), "x-origin")
+			b.ReportMetric(readWithSmallCaches(b, versionCount, false), "x-origin")
 		})
 	}
 }
