@@ -163,7 +163,7 @@ func (s *Server) NewCaller(release *wire.ReleaseRequest) Caller {
 
 func (s *Server) newCaller(release *wire.ReleaseRequest) *caller {
 	c := &caller{
-		Server: s, recorder: recorder{journal: journal.New(nil), openRequests: map[*openRequest]struct{}{}, waitingRequests: map[requestHash]context.Context{}},
+		Server: s, recorder: recorder{journal: journal.New(nil), openRequests: map[*openRequest]struct{}{}, waitingReceipts: map[*receipt.Answer]struct{}{}},
 		function: release.Run.Function, run: release.Run, release: release,
 		config: release.Version.Config, depth: release.CallDepth, payloadBytes: semaphore.NewWeighted(maxPayloadBytes), series: map[requestHash]*series{},
 	}

@@ -39,8 +39,8 @@ type recorder struct {
 	loadedCount, committedCount int
 	// openRequests holds the requests of recorded calls until the journal knows of their end.
 	openRequests map[*openRequest]struct{}
-	// waitingRequests holds the context of the latest request of each call that has waited for other outputs, until that call has begun.
-	waitingRequests map[requestHash]context.Context
+	// waitingReceipts holds those of the requests that wait for other outputs.
+	waitingReceipts map[*receipt.Answer]struct{}
 	// finalFailure is that of the loaded journal, or nil.
 	finalFailure *wire.JournalFailure
 	// waitCount numbers the waits of beginJournalWait.
@@ -53,16 +53,6 @@ type openRequest struct {
 	receipt *receipt.Answer
 	// hasAnswer is set if the request has got the call's answer. It then stays open after hasReturned while that may be taken back.
 	hasAnswer, hasReturned bool
-}
-
-// hasAbandonedWaitingCallLocked also asks the sockets, because a write can overtake the closure that has caused it.
-func (r *recorder) hasAbandonedWaitingCallLocked() bool {
-	for _, ctx := range r.waitingRequests {
-		if !isClientWaiting(ctx) {
-			return true
-		}
-	}
-	return false
 }
 
 // finishRequestLocked follows the response.
@@ -231,27 +221,31 @@ func (c *caller) recordCall(ctx context.Context, request *lambdaapi.NestedCall, 
 	if err != nil {
 		return nil, err
 	}
-	hasWaited := false
+	answerReceipt := receipt.FromContext(ctx)
 	waitErr := c.waitForReplay(ctx, func(j *journal.Journal) bool {
 		c.abandonClosedRequestsLocked()
 		var call *journal.Call
 		if call, err = j.BeginCall(draft, journal.GetHistory(ctx), time.Now()); call == nil {
-			if err == nil && !hasWaited {
-				c.waitingRequests[hash], hasWaited = ctx, true
-				c.announceChangeLocked()
+			if err == nil {
+				c.waitingReceipts[answerReceipt] = struct{}{}
 			}
 			return err != nil
 		}
-		delete(c.waitingRequests, hash)
-		opened = &openRequest{call: call, receipt: receipt.FromContext(ctx)}
+		delete(c.waitingReceipts, answerReceipt)
+		opened = &openRequest{call: call, receipt: answerReceipt}
 		c.openRequests[opened] = struct{}{}
 		c.announceChangeLocked()
 		return true
 	})
+	if opened == nil {
+		c.updateJournal(func(j *journal.Journal) {
+			if delete(c.waitingReceipts, answerReceipt); err == nil { // The handler's own timeout has ended the wait.
+				j.AbandonNewCall()
+			}
+		})
+	}
 	if err != nil {
 		return nil, request.RejectCall(err)
-	} else if opened == nil { // The handler's own timeout has ended the wait.
-		c.updateJournal((*journal.Journal).HoldWrites)
 	}
 	return opened, waitErr
 }
@@ -342,7 +336,11 @@ func (c *caller) BeforeNetworkWrite(write journal.Write) error {
 	var entryCount int
 	hasBegun := false
 	err := c.waitForReplay(c.ctx, func(j *journal.Journal) bool {
-		j.HasAbandonedNewCall = j.HasDiverged() && c.hasAbandonedWaitingCallLocked()
+		for waiting := range c.waitingReceipts { // The write can overtake the closure that has caused it.
+			if waiting.IsUnread() {
+				j.AbandonNewCall()
+			}
+		}
 		if c.abandonClosedRequestsLocked(); !j.AdmitWrite(write, time.Now()) {
 			// A connection has no effect, and its first write can show that the run may restart.
 			return write.ByteCount == 0 && !hasBegun && !j.MustEnd()

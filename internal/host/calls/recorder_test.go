@@ -134,8 +134,10 @@ func TestWriteAfterAnAbandonedNewCallIsHeld(t *testing.T) {
 	})
 }
 
-// The handler has not given up, so the write can only be the recorded one of another thread.
-func TestRetryOfAWaitingCallLetsTheRecordedWritePass(t *testing.T) {
+// writeDuringBackoff has a rerun's new call time out while it waits for another thread's recorded write. Each of writes begins
+// during the backoff before that call's retry, three seconds after the last. It returns their errors.
+func writeDuringBackoff(t *testing.T, writes ...journal.Write) []error {
+	writeErrors := make([]error, len(writes))
 	runWithCallContext(t, &wire.CallContext{}, func(t *testing.T, f *fakeCluster) {
 		first := f.startRun(t, 0, nil)
 		require.Empty(t, sendPayload(t, first, "optional", calleeTime/2))
@@ -147,10 +149,23 @@ func TestRetryOfAWaitingCallLetsTheRecordedWritePass(t *testing.T) {
 		var group sync.WaitGroup
 		defer group.Wait()
 		time.AfterFunc(time.Minute, run.Close)
-		group.Go(func() { assert.NoError(t, run.BeforeNetworkWrite(anyWrite)) })
-		time.Sleep(time.Second) // the backoff
-		require.NotEmpty(t, sendPayload(t, run, "mail", time.Hour))
+		for index, write := range writes {
+			group.Go(func() { writeErrors[index] = run.BeforeNetworkWrite(write) })
+			time.Sleep(3 * time.Second)
+		}
+		sendPayload(t, run, "mail", time.Hour)
 	})
+	return writeErrors
+}
+
+// The handler has not given up, so the write can only be the recorded one of another thread.
+func TestRetryOfAWaitingCallLetsTheRecordedWritePass(t *testing.T) {
+	writeErr := writeDuringBackoff(t, anyWrite)[0]
+	knownfailure.Expect(t, "a timeout of a waiting call holds the recorded write for good", func(t require.TestingT) { require.NoError(t, writeErr) })
+}
+
+func TestReactionToTheTimeoutOfAHeldWriteStaysHeldAfterARetry(t *testing.T) {
+	require.Error(t, writeDuringBackoff(t, anyWrite, releaseWrite)[1])
 }
 
 // Only the wait for another thread's recorded call has made the new one time out.

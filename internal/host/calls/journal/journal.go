@@ -117,9 +117,6 @@ type Journal struct {
 	StartedAt time.Time
 	// MayRecordV8 allows the entries and fields of cluster version 8.
 	MayRecordV8 bool
-	// HasAbandonedNewCall is set while the handler has closed a call that was waiting for other outputs, and has not sent it again.
-	// Any write may then react to that timeout, which only the replay has caused, so none stands for a recorded write.
-	HasAbandonedNewCall bool
 
 	entries []*wire.JournalEntry
 	// pendingEntries are answers and closures, which are recorded with the next output.
@@ -136,6 +133,7 @@ type Journal struct {
 	overtakenCount int
 	// These two are zero until a new call has waited.
 	newCallAt, holdsWritesAt time.Time
+	hasAbandonedNewCall      bool
 	// lastCalls holds this run's latest call of each function.
 	lastCalls map[string]*wire.JournalCall
 	// These two describe this run.

@@ -285,7 +285,7 @@ func (j *Journal) AdmitWrite(write Write, now time.Time) bool {
 	isHarmless := write.ByteCount == 0 && !slices.ContainsFunc(j.unsettled, (*Call).mayHaveReacted)
 	if isHarmless || j.admitOutput(func(call *Call) bool { return call.isRecordedWrite(write) }) {
 		j.mustEnd = j.mustEnd || mayReactToNewCall
-		return !j.mustEnd && (!j.HasAbandonedNewCall || !j.HasDiverged())
+		return !j.mustEnd && (!j.hasAbandonedNewCall || !j.HasDiverged())
 	}
 	for _, call := range j.unsettled {
 		for _, writes := range [][]recordedWrite{call.openWrites, call.unrepeatedWrites} {

@@ -140,8 +140,6 @@ type run struct {
 	inputAt time.Time
 	// isInputLast is set if no write has followed it, which the time does not show within a tick.
 	isInputLast bool
-	// abandonedRequests holds the calls that have timed out while they waited for other outputs, until their next try.
-	abandonedRequests map[string]bool
 }
 
 // commit can be cut short by a kill, before or after the entries are stored.
@@ -177,10 +175,8 @@ func (r *run) callWithTimeout(request string, timeout time.Duration) (hasSucceed
 		return !r.now.After(deadline)
 	}
 	var call *Call
-	delete(r.abandonedRequests, request)
 	if !waitInTime(func() bool { call = r.beginCall(draft); return call != nil }) {
-		r.abandonedRequests[request] = true
-		r.journal.HoldWrites()
+		r.journal.AbandonNewCall()
 		return false
 	}
 	isDeliverable := func() bool {
@@ -263,10 +259,7 @@ func (r *run) write(text string) {
 	if r.hasNoFingerprints {
 		defer clear(r.journal.writeCounts)
 	}
-	r.waitUntil(func() bool {
-		r.journal.HasAbandonedNewCall = len(r.abandonedRequests) > 0
-		return r.journal.AdmitWrite(write, r.now)
-	})
+	r.waitUntil(func() bool { return r.journal.AdmitWrite(write, r.now) })
 	now := r.now
 	if r.recordsEarlyWrites {
 		now = now.Add(minTimeout)
@@ -319,7 +312,7 @@ func (w *world) executeRun(handler func(*run) bool, box *sandbox, killTime time.
 
 func (w *world) followJournal(j *Journal, handler func(*run) bool, box *sandbox, killTime time.Duration) outcome {
 	w.runCount++
-	r := &run{world: w, sandbox: box, journal: j, abandonedRequests: map[string]bool{}}
+	r := &run{world: w, sandbox: box, journal: j}
 	if j.StartedAt, j.MayRecordV8 = w.now, !w.isBeforeV8; w.skipsCachedCalls {
 		r.journal.unrepeated = slices.DeleteFunc(r.journal.unrepeated, func(index int) bool {
 			call := w.entries[index].GetCall()

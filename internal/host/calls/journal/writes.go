@@ -201,5 +201,12 @@ func (j *Journal) MayWrite() bool { return !j.HasDiverged() || j.unrepeated[0] >
 // HoldWrites makes the run's writes wait until it has repeated every output.
 func (j *Journal) HoldWrites() { j.overtakenCount = len(j.entries) }
 
+// AbandonNewCall notes that the handler has closed a call that was waiting for other outputs. Any write may now react to that
+// timeout, which only the replay has caused, so none stands for a recorded write.
+func (j *Journal) AbandonNewCall() {
+	j.HoldWrites()
+	j.hasAbandonedNewCall = true
+}
+
 // EndsWithWrite reports whether this run has written to the network, and made no call since.
 func (j *Journal) EndsWithWrite() bool { return j.endsWithWrite }
