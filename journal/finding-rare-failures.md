@@ -69,3 +69,32 @@ and [one](bugs/early-server-response-became-502.md) from taking a test that had 
 **Retries that remain.** `sendRequest` of the end-to-end tests no longer repeats a false refusal at a cap. It and `TestBrokenHostTakesItselfOutAndCostsNoAttempt` still repeat refusals that a late commit or full slots cause, which the promises allow.
 `TestWarmAccessSendsNoRequest` allows for the kernel's reclaim, and the verifier's pause for a documented limit on attempts. The test of Go's memory limit still stops the world, because [the heap can pass its soft limit](bugs/go-heap-passes-its-soft-limit.md).
 With twelve shards, no three of nine stores hold the catalog's majority alone, so the test of its outage cannot use the default layout.
+
+## A third search, with injected delays, from c4eb3bfd to 0d19f5a6
+
+It took two hours on 8 cores of that machine, mostly with four times CI's clusters for each core. Plain repetition had found little, so scratch builds got one disturbance each.
+
+| Disturbance | Tests | Runs | Failures |
+| --- | --- | --- | --- |
+| None | `test/e2e`, `test/corpus`, `test/upgrade`, the dashboard and the bucket's tests | 298, 620, 24, 129 | None |
+| None | 184 new or changed tests of packages, with and without `-race` | 402,000 | None |
+| None | The packages of stores, hosts, delivery and gateways, with `-race` | 1,213 | None |
+| All stores' log writes stall for 150 ms of every 500 | `test/e2e`, `test/upgrade`, `test/applications` | 220, 20, 1 | The [dashboard's test](bugs/dashboard-test-and-a-retried-503.md) before its fix; `TestOverloadKeepsMemoryBounded`; one while the machine's disk was full |
+| The same for 400 ms of every 2,000 | `test/e2e` | 214 | None |
+| Each node's log and links stall at random, for up to 250 ms or up to 70 ms | `test/e2e` | 168 and 220 | None |
+| The test process stops for up to 200 ms, twice a second | Most packages | 1,561 | None |
+| One log write in 50 takes 60 to 300 ms | The stores' packages | 412 | None |
+| **A leader hands over at random, about every 1.5 s** | The stores' packages | 447 | Five tests, below |
+
+A run is one top-level test. The nodes of earlier releases in `test/upgrade` had no delay. `TestOverloadKeepsMemoryBounded` served 531 bystanders where it requires 540; it is unchanged.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `TestStoreWithFullDiskCanBeDrained` hung | [A bug of the product](bugs/leader-elected-with-a-hung-disk.md) | Fixed |
+| `TestCatalogReachesShardsWhileALinkBetweenStoresIsDown` | It read the two leaders again after it had seen them differ. | It keeps the values. |
+| `TestLaggingStoreReceivesSnapshotsAfterCompaction`, also in 4 of 48 further runs | A new leader sends a state again, which is a known issue. | The bound grows by one state for each term that begins on a sender. Without forced transfers none began in 48 runs. |
+| `TestSecondProcessWaitsUntilItsNameIsFree`, `TestSchedulerThatAcceptsNoConnectionHoldsNoLease` | By reading, they wait for something that takes longer than the interval of the transfers. One transfer would only delay them. | None |
+
+- **Forcing the consequence found what forcing the cause did not.** Slow writes caused hundreds of transfers and no failure, because those go to a store that is well.
+- **A pause of the whole process finds nothing here,** because it makes no store slower than another. It missed a [failure](bugs/test-kept-a-group-through-a-transfer.md) that a plain run of CI then had.
+- **The stores' simulation is not fully determined by its seed.** The first set-up of the new test failed in 2 of 65 runs with fixed seeds, so such tests need repetition too.
