@@ -13,3 +13,6 @@ The object's size would rule out more, but needs the runtime's table of spans.
 **Tests.** `TestGoSandboxesDrawAsFreshProcessesDo`: `bare_pcg` and `used_bare_pcg`.
 
 **Left.** A PCG without an interface value is still shared if it is the variable itself, lies deeper, has given more values, or has a seed that is computed from the time. So is a static one that has the time only as its second seed, which `TestPCGWithTheTimeAsItsSecondSeedIsNotShared` expects. No fix of these was tried: a wider search had already taken timestamps for generators, and failed deploys.
+
+**A false barrier.** Another tester found that a static structure with a Unix time fails a deploy of 130 MB in any program with Gin. Its two words cannot be told from a PCG without the program's types.
+It stays, because a refusal with a remedy is better than a shared sequence. `TestStaticTimestampIsNotTakenForAPCG` is its expected failure.

@@ -20,3 +20,6 @@ A second tester (a model) found that a finished `Future` was a barrier, and that
 **Cost.** Any other pool is a barrier even if it is idle.
 
 **Open.** A guard of another library still sees a fork, as does a pool whose name has 14 bytes or more. `TestRubyGuardWithAnUnknownThreadKeepsItsTasks` is the expected failure.
+
+A third tester found that the shortened names also match `configuration-watcher`, which failed a deploy of 130 MB. That stays, because the kernel's 15 bytes cannot tell the two apart, and a refusal is better than dropped tasks.
+`TestRubyThreadWhoseShortenedNameResemblesAWorkerIsNoBarrier` is its expected failure.

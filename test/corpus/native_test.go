@@ -145,6 +145,12 @@ func TestPCGWithTheTimeAsItsSecondSeedIsNotShared(t *testing.T) {
 	knownfailure.Expect(t, "copies share a bare PCG whose second seed is the time", func(t require.TestingT) { require.NotEqual(t, first, second) })
 }
 
+func TestStaticTimestampIsNotTakenForAPCG(t *testing.T) {
+	t.Parallel()
+	selected := golang.newFunction(t, "static_timestamp").deploy()
+	knownfailure.Expect(t, "a timestamp and a number are taken for a PCG", func(t require.TestingT) { require.Empty(t, selected.causes) })
+}
+
 func TestCopiesRenewSeedsInWholeSeconds(t *testing.T) {
 	t.Parallel()
 	for _, f := range []*function{golang.newFunction(t, "seconds_seed"), newCtypesFunction(t, "libc.srand(int(time.time()))", `{"rand": draw()}`)} {

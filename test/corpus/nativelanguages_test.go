@@ -152,6 +152,12 @@ func TestRubyGuardWithAnUnknownThreadKeepsItsTasks(t *testing.T) {
 	knownfailure.Expect(t, "a library of Ruby 3.1 takes a copy for a fork", func(t require.TestingT) { require.Equal(t, "1", taskCount) })
 }
 
+func TestRubyThreadWhoseShortenedNameResemblesAWorkerIsNoBarrier(t *testing.T) {
+	t.Parallel()
+	selected := ruby.newFunction(t, "watcher_without_a_queue").deploy()
+	knownfailure.Expect(t, "a thread is taken for a worker of concurrent-ruby", func(t require.TestingT) { require.Empty(t, selected.causes) })
+}
+
 func TestResolverOfEachNodeVersionIsNoBarrier(t *testing.T) {
 	t.Parallel()
 	cacheDirectory, err := os.UserCacheDir()

@@ -48,6 +48,7 @@ var programs = map[string]func() handler{
 	"draw_before_seed":   newDrawBeforeConstantSeed,
 	"kept_seed":          newKeptSeed,
 	"catalog":            newCatalog,
+	"static_timestamp":   newStaticTimestamp,
 	"second_seed_pcg":    newSecondSeedPCG,
 	"static_pcg":         newStaticPCG,
 	"unused_pcg":         newUnusedPCG,

@@ -290,6 +290,13 @@ func newCatalog() handler {
 	return func(int) any { return currentCatalog.loadedAt > currentCatalog.prices[0] }
 }
 
+var statistics = &struct{ startedAt, requestCount int64 }{}
+
+func newStaticTimestamp() handler {
+	statistics.startedAt = time.Now().UnixNano()
+	return func(int) any { return statistics.startedAt > statistics.requestCount }
+}
+
 // staticPCG points into the program's own data.
 var staticPCG = &randv2.PCG{}
 

@@ -31,6 +31,7 @@ PROGRAMS = {
   "guarded_worker" => -> { start_guarded_worker("worker-1") },
   "guarded_worker_of_named_pool" => -> { start_guarded_worker("preloader-worker-1") },
   "guarded_worker_with_long_name" => -> { start_guarded_worker("price_preloaders-worker-1") },
+  "watcher_without_a_queue" => -> { start_guarded_worker("configuration-watcher", []) },
   "worker_without_a_queue" => -> { start_guarded_worker("io-worker-1", []) },
   "threads" => lambda do
     requests, replies = Queue.new, Queue.new
