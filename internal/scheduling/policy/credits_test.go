@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -88,6 +89,22 @@ func TestOverloadedFunctionsConvergeToEqualShares(t *testing.T) {
 	w.advanceTime(5 * time.Second)
 	require.InDelta(t, 100, w.countRuns(light), 20)
 	require.GreaterOrEqual(t, w.countRuns(heavy)+w.countRuns(light), 185)
+}
+
+// The functions ask for 240, 120 and 60 of 96 slots.
+func TestThreeOverloadedFunctionsOfASmallCellGetEqualShares(t *testing.T) {
+	w, versions := newWorld(t, 1, 2, 48), []*wire.Version{newTestVersion("heavy"), newTestVersion("medium"), newTestVersion("light")}
+	for index, version := range versions {
+		w.startLoad(version, float64(int(60)>>index), 4*time.Second, time.Hour)
+	}
+	w.advanceTime(20 * time.Second)
+	const sampleCount = 40
+	lightCount := 0
+	for range sampleCount {
+		w.advanceTime(time.Second)
+		lightCount += w.countRuns(versions[2])
+	}
+	knownfailure.Expect(t, "shares are equal only to a step of 20 slots", func(t require.TestingT) { require.InDelta(t, 96/3, lightCount/sampleCount, 4) })
 }
 
 func TestReservedSlotsAreKeptAcrossCells(t *testing.T) {

@@ -212,6 +212,12 @@ func (c *Coordinator) ObserveFunction(function string) {
 	for _, partition := range c.config.Ledger.ListPartitions(function) {
 		c.servePartition(c.getPartition(partition))
 	}
+	// The ledger lists no empty partition, but its head may have cancelled items, which hold back the other shards.
+	for _, class := range []wire.BacklogClass{backlogRequest, backlogEvent} {
+		if p := c.findPartition(dueOrderKey{function, class}); p != nil && len(p.head) > 0 {
+			c.servePartition(p)
+		}
+	}
 	if order := c.dueOrders[dueOrderKey{function, backlogEvent}]; order != nil { // The function may no longer be serial, or have a schedule.
 		c.reportWatermarks(order)
 	}

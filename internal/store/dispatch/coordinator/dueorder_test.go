@@ -271,3 +271,25 @@ func TestEventIsLateAfterATenthOfItsMaxAge(t *testing.T) {
 		require.Equal(t, expectedCount, w.lateStartCount, "after a pause of %s", pauseTime)
 	}
 }
+
+// The cancelled event is the only one of its shard.
+func TestEventThatWasCancelledDuringAPauseDelaysNoOtherShard(t *testing.T) {
+	t.Parallel()
+	for _, maxConcurrency := range []uint32{0, 1} {
+		w := newQuietWorld(t, worldConfig{seed: 1, shardCount: 4, hostCount: 1, slotCount: 4, headLength: 4}, maxConcurrency, 0)
+		resumeFunction, cancelled := queueEventsDuringPause(w, maxConcurrency, 1, time.Millisecond), ledger.Key{Function: testFunction, InvocationID: "0"}
+		w.cancelQueue(&wire.CancelRequest{Function: testFunction, InvocationId: cancelled.InvocationID})
+		laterCount := 0
+		for index := range 8 {
+			if key := (ledger.Key{Function: testFunction, InvocationID: fmt.Sprint("later-", index)}); w.findShard(key) != w.findShard(cancelled) {
+				w.sendRequest(key, smallEvent, false)
+				laterCount++
+			}
+		}
+		w.advanceTime(time.Second)
+		resumeFunction()
+		w.advanceTime(3 * time.Second)
+		require.Positive(t, laterCount)
+		require.Len(t, w.checker.promotions, laterCount, "max concurrency %d", maxConcurrency)
+	}
+}
