@@ -232,6 +232,7 @@ Figures in it belong to their commit; the current ones are in [docs/performance.
 - [Independent check](independent-check.md)
 - [Checks of the fixes since 21284de](checks-of-the-fixes.md)
 - [Checks of the fixes since ebdd70f1, and the open leads](checks-of-the-fixes-since-ebdd70f1.md)
+- [Every promise, as held, broken or not checked](promises-checked.md)
 - [The earlier testers' scripts, run again](earlier-testers-scripts.md)
 - [Checks of the manual and of changed tests](check-of-the-manual.md)
 - [Tests that were weakened or missing](lost-checks.md)

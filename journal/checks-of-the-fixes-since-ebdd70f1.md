@@ -77,7 +77,7 @@ At 4c3b0ced, 111 of the first testers' 113 scripts other than those of limits pa
 
 A rolling upgrade from 73d9dd83 splits the replicas, because cluster version 8 has gained commands and fields since. That commit is no release.
 
-A default `burst verify --seed 897607161` ran once, at 73d9dd83 on five shared cores. It failed for 3,249 decisions over 50 ms, and every other rule held.
+A default `burst verify --seed 897607161` ran once, at 73d9dd83 on five shared cores. It failed for 3,249 decisions over 50 ms, and every other rule held. So did [the later runs](recovery-from-dropped-results.md#later-runs).
 
 ### A second reader of the tests and the limits
 
@@ -97,6 +97,61 @@ seeds from the clock, origin reads with small caches, the daily check of S3, a c
 | A recursion beyond its cap waits for a minute at each level | Suspend it at once |
 | Late starts from empty caches, and in a function's first surge | Extents; a cost that is measured at the deploy |
 
+## Testers of c4eb3bfd, and of the fixes after it
+
+| Code | Part | Without a find | Finds | Regressions of the new fixes |
+| --- | --- | --- | --- | --- |
+| c4eb3bfd | The core | 81,378 requests under 109 faults | 7 | |
+| | Clients, and about 40 libraries of Java, Go and Ruby | 2,913 orders under 109 faults | 14 | |
+| | The operator's tools | 7,000 IDs under 56 faults with mixed releases | 6 | 1 |
+| The fixes | Stores and cells | 34 faults; upgrades and rollbacks | 2 | 1 |
+| | Snapshots and uploads | Snapshots of the release on new hosts, and the reverse | 8 | 6 |
+| | Calls | About 900 orders | 8 | 5 |
+| The second fixes | Calls and snapshots | | 4 | 4 |
+| cf6465b11 | [Every promise](promises-checked.md) | 164,800 requests under 234 faults | 2 | |
+
+The tests beside load found one more, [a leader with a hung disk](bugs/leader-elected-with-a-hung-disk.md).
+Of the fixes that the second reader had seen, the hold of writes from 0.1 s was built and [undone](bugs/short-timer-of-a-diverged-rerun.md); inode numbers and wrong signatures are partly fixed; the others were not built.
+Also undone were a paced restart of reruns, [the quota of an expired queue](bugs/expired-queue-overran-the-quota.md), and [the end of a hold at a retry](bugs/release-stood-for-a-missing-write.md).
+
+**Five regressions stay,** each a clear error in place of a wrong answer: a retry after a timeout inside a large answer, a retry with another `ClientContext`, a new call that times out behind a slower thread's write,
+and the false barriers of a Go timestamp and of a Ruby thread's name. The `ClientContext` case needs no fault, and works in ebdd70f1.
+Every change to the replay that was meant to save a correct handler from an error produced a wrong result elsewhere. Its rules compare times and positions of writes that no host can attribute to a thread, and further rules will not end that.
+
+A second reader went through the tests that changed from ebdd70f1 to 56da41de, and after c4eb3bfd. Two weakened ones were restored. These remain:
+
+| Test | How it is weaker |
+| --- | --- |
+| `TestBucketReadsStayWithinTheBound/errors` | Its proxy no longer fails one object twice in a row. |
+| `TestFleetKeepsItsCopyInSmallCaches` | [With hedges](bugs/hedges-displaced-the-fleets-copy-in-a-test.md) it requires 3x instead of 1.1x. |
+| `TestLaggingStoreReceivesSnapshotsAfterCompaction` | It allows one more copy for each change of leader, which is a known issue. |
+| The expected failure of the origin's total reads | It shows the limit, but no product could pass it. A version with rollbacks could, and was under 3x in 2 of 20 runs, so it was not kept. |
+
+`TestOverloadKeepsMemoryBounded` failed once at four times CI's load with stalled syncs, and is unchanged. The single failures of `TestBucketReadsStayWithinTheBound/healthy` and `TestTrafficFillsEveryHost…`, and seven timeouts with the race detector, did not recur and have no known cause.
+
+### The final code
+
+Three changes to the product followed cf6465b11: the handover of a stalled leader, an undo in calls, and the resumed queue. Two more testers ran the history checker, and tried those changes for 10 to 20 minutes each:
+
+| Code | Requests | IDs | Faults | Violations |
+| --- | --- | --- | --- | --- |
+| fdc3cc17, with the first two | 36,820 | 10,099 | 71 | 0 |
+| 8e03e8a0, with all three | 51,270 | 13,155 | 51 | 0 |
+
+A stalled winner's outage fell from 6.4 s to 1.1 to 1.5 s. With all three disks slow, which is outside the fault model, shards were unreadable for 56 to 69% of the time instead of 51 to 55%.
+
+| Scripts | Code | Passed | The others |
+| --- | --- | --- | --- |
+| Of ebdd70f1's bugs, without limits | 4c04dece | 110 of 113 | Two expect success where the fix is a refusal, and their copies passed at 8e03e8a0. One could not set up on busy cores, and passed on idle ones at 8e03e8a0. |
+| Those of calls, history and the sale again | fdc3cc17 | 29 of 30 | The same set-up |
+| Their controls | fdc3cc17 | 112 of 113 | The join token's, as above |
+| Those of limits, on eight idle cores | 8e03e8a0 | 6 of 6 | |
+| The studies of calls, snapshots and failures | fdc3cc17 | 11 of 11 | |
+| Of 21284de's bugs | 4c04dece | 148 of 163 | Below |
+
+Of those 15, four show known limits: two of the origin's bound, the first store's old disk (its set-up is refused), and a provisional exit on busy cores. Ten are [outdated by an intended change](earlier-testers-scripts.md#outdated-by-an-intended-change-11) from before ebdd70f1, and their copies were not run again.
+One counts the objects of a file of `/tmp`, of which there are now more. A copy that requires each range instead passed, and a second reader found it as strict, although both now reach the restore and not the handler's read.
+
 ## Leads that nobody has followed
 
 | Part | Lead | Evidence |
@@ -108,13 +163,16 @@ seeds from the clock, origin reads with small caches, the daily check of S3, a c
 | | One ID had 8 starts with `Burst-Attempt: 5`, probably restarts within an attempt. Two results of `out of memory` had attempt 7. | Seen once each |
 | | One store can lead every group. A paused virtual machine keeps a stale cluster time until its next sample. A deploy that begins under an unconfirmed clock has an intent of the wrong age. | Read |
 | Queue | A checkout's ticket has a p99 of 590 to 820 ms, against the release's 40 to 140, probably because events yield on saturated hosts. | Measured |
-| | A pause or a cancellation waits behind a change of schedule during a long catch-up. A repeated cancellation counts too few after 16 later ones. Recursion through a version's number is not seen. `--failed --since` reads all failures. | Read |
-| | At a cap of 1, a `--queue-timeout` that is shorter than a commit and a round of watermarks fails on an idle function. | Read |
+| | Recursion through a version's number is not seen. `--failed --since` reads all failures. | Read |
+| | Reruns and queued calls wait in one cell while arrivals take the slots of others. | Read |
+| | In a cluster with a store and a host of ebdd70f1, five accepted invocations had not started 10.5 s after their cap went from 4 to none to 5 around a store's restart. The harness then stopped. Another such run had not drained after 49 s, and its history was not kept. | Seen once each; about 95 probes passed |
+| | A cancelled handler ran on for 1.07 s in a mixed cluster, during a stalled disk. Its result was `Platform.Cancelled`. | Seen once |
 | Delivery | A fleet that grows between restarts of the stores was not tried against the bound of 3x. | Read |
 | Hosts | The limit on process IDs has not run on cgroup v2. More simultaneous `clone` calls than the reserve can fail one. | Read |
 | | The end of a start's short time slice can undo a handler's `nice()` of the same instant. | Read |
 | | One of 24 deploys to a new fleet had not ended after 58 s. | [Seen once](spill-in-a-cold-surge.md#after-the-changes-to-admission-and-memory) |
-| Snapshots | psycopg 3 resolves a name itself, so a copy may keep the deploy's address. A pool of an unknown library reconnects with the deploy's password. A guard on the process ID of another form is missed. Java's libraries were not compared. | Read |
+| Snapshots | A pool of an unknown library reconnects with the deploy's password. A guard on the process ID of another form is missed. .NET's heap is scanned with its dead objects. | Read |
+| | A value that initialization draws from Java's `new Random(System.currentTimeMillis())` is shared. A check of `psycopg_pool` hung until the timeout. | Seen once each |
 | URLs | Work that a route does not await, or that takes over 2 s after its response, is cut off. | Read |
 
 Not timed: a start with a large writable file in `/tmp`, Java's first invocation, a warm `--port` server, [the write-back](paced-write-back.md) after its second fix, and the further commits of [repeating a wait](repeating-the-wait.md).
